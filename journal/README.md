@@ -55,7 +55,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 |---|---|
 | [Proving AES to a lender: a sumcheck instead of a witness per block](zero-knowledge.md) | Current |
 | [Shapes inside the sumcheck: automata, and states committed once in eight bytes](scan.md) | Current |
-| [Reading a whole page in zero knowledge: the table scan, and slots](table-scan.md) | Built, not yet used |
+| [Reading a whole page in zero knowledge: the table scan, and slots](table-scan.md) | Current |
 | [Shapes: what a page must look like, compiled to a reader](shapes.md) | Current |
 | [What a proof binds, and what it costs](proof-format.md) | Current |
 | [Proving where a field is, while its surroundings stay hidden](disclosure.md) | Current |
@@ -94,6 +94,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Which pages are fetched, and in how many sessions](paging.md) | Current |
 | [Requests that aren't quite the page's](own-requests.md) | Current |
 | [Freezing selectors](freezing-selectors.md) | Current |
+| [A list of all rows closes its container](closed-containers.md) | Current |
+| [A template reads pages with their secrets veiled](veiled-secrets.md) | Current |
 
 ## Borrowers and browsers
 
@@ -138,7 +140,6 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What limited the fleet](scale.md) | Current |
 | [Simulating the fleet, and checking that on machines](fleet-simulation.md) | Replaced in part, by [backlogs.md](backlogs.md) |
 | [The runs on 200 notaries](fleet-runs.md) | Current |
-| [The promises checked again, for release 0.3.0](promises-checked.md) | Current |
 | [A real queue](queue.md) | Current |
 | [Telling a full link from slow borrowers](link-window.md) | Current |
 | [An online registrar for notaries and relays](registrar.md) | Current |
@@ -183,3 +184,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [No guard without a test](mutation-testing.md) | Current |
 | [A CI that can be trusted](ci.md) | Current |
 | [Counting sessions in tests of real processes](test-clock.md) | Current |
+| [The promises, checked for each release](promises-checked.md) | Current |
+| [The targets of 0.5.0, and which were missed](targets-0.5.0.md) | Current |
+| [The faults of 0.4.0, tried again](finds-0.5.0.md) | Current |
+| [Stored data and packaging at 0.5.0](stored-data-0.5.0.md) | Current |

@@ -51,4 +51,4 @@ No row builds from cold in a third of the time.
 
 Repeating the tests of real processes found three races in the tests themselves. One cut a session after a number of turns, which varies when flights cross. One showed a place while the notary's seat was being freed. One killed a new log's replicas before the third had joined, which leaves the log waiting for that seat.
 
-A fourth failure was the product's. The test of proxies opens sixteen sessions that download nothing, and [the link's window](link-window.md) took seven of those for a full link. That test now states its link's rate, and the known issues have the fault.
+A fourth failure was the product's. The test of proxies opens sixteen sessions that download nothing, and [the link's window](link-window.md) took seven of those for a full link. That test stated its link's rate until the fault was [fixed](link-window.md#borrowers-who-download-nothing).

@@ -236,3 +236,143 @@ The recovery rule's table has this case, but its summary and the guide's "backup
 The checker caught all 44 breaches that were planted in the records. The load average was 32 to 260 on 32 cores, so waits weren't judged: 1 of 751 under a single fault was over 5 s, at 5.4 s, and the longest through an outage was 31 s.
 The checker compares the final log with what was released, so it sees a share that leaves too early only if a fault falls between the two. Not tried: borrowers who withhold a commitment, wrong clocks, damaged files,
 a disk that goes forward, a majority of hosts from before a restore, the word beside a replica of 0.4.0, and budgets in any client but the command.
+
+## For release 0.5.0
+
+A model that wrote none of the product listed the promises of the brief and the manual, extended an earlier model's recorder, and held each record against 77 checks.
+**It found no lost entry and no wrong answer. It found three faults in the project's own tester.** The load average was 105 to 513 on 32 cores, so waits are reported and not judged.
+
+Each node ran `f39dc2b0` in its own network namespace, and each replica had an ext4 image, on which a power cut dropped unsynced writes. Two borrowers a second ran the real command against a bank that gave each answer its own nonce.
+For most faults the bank held four pages back, so that two borrowers committed within 20 ms of the fault and two just after it.
+
+| Scenario | What happened | Faults and steps | Borrowers | Proofs |
+|---|---|--:|--:|--:|
+| Single faults | Kills, pauses, cuts, wipes, rollbacks, drains and a rotation | 32 | 568 | 567 |
+| Outages | Power cuts of all, up to four disks rolled back, `declare-gone`, storms | 19 | 509 | 451 |
+| Overload | Crowds of 70 at 18 places, two with a crash | 4 | 464 | 369 |
+| Regions | Each of three cut off for 42 s, and the leader's without power | 4 | 355 | 354 |
+| Restores | Two from `log backup`, and the only holder declared gone. `log recover` took proofs, `forked/` and `lost/` | 9 | 266 | 247 |
+| Every disk goes back | The notaries' memory stopped the log, which was restored | 3 | 104 | 97 |
+| Seats | 3, 5, 7 and 3 seats, with a power cut in each change. Three disks went back to before the first | 23 | 372 | 341 |
+| Leases | Notaries and relays came and went, leases ran out, and a registrar was retired | 24 | 411 | 387 |
+| Upgrade | From 0.4.0, one node at a time, with faults at every mix | 29 | 379 | 349 |
+
+Of the 3,162 proofs, 2,002 used TLS 1.3, 387 a relay and 238 the command of 0.4.0. The other 266 borrowers failed in outages or crowds, with a request that can't be repeated, or with their relay, since the command takes our stand-in for a browser for the bank. Every check was kept. The main ones:
+
+| Promise | Cases |
+|---|--:|
+| 1. A released share has its commitment logged, unless every disk was wiped and neither a backup nor a proof held it | 3,629 |
+| 1. A session that never committed has no entry | 1,097 |
+| 1. A page that came while the log had to halt gives no proof until it resumes | 108 |
+| 2. A returned attestation is logged with the proof's own signature, at its index or as recovered | 3,162 |
+| 2. The final logs are equal, and each checkpoint that wasn't given up fits them, by the checker's own hashing | 41 and 18,876 |
+| 2. A restarted replica shows all that was confirmed, or nothing | 274 |
+| 3. One commitment and one attestation a session, and no client random twice | 14,697 and 18,029 |
+| 3. A POST is sent once at most, and a guessable secret loses one session | 952 and 129 |
+| 4. A proof verifies with the first `trust.json`, shows what the bank sent, and fails when altered in three ways | 3,162 |
+| 5. A borrower who ends refused has a hint, and no bank waits 30 s | 95 and 18,112 |
+| Nobody else fails under one fault | 985 |
+
+The slowest recovery took 6.2 s. Under one fault, 183 of 822 waits were over 5 s, and so were 73 of 749 with none. **Each of the 77 checks failed on a record that was doctored for it.**
+
+### The lost region again
+
+[One record on separate machines](regions-on-machines.md#the-promises) had called promise 2 broken. We repeated it with five replicas, nine notaries, the same round trips between nodes, and one cut at a time. Borrowers were equally near all regions, and the load was lighter.
+Both the tester and our checker found all five promises kept. The replicas had all that was confirmed 7.3, 1.4 and 4.4 s after the three cuts healed.
+
+A control then let the tester's last minute fall wholly in other load and a cut. That gave the same complaint, and the following record kept every promise.
+Under that load, with no fault, the five checkpoints had one length in none of 60 looks, since far replicas learn of each entry later. So the earlier verdict came from the schedule.
+
+### The project's tester
+
+| Run | Promises | Why |
+|---|---|---|
+| `--slow --mixed`: 86 faults, 10,668 proofs | **5 broken:** four jobs never ended | The first fault below. The starved fleet also failed 3,401 of 15,740 borrowers, and one bank waited 29.1 s |
+| `lose-region` three times | Kept | |
+| `upgrade-notaries,upgrade` | **2 broken:** a replica never recovered | The second |
+| `upgrade,upgrade-notaries`, afterwards | Kept | |
+| `kill-relay,lost-file,flipped-bit` four times, in a debug build | **1 broken:** "a commitment that it never made" | The third |
+| The same, afterwards, with one such session | Kept | |
+
+Every one of those runs missed the limits on waits.
+
+1. **The tester's stand-in for a browser's socket panicked** at the second write to a dead relay. There were four panics, and all four jobs were relayed. Its writes now never fail, like a browser's.
+2. **The fault `upgrade` first took replicas back to 0.4.0,** which the changelog rules out. It now begins on 0.4.0. A second model read both changes. It found this one as strict for the supported path, and weaker in two ways: the old borrowers' proofs aren't looked for in the log, and no empty replica joins a mixed fleet. Both are [now mended](reviews/strictness-0.5.0.md#a-third-reading), and a run of the two upgrades then kept every promise.
+3. **The tester missed a real commitment.** A client whose relay dies before the request leaves still commits, to check the notary, and reported no step for that. It now does.
+
+### Our own failed runs
+
+Six trials ran on a debug build. We stopped one for lack of cores, and the other five failed the checker:
+
+- It looked for a TLS 1.3 signature without the bit that announces a key digest.
+- It ran `log recover` as soon as a returning replica was ready, 0.3 s before that had written `lost/`. It now waits for `status` to name the seat.
+- Ten connections kept the bank for 39 to 77 s. Our stand-in for a browser didn't close its WebSocket after a reset. None recurred once it did, but those records don't say whether the ten were relayed.
+- At a load average of 450, 37 borrowers failed with one fault or none. Those that we read were refused by notaries that couldn't reach the log in time.
+
+Two scenarios ran again on a debug build of `577f4436`. Overload passed. With every disk rolled back, five earlier checkpoints didn't fit the restored log, because the stopped log had taken three more commitments.
+It had signed none of them and released no share, as the rule says. The checker had taken the copy for a prefix of the lost history. It now excuses exactly what was signed between the snapshots and the rollback, and both records pass. [A second model](reviews/strictness-0.5.0.md#the-independent-checker) found that change sound.
+
+Not covered: real browsers, lossy links and separate machines. Only the project's tester withholds single messages, skews clocks and damages files.
+
+## On the final code of 0.5.0
+
+The log and admission changed after that check, and its harness was lost. A model that wrote none of the product extended the older recorder anew, and ran it once at `bf4d4660`, built with `--profile quick`.
+**All five promises held, in our ten records and the tester's five. One limit on waits was missed:** a borrower whom another region served waited 5.5 s, where the manual says 5 and the tester fails only at 10. That is a known issue.
+
+Nodes had network namespaces and ext4 images as above. Each fleet got one borrower a second, and for most faults three more whose pages the bank held back until then.
+
+| Scenario | What happened | Faults and steps | Borrowers | Proofs |
+|---|---|--:|--:|--:|
+| Single faults | Kills, power cuts, pauses, cuts, wipes, rollbacks, a drain and a rotation | 30 | 270 | 270 |
+| Outages | Power cuts of all, up to four disks rolled back, `declare-gone`, storms | 11 | 147 | 132 |
+| Overload | Crowds of 60 at 18 places, two with a crash | 4 | 370 | 334 |
+| Regions | Each of three cut off for about 23 s, and the leader's without power | 5 | 151 | 149 |
+| Restores | Two from a backup, and the only holder declared gone. `log recover` took proofs and returning disks' folders, and met a power cut | 7 | 93 | 79 |
+| Damage | Flipped bits in labels and batches, of replicas and of `log recover`'s sources | 7 | 121 | 119 |
+| Every disk goes back | The notaries' memory stopped the log, which was restored | 2 | 58 | 54 |
+| Seats | 3, 5, 7 and 3 seats, with a power cut in the last two changes. Three disks went back to before the first | 10 | 121 | 112 |
+| Leases | Notaries and relays came and went, leases ran out, and a registrar was retired | 19 | 154 | 149 |
+| Upgrade | From 0.4.0, with faults at every mix of replicas, and then a restore | 21 | 143 | 141 |
+
+Of the 1,539 proofs, 1,029 used TLS 1.3, 206 a relay and 107 the command of 0.4.0. Each verified with the first `trust.json`, showed what the bank had sent, failed when altered in three ways, and had its own signature in the final log.
+All 1,761 released shares had their commitments there. `log recover` took back 69 attestations. The other 89 borrowers failed in outages or overlapping faults, in a crowd, with a request that can't be repeated, or with their relay.
+**Each of the 65 checks failed on a record that was doctored for it.** Four of them check the harness itself.
+
+**`log recover` on damaged folders** had not been run as a command. With a damaged batch it took what lay before that, named the folder, exited with 1, and still read the next source. With a damaged or missing label it took everything.
+A damaged disk that alone held some entries kept them through two more rebuilds, and raised the alarm.
+
+The project's tester did every fault that it has, dealt to five fleets, with `--rate 1 --calm 1500`, and `--mixed` but for the upgrades. That made 91 faults and 1,232 proofs.
+About half of the cores or more were idle throughout, so waits were judged. Ours leave out the bank's own delays.
+
+| The longest, in seconds | Limit | Our records | The tester's |
+|---|--:|--:|--:|
+| Wait of a borrower whom no fault hit | 5 | 2.8 | 3.3 |
+| Under one fault | 5 | 3.0 | 3.9 |
+| Of a request that is sent once, while a notary was hit | 15 | 3.5 | Kept |
+| While a region was lost | 5 | 1.5, with no distances | **5.5** |
+| Pause of the log with a quorum | 2 | Not measured | 1.3 |
+| From a fault's end until all were ready | 60 | 6.8 | Kept |
+
+### The runs that failed before it
+
+All were at `97b073c2`.
+
+| Run | What failed | Why |
+|---|---|---|
+| A trial of six scenarios | Three checks | Our errors. We started leased nodes twice, so a registrar outlived its kill, and we looked for "restore" where the message has "Restore" |
+| All fifteen fleets at once | Waits, in five fleets: up to 7.0 s, and 13.1 s with a region lost. The five promises held | The load average reached 138. The tester's fleets have since run after ours, with the same limits, load and seeds |
+| The same in two waves | The tester's `lose-region`: a POST waited 11.3 s, and "with no fault, 2 of 4 borrowers went to another region". The five promises held | The POST's commitment waited out a cut of 9 s. The other two had chosen their notary during a cut, but the tester counts from the login's end, so that complaint is its error, and is not mended. The run before had it too |
+
+Nothing that bears on regions changed before the last run, so **its better result there is chance:** the cut came 1.7 s later, after that POST had ended.
+
+Not covered: real browsers, lossy links, separate machines, and load near capacity outside the crowds. Our images lay in memory, so their syncs were fast. Nor did we damage a batch just after a power cut, or a kept snapshot, which are known issues.
+
+## The log's simulation
+
+The release's log ran on new seeds, from 700000. The cases `rollbacks` and `restores` passed 1,500 each. **With `--reseats`, 6 of 5,500 failed.** None is traced, so we don't know whether the log or the simulation's checks are at fault. Each run reports its first breach, and none of those was a missing confirmed entry. `log-sim replay SEED --reseats` repeats one.
+
+| Seeds | Complaint |
+|---|---|
+| 700170, 702832, 703340, 703342 | In the first 1.4 s, a replica's folder is refused: "its log has no voter in this seat" |
+| 700291 | One of seven seats stays a learner, while the others serve |
+| 701705 | A replica keeps three entries in `lost/`, as ones that may have been confirmed |

@@ -85,7 +85,7 @@ At 50%, the other regions' own borrowers had p99s of 2.4 to 4.7 s. A third to a 
 | A borrower waits at most 5 s, or 10 s from afar | **Broken in all five runs that lost the tester's own region.** Far borrowers waited up to 13.5 s at 50%. Around the power cut they waited 15.1 s, and near ones 6.4 s |
 | With no fault, one in a hundred goes far | **Broken** by two or three borrowers in each cut of b. We didn't find out whether they came at the cut's edges |
 
-The verdict on promise 2 was "the replicas didn't come to one length in 60s". Our script had left too little time between runs, so that minute fell in the next run's load, with c cut off for 42 s of it. The five logs were identical in their 81,916 common entries, and the next record found all five equal. We didn't repeat that run.
+The verdict on promise 2 was "the replicas didn't come to one length in 60s". Our script had left too little time between runs, so that minute fell in the next run's load, with c cut off for 42 s of it. The five logs were identical in their 81,916 common entries, and the next record found all five equal. [A clean repeat on one machine](promises-checked.md#the-lost-region-again) kept the promise.
 
 Last, `log seats 3` took the log from five seats to three at 60% load, with three restarts. None of 1,290 borrowers failed, and the longest wait was 3.98 s. No record of the tester's covers that. `log audit` then found three identical histories of 93,984 entries.
 

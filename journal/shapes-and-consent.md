@@ -19,3 +19,5 @@ Leaving out only the bounds wasn't enough. The report is now found with no word,
 One coarse error for any page that has a secret would be simplest, but most HTML has its CSRF token, and those borrowers would never learn that they fall short. Instead a failure is explained on a copy of the pages with the secrets overwritten. That found only the spelling that was sent, until [the review](reviews/templates-and-requests.md).
 
 Judging every page on that copy first would also hide which of several pages fails. It was rejected: a cookie whose value is one of the page's own words would refuse an honest borrower.
+
+[A veil](veiled-secrets.md) has since replaced the copy.

@@ -72,4 +72,6 @@ Each row adds to the one above.
 | No tables of East Asian charsets. A view's decoder linked them, and so did a reader of amounts behind HTTP's framing | 2.54 |
 | **`page`, `proof` and `html5gum` at `"z"`, and `p256` at `"s"`** | 2.48 |
 
-`zk` and `page` at `"s"` spared 0.06 MB, but took the HTML page's proof from 3.9 to 5.2 s. `wasm-opt -Oz` spared 2%, and its `--reorder-functions-by-name` 0.12 MB. We left it out, as one more tool to install.
+`zk` and `page` at `"s"` spared 0.06 MB, but took the HTML page's proof from 3.9 to 5.2 s. `wasm-opt -Oz` spared 2%, and its `--reorder-functions-by-name` 0.12 MB. We first left it out, as one more tool to install.
+
+Fixes to shapes then took the module to 2,500,914 bytes, and the app's copy, which Node's zlib packs, to 2,520,977. No check noticed. So the build now sorts the functions with npm's `binaryen`, and runs no other pass. That gives 2,377,830 and 2,399,517 bytes, and a test holds the app's copy to the limit. The names must still be there when it runs: on a module without them, the same pass gave 2,567,932. In six alternated proofs each, at a load average of 18 to 45, the wait was 2.52–3.06 s sorted and 2.49–4.71 unsorted, and the prover took 238–246 and 241–246 MiB. So we saw no cost, and under that load all but one proof missed 2.5 s.

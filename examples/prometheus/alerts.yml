@@ -27,7 +27,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: >-
-            The replica keeps entries that the log may have lost, in lost/ or forked/ in its data folder. Log them again with
+            The replica keeps entries that the log may have lost, in lost/, forked/ or damaged/. Log them again with
             `blindnotary log recover`, and then move that away. If it has only their checkpoint, its /readyz says what to do.
       - alert: LostEntryConflicts
         expr: blindnotary_log_recovery_conflicts_total > 0
@@ -63,7 +63,7 @@ groups:
           or sum without (reason) (increase(blindnotary_log_repairs_total[1d])) > 0
         labels: { severity: ticket }
         annotations:
-          summary: The replica found its store damaged or forked, and has rebuilt it or waits to. Check the disk.
+          summary: Its store was damaged or forked. Check the disk, and give any folder that stays aside to log recover.
       - alert: LogDiskFillsThisMonth
         expr: blindnotary_log_disk_left_seconds < 30 * 86400
         for: 1h

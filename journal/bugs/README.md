@@ -31,6 +31,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A part of a list proved "none" or a total](part-of-a-list-proves-none.md)
 - [A picked row could move under a heading that had an amount](picked-row-moves-under-a-heading.md)
 - [A renamed class, key or value proved an absence](renamed-value-proves-absence.md)
+- [A list of markup is empty once its rows' tag is renamed](renamed-tag-empties-a-list.md)
+- [A list of all misses debts outside its place (open)](debts-outside-a-lists-place.md)
 - [A repeated id counted the same money twice](repeated-id-doubles-a-total.md)
 - [Another row, name or customer could pass for the one that was meant](rows-that-others-could-pass-for.md)
 - [A row whose JSON was in a script could be missed](script-row-missed.md)
@@ -119,6 +121,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [With `any`, a draft fixes the number of rows that are links](draft-fixes-the-number-of-inline-rows.md)
 - [A row with a further tag can't be taken (open)](row-with-a-badge.md)
 - [A draft summed the wrong column once the columns had moved](draft-holds-no-order-of-columns.md)
+- [A draft freed outer ids and labels unasked (partly open)](draft-frees-outer-labels.md)
 - [A draft kept its author's secrets](draft-keeps-authors-secrets.md)
 - [A draft sorted a body's keys and respelled its numbers](draft-rewrites-json-body.md)
 - [A template refused the very POST that it was drafted from](drafted-post-refused.md)
@@ -237,7 +240,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 ## Admission and full links
 
 - [One tenant's abandoned downloads kept the others out](quitters-narrowed-the-window.md)
-- [Bunched acknowledgements hid a link that had slowed (partly open)](bunched-acknowledgements-hide-a-full-link.md)
+- [Bunched acknowledgements hid a link that had slowed](bunched-acknowledgements-hide-a-full-link.md)
 - [A proof that started before its login failed as busy where others were served](early-start-starved.md)
 - [A flood gets a small tenant at its own address refused](flood-crowds-out-a-tenant-at-its-address.md)
 - [A flood's first sessions overfill a narrow link (partly open)](flood-overfills-a-narrow-link.md)
@@ -256,7 +259,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Restores, and which history is the log's
 
-- [The folder of an abandoned restore halted a healthy log (open on new hosts)](abandoned-restore-halts-the-log.md)
+- [The folder of an abandoned restore halted a healthy log](abandoned-restore-halts-the-log.md)
 - [`--adopt` called a damaged backup ready](adopt-accepted-a-damaged-backup.md)
 - [After `--adopt` on a damaged journal, the log never served again](adopt-kept-an-old-vote.md)
 - [A backup with its seat's earlier id was no witness](backup-with-an-earlier-id.md)
@@ -295,6 +298,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [After the operator's word, an old checkpoint made a sound replica set its folder aside](old-checkpoint-forks-a-sound-replica.md)
 - [One rolled-back disk and one backup lost an entry](one-snapshot-and-one-backup.md)
 - [A log that went back across a change of seats signed a second tree](roster-proof-not-judged.md)
+- [A damaged folder was deleted, though it held the last copy of an entry](damaged-last-copy-deleted.md)
+- [A last copy is erased or unread if its folder is unfinished or damaged](last-copies-erased-or-unread.md)
 - [A folder that was set aside at a start was taken for lost](set-aside-folder-taken-for-lost.md)
 - [A stolen key's claims halted the log for good](stolen-claims-outlast-the-thief.md)
 - [Two old disks of five lost confirmed entries](two-old-disks.md)
@@ -331,7 +336,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [With slow disks, candidates kept unseating each other](slow-syncs-elect-no-leader.md)
 - [With syncs of 450 ms or more, no new leader lasted](slow-syncs-halt-the-log.md)
 - [With syncs of 2 s, a log that had stopped might never resume](slow-syncs-never-resume.md)
-- [A 0.4.0 leader stored batches that upgraded replicas couldn't read (partly open)](old-leader-cuts-a-key-digest.md)
+- [A 0.4.0 leader stored batches that upgraded replicas couldn't read](old-leader-cuts-a-key-digest.md)
 - [`safe-to-stop` allowed the stop that halted the log](stale-safe-to-stop.md)
 - [`status` named a seat's old address after a restore](stale-seat-address.md)
 - [A leader whose port was closed led for ever](unreachable-leader.md)
@@ -408,7 +413,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A test in Chromium hung CI](browser-tests-hang.md)
 - [Browser tests that could lose a race with the extension](browser-tests-race-the-extension.md)
 - [The fault tester ran out of files in a mixed crowd](fault-tester-runs-out-of-files.md)
-- [Small bugs that the last testers saw, and that we didn't try to fix (open)](left-by-the-last-testers.md)
+- [Small bugs that the last testers saw, and that we didn't try to fix](left-by-the-last-testers.md)
 - [A test of a lying notary failed on a busy machine](liar-never-got-its-hello.md)
 - [The log's tests and other clusters took each other's ports](log-tests-take-each-others-ports.md)
 - [Tests that were loosened after they had failed](loosened-tests.md)

@@ -1,4 +1,6 @@
-# The folder of an abandoned restore halted a healthy log (open on new hosts)
+# The folder of an abandoned restore halted a healthy log
+
+What this page leaves open ended when each restore became a numbered epoch that the root signs. The test is now `a_host_from_an_abandoned_restore_is_turned_away_by_the_one_that_followed`.
 
 **Found by** a model that tested [the last fix for returning disks](returning-disks-undid-a-restore.md), which caused it. Two runs of two showed it.
 

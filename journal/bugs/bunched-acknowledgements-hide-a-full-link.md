@@ -1,4 +1,6 @@
-# Bunched acknowledgements hid a link that had slowed (partly open)
+# Bunched acknowledgements hid a link that had slowed
+
+[The link's window](../link-window.md) has since replaced this rule. The expected failure below now passes, as `weak_links_that_acknowledge_in_bunches_are_not_taken_for_a_full_link`.
 
 **Found by** a model that tested the operator's tools, on a real shaped link. No release had this bug.
 

@@ -1,5 +1,7 @@
 # The count of lost sessions was lost with a changed cookie, or a cancelled proof
 
+What this page leaves open was [fixed by `--budget`](count-lost-with-the-process.md).
+
 **Found by** a model that reviewed an earlier release. Any changed cookie started a new count. In Python and Kotlin, so
 did cancelling a proof after a handshake had failed ahead of its login.
 

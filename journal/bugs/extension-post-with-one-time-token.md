@@ -13,4 +13,4 @@ back. A GET with such a token works, and so does the command, where the borrower
 
 **Test.** "a response can't change a value in the POST that the bank's page made" in `web/test/hostile.test.ts` shows the
 rule that a fix would break.
-"known_issue: a POST with a one-time token can be proved" in `web/test/failures.test.ts` is expected to fail.
+`known_issue_a_post_with_a_one_time_token_can_be_proved` in `crates/cli/tests/prove/flow/mod.rs` is expected to fail.

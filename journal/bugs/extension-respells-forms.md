@@ -15,4 +15,4 @@ was seen to fail before the fix.
 **Still open.** A browser's parser loses some details, and such a form is still refused: `a=1&` in both browsers, Latin-1 in Chromium, and
 `flag&a=1` or `a=1&&b=2` in Firefox. The extension is given the same names and values as for another body, which a server may read differently.
 Accepting the form would send a POST that the bank's page may never have made, so nothing was changed.
-"known_issue: the bank's own form a=1& is known as the template's" in `web/test/failures.test.ts` shows it, beside a twin that passes.
+`known_issue_the_banks_own_form_is_known_though_it_ends_in_an_ampersand` in `crates/cli/tests/prove/flow/mod.rs` shows it, beside a twin that passes.

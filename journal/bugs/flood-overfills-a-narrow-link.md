@@ -57,5 +57,5 @@ at 40 Mbit/s. The ramp alone left stalls up to 60 Mbit/s.
 `bandwidth_mbit` avoids both.
 
 **Tests.** `a_floods_first_sessions_do_not_overfill_a_link_of_100_mbit`, `a_flood_does_not_stall_an_unsteady_link_of_60_mbit` and
-`a_noisy_total_shows_a_full_link_only_if_it_does_not_follow_the_crowd`. Expected to fail: `known_issue_a_flood_overfills_an_unstated_link_of_20_mbit`, which is all that is left
+`a_noisy_total_shows_a_full_link_only_if_it_does_not_follow_the_crowd`. Expected to fail: `known_issue_a_floods_first_sessions_overfill_a_narrow_link`, which is all that is left
 since [the queue](../queue.md) replaced those experiments and their tests.

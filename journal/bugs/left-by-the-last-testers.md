@@ -1,4 +1,6 @@
-# Small bugs that the last testers saw, and that we didn't try to fix (open)
+# Small bugs that the last testers saw, and that we didn't try to fix
+
+All three have since been fixed, the last with the test `an_offline_revocation_says_to_give_lenders_the_file_after_it_is_published`. The leads below were not followed.
 
 **Found by** models that tested our last fixes. None has a test.
 

@@ -1,5 +1,7 @@
 # A revocation list that was pasted into a description was skipped
 
+Both gaps below have since been closed: a file of revocation lists may hold only PEM items and remarks.
+
 **Found by** a model that tested the fix in [list-in-another-form-skipped](list-in-another-form-skipped.md).
 
 **How it showed.** A list's bare Base64, pasted into what `openssl crl -text` prints for another, wasn't read and was no error. And the

@@ -8,4 +8,6 @@
 
 **Fix.** A copy of the label is written first and renamed last, and the next start finishes the job.
 
-**Test.** `crates/log/src/store/tests/folders.rs`.
+**What the fix broke.** `--adopt` left that copy in place. If such a folder was chosen for a restore, each seat set it aside at its start and took the old label. Nothing was erased, but the restore failed. `--adopt` now removes it.
+
+**Tests.** `crates/log/src/store/tests/folders.rs`, and `a_copy_that_was_about_to_be_rewound_restores_the_log`.

@@ -6,4 +6,4 @@
 
 **Why it stays.** A mark for free markup needs a count of open elements in the reader, and a badge may well say "closed". A draft notes each such row among its samples.
 
-**Test.** `known_issue_a_row_with_a_badge_in_a_free_cell_is_refused`.
+**Test.** A free cell may now have a badge. `known_issue_a_badge_beside_a_held_text_is_refused` shows what is left.

@@ -1,5 +1,7 @@
 # Wrong clocks made a replica's date too early, or too late for good
 
+`log recover` now mends what this page says has no fix. The test is `recovering_a_proof_that_the_log_lost_unseen_moves_the_dates_of_former_replicas`.
+
 **Found by** a model that tested [the dated retirements](../dated-retirements.md), before any release had them.
 
 **How it showed.** A proof was made while the fleet's clocks were two hours ahead. After `log reset-time` its signers were retired, and the new

@@ -1,5 +1,7 @@
 # With syncs of 450 ms or more, no new leader lasted
 
+The halt at 2 s [has since been fixed](slow-syncs-never-resume.md).
+
 **Found by** a model that tested [the fix for slow elections](slow-syncs-elect-no-leader.md). The bug was older than that fix.
 
 **How it showed.** With 480 ms a sync, the log served until its leader was killed. Then each winner stepped down, for as long as the disks stayed slow.
@@ -30,5 +32,5 @@ in its place for longer. Those limits are unchanged.
 election took 4 to 12 s and up to 12 terms. And a log that commits nothing for 1.5 s counts as stalled, so with syncs of well over a second it can still halt. In the
 simulation, whose syncs vary by half, that begins at about 1 s. From 2 s a disk counts as hung. We tried no fix for either.
 
-**Tests.** `the_log_resumes_after_a_loss_though_every_sync_takes_most_of_a_second` and `known_issue_the_log_halts_while_every_sync_takes_two_seconds` in
+**Tests.** `the_log_resumes_after_a_loss_though_every_sync_takes_most_of_a_second` and `a_running_log_goes_on_though_syncs_take_two_seconds` in
 `tools/log-sim/tests/seeds.rs`, and the test in `crates/log/src/store/raft_log/pace.rs`.

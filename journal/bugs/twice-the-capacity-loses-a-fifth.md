@@ -6,4 +6,4 @@
 
 **Fix.** None was aimed at it. The longest retry hint has since grown from 12 s to 20 s, and we haven't measured a fleet of machines again.
 
-**Test.** None, since `fleet-sim` doesn't show it.
+**Test.** `known_issue_three_times_the_capacity_costs_over_a_twentieth_of_the_goodput` shows such a loss in `fleet-sim`, where greetings are its cause.

@@ -1,5 +1,7 @@
 # Two old disks of five lost confirmed entries
 
+[Waiting for every seat](../wait-for-every-seat.md) has since replaced this rule and its expected failure. An entry is now lost only if every holder is rolled back.
+
 **Found by** argument, and shown by a model that checked recorded histories: 8 of 31 returned attestations were lost. The
 leader and two others held them. The two went back to backups while the leader was down, and four replicas went on.
 

@@ -50,6 +50,6 @@ its coefficients anew, the two could cancel, and H + g would then show H.
   sessions, or its only one if a secret is guessable. That errs on the safe side.
 - No notary keeps back a round of towers, of a fold or of AES-256, or the outputs ahead of the last seed. Those have only the
   older test.
-- Nobody has reported taking out the guards of the last two rows to see their tests fail.
+- The tests of the last two rows were seen to fail without their guards only [later](reviewers-fixes-0.5.0.md#two-tests-of-the-engine).
 - The model holds in 7,227 states, and fails without any one of its four guards. But it assumes that an error which precedes
   its challenge is caught, and has no secrets and no count. It records the order, and proves nothing about the code.

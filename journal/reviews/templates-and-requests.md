@@ -22,6 +22,8 @@ Two fixes have a price. A list with `skip` words no longer reports a respelled v
 
 ## Left open
 
+The first was ended later by [a veil](../veiled-secrets.md). [The entry on requests](../own-requests.md) has the third and fourth.
+
 - A text of markup can guess at a secret that the page repeats. Requiring the blanked page to pass too would refuse borrowers whose cookie is one of the page's words, and wouldn't stop a guess that the filler fits.
 - A name's label can be spelled by a memo that no sample has. A mask that differs between the samples passes if the author's pattern allows it.
 - Nothing says which of a bank's own keys chooses the operation.

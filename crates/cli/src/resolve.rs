@@ -75,10 +75,9 @@ impl FromStr for HostPort {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (host, port) = text.rsplit_once(':').ok_or("expected HOST:PORT")?;
-        if host.is_empty() || host.contains(['/', ' ']) {
-            return Err("expected HOST:PORT");
-        }
+        let parts =
+            text.rsplit_once(':').filter(|(host, _)| !host.is_empty() && !text.contains(['/', ' ', ',']));
+        let (host, port) = parts.ok_or("expected HOST:PORT, just one, with no scheme or path")?;
         let port = port.parse().or(Err("the port must be a number up to 65535"))?;
         Ok(Self { host: unbracket(host).trim_end_matches('.').to_ascii_lowercase(), port })
     }
@@ -110,6 +109,16 @@ impl FromStr for Resolve {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_or_a_url_is_not_taken_for_a_host() {
+        for text in ["a.example:443,b.example:443", "https://a.example", "a.example:443/", "a.example"] {
+            assert!(text.parse::<HostPort>().unwrap_err().contains("HOST:PORT"), "{text}");
+        }
+        for text in ["a.example:443", "*.a.example:443", "[::1]:443"] {
+            assert_eq!(text.parse::<HostPort>().unwrap().to_string(), text);
+        }
+    }
 
     #[test]
     fn resolve_takes_curls_forms() {

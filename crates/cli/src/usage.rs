@@ -58,6 +58,9 @@ fn about_stray(word: &str, similar: &str) -> String {
         "-k" | "--insecure" => {
             format!("{word} isn't supported, since a proof rests on the certificate. Name its authority with --cacert")
         }
+        _ if word.trim().is_empty() => "a word is blank. A backslash that joins two lines must end its own, with no \
+                                        space or Windows line end after it"
+            .to_owned(),
         _ if word.starts_with('-') && is_name(word) => {
             let guess = if similar.is_empty() { String::new() } else { format!(" Did you mean {similar}?") };
             format!(

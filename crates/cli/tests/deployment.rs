@@ -261,3 +261,14 @@ fn a_relay_raises_its_limit_on_open_files() {
     let files: Vec<_> = files.split_whitespace().collect();
     assert_eq!(files[0], files[1]);
 }
+
+/// Only `--publish` dates a retirement, so the file that is signed offline isn't the last.
+#[test]
+fn an_offline_revocation_says_to_give_lenders_the_file_after_it_is_published() {
+    let temporary = tempfile::tempdir().unwrap();
+    let dir = temporary.path();
+    succeed(dir, INIT);
+    let said = blindnotary(dir, "revoke --dir fleet --name operator --retired --offline").stdout;
+    let (_, after_publishing) = said.split_once("revoke --publish").expect(&said);
+    assert!(after_publishing.contains("then give lenders the new trust.json"), "{said}");
+}

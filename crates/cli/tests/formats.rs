@@ -1,8 +1,10 @@
 //! Files that each release wrote, which every later release must open unchanged. No test here reads the clock.
 
+#[path = "formats/fleets.rs"]
+mod fleets;
 mod rig;
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::fs;
 
 use blindnotary_client::{Client, Config};
 use blindnotary_log::ReplicaConfig;
@@ -18,19 +20,9 @@ const TIME_MS: u64 = 1_799_108_951_685;
 const NAME: &str = "Hiro Lindqvist";
 const LENDER: &str = "--trust trust.json --cacert ca.pem --server harbor.test --inspect --bind loan-1042";
 
-/// A copy of the samples. Git doesn't keep a key's mode, and a key that others can read is refused.
-fn samples() -> TempDir {
-    let dir = copy("v1");
-    for key in ["root.key", "notary/identity.key", "replica/identity.key"] {
-        fs::set_permissions(dir.path().join(key), fs::Permissions::from_mode(0o600)).unwrap();
-    }
-    dir
-}
-
-fn copy(version: &str) -> TempDir {
+fn copy(sample: &str) -> TempDir {
     let dir = tempfile::tempdir().unwrap();
-    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(version);
-    testbed::copy_folder(&fixtures, dir.path()).unwrap();
+    testbed::copy_sample(sample, dir.path()).unwrap();
     dir
 }
 
@@ -48,7 +40,7 @@ fn trust(dir: &TempDir) -> Trust {
 
 #[test]
 fn the_proof_verifies_and_shows_what_it_did() {
-    let report = succeed(&samples(), &format!("verify page.proof {LENDER}"));
+    let report = succeed(&copy("v1"), &format!("verify page.proof {LENDER}"));
     let expected = json!({
         "genuine": true,
         "fresh_handshake": false,
@@ -72,7 +64,7 @@ fn the_proof_verifies_and_shows_what_it_did() {
 
 #[test]
 fn the_capture_gives_new_proofs() {
-    let dir = samples();
+    let dir = copy("v1");
     for reveal in ["/accounts/0/balance", "body", "response --show-credential visit"] {
         succeed(&dir, &format!("disclose page.capture --reveal {reveal} -o new.proof"));
         let report = succeed(&dir, &format!("verify new.proof {LENDER} --get /accounts/0/balance"));
@@ -83,7 +75,7 @@ fn the_capture_gives_new_proofs() {
 
 #[test]
 fn the_trust_file_and_the_borrowers_settings_load() {
-    let dir = samples();
+    let dir = copy("v1");
     let trust = trust(&dir);
     let revoked: Vec<_> = trust.revocations().iter().map(|it| (it.name.as_str(), it.scope)).collect();
     assert_eq!(revoked, [("notary-1", Scope::FromIndex(0))]);
@@ -96,7 +88,7 @@ fn the_trust_file_and_the_borrowers_settings_load() {
 
 #[test]
 fn the_nodes_settings_and_credentials_load() {
-    let dir = samples();
+    let dir = copy("v1");
     let root = trust(&dir).root();
     let fleet = FleetDir::load(dir.path()).unwrap();
     let notary = NotaryConfig::load(&dir.path().join("notary/node.toml")).unwrap();
@@ -116,7 +108,7 @@ fn the_nodes_settings_and_credentials_load() {
 
 #[test]
 fn the_root_key_still_enrolls_members() {
-    let dir = samples();
+    let dir = copy("v1");
     succeed(&dir, "enroll --dir . --role operator --name bo");
     let operator = Credentials::load(&dir.path().join("nodes/bo"), Role::Operator).unwrap();
     assert_eq!(operator.root(), trust(&dir).root());

@@ -115,9 +115,11 @@ pub fn remedy(status: u16) -> Option<(Advice, &'static str)> {
     Some(match status {
         200..=299 => return None,
         304 => (Advice::FixInput, "send the request without the If-None-Match and If-Modified-Since headers"),
-        300..=399 => {
-            (Advice::LogInAgain, "if the login has expired, log in again; otherwise -L follows the redirect")
-        }
+        300..=399 => (
+            Advice::LogInAgain,
+            "if the login has expired, log in again; otherwise ask for the address that it redirects to, as -L does \
+             without a template",
+        ),
         401 | 403 | 419 | 440 => {
             (Advice::LogInAgain, "the login may have expired, or the server may want a browser's headers")
         }

@@ -123,8 +123,8 @@ impl<P: Platform> Client<P> {
         self.on_progress_by_session(move |_, progress| observer(progress))
     }
 
-    /// Like [`on_progress`](Self::on_progress), but names the session of each set-up, handshake, request and proof.
-    /// A template may run several at once.
+    /// Like [`on_progress`](Self::on_progress), but names the session of each set-up, handshake, request,
+    /// commitment and proof. A template may run several at once.
     pub fn on_progress_by_session(
         mut self,
         observer: impl Fn(Option<blindnotary_trust::SessionId>, &Progress<'_>) + Send + Sync + 'static,

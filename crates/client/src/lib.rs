@@ -62,5 +62,5 @@ pub use request::{MAX_REQUEST, Request};
 pub use server::Target;
 pub use template::{
     ALLOW_BODIES, ALLOW_READS, DraftOptions, Drafted, Login, LoginPart, Needs, Preview, TemplateOptions,
-    TriedRequest, check_sending, draft_template, login_parts, try_template,
+    TriedRequest, check_sending, draft_template, login_parts, try_template, vet_template,
 };

@@ -46,13 +46,12 @@ pub fn draft<'p>(
     let search = |pointer: &Pointer| {
         let cells =
             rows[0].iter().enumerate().flat_map(|(row, _)| (0..width).map(move |column| (row, column)));
-        let found = cells.filter_map(|(row, column)| {
-            let at = pointer.find_in(&rows[0][row][column])?;
-            let context = shortened(&rows[0][row].join(" "));
-            Some(Occurrence {
+        let found = cells.flat_map(|(row, column)| {
+            let line = rows[0][row];
+            pointer.find_in(&line[column]).into_iter().map(move |at| Occurrence {
                 path: vec![row, column],
                 column: format!("column {}", column + 1),
-                context,
+                context: shortened(&line.join(" ")),
                 at,
             })
         });

@@ -143,17 +143,29 @@ impl<'a> Interview<'a> {
         }
     }
 
+    /// What the author calls this request's value `name`.
+    pub fn full_name(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
     pub fn is_held(&self, name: &str) -> bool {
-        self.answers.hold.contains_key(&format!("{}{name}", self.prefix))
+        self.answers.hold.contains_key(&self.full_name(name))
     }
 
     /// Whether the author has freed this value by its own name.
     pub fn is_freed(&self, name: &str) -> bool {
-        self.answers.free.contains(&format!("{}{name}", self.prefix))
+        self.answers.free.contains(&self.full_name(name))
+    }
+
+    /// Notes that the value `name` is held whatever the author says.
+    pub fn overrule(&mut self, name: &str, cause: &str) {
+        let name = self.full_name(name);
+        self.notes.push(format!("The value {name:?} is held and can't be free, since {cause}."));
+        self.used.insert(name);
     }
 
     pub fn decide(&mut self, beside: Beside) -> Result<Decision> {
-        let name = format!("{}{}", self.prefix, beside.name);
+        let name = self.full_name(&beside.name);
         self.used.insert(name.clone());
         let is_freed = self.answers.free.contains(&name);
         match self.answers.hold.get(&name) {

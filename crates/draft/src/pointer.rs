@@ -1,6 +1,6 @@
 //! The values that an author points at, and which of a page's equal texts each one means.
 
-use std::ops::Range;
+use std::{cmp::Reverse, ops::Range, slice};
 
 use crate::{Error, Result, interview::Interview};
 
@@ -49,8 +49,8 @@ pub struct Occurrence<T> {
 pub type Located<'p, T> = (&'p Pointer, Occurrence<T>);
 
 impl Pointer {
-    /// Where `text` has the value, other than as a part of a word or a number. Any space stands for any other.
-    pub(crate) fn find_in(&self, text: &str) -> Option<Range<usize>> {
+    /// Each place where `text` has the value, other than as a part of a word or a number. Any space stands for any other.
+    pub(crate) fn find_in(&self, text: &str) -> Vec<Range<usize>> {
         let goes_on =
             |edge: Option<char>, mut beyond: Box<dyn Iterator<Item = char> + '_>| match beyond.next() {
                 Some('.' | ',') => {
@@ -58,14 +58,15 @@ impl Pointer {
                 }
                 next => [edge, next].iter().all(|it| it.is_some_and(|c| c.is_ascii_alphanumeric())),
             };
-        text.char_indices().find_map(|(start, _)| {
+        let places = text.char_indices().filter_map(|(start, _)| {
             let rest = self.text.chars().try_fold(&text[start..], |rest, wanted| {
                 rest.strip_prefix(|c: char| c == wanted || c.is_whitespace() && wanted.is_whitespace())
             })?;
             let is_part = goes_on(self.text.chars().next(), Box::new(text[..start].chars().rev()))
                 || goes_on(self.text.chars().last(), Box::new(rest.chars()));
             (!is_part).then_some(start..text.len() - rest.len())
-        })
+        });
+        places.collect()
     }
 
     /// The error for a value that no page has.
@@ -100,36 +101,72 @@ pub fn locate<'p, T>(
         return Err(pointer.missing());
     }
     found.sort_by_key(|(pointer, places)| (pointer.belongs_to_row(interview), places.len()));
-    let count = found.len();
     let mut located: Vec<Located<T>> = Vec::new();
-    for (pointer, mut places) in found {
+    let mut found = found.into_iter();
+    while let Some((pointer, places)) = found.next() {
         let columns = Vec::from_iter(places.iter().map(|it| it.column.clone()));
-        let belongs_to_row = pointer.belongs_to_row(interview);
-        let nearness = |it: &Occurrence<T>| located.iter().map(|(_, other)| shared_steps(it, other)).max();
-        if belongs_to_row {
-            let nearest = places.iter().map(nearness).max().flatten();
-            places.retain(|it| nearness(it) == nearest);
-        }
-        // An id that every row repeats means the row of the other fields.
-        if pointer.kind == Kind::Id {
-            places.sort_by_cached_key(|it| (it.column.clone(), std::cmp::Reverse(nearness(it))));
-            places.dedup_by(|later, first| later.column == first.column && nearness(later) < nearness(first));
-        }
-        // A bank may shuffle its rows between two runs.
-        places.sort_by(|one, other| (&one.column, &one.context).cmp(&(&other.column, &other.context)));
-        places.dedup_by(|one, other| {
-            one.column == other.column && (belongs_to_row || one.context == other.context)
-        });
-        let options = places.iter().map(|it| format!("{}, in: {}", it.column, it.context)).collect();
+        let others = located.iter().map(|it| slice::from_ref(&it.1));
+        let others = Vec::from_iter(others.chain(found.as_slice().iter().map(|it| &it.1[..])));
+        let mut places = alternatives(interview, pointer, places, &others);
         let text = format!("The page has {:?} in several places. Which is {}?", pointer.text, pointer.name);
-        let chosen = interview.choose(format!("{}.where", pointer.name), text, options)?;
-        let is_repeated = |index: usize| columns.iter().filter(|it| **it == places[index].column).count() > 1;
-        if pointer.kind == Kind::Id && chosen.is_some_and(is_repeated) {
+        let chosen = interview.choose(format!("{}.where", pointer.name), text, options(&places))?;
+        // One question at a time, since its answer changes the next one's choices and their numbers.
+        let Some(place) = chosen.map(|index| places.swap_remove(index)) else { return Ok(None) };
+        if pointer.kind == Kind::Id && columns.iter().filter(|it| **it == place.column).count() > 1 {
             interview.repeated.insert(pointer.name.clone());
         }
-        located.extend(chosen.map(|index| (pointer, places.swap_remove(index))));
+        located.push((pointer, place));
     }
-    Ok((located.len() == count).then_some(located))
+    Ok(Some(located))
+}
+
+/// Those of a pointer's `places` that the author must choose from. `others` has where each other field may be.
+///
+/// Rows often repeat a value, such as their owner's name. A place is dropped if one that reads alike is nearer to some
+/// other field and further from none, so that all end up in one row. Nearness never chooses between columns, since
+/// one may be a memo that a customer writes, and a tie is always the author's to break.
+fn alternatives<T>(
+    interview: &Interview,
+    pointer: &Pointer,
+    places: Vec<Occurrence<T>>,
+    others: &[&[Occurrence<T>]],
+) -> Vec<Occurrence<T>> {
+    let nearness = |it: &Occurrence<T>| -> Vec<usize> {
+        others.iter().filter_map(|places| places.iter().map(|other| shared_steps(it, other)).max()).collect()
+    };
+    let is_of_any_row = pointer.belongs_to_row(interview) || pointer.kind == Kind::Id;
+    let mut places = Vec::from_iter(places.into_iter().map(|it| (nearness(&it), it)));
+    places.sort_by_key(|(near, _)| Reverse(near.iter().sum::<usize>()));
+    let mut kept: Vec<(Vec<usize>, Occurrence<T>)> = Vec::new();
+    for (near, place) in places {
+        let is_better = |(other_near, other): &(Vec<usize>, Occurrence<T>)| {
+            let reads_alike =
+                other.column == place.column && (is_of_any_row || other.context == place.context);
+            reads_alike
+                && *other_near != near
+                && other_near.iter().zip(&near).all(|(other, own)| other >= own)
+        };
+        if !kept.iter().any(is_better) {
+            kept.push((near, place));
+        }
+    }
+    let mut places = Vec::from_iter(kept.into_iter().map(|it| it.1));
+    // A bank may shuffle its rows between two runs.
+    places.sort_by(|one, other| {
+        (&one.column, &one.context, &one.path).cmp(&(&other.column, &other.context, &other.path))
+    });
+    places
+}
+
+/// Each of the sorted `places` in words. Those that read alike are numbered.
+fn options<T>(places: &[Occurrence<T>]) -> Vec<String> {
+    let mut texts = Vec::from_iter(places.iter().map(|it| format!("{}, in: {}", it.column, it.context)));
+    for alike in texts.chunk_by_mut(String::eq).filter(|alike| alike.len() > 1) {
+        (1..)
+            .zip(alike)
+            .for_each(|(number, text)| *text += &format!(" (number {number} in the page's order)"));
+    }
+    texts
 }
 
 fn shared_steps<T>(one: &Occurrence<T>, other: &Occurrence<T>) -> usize {

@@ -1,6 +1,6 @@
 //! Which asks may be run, and whom they may have dialled.
 
-use blindnotary_client::{Config, Error, Party};
+use blindnotary_client::{Config, Error, Party, vet_template};
 use blindnotary_template::Template;
 use blindnotary_trust::{self as trust, OtherFleet, PublicKey, Trust};
 use public_suffix::{DEFAULT_PROVIDER, EffectiveTLDProvider};
@@ -113,12 +113,7 @@ impl Accepted {
         let login =
             login.ok_or_else(|| refused("template", "the template has no https address under `login`"))?;
         let mut sites = Vec::from_iter(site_at(login.as_str()));
-        let signed_site = || template.with_values(&[]).ok().and_then(|it| site_at(it.login()?));
-        if template.requests().iter().any(|it| it.has_lenders_host())
-            && signed_site().as_ref() != sites.first()
-        {
-            return Err(refused("template", "the template's signature doesn't cover the site of its login"));
-        }
+        vet_template(&template).map_err(|error| refused("template", error.to_string()))?;
         for request in template.all_requests() {
             // The client would refuse it too, but only after the borrower had logged in.
             let is_shown_login = |name: &&str| template.hole(name).shown && request.may_log_in_with(name);
@@ -134,12 +129,6 @@ impl Accepted {
                 return Err(refused("template", problem));
             }
             let site = site_of(host).to_owned();
-            if request.has_lenders_host() && site == host {
-                return Err(refused(
-                    "template",
-                    format!("the template's signature doesn't cover the site {site}"),
-                ));
-            }
             if !sites.contains(&site) {
                 sites.push(site);
             }

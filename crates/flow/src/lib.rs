@@ -25,6 +25,7 @@ mod guarded;
 mod host;
 mod login;
 mod machine;
+mod old_counts;
 mod screen;
 mod screens;
 #[cfg(test)]

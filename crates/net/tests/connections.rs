@@ -105,3 +105,17 @@ fn a_key_on_disk_is_private_and_never_overwritten() {
     std::fs::set_permissions(&key, PermissionsExt::from_mode(0o644)).unwrap();
     assert!(Credentials::load(dir.path(), Role::Notary).is_err());
 }
+
+#[test]
+fn a_key_may_be_behind_a_link_and_readable_by_its_group() {
+    let dir = tempfile::tempdir().unwrap();
+    let saved = node(&Fleet::new(), Role::Notary);
+    saved.save(dir.path()).unwrap();
+    let [key, mounted] = [Credentials::KEY_FILE, "mounted"].map(|name| dir.path().join(name));
+    std::fs::rename(&key, &mounted).unwrap();
+    std::os::unix::fs::symlink(&mounted, key).unwrap();
+    for (mode, is_private) in [(0o440, true), (0o444, false)] {
+        std::fs::set_permissions(&mounted, PermissionsExt::from_mode(mode)).unwrap();
+        assert_eq!(Credentials::load(dir.path(), Role::Notary).is_ok(), is_private);
+    }
+}

@@ -60,7 +60,7 @@ pub use blindnotary_trust::Trust;
 pub use blindnotary_zk::relation::HeadStart;
 pub use capture::{Capture, Kept, TemplateCapture};
 pub use completeness::{Completeness, completeness, completeness_of_each, retry_after};
-pub use consent::{ConsentItem, ConsentKind, has_code};
+pub use consent::{CODE_LEN, ConsentItem, ConsentKind, has_code};
 pub use contents::Contents;
 pub use draft::{
     Checked, Draft,

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use jiff::civil::Date;
 
 use crate::escapes::forms;
-use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Take, Word};
-use crate::like::IdPattern;
+use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Word};
 
 const IN_ONE_ROW: &str = ", in one row";
 
@@ -27,8 +26,6 @@ pub struct Declared {
     pub is_picked: bool,
     /// Whether its type is `id`.
     pub is_id: bool,
-    /// Whether its `pattern` tells some letters or digits of an id from others, and so could hold a guess.
-    pub is_spelled: bool,
     /// For an amount, the decimals in whose last a [`Value::Amount`](crate::Value::Amount) counts.
     pub decimals: u8,
     /// Its tests by their keys, such as `at_least` or `take`, each with its bound or its words.
@@ -58,7 +55,8 @@ impl Shape {
             let (kind, decimals, tests) = tests(field);
             let claims = Vec::from_iter(tests.iter().map(|test| test.2.as_str())).join(" and ");
             let claims = if claims.is_empty() { "is there" } else { &claims };
-            let rows = list.map(|list| self.rows(list)).or(field.is_picked.then(|| IN_ONE_ROW.to_owned()));
+            let rows =
+                list.map(|list| self.rows(list, field)).or(field.is_picked.then(|| IN_ONE_ROW.to_owned()));
             let rows = rows.unwrap_or_default();
             Declared {
                 sentence: format!("{} {claims}{rows}", field.name),
@@ -69,7 +67,6 @@ impl Shape {
                 in_list: list.is_some(),
                 is_picked: field.is_picked,
                 is_id: matches!(field.kind, Kind::Id),
-                is_spelled: field.pattern.as_ref().is_some_and(IdPattern::spells),
                 decimals,
                 tests: tests.into_iter().map(|(key, values, _)| (key, values)).collect(),
             }
@@ -123,11 +120,11 @@ impl Shape {
         self.requests[request].cursor.as_ref().is_some_and(|cursor| cursor.is_proved)
     }
 
-    fn rows(&self, list: &List) -> String {
+    fn rows(&self, list: &List, field: &Field) -> String {
         let List { least, most, .. } = list;
-        let rows = match list.take {
-            Take::All(_) => format!(", in all rows, which are {least} to {most}"),
-            _ if *most == 1 => return IN_ONE_ROW.to_owned(),
+        let rows = match (least, most) {
+            _ if !field.is_picked => format!(", in all rows, which are {least} to {most}"),
+            (1, 1) => return IN_ONE_ROW.to_owned(),
             _ => format!(", in {least} to {most} rows"),
         };
         rows + &list

@@ -123,6 +123,13 @@ pub enum Fault {
     Nesting,
     #[error("the page has something else here")]
     Differs,
+    #[error(
+        "the container of a list of `all` has a tag or a text outside its rows: declare it in `skip`, or end \
+         `inside` with the rows' parent"
+    )]
+    Stray,
+    #[error("a list of `all` may have rows here, in an ancestor or a table that only another unit names")]
+    Covered,
     #[error("the page lacks this")]
     Missing,
     #[error("the page has this twice")]
@@ -149,4 +156,6 @@ pub enum Fault {
     Cursor,
     #[error("the page's new keys, classes or words are too many or too long to name")]
     TooManyNames,
+    #[error("the page has one of the borrower's secrets here")]
+    Secret { secret: usize, is_shown: bool },
 }

@@ -10,6 +10,7 @@ use crate::head::Head;
 use crate::like::{AmountLike, DateLike, IdPattern, Piece};
 use crate::markup::csv::Csv;
 use crate::markup::language::Markup;
+use crate::veil::Veil;
 
 /// The pages' part of a template: a skeleton of each request's page, and its fields' types and tests.
 #[derive(Clone, Debug)]
@@ -24,6 +25,8 @@ pub struct Shape {
     pub(crate) text: Arc<serde_json::Value>,
     /// Whether the interpreter compares values of JSON and headers with their constants.
     pub(crate) has_tests: bool,
+    /// What the interpreter must not read. Only a prover has any.
+    pub(crate) veil: Veil,
 }
 
 impl Shape {

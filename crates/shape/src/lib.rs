@@ -49,6 +49,7 @@ mod layout;
 mod like;
 pub mod markup;
 mod parse;
+mod veil;
 
 pub use blindnotary_zk::relation::reading::{MAX_TEXT, Pick};
 
@@ -61,6 +62,8 @@ pub use self::head::{Header, public_headers};
 pub use self::interpret::{Fields, Found, Peek, Value};
 pub use self::language::Shape;
 pub use self::layout::Confirmed;
+pub use self::like::tells_letters_apart;
+pub use self::veil::{Secrets, Veiled};
 
 /// The most bytes of a shape's own text.
 pub const MAX_SHAPE: usize = 1 << 16;

@@ -70,6 +70,11 @@ impl Alphabet {
         (0..=u8::MAX).filter(|&byte| self.contains(byte)).collect()
     }
 
+    /// Whether it has only some characters of a kind, such as some digits. It could then hold a guess at a value.
+    pub fn tells_letters_apart(self) -> bool {
+        blindnotary_shape::tells_letters_apart(|c| self.contains(c as u8))
+    }
+
     /// Whether it has every byte of `text`.
     pub fn spells(self, text: &[u8]) -> bool {
         text.iter().all(|&byte| self.contains(byte))

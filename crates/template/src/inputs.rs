@@ -60,6 +60,12 @@ impl Template {
         &self.inputs
     }
 
+    /// The hosts of which the lender supplies a part: those of requests, and of the login's addresses.
+    pub fn lenders_hosts(&self) -> impl Iterator<Item = &str> {
+        let requests = self.requests.iter().filter(|request| request.has_lenders_host).map(|it| &it.url);
+        requests.chain(&self.lenders_logins).map(|url| url.host())
+    }
+
     /// This template for one application, with these names and values for its inputs. Its signature still holds,
     /// and its hash is another.
     pub fn with_values(&self, values: &[(String, String)]) -> std::result::Result<Self, Mistakes> {

@@ -171,6 +171,11 @@ impl Request {
         &self.own_keys
     }
 
+    /// Each entry of `optional_cookies`, with the characters that its values may have.
+    pub fn cookie_alphabets(&self) -> impl Iterator<Item = (&str, Alphabet)> {
+        self.optional_cookies.iter().map(|(entry, alphabet)| (entry.as_str(), *alphabet))
+    }
+
     /// Whether the lender supplies a part of its host for each application, so that no signature vouches for that.
     pub fn has_lenders_host(&self) -> bool {
         self.has_lenders_host

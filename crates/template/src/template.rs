@@ -32,6 +32,8 @@ pub struct Template {
     pub(crate) title: Option<String>,
     pub(crate) login: Option<String>,
     pub(crate) login_posts: Vec<Url>,
+    /// See [`Template::lenders_hosts`].
+    pub(crate) lenders_logins: Vec<Url>,
     pub(crate) max_age: MaxAge,
     pub(crate) link: Option<String>,
     pub(crate) link_by_login: bool,

@@ -302,3 +302,13 @@ fn a_share_in_another_group_of_low_order_or_on_the_twist_and_a_huge_cookie_are_r
     let request = retry(&messages[0], &extension(44, &sized(2, &[1; 16_000])));
     assert!(matches!(hello().0.read(&record(&request), &mut Vec::new()), Err(Error::TooLarge { .. })));
 }
+
+#[test]
+#[should_panic(expected = "it got as far as")]
+fn known_issue_encrypted_extensions_cannot_carry_one_that_belongs_in_a_hello() {
+    let session = Session::new("");
+    let mut messages = session.messages();
+    messages[2] = [vec![8], sized(3, &sized(2, &extension(43, &[3, 4])))].concat();
+    let error = session.verify(&messages.concat()).unwrap_err();
+    assert!(matches!(error, Error::Violation(_)), "it got as far as {error:?}");
+}

@@ -96,6 +96,7 @@ fn main() -> Result<ExitCode> {
                 home: from,
             };
             let load = Load::start(target, start_banks(banks)?, &workload, &out)?;
+            load.send_borrowers();
             crowd.into_iter().for_each(|size| load.crowd(size));
             let wait =
                 async { tokio::time::timeout(Duration::from_secs(seconds), tokio::signal::ctrl_c()).await };

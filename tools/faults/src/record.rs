@@ -37,6 +37,9 @@ pub struct History {
     /// The borrowers' side.
     #[serde(rename = "errands")]
     pub jobs: Vec<Job>,
+    /// The session and the log index of each proof that the previous release made.
+    #[serde(default)]
+    pub old_proofs: Vec<(SessionId, u64)>,
     /// Entries offered straight to the log, in a notary's name.
     pub appends: Vec<Append>,
     /// What replicas said when asked, oldest first for each seat.
@@ -193,9 +196,12 @@ pub struct Call {
     pub requested_at: Option<Ms>,
     /// Whether it did.
     pub requested: bool,
+    /// Whether only the commitment can come next: the request has left, or was kept from a relay that was lost.
+    #[serde(skip)]
+    pub commitment_due: bool,
     /// The whole commitment.
     pub committed: Option<Ms>,
-    /// The notary's first protocol bytes after the request left. Its share is all that it has left to send.
+    /// The notary's first protocol bytes once the commitment was due. Its share is all that it has left to send.
     pub released: Option<Ms>,
     /// Whether the borrower decrypted the page.
     pub decrypted: bool,

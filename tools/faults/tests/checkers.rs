@@ -96,6 +96,10 @@ const SAVED: &[Doctoring] = &[
         let index = finished(record).attested.as_ref().unwrap().entry.index;
         record.dumps[1].truncate(index as usize);
     }),
+    ("lost the previous release's attestation", |record| {
+        let Outcome::Proved { session, index } = proved(record).outcome else { unreachable!() };
+        record.history.old_proofs.push((session, index + 1));
+    }),
     ("seat 0 lost the commitment", |record| {
         record.history.appends.iter_mut().find(|append| append.receipt.is_some()).unwrap().digest.push('0');
     }),

@@ -32,6 +32,8 @@ pub struct Style {
     pub status: Option<u16>,
     /// Send this 1xx status first.
     pub interim: Option<u16>,
+    /// Send a stray line break before the status line.
+    pub blank_line: bool,
     /// Bytes of plaintext in a record.
     pub record: NonZeroUsize,
     /// Milliseconds before the first byte.
@@ -68,6 +70,7 @@ impl Default for Style {
             gzip: false,
             status: None,
             interim: None,
+            blank_line: false,
             record: FULL_RECORD,
             delay_ms: 0,
             pause_ms: 0,
@@ -199,6 +202,7 @@ impl Style {
             _ => format!("HTTP/1.1 {status} Early Hints\r\nLink: </logo.svg>; rel=preload\r\n"),
         });
         let lines = [
+            self.blank_line.then(String::new),
             interim,
             Some(format!("HTTP/1.1 {} {}", page.status, page.reason)),
             Some("Server: harbor\r\nCache-Control: no-store".into()),

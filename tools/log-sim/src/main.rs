@@ -8,6 +8,7 @@
 //! | `rollbacks` | rolls back any disks, and checks the recovery rule itself |
 //! | `rosters`, `reseats` | change the number of seats, and check that rule across a change |
 //! | `regions`, `pause` | measure receipts across regions, and how long they stop when the leader is lost |
+//! | `early_outage` | cuts the power of a log that is just being founded |
 //! | `promises`, `late_status` | what must hold, and a check of the observer that records it |
 //! | `world`, `network`, `disk`, `system_calls` | the simulated machines |
 //! | `batch` | runs many seeds, each in a process of its own |
@@ -21,6 +22,7 @@ mod conversion;
 mod copies;
 mod damage;
 mod disk;
+mod early_outage;
 mod faults;
 mod fleet;
 mod late_status;
@@ -98,6 +100,11 @@ enum Command {
     },
     /// Show what the observer makes of a status that comes late, without a restart and with one
     LateStatus,
+    /// Show which seats a new log waits for after an outage
+    EarlyOutage {
+        /// The ms from its first leader to the outage
+        after: u64,
+    },
     /// Measure how long receipts stop after a loss, with five replicas in those regions. Times are in ms from the loss
     Pause {
         loss: pause::Loss,
@@ -160,6 +167,9 @@ fn main() -> Result<()> {
             simulate(seed, 2, log, move |folder| pause::measure(folder, loss, lasts, distance, sync))
         }
         Command::LateStatus => simulate(0, 2, None, late_status::observe),
+        Command::EarlyOutage { after } => {
+            simulate(0, 2, None, move |folder| early_outage::observe(folder, after))
+        }
         Command::Regions { sites, seed } => simulate(seed, 1, None, |folder| {
             regions::measure(folder, sites.into_iter().map(usize::from).collect())
         }),
@@ -178,8 +188,10 @@ fn simulate<F: Future<Output = String> + Send + 'static>(
     FOLDER.get_or_init(|| folder.clone());
     let filter = log.unwrap_or_default();
     let errors = Targets::new().with_target("blindnotary_log", Level::ERROR);
+    let elections = Targets::new().with_target(pause::ELECTIONS_TARGET, Level::INFO);
     let subscriber = tracing_subscriber::registry()
         .with(Lines(|line| println!("{} {line}", world::stamp())).with_filter(filter))
+        .with(Lines(pause::note_election).with_filter(elections))
         .with(Lines(complain).with_filter(errors));
     tracing::subscriber::set_global_default(subscriber)?;
     std::panic::set_hook(Box::new(|panic| broken(Promise::Sound, panic.to_string().replace('\n', " "))));

@@ -1,9 +1,10 @@
 //! Measures where the time goes between the loss of the leader and the next receipts.
 
-use std::{path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use blindnotary_log::{State, Status};
 use futures::future::{join_all, select_all};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
@@ -18,6 +19,18 @@ use crate::{
 const SETTLING_MS: u64 = 12_000;
 const WATCHED_MS: u64 = 4500;
 const OUTAGE_MS: u64 = 3000;
+/// The module of openraft that logs each candidacy.
+pub const ELECTIONS_TARGET: &str = "openraft::engine::engine_impl";
+
+/// Every term in which a replica has stood for election.
+static ELECTIONS: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+
+/// Takes each line that [`ELECTIONS_TARGET`] logs, since polling could miss an election. If openraft's wording changes,
+/// [`measure`] finds no election at all, and panics.
+pub fn note_election(line: String) {
+    let term = line.split_once("new candidate: {<T").and_then(|(_, vote)| vote.split_once('-'));
+    ELECTIONS.lock().extend(term.map(|(term, _)| term.parse::<u64>().expect("a vote starts with its term")));
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Loss {
@@ -77,9 +90,11 @@ pub async fn measure(
     }
     let lost_ms = now_ms();
     if loss == Loss::Outage {
-        // The log resumes at a term from the clocks, and elections count from the first replica's.
+        // The log resumes at a term from the clocks, which is no election. One may have begun before any status shows it.
         let resumed = select_all(seats.iter().map(|seat| Box::pin(fleet.term_after(seat, first_term))));
-        first_term = resumed.await.0.unwrap_or(first_term);
+        let seen = resumed.await.0.unwrap_or(first_term);
+        let stood = ELECTIONS.lock().range(first_term + 1..).next().copied();
+        first_term = stood.map_or(seen, |term| seen.min(term - 1));
     }
     let first = async |wanted: fn(&Status) -> bool| {
         let wanted = |status: &Status| status.term > first_term && wanted(status);
@@ -88,7 +103,9 @@ pub async fn measure(
     };
     let (stands, leads, ()) =
         tokio::join!(first(|_| true), first(|status| status.state == State::Leader), wait_ms(WATCHED_MS));
-    let terms = term().await - first_term;
+    // A candidate may have stood unheard.
+    let last_term = term().await.max(*ELECTIONS.lock().last().expect("the first leader was elected"));
+    let terms = last_term - first_term;
     let (mut receipts, mut longest) = (0, 0);
     for (_, finished) in notaries {
         let finished = finished.lock();

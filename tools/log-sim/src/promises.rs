@@ -68,7 +68,23 @@ pub struct History {
     trees: BTreeMap<u64, Digest>,
     pub attestations: Vec<Attestation>,
     /// Every tree that a quorum signed, in this history or an earlier one, by its origin's prefix and its size.
-    pub signed: BTreeMap<(String, u64), Digest>,
+    signed: BTreeMap<(String, u64), Digest>,
+    /// The trees of the history that has just ended, by size.
+    ended: BTreeMap<u64, Digest>,
+}
+
+/// The tree of each prefix of a log, from that of one entry on.
+fn prefixes(log: &[Entry]) -> impl Iterator<Item = Checkpoint> {
+    // The roots of the complete subtrees so far, largest first.
+    let mut peaks: Vec<Hash> = Vec::new();
+    (1u64..).zip(log).map(move |(size, entry)| {
+        let join = |right, left: &Hash| node_hash(*left, right);
+        let joined = peaks.split_off(peaks.len() - size.trailing_zeros() as usize);
+        let last = joined.iter().rfold(record_hash(&entry.to_leaf()), join);
+        let Hash(root) = peaks.iter().rfold(last, join);
+        peaks.push(last);
+        Checkpoint { size, root }
+    })
 }
 
 fn promise_of(entry: &Entry) -> Promise {
@@ -78,7 +94,14 @@ fn promise_of(entry: &Entry) -> Promise {
 impl History {
     /// Forgets all that a loss may take.
     pub fn begin_anew(&mut self) {
-        *self = Self { signed: std::mem::take(&mut self.signed), ..Self::default() };
+        let Self { signed, trees, .. } = std::mem::take(self);
+        *self = Self { signed, ended: trees, ..Self::default() };
+    }
+
+    /// Lets an origin sign other trees in place of those that the last history had, and none of these `logs` has.
+    pub fn forget_lost_trees<'a>(&mut self, logs: impl Iterator<Item = &'a [Entry]>) {
+        let held: BTreeSet<_> = logs.flat_map(prefixes).map(|tree| tree.root).collect();
+        self.signed.retain(|(_, size), root| held.contains(root) || self.ended.get(size) != Some(root));
     }
 
     fn signed_tree(&mut self, origin: Origin, tree @ Checkpoint { size, root }: Checkpoint) {
@@ -141,18 +164,11 @@ impl History {
             }
         }
         let mut committed = BTreeSet::new();
-        // The roots of the complete subtrees so far, largest first.
-        let mut peaks: Vec<Hash> = Vec::new();
-        for (size, entry) in (1u64..).zip(log) {
+        for (Checkpoint { size, root }, entry) in prefixes(log).zip(log) {
             if matches!(entry, Entry::Commitment { session, .. } if !committed.insert(*session)) {
                 broken(Promise::OneDigest, "the log holds two commitments of one session");
             }
-            let joined = peaks.split_off(peaks.len() - size.trailing_zeros() as usize);
-            peaks.push(
-                joined.into_iter().rfold(record_hash(&entry.to_leaf()), |right, left| node_hash(left, right)),
-            );
-            let root = peaks.iter().copied().rev().reduce(|right, left| node_hash(left, right));
-            if self.trees.get(&size).is_some_and(|shown| Some(Hash(*shown)) != root) {
+            if self.trees.get(&size).is_some_and(|shown| *shown != root) {
                 broken(
                     Promise::OneOrder,
                     format_args!("a tree of {size} entries was shown that the log lacks"),

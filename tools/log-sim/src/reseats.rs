@@ -127,9 +127,11 @@ pub async fn roll_back(run: &mut Run) -> Option<()> {
     }
     added.iter().for_each(Seat::start);
     run.until("every seat has caught up", || fleet.seats[..count].iter().all(Seat::has_caught_up)).await;
-    restore_if_stopped(run, count).await;
+    let is_restored = restore_if_stopped(run, count).await.is_some();
     run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
-    run.forget_signed_trees();
+    if !is_restored {
+        run.forget_lost_trees(held.iter());
+    }
     run.expect(due);
     fleet.commit_seats().await;
     fleet.retire_seats().await;

@@ -90,7 +90,9 @@ pub async fn go_forward(run: &mut Run) -> Option<()> {
     let later = backups()?;
     seats.iter().zip(earlier).for_each(|(seat, backup)| seat.put_back(&backup));
     run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
-    run.forget_signed_trees();
+    let disks =
+        join_all(seats.iter().map(async |seat| read_copy(&fleet, seat, &seat.data_dir()).await)).await;
+    run.forget_lost_trees(disks.iter());
     seats.iter().for_each(|seat| seat.start());
     run.await_issuance("the log goes on from the earlier disks").await;
     wait_ms(pick(&[0, 500, 8000])).await;
@@ -194,7 +196,7 @@ async fn outage(run: &mut Run) {
     let gives_word = must_wait && chance(75);
     // Every holder of some entries may have gone back, and without a word nothing shows that.
     if !gives_word && those(|fate| matches!(fate, RolledBack | Emptied)).len() > seats.len() / 2 {
-        run.forget_signed_trees();
+        run.forget_lost_trees(held.values());
     }
     let gone = if gives_word { away } else { Vec::new() };
     let is_gone = |number: &u8| gone.iter().any(|seat| seat.number == *number);

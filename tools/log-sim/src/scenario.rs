@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
-use blindnotary_log::audit;
+use blindnotary_log::{Holdings, audit};
 use blindnotary_trust::Entry;
 use clap::ValueEnum;
 use parking_lot::Mutex;
@@ -76,9 +76,9 @@ impl Run {
         self.start_notaries(sites, work);
     }
 
-    /// Lets an origin sign other trees than it has. Only for a loss that no replica can notice.
-    pub fn forget_signed_trees(&self) {
-        self.history.lock().signed.clear();
+    /// Waives [`Promise::OneTree`] for the trees that all `disks` have just lost. Only for a loss that no replica can notice.
+    pub fn forget_lost_trees<'a>(&self, disks: impl Iterator<Item = &'a Holdings>) {
+        self.history.lock().forget_lost_trees(disks.map(|disk| &disk.entries[..]));
     }
 
     pub fn stop_notaries(&self) {

@@ -12,7 +12,7 @@ fn simulate(arguments: &[&str]) -> String {
 
 #[test]
 fn no_seed_breaks_a_promise() {
-    assert_eq!(simulate(&["run", "--seeds", "330", "--jobs", "4"]), "330 passed, 0 failed\n");
+    assert_eq!(simulate(&["run", "--seeds", "410", "--jobs", "5"]), "410 passed, 0 failed\n");
 }
 
 #[test]
@@ -204,5 +204,24 @@ fn the_farthest_region_waits_for_one_round_trip_to_a_quorum_wherever_the_first_l
         let line = simulate(&["regions", "--sites", sites]);
         let p99: u64 = line.split(", ").nth(3).unwrap().rsplit(' ').next().unwrap().parse().unwrap();
         assert!(line.starts_with("leader 0") && (460..500).contains(&p99), "{sites}: {line}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an early outage: waits for [2]")]
+fn known_issue_a_new_log_that_crashes_before_a_founder_has_joined_waits_for_its_seat() {
+    for (when, after_ms) in [("a later", "2000"), ("an early", "0")] {
+        let line = simulate(&["early-outage", after_ms]);
+        assert!(line.starts_with("waits for []"), "{when} outage: {line}");
+    }
+}
+
+/// Syncs of 40 ms stand for busy hosts.
+#[test]
+#[should_panic(expected = "a session waited over 2 s for the log")]
+fn known_issue_losing_the_leaders_region_can_hold_a_session_for_over_two_seconds() {
+    for seed in ["0", "1", "2"] {
+        let line = simulate(&["pause", "region", "--sync", "40", "--seed", seed]);
+        assert!(figure(&line, "longest") <= 2000, "a session waited over 2 s for the log: {line}");
     }
 }

@@ -272,6 +272,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// Uses `binary` for every later command and start, as when a new release is installed. Nodes that run go on.
+    pub fn replace_program(&mut self, binary: &Path) {
+        self.binary = binary.to_owned();
+        for slot in &mut self.nodes {
+            slot.node.argv[0] = binary.to_string_lossy().into_owned();
+        }
+    }
+
     fn position(&self, name: &str) -> usize {
         self.nodes().position(|node| node.name == name).unwrap_or_else(|| panic!("no node is called {name}"))
     }

@@ -22,6 +22,22 @@ pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Makes `to` a copy of a folder of the command's stored samples, with what Git doesn't keep: the mode of each key, and
+/// the empty folders of each ledger.
+pub fn copy_sample(name: &str, to: &Path) -> io::Result<()> {
+    copy_folder(&Path::new("../cli/tests/fixtures").join(name), to)?;
+    for path in list_folder(to)?.iter().map(|part| to.join(part)) {
+        if path.ends_with("catalog") {
+            ["keys", "segments"].iter().try_for_each(|name| fs::create_dir_all(path.with_file_name(name)))?;
+        }
+        #[cfg(unix)]
+        if path.extension().is_some_and(|it| it == "key") {
+            fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+        }
+    }
+    Ok(())
+}
+
 /// Puts `backup` in the place of a replica's data folder, as rolling back its whole disk would: the two files by which
 /// it knows its own folder keep their identity.
 pub fn roll_back_disk(backup: &Path, folder: &Path) -> io::Result<()> {

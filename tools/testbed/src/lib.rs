@@ -14,7 +14,7 @@ mod route;
 mod verifier;
 
 pub use cluster::{Cluster, Node, Options, binary};
-pub use folder::{copy_folder, list_folder, roll_back_disk};
+pub use folder::{copy_folder, copy_sample, list_folder, roll_back_disk};
 pub use http::http_get;
 pub use network::{Network, OUTSIDE};
 pub use percentile::percentile;

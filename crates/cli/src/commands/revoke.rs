@@ -61,11 +61,16 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         Authority::open(&args.location)?.revoke(name, scope)?;
     }
     let next = if args.offline {
-        "Next, run revoke --publish where the log is reachable."
+        format!(
+            "Next, run revoke --publish where the log is reachable, and then give lenders the new {TRUST_FILE}. \
+             If a key may be stolen, give it to them now as well."
+        )
     } else {
         let _lock = args.location.lock()?;
         crate::block_on(publish(&fleet))?;
-        "The log holds every revocation."
+        format!(
+            "The log holds every revocation. Give lenders the new {TRUST_FILE}, at once if a key may be stolen."
+        )
     };
     if let Some(name) = &args.name {
         fleet.check_certificates().map_err(|error| {
@@ -89,9 +94,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     };
     output.result(
         &json!({ "revocations": trust.revocations(), "published": !args.offline }),
-        format_args!(
-            "{lines}{next} Give lenders the new {TRUST_FILE}, at once if a key may be stolen.{address}"
-        ),
+        format_args!("{lines}{next}{address}"),
     )
 }
 

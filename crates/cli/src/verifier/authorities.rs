@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use blindnotary_net::FileError;
 use blindnotary_tls::Roots;
 use parking_lot::Mutex;
 
@@ -37,11 +38,14 @@ impl Authorities {
         let mut roots = Roots::default();
         if let Some(path) = &self.cacert {
             let pem = files::read_text(path, files::SMALL)?;
-            roots = Roots::from_pem(pem.as_bytes()).map_err(Failure::usage)?;
+            roots = Roots::from_pem(pem.as_bytes()).map_err(FileError::at(path)).map_err(Failure::usage)?;
         }
         for path in &self.crl {
             let pem = files::read_text(path, files::SMALL)?;
-            roots.add_revocation_lists(pem.as_bytes()).map_err(Failure::usage)?;
+            roots
+                .add_revocation_lists(pem.as_bytes())
+                .map_err(FileError::at(path))
+                .map_err(Failure::usage)?;
             self.check_lists(path, &pem)?;
         }
         let mut seen = self.seen.lock();

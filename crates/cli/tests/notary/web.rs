@@ -215,8 +215,7 @@ mod proxies {
     #[ignore = "needs stock servers; .ci/interop runs it"]
     async fn behind_a_stock_proxy_the_limits_see_each_borrowers_own_address() {
         for recipe in [NGINX, CADDY] {
-            // These sessions download nothing, which on a link of unknown rate would pass for its being full.
-            let mut stage = Stage::with_relays(1, &["max_sessions = 20", "bandwidth_mbit = 10000"], 1);
+            let mut stage = Stage::with_relays(1, &["max_sessions = 20"], 1);
             let identity = identity();
             let [notary, relay] = [NOTARY, RELAY]
                 .map(|name| recipe.start(&identity, &stage.cluster.node(name).addr.to_string(), ""));

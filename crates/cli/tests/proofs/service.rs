@@ -201,6 +201,26 @@ fn a_file_of_revocation_lists_that_is_cut_between_two_gives_no_verdict() {
 }
 
 #[test]
+fn a_value_for_a_template_without_inputs_is_refused_as_one_too_many() {
+    let dir = stored();
+    let service = serve(&dir, &format!("{STORED} --templates templates"));
+    let (status, answer) = post(&service, &format!("{LIST}&value=since=1"), &read(&dir, "list.proof"));
+    assert_eq!(
+        (status, &answer["error"]["message"]),
+        (400, &json!("values.since: unknown key; expected none"))
+    );
+}
+
+#[test]
+fn a_wrong_file_of_authorities_or_of_revocation_lists_is_named() {
+    let dir = stored();
+    for flag in ["--cacert", "--crl"] {
+        let line = format!("verify --serve 0 --trust trust.json --template list.json {flag} funds.json");
+        rig::blindnotary(&dir, &format!("{line} --json")).refused(2, "funds.json: ");
+    }
+}
+
+#[test]
 fn a_revoked_certificate_stays_revoked_when_an_older_list_or_another_issuers_is_put_back() {
     use rcgen::*;
     let named = |name: &str, serial: u64, is_ca| {

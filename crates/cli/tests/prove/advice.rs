@@ -204,3 +204,12 @@ fn a_post_that_ends_in_a_hidden_field_is_proved_though_the_server_hangs_up() {
     let page = String::from_utf8(stage.bank.exchanges().pop().unwrap().body).unwrap();
     assert!(page.rsplit(',').next().unwrap().contains("visit"), "{page}");
 }
+
+#[test]
+fn a_part_of_a_page_is_refused_with_advice_that_a_borrower_can_follow() {
+    let stage = Stage::new(1, &[]);
+    stage.prove("/api/accounts", &["--reveal", "/name"]).ok();
+    let url = stage.bank.url("/api/accounts");
+    let verify = ["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--url", &url];
+    stage.run(&verify).refused(1, "under a template of version 3");
+}

@@ -133,7 +133,7 @@ async fn a_notary_that_fails_a_handshake_before_the_login_is_counted_against_it(
             signal.submitted();
             taken(&steps, "prepared", 2).await;
             signal.submitted();
-            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+            testbed::clock::sleep(std::time::Duration::from_millis(300)).await;
         };
         let budget = Budget::resume(lost_before);
         let outcome = prove_after(&client, &stage.request().budget(budget.clone()), &signal, login).await;
@@ -191,7 +191,7 @@ async fn a_notary_cannot_end_the_call_between_a_failed_handshake_and_the_login()
         let login = async {
             options.signal.submitted();
             until("the refusal", async || refused.load(Relaxed)).await;
-            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+            testbed::clock::sleep(std::time::Duration::from_millis(300)).await;
             logged_in.store(true, Relaxed);
         };
         let lost = if is_template {

@@ -134,6 +134,7 @@ fn a_bot_checks_cookie_and_the_borrowers_user_agent_go_with_linked_requests() {
     };
     prove(json!("_ab*")).refused(1, r#"["_abck"] were left out"#);
     prove(json!({"name": "_ab*", "alphabet": "A-Za-z0-9~/+=-"})).ok();
+    prove(json!({"name": "_ab*", "alphabet": "A-Za-z0-8~/+=-"})).refused(1, "which letters or digits");
     prove(json!({"name": "_ab*", "alphabet": "A-Za-z0-9~/+=;-"})).refused(1, "could leave its cookie");
 
     scene.serve_if(|_| true);
@@ -277,6 +278,40 @@ fn a_lender_names_the_employers_host_and_the_login_goes_to_no_other() {
 }
 
 #[test]
+fn nobody_signs_or_runs_a_template_whose_lender_chooses_the_site_or_whose_alphabet_is_a_guess() {
+    let scene = Scene::new();
+    let check = || scene.stage.run(&["template", "check", "template.json"]);
+    let write = |[url, login]: [&str; 2], mut top: Value| {
+        top["inputs"] = json!({"x": {"type": "subdomain"}});
+        (top["values"], top["login"]) = (json!({"x": "api"}), format!("https://{login}/").into());
+        scene.write(json!([scene.request("", json!({"url": url}))]), json!({}), top);
+    };
+    let own = scene.site.url("/me").replace("://", "://{{x}}.");
+    for suffix in ["co.uk", "CO.UK.", "github.io", "anything.ck"] {
+        write([&format!("https://my-{{{{x}}}}.{suffix}/me"), "harbor.test"], json!({}));
+        check().refused(1, "lets the lender choose the site");
+        write([&format!("https://{{{{x}}}}.payroll.{suffix}/me"), "harbor.test"], json!({}));
+        check().ok();
+    }
+    for (login, top, words) in [
+        ("{{x}}.co.uk", json!({}), "lets the lender choose the site"),
+        (
+            "harbor.test",
+            json!({"login_posts": ["https://{{x}}.co.uk/in"]}),
+            "lets the lender choose the site",
+        ),
+        ("harbor.test", json!({"holes": {"login": {"alphabet": "A-Za-y0-9_-"}}}), "which letters or digits"),
+    ] {
+        write([&own, login], top);
+        check().refused(1, words);
+        scene.prove_at(&own.replace("{{x}}", "api"), &[]).refused(1, words);
+    }
+    assert!(scene.site.provers_requests().is_empty());
+    write([&own, "{{x}}.harbor.test"], json!({"holes": {"login": {"alphabet": "a-f0-9-"}}}));
+    check().ok();
+}
+
+#[test]
 fn the_pages_that_are_fetched_dont_depend_on_the_tests() {
     let scene = Scene::new();
     let request = |target: &str, changes: Value| {
@@ -311,28 +346,83 @@ fn the_pages_that_are_fetched_dont_depend_on_the_tests() {
     }
 }
 
-#[test]
-fn a_cursor_that_isnt_as_stable_as_declared_costs_only_a_session() {
-    let scene = Scene::new();
+/// The sessions of a proof of four pages by a cursor, which changes by `step` with each request.
+fn sessions_of_four_pages(scene: &Scene, is_stable: bool, step: u32, shows_rows: bool) -> usize {
     let skeleton = json!({"id": "{owner}", "name": "{holder}", "next": "{next}", "rows": [{"id": "{tx}", "pay": "{pay}"}]});
-    let pages = json!({"most": 6, "cursor": "next", "stable": true, "url": scene.site.url("/tx?c={{next}}")});
+    let pages =
+        json!({"most": 6, "cursor": "next", "stable": is_stable, "url": scene.site.url("/tx?c={{next}}")});
     let lists = json!({"/rows": {"take": "all", "most": 4, "distinct": "tx", "end": {"cursor": true}}});
-    let fields =
-        json!({"tx": {"type": "id"}, "pay": {"type": "amount", "like": "1234.56", "sum_at_least": "401"}});
+    let fields = json!({"tx": {"type": "id"},
+        "pay": {"type": "amount", "like": "1234.56", "sum_at_least": "401", "show": shows_rows}});
     scene.write(
         json!([scene.request("/tx?c=0-1", json!({"json": skeleton, "pages": pages, "lists": lists}))]),
         fields,
         json!({}),
     );
-    for (step, sessions) in [(0, 2), (1, 4)] {
-        let mut salt = 0;
-        scene.site.serve(move |visit| {
-            salt += step;
-            let number: u32 = visit.line.rsplit('-').next()?.parse().ok()?;
-            let next = (number < 4).then(|| format!("{salt}-{}", number + 1));
-            let list = json!({"next": next, "rows": [{"id": format!("t{number}"), "pay": 100.25}]});
-            Some((200, with(page(), list).to_string()))
-        });
-        assert_eq!(scene.prove("/tx", &[]).ok()["sessions"].as_array().unwrap().len(), sessions);
-    }
+    let mut salt = 0;
+    scene.site.serve(move |visit| {
+        salt += step;
+        let number: u32 = visit.line.rsplit('-').next()?.parse().ok()?;
+        let next = (number < 4).then(|| format!("{salt}-{}", number + 1));
+        let list = json!({"next": next, "rows": [{"id": format!("t{number}"), "pay": 100.25}]});
+        Some((200, with(page(), list).to_string()))
+    });
+    scene.prove("/tx", &[]).ok()["sessions"].as_array().unwrap().len()
+}
+
+#[test]
+fn a_cursor_that_isnt_as_stable_as_declared_costs_only_a_session() {
+    let scene = Scene::new();
+    assert_eq!([0, 1].map(|step| sessions_of_four_pages(&scene, true, step, false)), [2, 4]);
+}
+
+#[test]
+#[should_panic(expected = "each page took a session")]
+fn known_issue_pages_by_a_cursor_that_isnt_stable_take_a_session_each() {
+    testbed::clock::simulate();
+    assert!(sessions_of_four_pages(&Scene::new(), false, 1, false) < 4, "each page took a session");
+}
+
+#[test]
+#[should_panic(expected = "each page took a session")]
+fn known_issue_pages_with_shown_rows_take_a_session_each() {
+    testbed::clock::simulate();
+    assert!(sessions_of_four_pages(&Scene::new(), true, 0, true) < 4, "each page took a session");
+}
+
+#[test]
+fn a_redirect_is_answered_with_advice_that_a_template_can_follow() {
+    let scene = Scene::new();
+    scene.site.serve(|visit| Some((if visit.line == "GET /old" { 302 } else { 200 }, page().to_string())));
+    scene.write_one("/old", json!({}));
+    scene.prove("/old", &[]).refused(1, "ask for the address that it redirects to");
+    scene.write_one("/new", json!({}));
+    scene.prove("/new", &[]).ok();
+}
+
+#[test]
+#[should_panic(expected = "an empty page ends the list")]
+fn known_issue_an_empty_page_does_not_end_a_list_whose_link_is_only_in_rows_of_markup() {
+    testbed::clock::simulate();
+    let scene = Scene::new();
+    let row = "<tr><td>{owner}</td><td>{tx}</td><td>{pay}</td></tr>";
+    let mut list = scene.request(
+        "/tx?p={{page}}",
+        json!({"pages": 3, "content_type": "text/html",
+        "markup": [{"row": row, "take": "some", "most": 3, "distinct": "tx"}]}),
+    );
+    list.as_object_mut().unwrap().remove("json");
+    let fields =
+        json!({"tx": {"type": "id"}, "pay": {"type": "amount", "like": "1234", "sum_at_least": "401"}});
+    scene.write(json!([scene.request("/me", json!({})), list]), fields, json!({}));
+    scene.site.serve(|visit| {
+        let rows = match visit.line.as_str() {
+            "GET /me" => return Some((200, page().to_string())),
+            "GET /tx?p=1" => "<tr><td>48210937</td><td>1</td><td>100</td></tr>",
+            _ => "<tr><td>No items</td></tr>",
+        };
+        Some((200, format!("<html><table>{rows}</table></html>")))
+    });
+    let error = scene.prove("/me", &[]).refused(1, "at least 401");
+    assert!(!error.to_string().contains("may go on"), "an empty page ends the list");
 }

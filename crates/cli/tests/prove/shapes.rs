@@ -169,43 +169,6 @@ fn check_service_takes_amendment(stage: &Stage) {
     assert_eq!([ask("harbor.v3"), ask("other")], [(200, Value::Null), (422, json!("changed"))]);
 }
 
-#[test]
-#[ignore = "rewrites fixtures/statement-5, which may change only until a release has written statement 5"]
-fn write_the_stored_sample_of_statement_5() {
-    let mut stage = Stage::new(1, &[]);
-    stage.change_bank("--key p256 --only tls13");
-    // The reader of the sample expects this name.
-    while stage.login.name != "Amara Petrov" {
-        stage.login = stage.bank.login();
-    }
-    let flags = ["--reveal", "/name", "--bind", "loan-1042", "--keep", "page.capture"];
-    stage.prove("/api/accounts", &flags).ok();
-    let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/statement-5");
-    for name in ["ca.pem", "page.capture", "page.proof", "trust.json"] {
-        std::fs::copy(stage.cluster.path(name), folder.join(name)).unwrap();
-    }
-}
-
-#[test]
-#[ignore = "rewrites fixtures/v5, which may change only until a release has written format 5"]
-fn write_the_stored_sample_of_format_5() {
-    let stage = Stage::new(1, &[]);
-    let author = SecretKey::generate();
-    let mut template = stage.income("page={{page}}&framing=chunked", json!(6), "15000");
-    template["requests"][0]["json"].as_object_mut().unwrap().remove("next");
-    let signed = Template::parse(&template.to_string()).unwrap().signed(&author);
-    stage.write("template.json", &signed.to_json());
-    stage.prove_template(&["--var", &stage.token_flag(), "--will-review", "--keep", "template.capture"]).ok();
-    let names: Vec<_> =
-        serde_json::from_value(stage.verify_template(&["--inspect"]).ok()["ignored"].take()).unwrap();
-    stage.write("amendment.json", &Amendment::sign(&signed, names, &author).to_json());
-    let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/v5");
-    for name in ["amendment.json", "ca.pem", "page.proof", "template.capture", "template.json", "trust.json"]
-    {
-        std::fs::copy(stage.cluster.path(name), folder.join(name)).unwrap();
-    }
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn pages_still_share_sessions_if_a_late_login_is_far_longer_than_expected() {
     let stage = Stage::simulated(1, &[]);

@@ -183,7 +183,7 @@ async fn a_ready_template_needs_no_new_connection_after_the_login() {
         while steps.recv().await != Some("ready") {}
         // The rehearsal's, the session's and the lookup's.
         crate::rig::until("three hellos", async || stage.bank.client_randoms().len() == 3).await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        testbed::clock::sleep(Duration::from_secs(1)).await;
         connections = stage.bank.client_randoms().len();
         assert!(stage.bank.exchanges().is_empty());
         let mut values = Values::default();
@@ -212,7 +212,7 @@ fn a_post_gets_the_marker_only_where_the_server_stays_open_and_pipelines() {
     for (flags, markers) in [("", 0), ("--ignore-close", 1), ("--ignore-close --only tls13 --tickets", 1)] {
         stage.change_bank(&format!("--key p256 {flags}"));
         // The pause is far longer than the silence that follows the marker's answer.
-        stage.assert_proves("/api/accounts?pause_ms=1500&size=40000", &POST);
+        assert_eq!(stage.assert_proves("/api/accounts?pause_ms=1500&size=40000", &POST), 1);
         assert_eq!((stage.bank.exchanges().len(), stage.markers()), (1, markers), "{flags}");
     }
 }

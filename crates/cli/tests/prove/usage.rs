@@ -22,6 +22,8 @@ fn a_usage_error_gives_advice_and_never_repeats_a_pasted_login() {
         ("URL -b S=LOGIN -v", "leave it out"),
         ("URL -b S=LOGIN -k", "--cacert"),
         ("URL --cookies=S=LOGIN", "Did you mean --cookie?"),
+        ("^URL^ -b ^S=LOGIN^", "for Bash"),
+        ("‘URL’ -b ‘S=LOGIN’", "curly quote"),
         ("curl URL -b S=LOGIN", "leave out the word `curl`"),
     ] {
         let pasted = pasted.replace("URL", "https://127.0.0.1:9/").replace("LOGIN", LOGIN);
@@ -40,6 +42,15 @@ fn a_usage_error_gives_advice_and_never_repeats_a_pasted_login() {
     {
         let ran = Ran::new(&dir, words, "");
         assert!(ran.code == 2 && !ran.stderr.contains(LOGIN), "{}", ran.stderr);
+    }
+}
+
+#[test]
+fn a_space_or_a_carriage_return_after_a_lines_backslash_is_named() {
+    let dir = tempfile::tempdir().unwrap();
+    for blank in [" ", "\r"] {
+        let ran = Ran::new(&dir, &["prove", "-o", "p", "https://127.0.0.1:9/", blank], "");
+        assert!(ran.code == 2 && ran.stderr.contains("backslash"), "{}", ran.stderr);
     }
 }
 

@@ -356,11 +356,23 @@ async fn a_post_ends_after_the_silence_that_its_template_declares_and_no_sooner(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn tickets_of_unexpected_lengths_do_not_start_the_silence_that_ends_a_post() {
+    outwait_tickets("--late-tickets", 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the page hadn't begun")]
+async fn known_issue_a_ticket_that_only_a_post_gets_starts_the_silence_that_ends_it() {
+    outwait_tickets("", 1).await;
+}
+
+/// Sends three POSTs to a bank with these `flags`, which answers each with so many further `tickets` and no page.
+async fn outwait_tickets(flags: &str, tickets: u32) {
     let mut stage = Stage::new(1, &[]);
-    stage.change_bank("--key p256 --only tls13 --pipelined close --late-tickets");
+    stage.change_bank(&format!("--key p256 --only tls13 --pipelined close {flags}"));
     let template = stage.write_three_requests(|request| {
         request["repeatable"] = false.into();
-        request["url"] = format!("{}?delay_ms=200000", request["url"].as_str().unwrap()).into();
+        request["url"] =
+            format!("{}?tickets={tickets}&delay_ms=200000", request["url"].as_str().unwrap()).into();
     });
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     let options = crate::template::options();
@@ -456,6 +468,7 @@ async fn post_past_a_frozen_relay(stage: &Stage, body: &str, budget: Budget) -> 
         never = creep(&puppet, |_| {}) => never,
     }
     assert!(!puppet.world().has("waiting"), "a POST isn't sent into a silent relay");
+    assert!(puppet.world().has("attesting"), "the commitment that checks the notary is reported too");
     show.finish().await.unwrap()
 }
 

@@ -158,3 +158,10 @@ async fn a_session_is_set_up_for_the_servers_mode_and_for_no_other() {
     let proved = client.prove_prepared(prepared, &stage.request(), &options).await.unwrap();
     assert_eq!((proved.stats.attempts, client.budget(&stage.request()).spent()), (1, 0));
 }
+
+#[test]
+fn a_line_break_before_the_status_is_not_taken_for_silence() {
+    let stage = tls13_stage("--linger");
+    stage.prove("/api/accounts?blank_line=true", &[]).refused(1, "isn't HTTP/1");
+    stage.assert_proves("/api/accounts", &[]);
+}

@@ -24,6 +24,12 @@ impl Address {
             return refuse("the URL holds a line break or another control character");
         }
         let (scheme, rest) = split_scheme(text.trim()).unwrap_or(("https", text.trim()));
+        if scheme.starts_with(|first: char| !first.is_ascii_alphabetic()) {
+            return refuse(
+                "a stray character stands before the URL, such as a curly quote or the ^ of Windows' cmd. Copy the \
+                 request for Bash, and paste it unchanged",
+            );
+        }
         if !scheme.eq_ignore_ascii_case("https") {
             return refuse("only https pages can be notarized, so the URL must start with https://");
         }

@@ -46,13 +46,12 @@ impl<P: Platform> Session<'_, P> {
         &self,
         sent: borrower::Sent,
         collector: &Collector,
-        binding: &Binding,
+        binding: [u8; 32],
     ) -> Result<borrower::Released, Error> {
-        self.context.report(Progress::Attesting);
+        self.context.report_in(self.admitted.id, Progress::Attesting);
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
-        let commit = sent.commit(link, collector.records(), binding.digest());
-        notary.step(Phase::COMMITMENT, commit).await
+        notary.step(Phase::COMMITMENT, sent.commit(link, collector.records(), binding)).await
     }
 
     /// Decrypts the records. Fails if they hold less than a response, and no other session can do better.
@@ -152,9 +151,7 @@ impl<P: Platform> Session<'_, P> {
         collector: &Collector,
         binding: [u8; 32],
     ) -> Result<borrower::Released, Error> {
-        let notary = &self.admitted.notary;
-        let link = &mut notary.link.clone();
-        let released = notary.step(Phase::COMMITMENT, sent.commit(link, collector.records(), binding)).await;
+        let released = self.commit(sent, collector, binding).await;
         released.map_err(|error| error.noting(format_args!("before that, {failure}")))
     }
 

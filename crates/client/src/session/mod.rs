@@ -120,7 +120,7 @@ impl<'a, P: Platform> Session<'a, P> {
 
         let binding = (self.order.binding)();
         let released = match unanswered {
-            None => on_heap(|| self.commit(sent, &response.collector, &binding)).await?,
+            None => on_heap(|| self.commit(sent, &response.collector, binding.digest())).await?,
             Some(failure) => on_heap(|| self.find_fault(sent, &response.collector, &binding, failure))
                 .await
                 .map_err(|error| {

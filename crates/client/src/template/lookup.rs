@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use blindnotary_proof::{Template, Values, learn, template::Request};
+use blindnotary_proof::{Choices, Template, Values, learn, template::Request};
 use blindnotary_tls::{Details, Plaintext};
 use futures::future::join_all;
 
@@ -62,7 +62,7 @@ pub async fn connect_ahead<'a, P: Platform>(
 pub async fn look_up<'a, P: Platform>(
     context: &'a Context<P>,
     (template, sources): (&Template, &[usize]),
-    values: &Values,
+    (values, choices): (&Values, &Choices),
     mut held: Connections<'a, P>,
 ) -> Result<Foreseen, Error> {
     let lacking = Vec::from_iter(sources.iter().copied().filter(|index| !held.contains_key(index)));
@@ -80,7 +80,7 @@ pub async fn look_up<'a, P: Platform>(
         let Some((answer, plaintext)) = fetched else { continue };
         let unknown =
             Vec::from_iter(request.given_holes().filter(|name| foreseen.values.get(name).is_none()));
-        learn(template, index, &plaintext, &mut foreseen.values)
+        learn(template, index, &plaintext, &mut foreseen.values, choices)
             .map_err(|error| explain(request, answer, error))?;
         foreseen.sources.extend(unknown.into_iter().map(|name| (name.to_owned(), index)));
     }

@@ -12,6 +12,7 @@ mod sessions;
 mod sharing;
 mod trial;
 mod values;
+mod vetting;
 
 use std::{cmp::Reverse, collections::BTreeSet, pin::pin, time::Duration};
 
@@ -30,6 +31,7 @@ pub use self::{
     sending::{ALLOW_BODIES, ALLOW_READS, check_sending},
     sessions::Share,
     trial::{Needs, TriedRequest, try_template},
+    vetting::vet_template,
 };
 use self::{
     lookup::Connections,
@@ -127,7 +129,7 @@ pub async fn prove<P: Platform>(
     left_out.iter().for_each(|cookie| context.report(Progress::LeavingOut { cookie }));
 
     let sharing = Sharing::new(template, |name| values.get(name).is_some());
-    let looking = lookup::look_up(context, (template, &sharing.sources), &values, held);
+    let looking = lookup::look_up(context, (template, &sharing.sources), (&values, &options.choices), held);
     let mut looking = Box::pin(maybe_done(looking));
     if pipelines.is_none() {
         attempts.check_unspent()?;

@@ -21,6 +21,7 @@ pub fn ends_before(
     pages: &mut Pages<'_>,
     (index, request): (usize, &Request),
     answer: &ResponseSummary,
+    is_too_long: bool,
 ) -> bool {
     let is_transient = answer.asks_to_wait() || answer.status > 500;
     if request.page() == 0 || request.cursor().is_some() || is_transient {
@@ -28,7 +29,7 @@ pub fn ends_before(
     }
     match answer.status {
         204 | 400 | 404 | 416 | 422 if answer.status != request.status() => pages.end(index),
-        _ => pages.stop(index),
+        _ => pages.stop(index, is_too_long),
     }
     true
 }
@@ -124,8 +125,8 @@ async fn look_ahead<P: Platform>(
                 pages = more;
                 needed.push(index);
             }
-            Err(_) if ends_before(&mut pages, (index, request), &answer) => {
-                ends_before(attested, (index, request), &answer);
+            Err(_) if ends_before(&mut pages, (index, request), &answer, more.is_too_long(index)) => {
+                ends_before(attested, (index, request), &answer, more.is_too_long(index));
             }
             Err(error) => return Err(explain(request, answer, error)),
         }

@@ -46,7 +46,8 @@ impl<'a> Run<'a> {
             [template.requests().len(), unrepeatable].map(|it| (it * template.fetches()) as u32);
         let silence = SharedSilence::among(all, unrepeatable, now).into();
         let (values, login) = (vec![values.clone(); template.fetches()], values);
-        let pages = (0..template.fetches()).filter_map(|_| Pages::new(template)).collect();
+        let pages = (0..template.fetches()).filter_map(|_| Pages::new(template));
+        let pages = pages.map(|pages| pages.showing(&options.choices.show_credentials)).collect();
         Self {
             template,
             options,
@@ -238,7 +239,10 @@ impl<'a> Run<'a> {
                 true => read.learn(&[index], &mut values).is_err(),
                 false => answer.status != request.status() || share.group.len() == 1,
             };
-            if is_unfit && kept.contains(&index) && paging::ends_before(pages, (index, request), answer) {
+            if is_unfit
+                && kept.contains(&index)
+                && paging::ends_before(pages, (index, request), answer, read.is_too_long(index))
+            {
                 kept.retain(|&it| it < index || template.request(it).origin() != request.origin());
             } else if is_unfit && request.page() == 0 {
                 return share.group.clone();

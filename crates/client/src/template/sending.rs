@@ -162,7 +162,7 @@ fn flag_for(request: &Request) -> String {
     format!("--allow {}", shell_word(&action_of(request)))
 }
 
-fn is_header(place: &Place) -> bool {
+pub(super) fn is_header(place: &Place) -> bool {
     matches!(place, Place::Cookie(_) | Place::Header(_))
 }
 

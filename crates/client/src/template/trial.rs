@@ -119,8 +119,9 @@ impl<'a, P: Platform> Sender<'a, P> {
             stopped = added.and_then(|()| pages.learn(&[index], &mut values)).err();
             let answer = ResponseSummary::of(&response, request.method()).filter(|_| stopped.is_some());
             // A page that a prover would do without is named only if the others don't suffice.
-            if answer.is_some_and(|answer| ends_before(&mut before, (index, request), &answer))
-                && !before.check().is_err_and(|error| error.reason == Some("next_page"))
+            if answer.is_some_and(|answer| {
+                ends_before(&mut before, (index, request), &answer, pages.is_too_long(index))
+            }) && !before.check().is_err_and(|error| error.reason == Some("next_page"))
             {
                 (pages, stopped) = (before, None);
                 continue;

@@ -73,6 +73,7 @@ pub fn check(template: &Template, values: &Values, choices: &Choices) -> Result<
     template
         .check_request_rules()
         .map_err(|mistakes| Error::usage(format!("the template is unsafe: {mistakes}")))?;
+    super::vet_template(template)?;
     let places = || template.requests().iter().flat_map(|request| request.holes());
     let describe = |name: &str| match places().find(|(other, _)| *other == name) {
         Some((_, place)) => format!("{{{{{name}}}}} ({place})"),

@@ -11,7 +11,7 @@ use self::tree::{Embedded, Node, dotted};
 use crate::{
     Beside, Error, Pointer, Result,
     draft::Body,
-    interview::{Decision, Interview},
+    interview::{Decision, Interview, shortened},
     pointer::locate,
     spelling::{self, Written},
     wording::ANY,
@@ -100,6 +100,11 @@ fn under<'a>(marks: &[Mark<'a>], position: usize) -> Vec<Mark<'a>> {
     marks.iter().filter_map(|(pointer, path)| Some((*pointer, path.strip_prefix(&[position])?))).collect()
 }
 
+/// The name of the question about the list that a mark has reached.
+fn list_name((field, path): Mark) -> String {
+    format!("{}.list{}", field.name, path.len())
+}
+
 struct Drafter<'i, 'a> {
     interview: &'i mut Interview<'a>,
     lists: Map<String, Value>,
@@ -116,8 +121,14 @@ impl Drafter<'_, '_> {
             (Node::Quoted(_), _) => Ok(
                 json!({"{json}": self.value(&place.step("", "{json}", Node::children), &under(marks, 0))?}),
             ),
-            (Node::List(_), Some(position)) => Ok(json!([self.rows(place, "0", position, marks)?])),
-            (Node::List(_), None) => self.items(place, marks),
+            (Node::List(_), Some(position)) if self.may_be_any_item(place, position, marks[0])? => {
+                let row = self.rows(place, "0", position, marks)?;
+                if self.leaves_a_choice(place, &row) {
+                    self.ask_for_rows(place, position, marks[0])?;
+                }
+                Ok(json!([row]))
+            }
+            (Node::List(_), _) => self.items(place, marks, only.is_some()),
             (Node::Object(_), Some(position)) if self.has_rows(place, position)? => {
                 Ok(json!({ANY: self.rows(place, ANY, position, marks)?}))
             }
@@ -150,6 +161,57 @@ impl Drafter<'_, '_> {
         Ok(matches!(self.interview.decide(beside)?, Decision::Free))
     }
 
+    /// Whether a list's items are rows. The author is asked unless the one at `position` has several keys, or has one and
+    /// stands alone. Otherwise its position may be all that says what it means, as in `["a", balance, limit]`.
+    fn may_be_any_item(&mut self, place: &Place, position: usize, mark: Mark) -> Result<bool> {
+        let items = place.own().children();
+        let has_keys = matches!((items[position].members().len(), items.len()), (2.., _) | (1, 1));
+        if has_keys && self.interview.setting(&list_name(mark)).is_none() {
+            return Ok(true);
+        }
+        self.ask_for_rows(place, position, mark)
+    }
+
+    /// Whether the borrower picks one item, and some sample has two that nothing held in `row` tells apart. They may be
+    /// cells. What is held is known only once all else is answered.
+    fn leaves_a_choice(&self, place: &Place, row: &Value) -> bool {
+        let fitting = |list: &Node| list.children().iter().filter(|item| self.may_fit(row, item)).count();
+        self.interview.questions.is_empty()
+            && self.lists[&place.pointer]["take"] == "one"
+            && place.nodes.iter().flatten().any(|list| fitting(list) > 1)
+    }
+
+    /// Whether `node` has the keys, constants and words that `skeleton` holds.
+    fn may_fit(&self, skeleton: &Value, node: &Node) -> bool {
+        let name = skeleton.as_str().and_then(|it| it.strip_prefix('{')?.strip_suffix('}'));
+        let is_word = |word: &Value| {
+            let Some((word, text)) = word.as_str().zip(node.text()) else { return false };
+            word.strip_suffix('*').map_or(word == text, |start| text.starts_with(start))
+        };
+        match (skeleton, name) {
+            (_, Some(name)) => {
+                let words = self.interview.fields.get(name).and_then(|field| field["take"].as_array());
+                words.is_none_or(|words| words.iter().any(is_word))
+            }
+            (Value::Object(members), _) => members.iter().all(|(key, value)| {
+                key.starts_with('{')
+                    || value == ANY
+                    || node.get(key).is_some_and(|it| self.may_fit(value, it))
+            }),
+            (Value::Array(_), _) => matches!(node, Node::List(_)),
+            _ => node.to_string().parse::<Value>().is_ok_and(|it| it == *skeleton),
+        }
+    }
+
+    fn ask_for_rows(&mut self, place: &Place, position: usize, mark @ (field, _): Mark) -> Result<bool> {
+        let text = format!("Which items of {} may give {}?", shortened(&place.own().to_string()), field.name);
+        let options = vec![
+            format!("only item {}, since each has its own meaning", position + 1),
+            "any, since they are rows of one kind".to_owned(),
+        ];
+        Ok(self.interview.choose(list_name(mark), text, options)? != Some(0))
+    }
+
     /// The row that stands for all of a list's, under `key`.
     fn rows(&mut self, place: &Place, key: &str, position: usize, marks: &[Mark]) -> Result<Value> {
         let mut rows = place.step("", key, Node::children);
@@ -170,30 +232,69 @@ impl Drafter<'_, '_> {
     }
 
     /// A list in which each item has its own meaning.
-    fn items(&mut self, place: &Place, marks: &[Mark]) -> Result<Value> {
+    fn items(&mut self, place: &Place, marks: &[Mark], is_one_marked: bool) -> Result<Value> {
         let len = place.own().children().len();
+        let names = Vec::from_iter(marks.iter().map(|it| it.0.name.as_str())).join(", ");
         if place.nodes.iter().flatten().any(|list| list.children().len() != len) || len > MAX_KEYS {
-            let names = Vec::from_iter(marks.iter().map(|it| it.0.name.as_str())).join(", ");
-            return Err(Error(format!(
-                "{names} are in different rows of one list. Point at values of one row"
-            )));
+            return Err(Error(if is_one_marked {
+                format!(
+                    "a position finds {names} only in a list of one length, with at most {MAX_KEYS} items"
+                )
+            } else {
+                format!("{names} are in different rows of one list. Point at values of one row")
+            }));
         }
         self.interview.notes.push(format!(
-            "You point into several items of the list {:?}, so every page must have {len} there, in this order.",
+            "The list {:?} is read by position, so every page must have {len} items there, in this order.",
             place.name
         ));
+        let indices = self.indices(place, marks);
         let item = |position: usize| {
             let key = position.to_string();
             let item = place.step(&key, &key, |list| list.children().get(position).copied());
             let inner = under(marks, position);
             let twins = item.nodes.iter().map(|rows| rows.first().copied()).collect();
-            if inner.is_empty() {
+            if indices.contains(&position) {
+                self.held_indices(&item)
+            } else if inner.is_empty() {
                 Ok(self.beside(&item, twins)?.unwrap_or_default())
             } else {
                 self.value(&item, &inner)
             }
         };
         (0..len).map(item).collect()
+    }
+
+    /// The positions of the items that name a field or a held value by its index, as `{"balance": 3}` does in Nuxt's
+    /// payload, and of those that name them in turn.
+    fn indices(&self, place: &Place, marks: &[Mark]) -> Vec<usize> {
+        let items = place.own().children();
+        let is_read = |&position: &usize| {
+            !under(marks, position).is_empty()
+                || self.interview.is_held(&dotted(&place.name, &position.to_string()))
+        };
+        let mut known = Vec::from_iter((0..items.len()).filter(is_read));
+        let read = known.len();
+        while let Some(next) =
+            (0..items.len()).find(|it| !known.contains(it) && items[*it].has_any_of(&known))
+        {
+            known.push(next);
+        }
+        known.split_off(read)
+    }
+
+    /// An item with such indices. It is never free, since they alone say what stands at a position.
+    fn held_indices(&mut self, place: &Place) -> Result<Value> {
+        let (name, text) = (&place.name, place.own().to_string());
+        if place.of_others().any(|it| it != place.own()) {
+            return Err(Error(format!(
+                "item {name} names values by their index, and differs between customers, so no position finds a \
+                 field. Use the page's HTML, or the API that it calls"
+            )));
+        }
+        self.interview.must_write(&text, place.nodes.iter().filter(|rows| !rows.is_empty()).count())?;
+        self.interview.overrule(name, "it names values by their index");
+        text.parse().map_err(|error| Error(format!("item {name} can't be held: {error}")))
     }
 
     fn object(&mut self, place: &Place, marks: &[Mark]) -> Result<Value> {

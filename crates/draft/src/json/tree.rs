@@ -89,6 +89,12 @@ impl Node {
         if let Self::Text(text) | Self::Bare(text) = self { Some(text) } else { None }
     }
 
+    /// Whether one of `numbers` stands inside this object or list.
+    pub fn has_any_of(&self, numbers: &[usize]) -> bool {
+        let is_one = |text: &str| text.parse().is_ok_and(|it| numbers.contains(&it));
+        self.children().iter().any(|it| it.text().is_some_and(is_one) || it.has_any_of(numbers))
+    }
+
     /// Each value that is the pointer's. Its path has positions among [`Node::children`].
     pub fn search(&self, pointer: &Pointer) -> Vec<Occurrence<()>> {
         let mut found = Vec::new();

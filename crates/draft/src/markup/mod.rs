@@ -101,7 +101,8 @@ fn check_told_apart(unit: &Unit, entry: &Value) -> Result<()> {
     let written =
         tokens(entry["row"].as_str().unwrap_or_default().as_bytes(), own.tree.dialect).unwrap_or_default();
     let has_word = |text: &Spelled| text.written().split(['{', '}']).step_by(2).flat_map(pieces).any(is_word);
-    let has_place = ["heading", "inside", "columns", "json"].iter().any(|key| entry.get(key).is_some());
+    let has_place =
+        ["heading", "inside", "caption", "columns", "json"].iter().any(|key| entry.get(key).is_some());
     if unit.has_amount() || has_place {
         return Ok(());
     }

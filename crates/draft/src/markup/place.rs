@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use blindnotary_shape::markup::{Dialect, HEADINGS};
+use blindnotary_shape::markup::{Dialect, HEADINGS, Tag};
 use serde_json::{Value, json};
 
 use super::{
@@ -10,57 +10,95 @@ use super::{
     unit::{Unit, escape},
 };
 use crate::{
-    Beside, Result,
+    Beside, Error, Kind, Result,
     interview::{Decision, Interview},
     wording::{ANY, Texts},
 };
 
-/// Adds `heading`, `columns` and `inside` to the `entries` of the `units`.
+/// Adds `heading`, `caption`, `columns` and `inside` to the `entries` of the `units`.
 ///
-/// Only an amount's meaning depends on them, or that of a row which has others like it.
+/// A name's or an id's meaning depends on them only if its row has others like it.
 pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> Result<()> {
     let mut tables = BTreeMap::new();
+    let mut captions = BTreeMap::new();
     let mut ancestors = BTreeMap::new();
+    let mut attributes = BTreeMap::new();
     for (unit, entry) in units.iter().zip(&mut *entries) {
         let own = unit.alike.twins[0];
-        let is_wanted = |interview: &Interview, part: &str| {
-            entry.get("json").is_none() && unit.has_amount() || interview.is_held(&unit.name(part))
-        };
-        let [wants_heading, wants_columns, wants_ancestor] =
-            ["heading", "columns", "inside"].map(|it| is_wanted(interview, it));
+        let needs_place = entry.get("json").is_none()
+            && unit.fields.iter().any(|(it, _)| !matches!(it.kind, Kind::Name | Kind::Id));
+        let is_wanted =
+            |interview: &Interview, part: &str| needs_place || interview.is_held(&unit.name(part));
+        let [wants_heading, wants_caption, wants_columns] =
+            ["heading", "caption", "columns"].map(|it| is_wanted(interview, it));
         let table = own.tree.titles(own.start).map(|it| it.0);
         if wants_heading && has_own_heading(unit, units) {
-            let heading = decide(interview, unit, "heading", |row| Some(vec![row.heading()?]), escape)?;
+            let heading = decide(interview, unit, "heading", |row| Some(vec![row.heading()?]))?;
             heading.into_iter().for_each(|texts| entry["heading"] = json!(texts.join("|")));
         }
         if let Some(table) = table.filter(|table| wants_columns && !tables.contains_key(table)) {
             let titles = |row: &Row| Some(row.tree.titles(row.start)?.1);
-            tables.insert(table, decide(interview, unit, "columns", titles, escape)?);
+            tables.insert(table, decide(interview, unit, "columns", titles)?);
+        }
+        if let Some((table, _)) =
+            own.tree.caption(own.start).filter(|it| wants_caption && !captions.contains_key(&it.0))
+        {
+            let caption = |row: &Row| Some(vec![row.tree.caption(row.start)?.1]);
+            captions.insert(table, decide(interview, unit, "caption", caption)?);
+        }
+        for level in 0..own.tree.legends(own.start).count() {
+            if is_wanted(interview, &numbered("legend", level)) {
+                free_legend(interview, unit, level)?;
+            }
         }
         if let Some((element, tag)) = needed_ancestor(unit).filter(|_| entry.get("json").is_none()) {
             let has_it = |row: &&Row| {
                 row.tree.lineage(row.start).any(|it| row.tree.start_tag(it).as_ref() == Some(&tag))
             };
             interview.must_write(&tag, unit.alike.twins.iter().filter(has_it).count())?;
-            if !wants_ancestor {
+            if !is_wanted(interview, "inside") {
                 interview
                     .notes
                     .push(format!("Only {tag} tells where {} is, so it is held.", unit.fields[0].0.name));
             }
             ancestors.insert(element, tag);
         }
-        // A named `div` is costly, and a table's titles say more.
-        let is_cheap = |element: &usize| own.tree.tag(*element).name != "div" || own.heading().is_none();
-        if let Some(element) = ancestor(&own).filter(|it| wants_ancestor && table.is_none() && is_cheap(it)) {
-            let tag = decide(
-                interview,
-                unit,
-                "inside",
-                |row| Some(vec![row.tree.start_tag(ancestor(row)?)?]),
-                str::to_owned,
-            )?;
-            ancestors.extend(tag.map(|tag| (element, tag.concat())));
+        for (level, element) in named_ancestors(&own).enumerate() {
+            let part = numbered("inside", level);
+            let tag = |row: &Row| row.tree.start_tag(ancestor(unit, row, level)?);
+            if is_wanted(interview, &part) {
+                ancestors.extend(decide_whole(interview, unit, &part, tag)?.map(|tag| (element, tag)));
+            }
+            let Tag { name, attributes: listed, .. } = own.tree.tag(element);
+            for (key, _) in listed.iter().filter(|_| own.tree.dialect == Dialect::Xml) {
+                let part = format!("{part}.{key}");
+                let value = |row: &Row| {
+                    let listed = &row.tree.tag(ancestor(unit, row, level)?).attributes;
+                    listed.iter().find(|it| it.0 == *key).map(|it| it.1.written())
+                };
+                if is_wanted(interview, &part)
+                    && let Some(value) = decide_whole(interview, unit, &part, value)?
+                {
+                    ancestors.entry(element).or_insert_with(|| format!("<{name}>"));
+                    attributes.insert((element, key), value);
+                }
+            }
         }
+        // Only rows may stand in the container of a list of all, so that is their table or their parent.
+        if entry["take"] == "all"
+            && table.is_none_or(|table| !matches!(tables.get(&table), Some(Some(_))))
+            && let Some(parent) = own.tree.lineage(own.start).nth(1)
+        {
+            let (tag, customers) = shared_parent(unit);
+            interview.must_write(&tag, customers)?;
+            ancestors.entry(parent).or_insert(tag);
+        }
+    }
+    for ((element, key), value) in attributes {
+        let quote = if value.contains('\'') { '"' } else { '\'' };
+        ancestors.entry(element).and_modify(|tag| {
+            *tag = format!("{} {key}={quote}{value}{quote}>", tag.trim_end_matches('>'));
+        });
     }
     // A unit that lies in what another names must name it too.
     for (unit, entry) in units.iter().zip(entries) {
@@ -70,6 +108,9 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         inside.reverse();
         if !inside.is_empty() {
             entry["inside"] = json!(inside);
+        }
+        if let Some(Some(texts)) = own.tree.caption(own.start).and_then(|it| captions.get(&it.0)) {
+            entry["caption"] = json!(texts.join("|"));
         }
         if let Some(Some(titles)) = own.tree.titles(own.start).and_then(|it| tables.get(&it.0)) {
             entry["columns"] = json!(titles);
@@ -93,10 +134,92 @@ fn needed_ancestor(unit: &Unit) -> Option<(usize, String)> {
     Some((element, tree.start_tag(element)?))
 }
 
-/// The nearest element around a row that has a name of its own.
-fn ancestor(row: &Row) -> Option<usize> {
+/// The start tag of the row's parent, and how many customers have it. It keeps a mark only if all do.
+fn shared_parent(unit: &Unit) -> (String, usize) {
+    let [marked, bare] = [true, false].map(|is_marked| {
+        let tags = Vec::from_iter(unit.alike.twins.iter().filter_map(|row| {
+            let parent = row.tree.lineage(row.start).nth(1)?;
+            if is_marked {
+                row.tree.start_tag(parent)
+            } else {
+                Some(format!("<{}>", row.tree.tag(parent).name))
+            }
+        }));
+        let first = tags.first().cloned().unwrap_or_default();
+        let customers = tags.iter().filter(|&tag| *tag == first).count();
+        (first, customers)
+    });
+    if marked.1 == unit.alike.twins.len() { marked } else { bare }
+}
+
+/// The elements around a row that have names of their own, the nearest first.
+fn named_ancestors(row: &Row) -> impl Iterator<Item = usize> {
     let is_named = |it: &usize| row.tree.dialect == Dialect::Xml || row.tree.attribute(*it, "id").is_some();
-    row.tree.lineage(row.start).skip(1).find(is_named)
+    row.tree.lineage(row.start).skip(1).filter(is_named)
+}
+
+/// The named element at this level around a row. Another customer's twin may have the same one at another level.
+fn ancestor(unit: &Unit, row: &Row, level: usize) -> Option<usize> {
+    let at_level = named_ancestors(row).nth(level);
+    if unit.alike.twins.iter().all(|twin| (twin.customer, twin.start) != (row.customer, row.start)) {
+        return at_level;
+    }
+    let own = &unit.alike.twins[0];
+    let tag = own.tree.start_tag(named_ancestors(own).nth(level)?);
+    at_level.into_iter().chain(named_ancestors(row)).find(|&it| row.tree.start_tag(it) == tag).or(at_level)
+}
+
+/// What an answer calls the `part` at this level around a row: `inside`, `inside2` and so on outwards.
+fn numbered(part: &str, level: usize) -> String {
+    if level == 0 { part.to_owned() } else { format!("{part}{}", level + 1) }
+}
+
+/// Asks about a legend, which no shape can hold. If it tells a sample's rows apart, `rest` doesn't free it.
+fn free_legend(interview: &mut Interview, unit: &Unit, level: usize) -> Result<()> {
+    let part = numbered("legend", level);
+    let name = unit.name(&part);
+    let legend = |row: &Row| row.tree.legends(row.start).nth(level);
+    let differs = |row: &Row| {
+        unit.alike.twins.iter().any(|twin| twin.customer == row.customer && legend(twin) != legend(row))
+    };
+    let is_held = decide(interview, unit, &part, |row| Some(vec![legend(row)?]))?.is_some();
+    let is_freed_by_rest = interview.questions.is_empty() && !interview.is_freed(&name);
+    let tells_apart = unit.alike.all.iter().any(differs);
+    let name = interview.full_name(&name);
+    if is_held || is_freed_by_rest && tells_apart {
+        return Err(Error(format!(
+            "no template can hold a legend, summary or figcaption outside its row, so a row under another would \
+             count. Free {name} by name only if a heading, an id, the columns or a cell that you hold say the same"
+        )));
+    }
+    // At a terminal, one word frees all that is listed, each by its name.
+    if tells_apart {
+        interview.notes.push(format!(
+            "warning: {name} is free, though it tells a sample's rows apart. A row under another legend counts \
+             too, unless a heading, an id, the columns or a cell that you hold say the same."
+        ));
+    }
+    Ok(())
+}
+
+/// An ancestor's tag or attribute, unless the author frees it. It can have no hole, so customers must share all of it.
+fn decide_whole(
+    interview: &mut Interview,
+    unit: &Unit,
+    part: &str,
+    of: impl Fn(&Row) -> Option<String>,
+) -> Result<Option<String>> {
+    let values = Vec::from_iter(unit.alike.twins.iter().map(&of));
+    let held = values[0].clone().filter(|_| values.iter().all(|it| *it == values[0]));
+    let other_rows = unit.alike.all.iter().filter_map(&of).collect();
+    Ok(match interview.decide(Beside { name: unit.name(part), values, other_rows, held: held.clone() })? {
+        Decision::Free => None,
+        Decision::Shared => {
+            held.iter().try_for_each(|text| interview.must_write(text, unit.alike.twins.len()))?;
+            held
+        }
+        Decision::Given(text) => Some(text),
+    })
 }
 
 /// The texts of one `part` of a unit's place, unless the author frees it. `of` gives a row's.
@@ -105,7 +228,6 @@ fn decide(
     unit: &Unit,
     part: &str,
     of: impl Fn(&Row) -> Option<Vec<String>>,
-    escape: fn(&str) -> String,
 ) -> Result<Option<Vec<String>>> {
     let found = Vec::from_iter(unit.alike.twins.iter().map(|row| of(row).unwrap_or_default()));
     let shared = |index: usize| {
@@ -121,7 +243,10 @@ fn decide(
     };
     Ok(match interview.decide(beside)? {
         Decision::Free => None,
-        Decision::Shared => Some(held),
+        Decision::Shared => {
+            interview.must_write(&held.join("|"), unit.alike.twins.len())?;
+            Some(held)
+        }
         Decision::Given(text) => Some(text.split('|').map(str::to_owned).collect()),
     })
 }

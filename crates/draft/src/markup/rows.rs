@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindnotary_shape::markup::{Dialect, HEADINGS};
+use blindnotary_shape::markup::{Dialect, HEADINGS, INLINE};
 
 use super::tree::Tree;
 use crate::{
@@ -53,27 +53,37 @@ pub struct Alike<'t> {
     pub all: Vec<Row<'t>>,
 }
 
-/// Each place that has the pointer's text. Attributes and scripts count only if no text has it.
+/// Each place that has the pointer's text. Attributes and scripts count only if no text has it, or if it is a
+/// word, which a customer's memo may spell.
 pub fn search(tree: &Tree, pointer: &Pointer) -> Vec<Occurrence<Spot>> {
-    let find = |token: usize, attribute: Option<&String>, text: String| {
-        let at = Spot { token, part: Part::Text(attribute.cloned(), pointer.find_in(&text)?) };
+    let describe = |token: usize, attribute: Option<&String>, text: &str, range: Range<usize>| {
+        let at = Spot { token, part: Part::Text(attribute.cloned(), range) };
         let element = at.element(tree)?;
         let mut path = Vec::from_iter(tree.lineage(element));
         path.reverse();
         let names =
             Vec::from_iter(path[path.len().saturating_sub(3)..].iter().map(|&it| &*tree.tag(it).name));
-        let position = std::iter::successors(Some(element), |&it| tree.previous(it)).take(MAX_TAGS).count();
-        let column = format!("{} {}", names.join(" > "), attribute.cloned().unwrap_or(position.to_string()));
+        let classes = tree.attribute(element, "class").unwrap_or_default();
+        let classes = String::from_iter(classes.split_whitespace().flat_map(|class| [".", class]));
+        let column = format!(
+            "{}{classes} {}",
+            names.join(" > "),
+            attribute.cloned().unwrap_or_else(|| position(tree, element))
+        );
         let spans = tree.lineage(element).map(|it| tree.span(it)).take_while(|it| it.len() <= MAX_TAGS);
         let context = spans.map(|it| tree.read(&it)).find(|it| it.len() > pointer.text.len() + 2);
-        Some(Occurrence { path, column, context: shortened(&context.unwrap_or(text)), at })
+        Some(Occurrence { path, column, context: shortened(context.as_deref().unwrap_or(text)), at })
+    };
+    let find = |token: usize, attribute: Option<&String>, text: String| {
+        let ranges = pointer.find_in(&text).into_iter();
+        Vec::from_iter(ranges.filter_map(|range| describe(token, attribute, &text, range)))
     };
     let tokens = 0..tree.tokens.len();
-    let mut found = Vec::from_iter(tokens.clone().filter_map(|token| find(token, None, tree.text(token))));
-    if found.is_empty() {
+    let mut found = Vec::from_iter(tokens.clone().flat_map(|token| find(token, None, tree.text(token))));
+    if found.is_empty() || pointer.kind == Kind::Word {
         for token in tokens {
             let attributes = tree.tag(token).attributes.iter().filter(|it| it.0 != "class");
-            found.extend(attributes.filter_map(|(name, value)| find(token, Some(name), value.decoded())));
+            found.extend(attributes.flat_map(|(name, value)| find(token, Some(name), value.decoded())));
         }
         for &(token, ref script) in &tree.scripts {
             found.extend(script.root.search(pointer).into_iter().map(|it| Occurrence {
@@ -85,6 +95,20 @@ pub fn search(tree: &Tree, pointer: &Pointer) -> Vec<Occurrence<Spot>> {
         }
     }
     found
+}
+
+/// An element's place among its siblings, after those of its cell and of what only wraps it, as in `4.1`.
+fn position(tree: &Tree, element: usize) -> String {
+    let text = tree.read(&tree.span(element));
+    let wraps =
+        |&it: &usize| it == element || tree.span(it).len() <= MAX_TAGS && tree.read(&tree.span(it)) == text;
+    let number = |it: usize| std::iter::successors(Some(it), |&it| tree.previous(it)).take(MAX_TAGS).count();
+    let cell =
+        tree.lineage(element).position(|it| tree.tag(it).name == "td" && tree.span(it).len() <= MAX_TAGS);
+    let depth = tree.lineage(element).take_while(wraps).count().max(cell.map_or(0, |it| it + 1));
+    let mut numbers = Vec::from_iter(tree.lineage(element).take(depth).map(|it| number(it).to_string()));
+    numbers.reverse();
+    numbers.join(".")
 }
 
 impl Spot {
@@ -130,11 +154,12 @@ pub fn around(
     let needs_label = !matches!(pointer.kind, Kind::Name | Kind::Id | Kind::Text);
     if !needs_label && interview.setting(&name).is_none() {
         let marked = rows.first().filter(|row| row.len() <= MAX_UNASKED).cloned();
-        if marked.is_some() {
-            return Ok(marked);
-        }
-        if let Some(place) = sole_place(tree, &tree.span(element)) {
-            return placed_or_labelled(interview, tree, pointer, element, place).map(Some);
+        match (marked, sole_place(tree, &tree.span(element))) {
+            (Some(row), _) if stands_apart(tree, &row) => return Ok(Some(row)),
+            (None, Some(place)) => {
+                return placed_or_labelled(interview, tree, pointer, element, place).map(Some);
+            }
+            _ => {}
         }
     }
     if rows.is_empty() {
@@ -143,6 +168,15 @@ pub fn around(
     let text = format!("Which is the smallest part of the page that says all that {} means?", pointer.name);
     let chosen = interview.choose(name, text, rows.iter().map(|row| shortened(&tree.read(row))).collect())?;
     Ok(chosen.map(|index| rows[index].clone()))
+}
+
+/// Whether no words run on beside a row. Those may change what it means, as in `paying to <a><b id=name>`.
+fn stands_apart(tree: &Tree, row: &Range<usize>) -> bool {
+    let is_inline = |token: &usize| INLINE.contains(&&*tree.tag(*token).name);
+    let before = (0..=row.start).rev().take_while(is_inline).count().max(1);
+    let after = (row.end - 1..tree.tokens.len()).take_while(is_inline).count().max(1);
+    let mut beside = (row.start.saturating_sub(before)..row.start).chain((row.end - 1..).take(after));
+    beside.all(|token| tree.text(token).trim().is_empty())
 }
 
 /// The row of an `element` that has no mark of its own, and is the only such in `place`. If it follows a label at the
@@ -183,7 +217,7 @@ pub fn sole_place(tree: &Tree, row: &Range<usize>) -> Option<usize> {
 pub fn is_marked(tree: &Tree, row: &Range<usize>, pointer: &Pointer) -> bool {
     let has_mark = |token: usize| ["class", "id"].iter().any(|name| tree.attribute(token, name).is_some());
     let text = tree.read(row);
-    let is_labelled = pointer.find_in(&text).is_none_or(|found| found.len() < text.len());
+    let is_labelled = pointer.find_in(&text).first().is_none_or(|found| found.len() < text.len());
     let has_label_before = tree.previous(row.start).is_some() && tree.span(row.start) == *row;
     let is_alone = || {
         let classes = |start: usize| ["class", "id"].map(|name| tree.attribute(start, name));

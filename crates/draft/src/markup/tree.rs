@@ -141,6 +141,29 @@ impl Tree {
         Vec::from_iter(self.texts_of(span).map(|it| self.text(it)).filter(|it| !it.is_empty())).join(" ")
     }
 
+    /// The table around an element, and its caption, if it has one above that element.
+    pub fn caption(&self, element: usize) -> Option<(usize, String)> {
+        let table = self.lineage(element).skip(1).find(|&it| self.tag(it).name == "table")?;
+        let caption = self.child(table, &["caption"]).filter(|it| it.end <= element)?;
+        Some((table, self.read(&caption)))
+    }
+
+    /// Each `legend`, `summary` or `figcaption` that labels what an element is in, the nearest first.
+    pub fn legends(&self, element: usize) -> impl Iterator<Item = String> {
+        let around = self.lineage(element).skip(1);
+        let legends = around.filter_map(|it| self.child(it, &["legend", "summary", "figcaption"]));
+        legends.filter(move |it| !it.contains(&element)).map(|it| self.read(&it))
+    }
+
+    /// The tokens of the first child of `parent` that has one of these names.
+    fn child(&self, parent: usize, names: &[&str]) -> Option<Range<usize>> {
+        let is_child = |&it: &usize| self.links[it].parent == Some(parent) && !self.tag(it).is_end;
+        self.span(parent)
+            .filter(is_child)
+            .find(|&it| names.contains(&&*self.tag(it).name))
+            .map(|it| self.span(it))
+    }
+
     /// The table around an element, and its columns' titles, if it has some above that element.
     pub fn titles(&self, element: usize) -> Option<(usize, Vec<String>)> {
         let starts = |index: usize, name: &str| self.tag(index).name == name && !self.tag(index).is_end;

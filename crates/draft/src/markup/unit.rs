@@ -192,8 +192,6 @@ impl<'t> Unit<'t, '_> {
         let token = self.span.start + offset;
         let number = (self.span.start..=token).filter(|&it| !tree.tag(it).is_end).count();
         let attributes = self.peers().iter().flat_map(|row| &row.tree.tag(row.start + offset).attributes);
-        let has_field =
-            self.fields.iter().any(|(_, it)| it.token == token && matches!(it.part, Part::Text(Some(_), _)));
         let mut written = self.classes(interview, offset, needed)?;
         for name in BTreeSet::from_iter(attributes.map(|it| it.0.as_str()).filter(|&name| name != "class")) {
             let has = |row: &&Row| row.tree.attribute(row.start + offset, name).is_some();
@@ -201,13 +199,15 @@ impl<'t> Unit<'t, '_> {
             let own = texts.customers[0].clone();
             let is_equal = !own.is_empty() && texts.customers.iter().all(|it| *it == own);
             let is_checked = matches!(name, "style" | "hidden");
+            let sharing = customers(self.peers().iter().filter(has));
             let may_matter = is_checked
                 || name == "alt"
                 || interview.is_held(&texts.name)
                 || !texts.fields.is_empty()
                 || tree.dialect == Dialect::Xml
-                || is_equal && (has_field || name == "id" || name.starts_with("data-"));
-            if !may_matter || !interview.may_write(name, customers(self.peers().iter().filter(has))) {
+                || sharing > 1
+                || is_equal;
+            if !may_matter || !interview.may_write(name, sharing) {
                 continue;
             }
             // Like a class, an id names the element. One with a number may count rows instead.
@@ -219,7 +219,12 @@ impl<'t> Unit<'t, '_> {
                 true => escape(&own),
                 false => texts.decide(interview)?,
             };
-            if value != ANY || is_checked {
+            // A row must have each attribute that is listed.
+            if value.is_empty() && tree.attribute(token, name).is_none() {
+                if !is_checked {
+                    return Err(Error(format!("no template can hold the attribute {name} to be missing")));
+                }
+            } else if value != ANY || is_checked {
                 written += &format!(" {name}='{}'", value.replace('\'', "&#39;"));
             }
         }

@@ -29,7 +29,7 @@ fn every_value_beside_a_field_is_asked_about_whether_or_not_it_varies() {
         ["accounts.branch", "accounts.kind", "accounts.unit"]
     );
     draft(JSON, &[ann, bob], &format!("{FUNDS}; hold accounts.unit; free rest")).fails("don't share");
-    draft(JSON, &[ann, &ann.replace("3.0", "4.0")], &format!("{FUNDS}; free rest"))
+    draft(JSON, &[ann, &ann.replace("3.0", "4.0")], &format!("{FUNDS}; hold accounts.kind; free rest"))
         .fails("different customers");
 }
 
@@ -96,7 +96,8 @@ fn income_takes_different_rows_of_the_kind_that_was_pointed_at() {
         &statement(&[(4, "CARD", "1.00")]),
     ];
     let said = "word kind=PAY; amount pay=400; set pay.sum_at_least=9000; free rest";
-    draft(JSON, &pages, said).fails("count twice");
+    assert_eq!(draft(JSON, &pages, said).asked(), ["kind.where"]);
+    draft(JSON, &pages, &format!("{said}; set kind.where=1")).fails("count twice");
     let weekly = Vec::from_iter((0..26).map(|id| (id, "PAY", "350.00")));
     draft(JSON, &pages, &format!("{said}; id tx=3")).judge(
         &[&statement(&weekly)],
@@ -125,7 +126,8 @@ fn a_broken_page_or_a_missing_value_is_named() {
     draft(JSON, &[ann, &bob[..bob.len() - 1]], FUNDS).fails("customer 2's page isn't JSON");
     draft(JSON, &[&"[".repeat(100_000)], FUNDS).fails("isn't JSON");
     draft(JSON, &[ann, bob], "name holder=Zed").fails("none of the values");
-    draft(JSON, &[ann, bob], &format!("{FUNDS}; id owner=77; free rest")).fails("\"77\", for owner");
+    draft(JSON, &[ann, bob], &format!("{FUNDS}; id owner=77; hold accounts.kind; free rest"))
+        .fails("\"77\", for owner");
 }
 
 #[test]

@@ -2,8 +2,12 @@
 
 mod clean;
 mod json;
+mod known_issues;
 mod markup;
+mod misleading;
+mod repeated;
 mod spellings;
+mod surroundings;
 
 use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Step};
 use blindnotary_shape::{Page, Unmet};
@@ -30,7 +34,7 @@ fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
     for (flag, rest) in said.split("; ").filter_map(|it| it.split_once(' ')) {
         let (name, text) = rest.split_once('=').map_or((rest, None), |it| (it.0, Some(it.1.to_owned())));
         let name = name.to_owned();
-        let kinds = [Kind::Name, Kind::Id, Kind::Word, Kind::Date, Kind::Amount];
+        let kinds = [Kind::Name, Kind::Text, Kind::Id, Kind::Word, Kind::Date, Kind::Amount];
         match flag {
             "link" => link = Some(name),
             "hold" => _ = answers.hold.insert(name, text),

@@ -31,6 +31,8 @@ fn a_table_takes_other_customers_and_any_change_outside_its_rows() {
             "funds.classes",
             "funds.class.even",
             "funds.class.odd",
+            "funds.id1",
+            "funds.href3",
             "funds.text1",
             "funds.text2",
             "funds.heading",
@@ -165,8 +167,9 @@ fn a_pictures_text_is_asked_about() {
         format!("<table><tr><td><img src=/i alt={frozen}></td><td>{sum}</td></tr></table>")
     };
     let pages = [&*of("no", "$6,000.50"), &of("no", "$1.00")];
-    assert_eq!(draft(HTML, &pages, FUNDS).asked(), ["funds.alt3"]);
-    draft(HTML, &pages, &format!("{FUNDS}; hold funds.alt3")).judge(&[pages[0]], &[&of("yes", "$6,000.50")]);
+    assert_eq!(draft(HTML, &pages, FUNDS).asked(), ["funds.alt3", "funds.src3"]);
+    draft(HTML, &pages, &format!("{FUNDS}; hold funds.alt3; free funds.src3"))
+        .judge(&[pages[0]], &[&of("yes", "$6,000.50")]);
 }
 
 #[test]
@@ -265,11 +268,39 @@ fn a_value_that_two_customers_share_is_no_link() {
     let of = |name: &str, id: &str| format!("<html><b class=name>{name}</b><i class=id>{id}</i></html>");
     let linked = |ids: [&str; 2]| {
         let said = format!(
-            "name holder=Ann; id owner={}; link owner; set owner.pattern=[0-9A-Z]{{12}}; free rest",
+            "name holder=Ann; id owner={}; link owner; set owner.pattern=[0-9A-Z]{{12}}; free rest; \
+             set holder.row=1; set owner.row=1",
             ids[0]
         );
         draft(HTML, &[&of("Ann", ids[0]), &of("Bob", ids[1])], &said)
     };
     linked(["4111XXXXXXXX"; 2]).fails("link by something else");
     linked(["4111AB220001", "4111AB220002"]).judge(&[&of("Cy", "4111AB220003")], &[]);
+}
+
+#[test]
+fn a_limit_on_debts_names_the_rows_parent_and_refuses_other_markup_there() {
+    let said = "amount debt=$400.00; set debt.sum_at_most=500; set debt.end=fewer_than:9";
+    for (list, row, held) in [
+        ("<ul class=owed>#</ul>", "<li><i>Car</i><b>#</b></li>", "debt.inside; set debt.row=1"),
+        ("<ul>#</ul>", "<li><i>Car</i><b>#</b></li>", "debt.inside; set debt.row=1"),
+        (
+            "<table><tr><th>For</th><th>Owed</th></tr>#</table>",
+            "<tr><td>Car</td><td>#</td></tr>",
+            "debt.columns",
+        ),
+    ] {
+        let of = |sum: &str, rest: &str| {
+            let list =
+                list.replace('#', &[&row.replace('#', sum), &row.replace('#', "$2.00"), rest].concat());
+            format!(
+                "<html><ul><li>Home</li></ul><section id=loans><h2>Loans</h2>{list}<p>Help</p></section></html>"
+            )
+        };
+        draft(HTML, &[&of("$400.00", ""), &of("$1.00", "")], &format!("{said}; hold {held}; free rest"))
+            .judge(
+                &[&of("$450.00", "")],
+                &[&of("$499.00", ""), &of("$1.00", "<article><b>$9,000.00</b></article>")],
+            );
+    }
 }

@@ -167,12 +167,30 @@ fn the_count_of_a_pin_is_kept_at_every_site_and_cant_confirm_a_guess() {
     }
 }
 
+/// The keys are those that release 0.4.0 gives a long cookie, a short one, and the place of that cookie.
 #[test]
 fn the_rows_of_release_0_4_0_still_count() {
+    for (login, key) in [(TOKEN, "1051835715"), ("471108", "2095689983")] {
+        let mut old = fresh();
+        let row = Count { lost: 2, at: START_MS };
+        old.counts.logins.insert(key.to_owned(), row);
+        old.counts.unclaimed.insert("3554991872".to_owned(), Count { lost: 1, ..row });
+        let ask = |login: &str| ask_again(&old, &template(json!({})), &format!("id={login}"), page("/"));
+        let sim = ask(login);
+        assert_eq!((sim.lost(), sim.prepared()), (2, vec![1]), "{login}");
+
+        let mut others = (0..).map(|number| format!("{TOKEN}{number}"));
+        assert_eq!(ask(&others.find(|other| hash(other)[..1] == key[..1]).unwrap()).lost(), 0);
+    }
+}
+
+#[test]
+fn the_rows_of_release_0_5_0_still_count() {
+    let place = "cceb78516de8ad7f7726d7116b476a3620b4b4524e648e5e4d167a439f66a196";
+    let stored = json!({"logins": {"3 123e4567e89b12d3a456426614174000": {"lost": 2, "at": START_MS}},
+        "unclaimed": {place: {"lost": 1, "at": START_MS}}, "hashes": {}});
     let mut old = fresh();
-    let row = Count { lost: 2, at: START_MS };
-    old.counts.logins.insert(format!("{} 123e4567-e89b-12d3-a456-426614174000", &hash(TOKEN)[..1]), row);
-    old.counts.unclaimed.insert(hash("bank.test the cookie id"), Count { lost: 1, ..row });
+    old.counts = serde_json::from_value(stored).unwrap();
     let sim = ask_again(&old, &template(json!({})), &format!("id={TOKEN}"), page("/"));
     assert_eq!((sim.lost(), sim.prepared()), (2, vec![1]));
 }

@@ -293,4 +293,13 @@ mod tests {
         let expected = crate::store::tree::root(17, |node| tree.get(node).ok_or(())).unwrap();
         assert_eq!(mirror.root_at(17, &log).await, Ok(expected));
     }
+
+    #[tokio::test]
+    async fn an_audit_by_release_0_4_0_is_taken_up() {
+        let dir = tempfile::tempdir().unwrap();
+        testbed::copy_sample("v4-fleet/audit", dir.path()).unwrap();
+        let root = "c021a5b066ef2510cc0c71fc2421ad59cea47a57217d0896bbb582014105561f".parse().unwrap();
+        let mirror = Mirror::open(dir.path(), root).await.unwrap();
+        assert_eq!((mirror.size(), mirror.kinds()["attestation"]), (8, 2));
+    }
 }

@@ -63,6 +63,11 @@ impl Starts {
         self.0.get(&RaftId::RESUMED).copied()
     }
 
+    /// The latest term of a batch on a disk that contests an outage's term.
+    pub fn contested_at(&self) -> Option<u64> {
+        self.0.get(&RaftId::CONTESTED).map(|claim| claim.number)
+    }
+
     /// Whether it has each claim of `other`, or a later one. No answer waits for the term of an outage to be known or saved,
     /// since that spreads during an election, which slow disks would then never finish.
     pub fn covers(&self, other: &Self) -> bool {
@@ -142,8 +147,7 @@ impl Register {
 
     /// The latest term in which this disk may hold confirmed batches that later leaders lack.
     pub fn passed_over_at(&self) -> Option<u64> {
-        let contested = self.known.0.get(&RaftId::CONTESTED).map(|claim| claim.number);
-        self.passed_over.max(self.given_up_at(self.id.seat())).max(contested)
+        self.passed_over.max(self.given_up_at(self.id.seat())).max(self.known.contested_at())
     }
 
     /// The latest term whose batches an outage may have taken from the log.

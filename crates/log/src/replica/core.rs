@@ -115,7 +115,7 @@ pub(super) struct Core {
     /// How its folder came to be here.
     pub provenance: Provenance,
     /// Whether damaged contents lay aside in its folder at the start.
-    has_set_aside: bool,
+    pub has_set_aside: bool,
     /// The largest tree that its folder had seen committed before the start.
     pub seen: Option<Seen>,
     pub waiting: Mutex<Waiting>,
@@ -129,6 +129,8 @@ pub(super) struct Core {
     pub fitness: Mutex<Fitness>,
     /// Set while it finds out whether the log can spare it for a rebuild. It then shows itself as lagging.
     pub is_leaving: AtomicBool,
+    /// Set once the damaged contents have been compared with the log. Any that are left may hold lost entries.
+    pub has_judged_damaged: AtomicBool,
     /// Once this is set, the replica answers nothing.
     pub halted: watch::Sender<Option<Halt>>,
     timekeeper: Mutex<Timekeeper>,
@@ -167,6 +169,7 @@ impl Core {
             seen: folder.seen,
             waiting: Mutex::new(Waiting::new()),
             is_leaving: AtomicBool::new(false),
+            has_judged_damaged: AtomicBool::new(false),
             gate: Mutex::new(Gate::new(rand::random())),
             caught_up: OnceLock::new(),
             progress: folder.machine.progress(),

@@ -7,11 +7,8 @@ use blindnotary_net::http::{Gauge, probes, register_gauges};
 use blindnotary_trust::Role;
 use parking_lot::Mutex;
 
-use super::{board::Board, core::Core, gossip, restore, rosters, tiles, word};
-use crate::{
-    protocol::status::State,
-    store::{folder::Flaw, lost},
-};
+use super::{board::Board, core::Core, gossip, restore, rosters, scrub, tiles, word};
+use crate::{protocol::status::State, store::folder::Flaw};
 
 pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf) -> Router {
     let mut registry = core.metrics.registry();
@@ -77,7 +74,7 @@ fn gauges(core: &Core, board: &Mutex<Board>, folder: &std::path::Path) -> Vec<Ga
         (
             "keeps_lost_entries",
             "1 while the data folder keeps entries that the log may have lost, or a checkpoint of them",
-            (core.rollback.is_noticed() || !lost::kept(folder).is_empty()).into(),
+            (core.rollback.is_noticed() || !scrub::kept(core, folder).is_empty()).into(),
         ),
     ]
 }

@@ -18,7 +18,7 @@ use super::{
     losses,
     peer_requests::PeerDesk,
     polls::Polls,
-    rollback, rosters, word,
+    rollback, rosters, scrub, word,
 };
 use crate::{
     consensus::{lineage::Lineage, reach::Reach},
@@ -33,7 +33,7 @@ use crate::{
         status::{State, Status},
     },
     rpc,
-    store::{ledger::Ledger, lost},
+    store::ledger::Ledger,
 };
 
 /// Requests on their way to the leader. They leave room on that connection for this replica's own.
@@ -195,8 +195,8 @@ impl Desk {
             Request::Poll(poll) => Ok(self.polls.answer(poll).await),
             Request::Remind(_) => Ok(Reply::Reminded),
             Request::Needs => {
-                let folder = self.folder.clone();
-                let kept = core.read(move |_| Ok(lost::kept(&folder))).await?;
+                let (shared, folder) = (self.core.clone(), self.folder.clone());
+                let kept = core.read(move |_| Ok(scrub::kept(&shared, &folder))).await?;
                 Ok(Reply::Needs(Needs { kept, ..word::needs(core) }))
             }
             Request::Confirmed(signed) => {

@@ -282,3 +282,69 @@ fn give_way(core: &Core, leader: LeaderId, own: Seen) {
 fn fork(core: &Core) {
     core.halt(Halt::Flawed(Flaw::Forked, format!("{FORKED}; log them again with `blindnotary log recover`")));
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use blindnotary_trust::{LostEntry, testing::Fleet};
+
+    use super::*;
+    use crate::{LostSource, Reader, raft::types::Batch, store::folder};
+
+    /// A replica's last batch has a new commitment, a rival of that, and a rival of a sealed one. The log goes on without
+    /// any of its entries. Checks what `log recover` then reads in `lost/`.
+    async fn keeps_only_the_new_commitment(segment_is_damaged: bool) {
+        let fleet = Fleet::new();
+        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (own, other, root) = (own.path(), other.path(), fleet.root.key());
+        for path in [own, other] {
+            Ledger::create(&path.join("entries"), 4, &()).unwrap();
+        }
+        let open = |path: &std::path::Path| {
+            Ledger::open::<()>(&path.join("entries"), root, folder::lock(path).unwrap()).unwrap().0
+        };
+        let commit = |session, byte| Entry::Commitment { session, digest: [byte; 32] };
+        let [new, logged @ ..] = [0; 40].map(|time_ms| fleet.session(time_ms));
+        let ledger = open(own);
+        for session in logged {
+            ledger.apply(&commit(session, 1)).unwrap().unwrap();
+        }
+        ledger.save(&ledger.head(), &()).unwrap();
+        drop(ledger);
+        let ledger = open(own);
+        if segment_is_damaged {
+            let segment = own.join("entries/segments/000000");
+            fs::write(&segment, vec![0; fs::read(&segment).unwrap().len()]).unwrap();
+        }
+
+        let batch = Batch::new(0, vec![commit(new, 1), commit(new, 2), commit(logged[0], 2)]);
+        let last = RaftEntry {
+            log_id: LogId::new(LeaderId { term: 1, node_id: RaftId::founder(0) }, 1),
+            payload: EntryPayload::Normal(batch),
+        };
+        lost::keep_unchecked(own, 7, &accepted(&ledger, &[last])).unwrap();
+        let kept = lost::read_unchecked(own, 7).unwrap().remove(0).entries;
+        lost::settle(own, 7, &not_in(&open(other), &kept).unwrap()).unwrap();
+
+        // Only a whole data folder is compared with the log, so this reader is never used.
+        let unused = Reader::new("127.0.0.1:0", root);
+        let mut source = LostSource::open(&own.join("lost"), root, &unused).await.unwrap();
+        let found = source.next().await.unwrap().unwrap().entries;
+        let found: Vec<_> = found.iter().map(LostEntry::original).collect();
+        assert_eq!(found[0], commit(new, 1));
+        assert!(!found.contains(&commit(logged[0], 2)), "the sealed commitment's rival is left out");
+        assert_eq!(found.len(), 1);
+    }
+
+    #[tokio::test]
+    async fn no_refused_commitment_is_kept_for_recovery() {
+        keeps_only_the_new_commitment(false).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the sealed commitment's rival is left out")]
+    async fn known_issue_a_damaged_ledger_keeps_refused_commitments_for_recovery() {
+        keeps_only_the_new_commitment(true).await;
+    }
+}

@@ -3,7 +3,7 @@
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
@@ -12,7 +12,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::core::Core;
 use crate::{
     platform::blocking,
-    store::{archive::Stretch, folder, raft_log::RaftLog},
+    store::{
+        archive::Stretch,
+        folder::{self, Flaw},
+        ledger::Ledger,
+        lost,
+        raft_log::RaftLog,
+        spare::{self, Live},
+    },
 };
 
 /// About 320,000 entries a second, for which hashing takes a hundredth of one core.
@@ -67,10 +74,25 @@ async fn pass(core: &Core, path: &Path, raft_log: &RaftLog) -> io::Result<()> {
         sleep_until(begun + least.max(begun.elapsed() * (1 + REST))).await;
     }
     if is_whole && core.state().serves() {
-        // Removing a whole copy takes long, and says nothing about the store's progress.
-        let (path, root, lineage) = (path.to_owned(), core.credentials.root(), core.peers.lineage.clone());
-        let word = (core.id.seat(), core.peers.register.lock().given_up_at(core.id.seat()));
-        blocking(move || folder::discard_damaged(&path, root, &lineage, word)).await?;
+        delete_spare(core, path).await?;
     }
     Ok(())
+}
+
+async fn delete_spare(core: &Core, path: &Path) -> io::Result<()> {
+    let (root, seat, lineage) = (core.credentials.root(), core.id.seat(), core.peers.lineage.clone());
+    let (starts, folder) = (core.peers.register.lock().known().clone(), path.to_owned());
+    let find = move |ledger: &Ledger| Live { root, seat, lineage, starts, ledger }.find_spare(&folder);
+    let spare = if core.has_set_aside { core.ledger.run(find).await? } else { None };
+    let folder = path.to_owned();
+    // Removing a whole copy takes long, and says nothing about the store's progress.
+    blocking(move || spare::delete(&folder, spare.as_deref())).await?;
+    core.has_judged_damaged.store(true, SeqCst);
+    Ok(())
+}
+
+/// The folders to tell the operator of. Most damaged ones are soon deleted, so one counts only after its comparison.
+pub(super) fn kept(core: &Core, path: &Path) -> Vec<String> {
+    let stays = core.has_judged_damaged.load(SeqCst) && Flaw::Damaged.is_set_aside(path);
+    lost::kept(path).into_iter().chain(stays.then(|| Flaw::Damaged.name().into())).collect()
 }

@@ -152,6 +152,12 @@ pub(super) fn records<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item =
     })
 }
 
+/// Reads a file that must be there, and must begin with a whole record.
+pub(super) fn read_record<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
+    let value = records(&read(path)?).next().map(|(_, value)| value);
+    value.ok_or_else(|| damaged(format_args!("{} doesn't fit its checksum", path.display())))
+}
+
 /// Checks that a file is there, and that its first `end` bytes are whole records.
 pub(super) fn verify_records(path: &Path, end: u64) -> io::Result<()> {
     let bytes = read(path)?;

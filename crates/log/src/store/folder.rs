@@ -57,11 +57,13 @@ pub(super) const REWINDING: &str = "rewinding";
 /// Why [`rewind`] sets contents aside.
 pub(crate) const REWOUND: &str =
     "its log went on from before a change of seats; give it to `blindnotary log recover`";
+/// Takes later contents, inside those that were set aside for the same flaw.
+pub(super) const AGAIN: &str = "again";
 pub(super) const MARK: &str = "confirmed";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const ENTRIES: &str = "entries";
 /// The folders that hold a log, in either format.
-const PARTS: [&str; 4] = [BATCHES, ENTRIES, OLD_PARTS[0], OLD_PARTS[1]];
+pub(super) const PARTS: [&str; 4] = [BATCHES, ENTRIES, OLD_PARTS[0], OLD_PARTS[1]];
 
 /// Why a folder's contents must not be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,8 +107,9 @@ impl Flaw {
         })
     }
 
-    /// Removes what [`record`](Self::record) wrote. The caller syncs the folder.
+    /// Removes each note that would have the contents set aside. The caller syncs the folder.
     pub(super) fn forget(path: &Path) -> io::Result<()> {
+        remove(&path.join(REWINDING))?;
         Self::ALL.iter().try_for_each(|flaw| remove(&path.join(flaw.note())))
     }
 }
@@ -184,6 +187,23 @@ impl Folder {
         Ok((Self::open(path, root, seat, false)?, Some(flaw)))
     }
 
+    /// Opens a folder of any seat only to read its entries, or gives `None` if it is no data folder.
+    ///
+    /// That needs no sound label, unless a database of format 1 is there: the other parts may be half a copy of it.
+    pub(super) fn open_kept(path: &Path, root: RootKey) -> io::Result<Option<Self>> {
+        let check = |folder: &Self| folder.ledger.check_complete();
+        let has = |part| path.join(part).exists();
+        match Label::read(path, root) {
+            Ok(Some(label)) => Self::reopen(path, &label, lock(path)?, check).map(Some),
+            Err(error) if damage(&error).is_none() => Err(error),
+            label if !has(ENTRIES) || OLD_PARTS.into_iter().any(has) => label.map(|_| None),
+            _ => {
+                let folder = Self::open_parts(path, root, RaftId::NOBODY, Lineage::Founded, lock(path)?)?;
+                check(&folder).map(|()| Some(folder))
+            }
+        }
+    }
+
     /// Opens a labelled folder, if it passes `check`. One of format 1 is converted, and stays as it was if that fails.
     ///
     /// A crash during a conversion leaves the old label with the old parts, or the new label with the new parts.
@@ -194,13 +214,18 @@ impl Folder {
         check: impl FnOnce(&Self) -> io::Result<()>,
     ) -> io::Result<Self> {
         let converts = label.needs_conversion();
+        // Otherwise an old label, put back from a backup, would have the whole log discarded as an unfinished copy.
+        if converts && !OLD_PARTS.iter().all(|part| path.join(part).exists()) {
+            return Err(damaged(format_args!(
+                "{LABEL} is of format 1, and a database of that format is missing"
+            )));
+        }
         let open = || {
             if converts {
                 migrate::copy(path, label.root, &jobs)?;
             }
             let folder = Self::open_parts(path, label.root, label.id, label.lineage.clone(), jobs.clone())?;
             let folder = Self { record: label.record.clone(), ..folder };
-            folder.raft_log.check_joins(folder.machine.progress().borrow().applied)?;
             if converts && !label.marked {
                 Mark::create(&path.join(MARK), folder.raft_log.last())?;
             }
@@ -217,6 +242,10 @@ impl Folder {
         // A killed process may not have synced the label's name, and a power cut would bring the old label back.
         disk::sync_folder(path)?;
         OLD_PARTS.iter().try_for_each(|part| remove(&path.join(part)))?;
+        // A crash may have left the draft beside the label. If the label were then lost, the folder would be emptied.
+        if path.join(DRAFT).try_exists()? {
+            end_draft(path)?;
+        }
         Ok(folder)
     }
 
@@ -231,6 +260,7 @@ impl Folder {
         let (ledger, applied) = Ledger::open(&path.join(ENTRIES), root, jobs)?;
         let ledger = Arc::new(ledger);
         let machine = Machine::new(ledger.clone(), applied);
+        raft_log.check_joins(machine.progress().borrow().applied)?;
         let (seen, has_set_aside) = (seen::read(path), Flaw::Damaged.is_set_aside(path));
         Ok(Self {
             id,
@@ -265,8 +295,7 @@ impl Folder {
     ) -> io::Result<Self> {
         let folder = Self::draft(path, root, id, first, jobs)?;
         Label::write(path, root, id, Lineage::Founded, None)?;
-        remove(&path.join(DRAFT))?;
-        disk::sync_folder(path)?;
+        end_draft(path)?;
         folder.raft_log.keep(Mark::open(&path.join(MARK), alone)?)?;
         Ok(folder)
     }
@@ -279,8 +308,11 @@ impl Folder {
         first: Option<RaftEntry>,
         jobs: Arc<Jobs>,
     ) -> io::Result<Self> {
+        // A draft has no batch but the founders'. Release 0.4.0 could leave its file in a folder that was then used.
+        let is_used =
+            RaftLog::open(&path.join(BATCHES), jobs.clone()).is_ok_and(|log| log.last().next_index() > 1);
         for part in PARTS.map(|part| path.join(part)).iter().filter(|part| part.exists()) {
-            if !path.join(DRAFT).exists() {
+            if is_used || !path.join(DRAFT).exists() {
                 return Err(damaged(format_args!("{LABEL} is missing")));
             }
             fs::remove_dir_all(part)?;
@@ -355,6 +387,10 @@ fn finish_rewind(path: &Path, root: RootKey) -> io::Result<()> {
     let _folder = Folder::draft(path, root, RaftId::NOBODY, None, lock(path)?)?;
     fs::rename(path.join(REWINDING), path.join(LABEL))?;
     disk::sync_folder(path)?;
+    end_draft(path)
+}
+
+fn end_draft(path: &Path) -> io::Result<()> {
     remove(&path.join(DRAFT))?;
     disk::sync_folder(path)
 }
@@ -379,17 +415,20 @@ pub(crate) async fn await_closed(path: &Path) {
 /// The note is written first and moved last, so after a crash this is done again.
 ///
 /// Contents that were set aside earlier may be the more complete, and stay. The latest then go into `again/` there,
-/// where damaged ones replace their like. Forked ones may hold entries that no other folder has, and go one deeper.
+/// and so on, since any of them may hold entries that no other folder has.
 fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
     let _lock = lock(path)?;
     flaw.record(path, why)?;
     let note = flaw.note();
     let mut aside = path.join(flaw.name());
-    while aside.join(&note).exists() {
-        aside.push("again");
-        if flaw == Flaw::Damaged {
-            break;
+    let is_taken =
+        |aside: &Path| PARTS.iter().any(|part| path.join(part).exists() && aside.join(part).exists());
+    while aside.join(&note).exists() || is_taken(&aside) {
+        // Without its note, a second run could put the remaining parts here.
+        if !aside.join(&note).exists() {
+            flaw.record(&aside, "its note was lost")?;
         }
+        aside.push(AGAIN);
     }
     disk::create_folder(&aside)?;
     for part in [LABEL, MARK, STAMP, SEEN, STARTS, SUPERSEDED]
@@ -404,24 +443,6 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
         disk::sync_folder(path)?;
     }
     Ok(())
-}
-
-/// Deletes damaged contents that were set aside, once the folder holds their history whole. Those of another history
-/// may have entries that this one lacks, and are left for the operator, as forked ones are. So are those that hadn't
-/// heard of the word at `given_up_at`, by which the log went on without this seat.
-pub(crate) fn discard_damaged(
-    path: &Path,
-    root: RootKey,
-    lineage: &Lineage,
-    (seat, given_up_at): (u8, Option<u64>),
-) -> io::Result<()> {
-    let aside = path.join(Flaw::Damaged.name());
-    let theirs = Label::read(&aside, root).ok().flatten().map(|label| label.lineage);
-    if !lineage.is_same(&theirs.unwrap_or_default()) || starts::read(&aside).given_up_at(seat) < given_up_at {
-        return Ok(());
-    }
-    remove(&aside.join(Flaw::Damaged.note()))?;
-    remove(&aside)
 }
 
 /// Tells damage, whose remedy is a restore, from any other reason why a folder doesn't open.

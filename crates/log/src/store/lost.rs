@@ -6,6 +6,7 @@
 //! ```
 
 use std::{
+    collections::HashSet,
     fs, io,
     path::{Path, PathBuf},
 };
@@ -14,7 +15,10 @@ use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::Entry;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{files, folder::Flaw};
+use super::{
+    files::{self, read_record},
+    folder::Flaw,
+};
 use crate::raft::{format, types::LogId};
 
 const UNCHECKED: &str = "unchecked";
@@ -30,9 +34,9 @@ pub(crate) struct Unchecked {
     pub entries: Vec<Entry>,
 }
 
-/// Durably keeps `batches`. If a crash comes before their check, the first copy is the fuller one, and stays.
+/// Durably keeps `batches`. They join those that an earlier process kept for that term.
 pub(crate) fn keep_unchecked(folder: &Path, term: u64, batches: &[Unchecked]) -> io::Result<()> {
-    keep(&folder.join(UNCHECKED), term, &batches)
+    keep(folder, UNCHECKED, term, batches)
 }
 
 /// The terms of the outages whose batches await their check.
@@ -41,7 +45,7 @@ pub(crate) fn unchecked_terms(folder: &Path) -> io::Result<Vec<u64>> {
 }
 
 pub(crate) fn read_unchecked(folder: &Path, term: u64) -> io::Result<Vec<Unchecked>> {
-    read(&folder.join(UNCHECKED).join(term.to_string()))
+    read_record(&folder.join(UNCHECKED).join(term.to_string()))
 }
 
 /// The entries of all batches that await their check.
@@ -56,7 +60,7 @@ pub(super) fn all_unchecked(folder: &Path) -> io::Result<Vec<Entry>> {
 /// Ends the check of `term`'s batches, of whose entries the log lacks `lost`. After a crash the check is made again.
 pub(crate) fn settle(folder: &Path, term: u64, lost: &[Entry]) -> io::Result<()> {
     if !lost.is_empty() {
-        keep(&folder.join(LOST), term, &lost)?;
+        keep(folder, LOST, term, lost)?;
     }
     files::remove(&folder.join(UNCHECKED).join(term.to_string()))?;
     disk::sync_folder(&folder.join(UNCHECKED))
@@ -64,9 +68,18 @@ pub(crate) fn settle(folder: &Path, term: u64, lost: &[Entry]) -> io::Result<()>
 
 /// Ends the check of batches that can't be read, and leaves their file to the operator.
 pub(crate) fn settle_unread(folder: &Path, term: u64) -> io::Result<()> {
-    let (from, to) = (folder.join(UNCHECKED), folder.join(LOST));
+    keep_unread(folder, UNCHECKED, term)
+}
+
+/// Moves a damaged file of `part` to `lost/`, under a name that no other has.
+fn keep_unread(folder: &Path, part: &str, term: u64) -> io::Result<()> {
+    let (from, to) = (folder.join(part), folder.join(LOST));
     disk::create_folder(&to)?;
-    fs::rename(from.join(term.to_string()), to.join(format!("{term}{UNREAD}")))?;
+    let mut name = format!("{term}{UNREAD}");
+    while to.join(&name).try_exists()? {
+        name += UNREAD;
+    }
+    fs::rename(from.join(term.to_string()), to.join(name))?;
     [to, from].iter().try_for_each(|folder| disk::sync_folder(folder))
 }
 
@@ -79,28 +92,39 @@ pub(crate) fn kept(folder: &Path) -> Vec<String> {
 /// The entries in a data folder's `lost/`, or in one file of it, in the order in which they were once logged.
 pub fn read_lost(path: &Path) -> io::Result<Vec<Entry>> {
     if !path.is_dir() {
-        return read(path);
+        return read_record(path);
     }
     if let Some(name) = files::names(path)?.iter().find(|name| name.ends_with(UNREAD)) {
         return Err(files::damaged(format_args!("{name} can't be read; move it away to recover the rest")));
     }
-    let lists = numbered(path)?.into_iter().map(|(_, file)| read::<Vec<Entry>>(&file));
+    let lists = numbered(path)?.into_iter().map(|(_, file)| read_record::<Vec<Entry>>(&file));
     Ok(lists.collect::<io::Result<Vec<_>>>()?.concat())
 }
 
-fn keep(folder: &Path, term: u64, value: &impl Serialize) -> io::Result<()> {
-    disk::create_folder(folder)?;
-    let path = folder.join(term.to_string());
-    if !path.try_exists()? {
-        disk::write(&path, &files::record(value), 0o644, Existing::Replace)?;
+/// Puts the new ones of `items` at the start of the list for `term` in `part`. A crash leaves the old list or the longer one.
+fn keep<T: Serialize + DeserializeOwned>(
+    folder: &Path,
+    part: &str,
+    term: u64,
+    items: &[T],
+) -> io::Result<()> {
+    let inner = folder.join(part);
+    disk::create_folder(&inner)?;
+    let path = inner.join(term.to_string());
+    let earlier: Vec<T> = match path.try_exists()?.then(|| read_record(&path)).transpose() {
+        Err(error) if files::damage(&error).is_some() => {
+            keep_unread(folder, part, term).map(|()| Vec::new())?
+        }
+        earlier => earlier?.unwrap_or_default(),
+    };
+    let held: HashSet<_> = earlier.iter().map(files::record).collect();
+    let all: Vec<_> =
+        items.iter().filter(|item| !held.contains(&files::record(item))).chain(&earlier).collect();
+    if earlier.is_empty() || all.len() > earlier.len() {
+        disk::write(&path, &files::record(&all), 0o644, Existing::Replace)?;
     }
     // A killed process may not have synced either name.
-    [folder, disk::parent(folder)].into_iter().try_for_each(disk::sync_folder)
-}
-
-fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
-    let value = files::records(&files::read(path)?).next().map(|(_, value)| value);
-    value.ok_or_else(|| files::damaged(format_args!("{} doesn't fit its checksum", path.display())))
+    [&inner, folder].into_iter().try_for_each(disk::sync_folder)
 }
 
 /// The files of `folder` that have a number for a name, in its order.
@@ -110,4 +134,43 @@ fn numbered(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
         names.iter().filter_map(|name| Some((name.parse().ok()?, folder.join(name)))).collect();
     files.sort();
     Ok(files)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::types::{LeaderId, RaftId};
+
+    fn entry(to_ms: u64) -> Entry {
+        Entry::TimeReset { from_ms: 9, to_ms }
+    }
+
+    fn batch(index: u64) -> Unchecked {
+        let id = LogId::new(LeaderId { term: 1, node_id: RaftId::founder(0) }, index);
+        Unchecked { id, entries: vec![entry(index)] }
+    }
+
+    /// A process copies the batches that it hasn't applied, and the next may have applied fewer.
+    #[test]
+    fn a_second_list_for_one_term_is_added_to_the_first() {
+        let dir = tempfile::tempdir().unwrap();
+        keep_unchecked(dir.path(), 7, &[2, 3].map(batch)).unwrap();
+        keep_unchecked(dir.path(), 7, &[1, 2].map(batch)).unwrap();
+        assert_eq!(all_unchecked(dir.path()).unwrap(), [1, 2, 3].map(entry));
+        settle(dir.path(), 7, &[entry(2)]).unwrap();
+        settle(dir.path(), 7, &[entry(1)]).unwrap();
+        assert_eq!(read_lost(&dir.path().join(LOST)).unwrap(), [1, 2].map(entry));
+    }
+
+    #[test]
+    fn a_damaged_list_neither_stands_for_a_sound_one_nor_replaces_another() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join(UNCHECKED)).unwrap();
+        for count in 1..=2 {
+            fs::write(dir.path().join("unchecked/7"), "torn").unwrap();
+            keep_unchecked(dir.path(), 7, &[batch(1)]).unwrap();
+            assert_eq!(all_unchecked(dir.path()).unwrap(), [entry(1)]);
+            assert_eq!(files::names(&dir.path().join(LOST)).unwrap().len(), count);
+        }
+    }
 }

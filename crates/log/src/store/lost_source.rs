@@ -11,10 +11,10 @@ use blindnotary_trust::{Entry, KeyCertificate, KeyId, LostEntry, LostSignature, 
 
 use super::{
     files::damage,
-    folder::{self, Folder},
-    label::Label,
+    folder::{self, Flaw, Folder},
     ledger::Ledger,
     lost::{self, read_lost},
+    mark::Mark,
 };
 use crate::{
     client::reader::Reader,
@@ -84,13 +84,18 @@ pub struct LostSource {
     ledger: Option<(Arc<Ledger>, u64)>,
     /// That folder's `unchecked/`, or else a replica's `lost/`, until it has been read.
     list: Vec<Entry>,
+    /// Says that batches which its replica had acknowledged can't be read.
+    unread: Option<io::Error>,
 }
 
 impl LostSource {
     /// `path`, and each folder in it into which entries were set aside.
     pub fn layers(path: &Path) -> Vec<PathBuf> {
-        let again = Some(path.join("again")).filter(|it| it.is_dir());
-        let inner = lost::kept(path).into_iter().map(|name| path.join(name)).chain(again);
+        let others = [Flaw::Damaged.name(), folder::AGAIN]
+            .map(|name| path.join(name))
+            .into_iter()
+            .filter(|it| it.is_dir());
+        let inner = lost::kept(path).into_iter().map(|name| path.join(name)).chain(others);
         [path.to_owned()].into_iter().chain(inner.flat_map(|folder| Self::layers(&folder))).collect()
     }
 
@@ -99,24 +104,35 @@ impl LostSource {
     ///
     /// Batches count even if the folder doesn't know them to be committed: their receipts may have come from others.
     pub async fn open(path: &Path, root: RootKey, live: &Reader) -> Result<Self, LostSourceError> {
-        let Some(label) = Label::read(path, root)? else {
-            let entries = Some(read_lost(path)?).filter(|entries| !entries.is_empty());
-            let list = entries.ok_or_else(|| io::Error::other("it holds no log"))?;
-            return Ok(Self { ledger: None, list });
-        };
-        let mut folder = Folder::reopen(path, &label, folder::lock(path)?, |it| it.ledger.check_complete())?;
-        folder.apply_rest().await?;
-        let ledger = folder.ledger.clone();
-        let (mut shared, mut differing) = (0, ledger.size() + 1);
-        while differing - shared > 1 {
-            let size = shared.midpoint(differing);
-            if live.root(size).await? == Some(ledger.run(move |ledger| ledger.root_at(size)).await?) {
-                shared = size;
-            } else {
-                differing = size;
+        let mut source = Self::open_whole(path, root).await?;
+        if let Some((ledger, shared)) = &mut source.ledger {
+            let mut differing = ledger.size() + 1;
+            while differing - *shared > 1 {
+                let size = shared.midpoint(differing);
+                if live.root(size).await? == Some(ledger.run(move |ledger| ledger.root_at(size)).await?) {
+                    *shared = size;
+                } else {
+                    differing = size;
+                }
             }
         }
-        Ok(Self { ledger: Some((ledger, shared)), list: lost::all_unchecked(path)? })
+        Ok(source)
+    }
+
+    /// Opens a source as if the log shared none of its entries.
+    pub(super) async fn open_whole(path: &Path, root: RootKey) -> io::Result<Self> {
+        let Some(mut folder) = Folder::open_kept(path, root)? else {
+            let entries = Some(read_lost(path)?).filter(|entries| !entries.is_empty());
+            let list = entries.ok_or_else(|| io::Error::other("it holds no log"))?;
+            return Ok(Self { ledger: None, list, unread: None });
+        };
+        folder.apply_rest().await?;
+        let unread = match Mark::open(&path.join(folder::MARK), false) {
+            // The folder may have been set aside for that alone.
+            Err(error) if damage(&error).is_some() => None,
+            mark => folder.raft_log.keep(mark?).err(),
+        };
+        Ok(Self { ledger: Some((folder.ledger, 0)), list: lost::all_unchecked(path)?, unread })
     }
 
     /// Every revocation that it holds. Call this before [`next`](Self::next).
@@ -127,7 +143,7 @@ impl LostSource {
         logged.chain(self.list.iter().filter_map(revocation)).collect()
     }
 
-    /// The next few thousand entries, or `None` after the last.
+    /// The next few thousand entries, or `None` after the last. If damage hides later ones, it ends with an error instead.
     pub async fn next(&mut self) -> Result<Option<LostPart>, LostSourceError> {
         match &mut self.ledger {
             Some((ledger, next)) if *next < ledger.size() => {
@@ -138,7 +154,7 @@ impl LostSource {
                 };
                 Ok(Some(ledger.run(read).await?))
             }
-            _ if self.list.is_empty() => Ok(None),
+            _ if self.list.is_empty() => self.unread.take().map_or(Ok(None), |error| Err(error.into())),
             ledger => {
                 let keys = self.list.iter().cloned().filter_map(registered);
                 let keys: HashMap<_, _> = keys.map(|key| (key.id(), key)).collect();

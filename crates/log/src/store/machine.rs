@@ -3,7 +3,7 @@
 //! A snapshot is a few hundred bytes that name a prefix of the ledger. The entries travel separately, and only
 //! those that the receiver lacks.
 
-use std::{io, mem::take, sync::Arc};
+use std::{io, mem::take, path::Path, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use openraft::{
@@ -14,7 +14,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::Instant};
 
-use super::ledger::{Head, Ledger};
+use super::{
+    files::decode,
+    ledger::{Head, Ledger, snapshot},
+};
 use crate::{
     judge::Refusal,
     raft::{
@@ -35,6 +38,15 @@ pub(crate) struct Saved {
     #[serde(with = "format")]
     pub members: Members,
     pub head: Head,
+}
+
+impl Saved {
+    /// Reads the snapshot in a ledger's folder, and none of its other files.
+    pub(super) fn read(folder: &Path) -> io::Result<Self> {
+        let stored = snapshot::Snapshot::read(folder)?;
+        let Applied { last, members } = decode(&stored.note)?;
+        Ok(Self { applied: last, members, head: stored.head })
+    }
 }
 
 /// The part of a snapshot that the ledger keeps for Raft.

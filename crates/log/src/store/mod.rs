@@ -27,6 +27,7 @@ mod nonce;
 pub(crate) mod raft_log;
 pub(crate) mod seen;
 pub(crate) mod segment;
+pub(crate) mod spare;
 pub(crate) mod stamp;
 pub(crate) mod starts;
 #[cfg(test)]

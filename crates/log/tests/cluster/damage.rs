@@ -158,7 +158,11 @@ async fn a_flipped_bit_that_nothing_reads_is_found_and_repaired_once_the_replica
     until("it starts afresh", async || label().filter(|now| Some(now) != before.as_ref())).await;
     cluster.verify(&[issued, notary.issue(1).await].concat()).await;
     assert_eq!(cluster.metric(seat, "repairs_total{reason=\"Damaged\"}"), 1.0);
-    until("the damaged copy is gone", async || (!folder.join("damaged").exists()).then_some(())).await;
+    until("the damaged copy is gone", async || {
+        assert_eq!(cluster.metric(seat, "keeps_lost_entries"), 0.0);
+        (!folder.join("damaged").exists()).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -281,3 +281,12 @@ async fn a_replica_that_runs_on_through_a_restore_is_not_read_for_the_log() {
     .await;
     drop(straggler);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_was_about_to_be_rewound_restores_the_log() {
+    let (mut cluster, issued) = backed_up_log(3).await;
+    let copy = cluster.path("backup-0");
+    fs::copy(copy.join("replica.toml"), copy.join("rewinding")).unwrap();
+    restore(&mut cluster, 0, 0..3).await;
+    cluster.verify(&issued).await;
+}

@@ -84,12 +84,21 @@ fn overwrite(backup: &Path, folder: &Path) -> io::Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_disks_that_go_back_in_any_way_wait_for_the_seat_that_holds_what_they_lack() {
     for put_back in [roll_back_disk, copy_folder, overwrite] {
-        let Forgetful { mut cluster, notary, issued, keeper, .. } =
-            Forgetful::after_a_power_cut(put_back).await;
-        notary.expect_halt().await;
-        cluster.boot(keeper);
-        cluster.verify(&[issued, notary.issue(1).await].concat()).await;
+        assert_waits_for_the_keeper(put_back).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_rolled_back_disk_and_one_backup_lose_no_entry() {
+    let mut ways = [roll_back_disk, copy_folder].into_iter();
+    assert_waits_for_the_keeper(|from, to| ways.next().unwrap()(from, to)).await;
+}
+
+async fn assert_waits_for_the_keeper(put_back: impl FnMut(&Path, &Path) -> io::Result<()>) {
+    let Forgetful { mut cluster, notary, issued, keeper, .. } = Forgetful::after_a_power_cut(put_back).await;
+    notary.expect_halt().await;
+    cluster.boot(keeper);
+    cluster.verify(&[issued, notary.issue(1).await].concat()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -345,6 +354,19 @@ async fn a_folder_that_was_set_aside_at_a_start_is_not_taken_for_lost() {
     cluster.roll_back(keeper);
     cluster.boot(keeper);
     cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_folder_that_has_only_heard_of_the_word_stays_under_an_alarm() {
+    let mut log = Forgetful::after_a_power_cut(roll_back_disk).await;
+    log.give_up_the_keeper().await;
+    let [folder, other] =
+        [log.keeper, log.forgetful[0]].map(|seat| log.cluster.nodes[seat].config.data_dir.clone());
+    // As if it had saved the others' claims, and lost power before a leader reached it.
+    fs::copy(other.join("starts"), folder.join("starts")).unwrap();
+    ["seen", "confirmed"].iter().for_each(|name| fs::write(folder.join(name), "").unwrap());
+    log.cluster.boot(log.keeper);
+    log.await_alarm("damaged").await;
 }
 
 /// The emptied folder belongs to no history yet, and is no witness in the restored one.

@@ -77,6 +77,16 @@ struct Download {
     has_witnessed: bool,
 }
 
+impl Download {
+    fn has_waited_long(&self, now: Duration) -> bool {
+        self.backed_up_since.is_some_and(|since| now - since >= LONG_WAIT)
+    }
+
+    fn is_outrun(&self) -> bool {
+        self.pace < self.outrun_below
+    }
+}
+
 /// What one tenant's losses show. Anyone can give downloads up, so they narrow only that tenant's own window.
 #[derive(Default)]
 struct Losses {
@@ -177,11 +187,16 @@ impl Downloads {
 
     /// TCP's slow start, for a link of unknown rate: once bytes are on their way, new downloads must be earned. Slow
     /// ones earn far less, because the link that slows them may be full, and takes long to drain.
+    ///
+    /// A download that has long acknowledged nothing holds others back only while the link delivers, and to nobody much
+    /// faster. Otherwise its borrower has stopped reading or the link is cut, and waiting would mend neither.
     fn may_grow(&self) -> bool {
         let all = || self.running.values();
         let earned = all().map(|it| (it.pace / FAIR_PACE).powi(2).clamp(0.125, 1.5));
+        let is_silent = all().all(|it| it.pace == 0.0);
         let new = all().map(|it| match it.pace > 0.0 {
             true => 1.0 - (self.now - it.began).div_duration_f64(NEW_FOR).min(1.0),
+            false if it.has_waited_long(self.now) && (is_silent || it.is_outrun()) => 0.0,
             false => 1.0,
         });
         all().all(|it| !it.has_sent) || new.sum::<f64>() < FIRST_DOWNLOADS + earned.sum::<f64>()
@@ -215,8 +230,7 @@ impl Downloads {
         let has_got_going = now >= download.began + 2 * HEARTBEAT;
         download.at_most = has_got_going.then(|| rate(download.delivered + LATE, download.began));
         download.backed_up_since = progress.is_backed_up().then(|| download.backed_up_since.unwrap_or(now));
-        let has_waited_long = download.backed_up_since.is_some_and(|since| now - since >= LONG_WAIT);
-        if has_waited_long && !replace(&mut download.has_witnessed, true) {
+        if download.has_waited_long(now) && !replace(&mut download.has_witnessed, true) {
             self.health.witness(now);
         }
     }
@@ -243,7 +257,7 @@ impl Downloads {
     fn competing(&self, tenant: Option<&str>) -> impl Iterator<Item = &Download> {
         let is_lossy = tenant.is_some_and(|tenant| self.is_lossy(tenant));
         let own = self.running.values().filter(move |it| tenant.is_none_or(|tenant| *it.tenant == *tenant));
-        own.filter(move |it| is_lossy || it.pace >= it.outrun_below)
+        own.filter(move |it| is_lossy || !it.is_outrun())
     }
 
     /// Sets aside the downloads that another outruns, and shows the rest to each window.

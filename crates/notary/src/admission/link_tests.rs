@@ -520,3 +520,64 @@ fn a_tenant_that_gives_up_slow_downloads_keeps_no_other_out() {
 fn known_issue_borrowers_who_give_up_slow_downloads_keep_their_own_tenant_out() {
     assert_eq!(refused_beside_quitters("b", 200), 0, "an idle link refused");
 }
+
+#[test]
+#[should_panic(expected = "an idle link refused")]
+fn known_issue_a_dozen_slow_borrowers_can_pass_for_a_full_link() {
+    let world = World { link_mbit: 10_000.0, arrivals: 1.0, usual: HOME / 8.0, spread: Some(4.0), ..CALM };
+    let refuses =
+        |is_stated| simulate(300, |_| World { is_stated, ..world }).iter().any(|it| it.refused > 0.0);
+    assert!(!refuses(true));
+    assert!(!refuses(false), "an idle link refused");
+}
+
+#[test]
+fn seven_borrowers_who_download_nothing_leave_room_for_others() {
+    let has_room = |bandwidth| {
+        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth, ..ROOMY });
+        let slots = [(); 7].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+        for quarter in 1..=8 {
+            ledger.advance(Duration::from_millis(250 * quarter), 0);
+            for slot in slots {
+                ledger.progress(slot, Progress { produced: 4 * ACK_STEP, delivered: 0, transferring: true });
+            }
+        }
+        ledger.admit(owner("a", 2), cost(2048), USUAL).is_ok()
+    };
+    assert!(has_room(Some(1 << 30)));
+    assert!(has_room(None), "an idle link has room");
+}
+
+/// Ten downloads acknowledge nothing for so many quarters of a second, beside one that gets `pace` bytes a second.
+/// Returns whether a newcomer then starts at once.
+fn has_room_beside_silence(quarters: u32, pace: f64) -> bool {
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let slots = [(); 11].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+    for quarter in 1..=quarters {
+        let now = quarter * Duration::from_millis(250);
+        ledger.advance(now, 0);
+        for slot in slots {
+            let bytes = if slot == slots[0] { pace * now.as_secs_f64() } else { 0.0 };
+            let delivered = bytes as u64 / ACK_STEP * ACK_STEP;
+            ledger.progress(
+                slot,
+                Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring: true },
+            );
+        }
+    }
+    ledger.admit(owner("b", 2), cost(2048), USUAL).is_ok()
+}
+
+#[test]
+fn silent_downloads_hold_others_back_at_first_and_then_only_beside_a_slow_one() {
+    let paces = [0.0, POOR, HOME / 4.0];
+    assert_eq!(paces.map(|pace| has_room_beside_silence(4, pace)), [false; 3]);
+    assert_eq!(paces.map(|pace| has_room_beside_silence(5, pace)), [true, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "an idle link has room")]
+fn known_issue_borrowers_who_download_nothing_beside_a_slow_one_hold_up_others() {
+    assert!(has_room_beside_silence(32, POOR));
+    assert!(has_room_beside_silence(16, POOR), "an idle link has room");
+}

@@ -293,6 +293,12 @@ fn known_issue_a_hidden_amount_cannot_have_a_digit_that_is_a_reference() {
     assert_eq!(verdicts, [true; 3], "an honest amount is refused while hidden");
 }
 
+#[test]
+#[should_panic(expected = "left: [false, true, true]")]
+fn known_issue_a_hidden_amount_cannot_have_a_reference_without_its_semicolon() {
+    assert_eq!(verdicts("<p id=b>&pound6.00</p>", Some("£1,234.56")), [true; 3]);
+}
+
 proptest! {
     #![proptest_config(config(2000))]
 

@@ -3,8 +3,8 @@
 //! A proof never shows or tests a [secret](sent) that the borrower sent. Whatever else may surprise the borrower
 //! is a [`ConsentItem`], and there is no proof until they have agreed to each. Only a prover makes this check.
 
-mod blank;
 pub(crate) mod codes;
+pub(crate) mod locate;
 mod multipart;
 pub(crate) mod packed;
 pub(crate) mod search;
@@ -12,8 +12,8 @@ pub(crate) mod sent;
 
 use std::{collections::BTreeSet, fmt};
 
-pub use codes::has_code;
 pub(crate) use codes::has_code_in_source;
+pub use codes::{CODE_LEN, has_code};
 pub(crate) use sent::SentValues;
 use serde::Serialize;
 

@@ -1,9 +1,11 @@
 //! Finding secrets in a text, however a server has escaped, encoded or spaced them.
 
-use std::{borrow::Cow, collections::BTreeSet, sync::OnceLock};
+use std::{borrow::Cow, collections::BTreeSet, ops::Range, sync::OnceLock};
 
-use aho_corasick::{AhoCorasick, AhoCorasickKind, Match};
+use aho_corasick::{AhoCorasick, AhoCorasickKind, Input, Match};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use blindnotary_template::shape::Veiled;
+use memchr::memmem;
 use percent_encoding::percent_decode;
 use zeroize::Zeroizing;
 
@@ -22,6 +24,7 @@ const LAYERS: u8 = 2;
 const START: usize = 16;
 
 type Secret = Zeroizing<Vec<u8>>;
+type Decoder = fn(&[u8]) -> Cow<'_, [u8]>;
 
 /// A search for several secrets, each known by its position among them.
 pub(crate) struct Search {
@@ -35,6 +38,8 @@ pub(crate) struct Search {
 struct Needles {
     /// Each with its owner.
     needles: Vec<(usize, Secret)>,
+    /// By [`bucket`], whether one may start so. That rules out most places faster than a searcher does.
+    may_start: Vec<bool>,
     /// For their first bytes. Most texts have none, and the searcher for the whole needles is slow to build.
     starts: AhoCorasick,
     wholes: OnceLock<Result<AhoCorasick>>,
@@ -67,49 +72,120 @@ impl Search {
 
     /// Each secret that `text` has.
     pub fn find(&self, text: &[u8]) -> BTreeSet<usize> {
-        let wholes = self.wholes.iter().filter(|(_, secret)| secret[..] == *text);
-        let mut found = wholes.map(|(owner, _)| *owner).collect();
-        self.find_under(text, LAYERS, &mut found);
+        let wholes = self.wholes.iter().filter(|(_, secret)| secret[..] == *text).map(|(owner, _)| *owner);
+        wholes.chain(self.locate_under(text, LAYERS).into_iter().map(|part| part.secret)).collect()
+    }
+
+    /// Each place where a `page` has a secret, in any order. Of those shorter than a word, only a number counts.
+    pub fn locate(&self, page: &[u8]) -> Vec<Veiled> {
+        let mut found = self.locate_under(page, LAYERS);
+        for (secret, digits) in self.wholes.iter().filter(|(_, it)| it.iter().all(u8::is_ascii_digit)) {
+            let ranges = memmem::find_iter(page, &digits[..]).map(|at| at..at + digits.len());
+            found
+                .extend(ranges.filter(|it| is_word(page, it)).map(|range| Veiled { range, secret: *secret }));
+        }
         found
     }
 
     /// Decoding the text, rather than escaping the needle, covers every choice that an encoder has.
-    fn find_under(&self, text: &[u8], layers: u8, found: &mut BTreeSet<usize>) {
-        type Decoder = fn(&[u8]) -> Cow<'_, [u8]>;
+    fn locate_under(&self, text: &[u8], layers: u8) -> Vec<Veiled> {
         const DECODERS: [(u8, Decoder); 3] = [
             (b'%', |text| percent_decode(text).into()),
             (b'\\', unescape_script),
             (b'&', |text| htmlize::unescape_bytes_in(text, htmlize::Context::General)),
         ];
-        self.anywhere.find(&squeezed(text), |_| true, found);
-        let splits_word = |at: usize| {
-            let edge = text.get(at.wrapping_sub(1)..at + 1);
-            edge.is_some_and(|both| both.iter().all(u8::is_ascii_alphanumeric))
-        };
-        self.words.find(text, |it| !splits_word(it.start()) && !splits_word(it.end()), found);
-        let decoders = DECODERS.iter().filter(|(mark, _)| layers > 0 && text.contains(mark));
-        for decoded in decoders.map(|(_, decode)| decode(text)).filter(|decoded| decoded.len() < text.len()) {
-            self.find_under(&decoded, layers - 1, found);
+        let mut found = self.anywhere.find(&squeezed(text));
+        if !found.is_empty() {
+            let source = unsqueezer(text);
+            found.iter_mut().for_each(|it| it.range = source(it.range.start)..source(it.range.end - 1) + 1);
         }
+        found.extend(self.words.find(text).into_iter().filter(|it| is_word(text, &it.range)));
+        for (mark, decode) in DECODERS.into_iter().filter(|(mark, _)| layers > 0 && text.contains(mark)) {
+            let decoded = Some(decode(text)).filter(|decoded| decoded.len() < text.len());
+            let inner = decoded.map_or(Vec::new(), |decoded| self.locate_under(&decoded, layers - 1));
+            let sources = if inner.is_empty() { Vec::new() } else { sources(text, mark, decode) };
+            let source = |at: usize| sources.get(at).copied().unwrap_or(text.len());
+            found.extend(
+                inner
+                    .into_iter()
+                    .map(|it| Veiled { range: source(it.range.start)..source(it.range.end), ..it }),
+            );
+        }
+        found
     }
+}
+
+/// Whether `range` splits no word of `text`.
+fn is_word(text: &[u8], range: &Range<usize>) -> bool {
+    let mut edges =
+        [range.start, range.end].into_iter().filter_map(|at| text.get(at.wrapping_sub(1)..at + 1));
+    !edges.any(|both| both.iter().all(u8::is_ascii_alphanumeric))
+}
+
+/// For each byte that `decode` makes of `text`, where its spelling starts. Every escape starts with `mark`.
+fn sources(text: &[u8], mark: u8, decode: Decoder) -> Vec<usize> {
+    let (mut sources, mut start) = (Vec::new(), 0);
+    while start < text.len() {
+        // Only a backslash can escape itself.
+        let rest = start + if text[start..].starts_with(br"\\") { 2 } else { 1 };
+        let end = text[rest..].iter().position(|&byte| byte == mark).map_or(text.len(), |len| rest + len);
+        let decoded = decode(&text[start..end]);
+        // The escape gives one character, and what follows it stands for itself.
+        sources.extend((!decoded.is_empty()).then_some(start));
+        sources.extend((1..decoded.len()).rev().map(|left| end.saturating_sub(left).max(start)));
+        start = end;
+    }
+    sources
 }
 
 impl Needles {
     fn new(needles: Vec<(usize, Secret)>) -> Result<Self> {
-        Ok(Self { starts: searcher(&needles, START)?, needles, wholes: OnceLock::new() })
+        let mut may_start = vec![false; 1 << u16::BITS];
+        needles.iter().for_each(|(_, needle)| may_start[bucket(needle)] = true);
+        Ok(Self { starts: searcher(&needles, START)?, may_start, needles, wholes: OnceLock::new() })
     }
 
-    fn find(&self, text: &[u8], counts: impl Fn(&Match) -> bool, found: &mut BTreeSet<usize>) {
-        if self.needles.is_empty() || !self.starts.is_match(text) {
-            return;
+    /// Stretches of `text`, apart from each other, that hold every needle in it.
+    fn stretches(&self, text: &[u8]) -> Vec<Range<usize>> {
+        let Some(longest) = self.needles.iter().map(|(_, needle)| needle.len()).max() else {
+            return Vec::new();
+        };
+        let mut stretches: Vec<Range<usize>> = Vec::new();
+        for (at, _) in text.windows(LEAST_WORD).enumerate().filter(|(_, it)| self.may_start[bucket(it)]) {
+            let end = |len: usize| text.len().min(at + len);
+            if self.starts.is_match(&text[at..end(START)]) {
+                match stretches.last_mut().filter(|last| at < last.end) {
+                    Some(last) => last.end = end(longest),
+                    None => stretches.push(at..end(longest)),
+                }
+            }
         }
-        let owner = |it: Match| self.needles[it.pattern()].0;
+        stretches
+    }
+
+    fn find(&self, text: &[u8]) -> Vec<Veiled> {
+        let stretches = self.stretches(text);
+        if stretches.is_empty() {
+            return Vec::new();
+        }
+        let part = |it: Match| Veiled { range: it.range(), secret: self.needles[it.pattern()].0 };
         match self.wholes.get_or_init(|| searcher(&self.needles, usize::MAX)) {
-            Ok(wholes) => found.extend(wholes.find_overlapping_iter(text).filter(counts).map(owner)),
+            Ok(wholes) => {
+                let matches = |stretch| wholes.find_overlapping_iter(Input::new(text).range(stretch));
+                stretches.into_iter().flat_map(matches).map(part).collect()
+            }
             // What can't be ruled out counts as found.
-            Err(_) => found.extend(self.needles.iter().map(|(owner, _)| owner)),
+            Err(_) => {
+                self.needles.iter().map(|&(secret, _)| Veiled { range: 0..text.len(), secret }).collect()
+            }
         }
     }
+}
+
+/// A hash in 16 bits of the first four `bytes`, in either case.
+fn bucket(bytes: &[u8]) -> usize {
+    let first = u32::from_le_bytes(*bytes.first_chunk().expect("no needle is shorter than a word"));
+    ((first | 0x2020_2020).wrapping_mul(0x9e37_79b1) >> u16::BITS) as usize
 }
 
 /// A searcher for at most the first `len` bytes of each needle.
@@ -123,8 +199,25 @@ fn searcher(needles: &[(usize, Secret)], len: usize) -> Result<AhoCorasick> {
 }
 
 /// `text` without ASCII's marks and spaces. That also makes one of the two alphabets of Base64.
-fn squeezed(text: &[u8]) -> Secret {
-    Vec::from_iter(text.iter().copied().filter(|it| !it.is_ascii() || it.is_ascii_alphanumeric())).into()
+pub(super) fn squeezed(text: &[u8]) -> Secret {
+    Vec::from_iter(text.iter().copied().filter(|&byte| is_kept(byte))).into()
+}
+
+/// What tells where `text` has each byte that [`squeezed`] keeps.
+fn unsqueezer(text: &[u8]) -> impl Fn(usize) -> usize {
+    const BLOCK: usize = 64;
+    let counts = text.chunks(BLOCK).map(|block| block.iter().filter(|&&byte| is_kept(byte)).count());
+    let before = Vec::from_iter(counts.scan(0, |sum, count| Some(std::mem::replace(sum, *sum + count))));
+    move |index| {
+        let block = before.partition_point(|&count| count <= index) - 1;
+        let mut kept = (block * BLOCK..text.len()).filter(|&at| is_kept(text[at]));
+        kept.nth(index - before[block]).expect("the squeezed text has that byte")
+    }
+}
+
+/// Whether [`squeezed`] keeps `byte`.
+fn is_kept(byte: u8) -> bool {
+    !byte.is_ascii() || byte.is_ascii_alphanumeric()
 }
 
 /// A value as it was sent, and as a server may have read it.
@@ -188,4 +281,42 @@ pub(crate) fn unescape_script(mut text: &[u8]) -> Cow<'_, [u8]> {
     }
     plain.extend_from_slice(text);
     plain.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// With so few letters, needles overlap, share their starts and end where the text does.
+    #[test]
+    fn the_shortcuts_find_what_a_search_at_every_offset_finds() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut draw = |alphabet: &[u8], lengths: Range<usize>| {
+            let len = random.random_range(lengths);
+            Vec::from_iter((0..len).map(|_| alphabet[random.random_range(0..alphabet.len())]))
+        };
+        let mut long_matches = 0;
+        for _ in 0..500 {
+            let needles = Vec::from_iter((0..4).map(|owner| (owner, Secret::new(draw(b"aaaaAAAA7", 4..24)))));
+            let text = draw(b"aaaaAAAA7--", 0..300);
+            let letters = squeezed(&text);
+            let mut expected = BTreeSet::new();
+            for (owner, needle) in &needles {
+                let places = letters.windows(needle.len()).enumerate();
+                let places = places.filter(|(_, it)| it.eq_ignore_ascii_case(needle));
+                expected.extend(places.map(|(at, _)| (*owner, at, at + needle.len())));
+            }
+            let found = Needles::new(needles).unwrap().find(&letters);
+            long_matches += found.iter().filter(|it| it.range.len() > START).count();
+            let found = found.iter().map(|it| (it.secret, it.range.start, it.range.end));
+            assert_eq!(BTreeSet::from_iter(found), expected);
+
+            let text = [text.clone(), draw(b"-", 0..200), text].concat();
+            let kept = Vec::from_iter((0..text.len()).filter(|&at| is_kept(text[at])));
+            assert_eq!(Vec::from_iter((0..kept.len()).map(unsqueezer(&text))), kept);
+        }
+        assert!(long_matches > 100, "{long_matches}");
+    }
 }

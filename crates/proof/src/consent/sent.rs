@@ -13,11 +13,12 @@ use zeroize::Zeroizing;
 use super::{
     ConsentItem, ConsentKind,
     codes::{self, CODE_LEN},
+    locate::Locator,
     packed,
-    search::Search,
+    search::{Search, squeezed},
 };
 use crate::{
-    error::{Kind, Result},
+    error::{Error, Kind, Result},
     headers::is_ordinary,
     http::{Request, Response},
     tape::Tape,
@@ -43,12 +44,16 @@ pub(crate) struct Sent {
     name: String,
     value: Zeroizing<Vec<u8>>,
     is_secret: bool,
+    /// Whether a template is kept from reading it in a page. Only a secret is.
+    is_veiled: bool,
     /// Whether it is only a piece of a value.
     is_piece: bool,
+    /// Whether it is a code, or a piece of one.
+    is_code: bool,
     /// Whether it is a template's link, which a page may well have in an attribute that a selector tests.
     pub may_be_tested: bool,
-    /// Whether a page gave it, to fill a hole.
-    is_of_page: bool,
+    /// Whether it fills a hole that a page's field may give.
+    may_be_of_page: bool,
 }
 
 /// Which values of a place are secrets.
@@ -110,9 +115,9 @@ impl SentValues {
     /// it safe to show.
     pub fn add_hole(&mut self, template: &Template, name: &str, value: &[u8]) {
         let is_link = template.link() == Some(name);
-        let mut places = template.requests().iter().flat_map(|request| request.holes());
-        let is_login = places
-            .any(|(other, place)| other == name && matches!(place, Place::Cookie(_) | Place::Header(_)));
+        let holes = template.requests().iter().flat_map(|request| request.holes());
+        let places = Vec::from_iter(holes.filter(|(other, _)| *other == name).map(|(_, place)| place));
+        let is_login = places.iter().any(|place| matches!(place, Place::Cookie(_) | Place::Header(_)));
         let start = self.0.len();
         let hole = template.hole(name);
         let is_given = template.requests().iter().any(|request| request.may_give(name));
@@ -124,9 +129,16 @@ impl SentValues {
         } else if !is_given {
             self.add_codes(HOLE, name, &String::from_utf8_lossy(value));
         }
+        let is_set_by_browser = |place: &&Place| match place {
+            Place::Header(header) => is_ordinary(header) && !header.eq_ignore_ascii_case("authorization"),
+            _ => matches!(place, Place::Cookie(_)),
+        };
+        if is_login && !hole.is_declared_secret() && places.iter().all(is_set_by_browser) {
+            self.unveil_plain(start, HOLE, name, value);
+        }
         for sent in &mut self.0[start..] {
             sent.may_be_tested = is_link && !is_login;
-            sent.is_of_page = is_given && !is_login;
+            sent.may_be_of_page = is_given && !is_login;
         }
     }
 
@@ -141,26 +153,39 @@ impl SentValues {
         heads.for_each(|head| self.add_head(head));
     }
 
-    /// The secrets, without those that a page gave to fill a hole.
-    pub fn of_borrower(&self) -> Self {
-        Self(self.0.iter().filter(|sent| sent.is_secret && !sent.is_of_page).cloned().collect())
-    }
-
-    /// What overwrites the borrower's secrets in a head, or else in a body.
-    pub fn blanker(&self, is_head: bool) -> super::blank::Blanker {
-        let secrets = self.of_borrower().0.into_iter().filter(|sent| !is_head || sent.counts_in_head());
-        super::blank::Blanker::new(secrets.map(|sent| (sent.value, !sent.is_piece)).collect())
+    /// What finds the borrower's secrets in the pages of `template`, but for those that they have named.
+    /// `is_volunteered` says whether a page has a hole's value though its own request lacks that hole. A template
+    /// could read such a value without ever sending it, so no veil would guard it.
+    pub fn locator(
+        &self,
+        template: &Template,
+        no_secrets: &[String],
+        is_volunteered: impl Fn(&str, &[u8]) -> bool,
+    ) -> Locator {
+        let mut secrets = self.kept(no_secrets);
+        // A hole's whole value comes before its parts.
+        let mut names = BTreeSet::new();
+        let wholes = self.0.iter().filter(|sent| sent.may_be_of_page && names.insert(&sent.name));
+        let is_borrowers = |sent: &&Sent| {
+            codes::has_code(&percent_decode(&sent.value).decode_utf8_lossy())
+                && !is_volunteered(&sent.name, &sent.value)
+        };
+        let own = BTreeSet::from_iter(wholes.filter(is_borrowers).map(|sent| &sent.name));
+        secrets.retain(|sent| sent.is_veiled && (!sent.may_be_of_page || own.contains(&sent.name)));
+        Locator::new(secrets.into_iter().cloned().collect(), template.to_json())
     }
 
     /// Adds one value of the record that was `sent`.
     pub fn add_filling(&mut self, template: &Template, filling: &Filling, sent: &[u8]) {
         let value = &sent[filling.range.clone()];
-        let is_cursor = template.requests().iter().any(|request| request.cursor() == Some(&filling.name));
+        let mut senders =
+            template.all_requests().filter(|it| it.holes().any(|(name, _)| name == filling.name));
+        let is_cursor = senders.all(|request| request.cursor() == Some(&filling.name));
         match filling.hole {
             // A cursor is the page's own text, and is often made of a row's id or date.
             Some(_) if is_cursor => {}
             Some(hole) => self.add_hole(template, &hole.name, value),
-            None => self.add(COOKIE, &filling.name, value, Secrecy::IfLong),
+            None => self.add_named_cookie(&filling.name, value),
         }
     }
 
@@ -186,7 +211,26 @@ impl SentValues {
             Some(at) => (pair[..at].trim_ascii(), &pair[at + 1..]),
             None => (&b"Cookie"[..], pair),
         };
-        self.add(COOKIE, &String::from_utf8_lossy(name), value, Secrecy::IfLong);
+        self.add_named_cookie(&String::from_utf8_lossy(name), value);
+    }
+
+    fn add_named_cookie(&mut self, name: &str, value: &[u8]) {
+        let start = self.0.len();
+        self.add(COOKIE, name, value, Secrecy::IfLong);
+        self.unveil_plain(start, COOKIE, name, value);
+    }
+
+    /// Cookies hold names, settings and the last page's address, which are the page's own words too. So `value`, which
+    /// was added from `start` on, isn't veiled if it is plain, and of an address only the codes are.
+    fn unveil_plain(&mut self, start: usize, what: &'static str, name: &str, value: &[u8]) {
+        let decoded = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
+        let text = decoded.trim().trim_matches('"');
+        if codes::is_plain(text) || codes::is_address(text) {
+            self.0[start..].iter_mut().for_each(|sent| sent.is_veiled = false);
+            // A code can run across a `=`, or across a slash.
+            let parts = BTreeSet::from_iter(text.split('/').chain(codes::parts_of_address(text)));
+            parts.into_iter().for_each(|part| self.add_codes(what, name, part));
+        }
     }
 
     /// Adds a value, and all that is packed inside it.
@@ -211,10 +255,12 @@ impl SentValues {
 
     /// Adds each code in `text`.
     fn add_codes(&mut self, what: &'static str, name: &str, text: &str) {
+        let start = self.0.len();
         for code in codes::find(text).into_iter().map(Zeroizing::new) {
             self.push(what, name, code.as_bytes(), true);
             self.add_pieces(what, name, code.as_bytes());
         }
+        self.0[start..].iter_mut().for_each(|sent| sent.is_code = true);
     }
 
     /// A page may repeat only a part of a login, so its pieces count too. Identifiers in a URL or a body often share
@@ -244,9 +290,11 @@ impl SentValues {
                 name,
                 value,
                 is_secret,
+                is_veiled: is_secret,
                 is_piece: false,
+                is_code: false,
                 may_be_tested: false,
-                is_of_page: false,
+                may_be_of_page: false,
             });
         }
     }
@@ -312,6 +360,23 @@ impl Sent {
         self.value.len() >= CODE_LEN / 2 && self.is_secret
     }
 
+    /// Whether it is too long to be guessed, and may be words. A template that spells it out has it from the page.
+    pub(super) fn may_be_words(&self) -> bool {
+        let least = if self.is_piece { PIECE_LEN } else { CODE_LEN };
+        self.value.len() >= least && !self.is_code && !codes::has_code(&String::from_utf8_lossy(&self.value))
+    }
+
+    /// Whether it has a quote or a `<` as a password may, and not because it holds some JSON.
+    pub(super) fn has_own_marks(&self) -> bool {
+        let text = Zeroizing::new(percent_decode(&self.value).decode_utf8_lossy().into_owned());
+        text.contains(['"', '<']) && !text.contains("{\"") && !text.contains("[\"")
+    }
+
+    /// Whether it is a whole value, and has just these `letters` and digits.
+    pub(super) fn is_all_of(&self, letters: &[u8]) -> bool {
+        !self.is_piece && squeezed(&self.value).eq_ignore_ascii_case(letters)
+    }
+
     fn is_among(&self, names: &[String]) -> bool {
         names.iter().any(|name| match self.what {
             HEADER => name.eq_ignore_ascii_case(&self.name),
@@ -326,20 +391,22 @@ impl Sent {
 fn refuse_secrets<'s>(found: impl Iterator<Item = (&'s Sent, &'s str)>) -> Result<()> {
     let mut named = BTreeSet::new();
     let secrets = Vec::from_iter(found.filter(|(sent, _)| sent.is_secret && named.insert(&sent.name)));
-    if secrets.is_empty() {
-        return Ok(());
-    }
+    if secrets.is_empty() { Ok(()) } else { Err(refusal(&secrets)) }
+}
+
+/// The error for a proof that would do these things to these secrets.
+pub(super) fn refusal(secrets: &[(&Sent, &str)]) -> Error {
     let deeds = secrets
         .iter()
         .map(|(Sent { what, name, .. }, verb)| format!("{verb} the value of the {what} {name}"));
     let flags =
         secrets.iter().map(|(sent, _)| format!("--show-credential {}", crate::shell_word(&sent.name)));
-    Err(Kind::Credential.error(format!(
+    Kind::Credential.error(format!(
         "the proof would {}, with which someone might log in as you. Show less, or if {} no secret, add {}",
         Vec::from_iter(deeds).join(" and "),
         if secrets.len() > 1 { "each of them is" } else { "that value is" },
         Vec::from_iter(flags).join(" ")
-    )))
+    ))
 }
 
 pub(crate) fn search_for(values: &[&Sent]) -> Result<Search> {

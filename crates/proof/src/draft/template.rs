@@ -52,8 +52,15 @@ impl Choices {
 /// Sets each hole that the response to the request `index` gives. It came over an ordinary connection.
 ///
 /// No proof rests on that response: a lender compares the holes with the pages that a notary attested.
-pub fn learn(template: &Template, index: usize, plaintext: &Plaintext, values: &mut Values) -> Result<()> {
-    let mut pages = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
+pub fn learn(
+    template: &Template,
+    index: usize,
+    plaintext: &Plaintext,
+    values: &mut Values,
+    choices: &Choices,
+) -> Result<()> {
+    let pages = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
+    let mut pages = pages.showing(&choices.show_credentials);
     pages.add_unattested(index, &template.fill(index, values)?, plaintext)?;
     pages.learn(&[index], values)
 }

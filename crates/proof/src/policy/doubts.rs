@@ -87,7 +87,7 @@ fn of_whole_page(view: &View, key_pin: std::result::Result<(), String>) -> Resul
     let hides_language = languages.any(|it| it.value.iter().any(|piece| matches!(piece, Piece::Hidden(_))));
     if view.body().is_none() || view.has_content_range() || hides_language {
         let problem = "it shows only a part of the page, and the rest may hold a sign, a currency or an error. Ask for \
-                       the whole body, or for a proof of a template of version 2";
+                       the whole body, or for a proof under a template of version 3";
         doubts.push(Doubt::new("part", problem));
     } else if !shows_end(view) {
         let problem = "nothing shows that the body is whole: it is no complete JSON, no HTML that ends with </html>, and \
@@ -128,7 +128,7 @@ fn of_version_1(findings: &Findings, views: &[View], lenders: &Pins) -> Result<V
     open.dedup();
     let problem = format!(
         "the template is of version 1, which doesn't say what the page must look like: {}. `template upgrade FILE -o NEW` \
-         drafts version 2 from your own page",
+         begins one of version 3",
         open.join("; ")
     );
     Ok(Vec::from_iter((!open.is_empty()).then(|| Doubt::new("v1_template", problem))))

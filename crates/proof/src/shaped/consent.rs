@@ -70,7 +70,6 @@ pub(super) fn items(
     let mut items = Vec::from_iter(layout(template));
     let mut shown = Vec::new();
     let mut tested = Vec::new();
-    let mut spelled = Vec::new();
     for (place, value) in shape.constants() {
         let about = "that your page has the template's value";
         items.push(ConsentItem::new(ConsentKind::Test, about, format!("{value} at {place}")));
@@ -84,10 +83,8 @@ pub(super) fn items(
             let about = format!("the text of {label}");
             items.extend(values.clone().map(|it| ConsentItem::new(ConsentKind::Text, &about, text_of(it))));
             shown.extend(values.map(text_of));
-        } else if field.is_spelled {
-            spelled.extend(values.map(text_of));
         } else if !field.is_id {
-            // Any other id is only compared with other hidden values. Any other type is a test in itself.
+            // An id's pattern has met no veiled secret. Any other type is a test in itself.
             tested.extend(values.map(text_of));
         }
         let about = format!("that {label} passes a test");
@@ -116,8 +113,5 @@ pub(super) fn items(
     shown.push(shown.join(" "));
 
     items.extend(secrets.find_among([shown, told.headers, tested], no_secrets)?);
-    if !spelled.is_empty() {
-        items.extend(secrets.of_borrower().find_among([Vec::new(), Vec::new(), spelled], no_secrets)?);
-    }
     Ok(items)
 }

@@ -62,14 +62,20 @@ impl Established {
             let words = field.in_list.then(|| format!("row {} of {matches}{by}", index + 1));
             Finding::new(names, FindingKind::Shown, text, Scope { words, matches, picked, is_whole: false })
         });
-        let scope = Scope {
+        let scope = || Scope {
             words: picked.then(|| "picked by the borrower".to_owned()),
             matches,
             picked,
             is_whole: false,
         };
         let absent = texts.filter(|texts| texts.is_empty());
-        let absent = absent.map(|_| Finding::new(names, FindingKind::Absent, "", Scope::default()));
+        let absent = absent.map(|_| {
+            if !picked {
+                return Finding::new(names, FindingKind::Absent, "", Scope::default());
+            }
+            let sentence = format!("{} is absent, in the picked rows", field.name);
+            Finding::of_test(names, FindingKind::Absent, &sentence, scope())
+        });
         let has = |tests: [&str; 3]| tests.iter().any(|test| field.tests.contains_key(test));
         let kind = match () {
             _ if has(["at_least", "sum_at_least", "from"]) => FindingKind::AtLeast,
@@ -77,8 +83,8 @@ impl Established {
             _ if field.is_id => FindingKind::Linked,
             _ => FindingKind::Equals,
         };
-        let tested =
-            (field.is_tested() || !field.show).then(|| Finding::of_test(names, kind, &field.sentence, scope));
+        let tested = (field.is_tested() || !field.show)
+            .then(|| Finding::of_test(names, kind, &field.sentence, scope()));
         shown.chain(absent).chain(tested).collect()
     }
 

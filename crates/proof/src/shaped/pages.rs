@@ -3,24 +3,25 @@
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
 use blindnotary_template::{
     Located, Place, Template, Values,
-    shape::{Fields, MAX_TEXT, NewName, Page, Peek, Pick, Shape, Unmet},
+    shape::{Fields, Found, MAX_TEXT, NewName, Page, Peek, Pick, Shape, Unmet},
 };
 use blindnotary_tls::Plaintext;
+use memchr::memmem;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use zeroize::Zeroizing;
 
 use super::{
-    explain::tests_a_secret,
     framing::{Head, Layout, Stream, status_of},
     sharing, unmet,
 };
 use crate::{
     Recording,
-    consent::SentValues,
+    consent::{SentValues, locate::Locator},
     error::{Kind, Result},
 };
 
@@ -33,9 +34,13 @@ type Text = Zeroizing<Vec<u8>>;
 #[derive(Clone)]
 pub struct Pages<'t> {
     pub(super) template: &'t Template,
-    pub(super) shape: &'t Shape,
+    /// The template's, with a veil over what `locator` finds.
+    pub(super) shape: Shape,
     /// What the requests sent, and the cookies that the pages set.
     pub(super) secrets: SentValues,
+    /// The names of those that the borrower has called no secrets.
+    no_secrets: Vec<String>,
+    pub(super) locator: Arc<Locator>,
     /// The name and value of each hole that a proof shows.
     pub(super) shown_holes: Vec<(String, String)>,
     /// The link, if a request has sent it.
@@ -44,8 +49,8 @@ pub struct Pages<'t> {
     pub(super) pages: BTreeMap<usize, Page<Text>>,
     /// The requests for pages that their servers have said not to exist.
     ended: BTreeSet<usize>,
-    /// Those whose pages can't be used, though their lists may go on.
-    stopped: BTreeSet<usize>,
+    /// Those whose pages can't be used, though their lists may go on, each with whether it was too long.
+    pub(super) stopped: BTreeMap<usize, bool>,
 }
 
 /// How pages meet their template.
@@ -62,14 +67,35 @@ impl<'t> Pages<'t> {
     pub fn new(template: &'t Template) -> Option<Self> {
         Some(Self {
             template,
-            shape: template.shape()?,
+            shape: template.shape()?.clone(),
             secrets: SentValues::default(),
+            no_secrets: Vec::new(),
+            locator: Arc::default(),
             shown_holes: Vec::new(),
             owner: None,
             pages: BTreeMap::new(),
             ended: BTreeSet::new(),
-            stopped: BTreeSet::new(),
+            stopped: BTreeMap::new(),
         })
+    }
+
+    /// Lets the template read the values with these names, as [`Choices::show_credentials`](crate::Choices) does.
+    pub fn showing(mut self, no_secrets: &[String]) -> Self {
+        self.no_secrets = no_secrets.to_vec();
+        self.veil_secrets();
+        self
+    }
+
+    /// Keeps the shape from reading any of the secrets so far.
+    pub(super) fn veil_secrets(&mut self) {
+        let is_volunteered = |name: &str, value: &[u8]| {
+            self.pages.iter().any(|(&index, page)| {
+                self.template.request(index).holes().all(|(hole, _)| hole != name)
+                    && [&page.head, &page.body].iter().any(|text| memmem::find(text, value).is_some())
+            })
+        };
+        self.locator = self.secrets.locator(self.template, &self.no_secrets, is_volunteered).into();
+        self.shape = self.shape.veiling(self.locator.clone());
     }
 
     /// Adds the pages of a session that carried the requests in `group`.
@@ -91,7 +117,7 @@ impl<'t> Pages<'t> {
         (data, is_closed): (&[u8], bool),
     ) -> Result<(Located<'t>, Layout)> {
         let located = self.template.locate(group, sent, None)?;
-        let asked = sharing::asked(self.template, self.shape, group);
+        let asked = sharing::asked(self.template, &self.shape, group);
         let current = Cell::new(asked[0].request);
         let stream = Stream { data, is_closed, has_marker: located.has_marker };
         let layout = stream.walk(&asked, |position, at| {
@@ -101,10 +127,7 @@ impl<'t> Pages<'t> {
             Head::of(&data[at..])
         });
         let layout = layout.and_then(|layout| layout.check_last_end(data).map(|()| layout));
-        let layout = layout.map_err(|error| {
-            let earlier = (error.reason != Some("pipelining")).then(|| self.first_unreadable());
-            earlier.flatten().unwrap_or_else(|| unmet::of_response(self.template, current.get(), error))
-        })?;
+        let layout = layout.map_err(|error| unmet::of_response(self.template, current.get(), error))?;
         for ((&index, response), fillings) in group.iter().zip(&layout.responses).zip(&located.fillings) {
             let is_cursor = |name: &str| self.template.request(index).cursor() == Some(name);
             let cursor = fillings.iter().find(|it| it.hole.is_some_and(|hole| is_cursor(&hole.name)));
@@ -116,6 +139,7 @@ impl<'t> Pages<'t> {
             self.pages.insert(index, page);
         }
         self.secrets.add_session(self.template, (&located, sent), layout.heads(data));
+        self.veil_secrets();
         let shown = located.fillings.iter().flatten().filter(|it| it.hole.is_some_and(|hole| hole.shown));
         self.shown_holes.extend(
             shown.map(|it| (it.name.to_string(), String::from_utf8_lossy(&sent[it.range.clone()]).into())),
@@ -135,9 +159,8 @@ impl<'t> Pages<'t> {
     pub fn learn(&self, group: &[usize], values: &mut Values) -> Result<()> {
         for &index in group {
             let request = self.template.request(index);
-            let peek =
-                if self.len_up_to(index) > MAX_TEXT { Err(Unmet::TooLong) } else { self.glance(index) };
-            let peek = peek.map_err(|unmet| self.unreadable(&unmet))?;
+            let peek = if self.is_too_long(index) { Err(Unmet::TooLong) } else { self.glance(index) };
+            let peek = peek.map_err(|unmet| self.unreadable(index, &unmet))?;
             let is_link = |name: &str| self.template.link() == Some(name);
             for name in request.given_holes().filter(|name| request.page() == 0 || is_link(name)) {
                 // A joint list has several owners, so no page of it contradicts the one that was chosen.
@@ -150,11 +173,16 @@ impl<'t> Pages<'t> {
                 });
                 let first = |peek: &Peek| peek.fields.get(name)?.first().cloned();
                 if let Some(found) = givers.find_map(|&it| first(&self.peek(it)?)).or_else(|| first(&peek)) {
-                    set_hole(self.template, values, name, &found.spelling)?;
+                    set_hole(self.template, values, name, &found)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether the page of request `index` and those before it are more than a proof can have.
+    pub fn is_too_long(&self, index: usize) -> bool {
+        self.len_up_to(index) > MAX_TEXT
     }
 
     /// The bytes of the page of request `index`, and of those before it.
@@ -168,11 +196,11 @@ impl<'t> Pages<'t> {
         let request = self.template.request(index);
         let peek = |shape: &Shape| shape.peek(request.origin(), &page);
         match peek(&self.shape.without_tests()) {
-            Ok(plain) if request.cursor().is_some() => Ok(match peek(self.shape) {
+            Ok(plain) if request.cursor().is_some() => Ok(match peek(&self.shape) {
                 Ok(Peek { cursor, .. }) => Peek { cursor, ..plain },
                 Err(_) => plain,
             }),
-            plain => plain.or_else(|unmet| peek(self.shape).map_err(|_| unmet)),
+            plain => plain.or_else(|unmet| peek(&self.shape).map_err(|_| unmet)),
         }
     }
 
@@ -214,8 +242,8 @@ impl<'t> Pages<'t> {
     }
 
     /// Notes that the page of request `index` can't be used, and so no later page of its list.
-    pub fn stop(&mut self, index: usize) {
-        self.stopped.insert(index);
+    pub fn stop(&mut self, index: usize, is_too_long: bool) {
+        self.stopped.insert(index, is_too_long);
     }
 
     /// The index of the request for a further page. Only the template and the pages' own paging decide that, since
@@ -226,7 +254,7 @@ impl<'t> Pages<'t> {
 
     /// [`Pages::wanted`] for the list of the declared request `origin`.
     pub fn next_of(&self, origin: usize) -> Option<usize> {
-        self.first_missing(origin).filter(|next| !self.stopped.contains(next) && self.may_go_on(origin))
+        self.first_missing(origin).filter(|next| !self.stopped.contains_key(next) && self.may_go_on(origin))
     }
 
     fn first_missing(&self, origin: usize) -> Option<usize> {
@@ -251,12 +279,12 @@ impl<'t> Pages<'t> {
         // The answer decides on further sessions, so no test may bear on it.
         let names = self.pages.keys().flat_map(|&index| self.glance(index)).flat_map(|peek| peek.new_names);
         let shape = self.shape.ignoring(&names.collect()).ok();
-        sharing::check(self.template, shape.as_ref().unwrap_or(self.shape), group).is_ok()
+        sharing::check(self.template, shape.as_ref().unwrap_or(&self.shape), group).is_ok()
     }
 
     /// Finds the rows to pick. It ignores the names in `ignored`, and any others that it must.
     pub(crate) fn meet(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
-        self.solve(ignored).map_err(|_| self.failure().unwrap_or_else(tests_a_secret))
+        self.solve(ignored).map_err(|unmet| self.failure(unmet))
     }
 
     /// The pages of each declared request, as far as none is missing.
@@ -281,7 +309,7 @@ impl<'t> Pages<'t> {
     /// The declared requests with several pages whose lists may go on, and might then mend `unmet`.
     pub(super) fn open_lists(&self, unmet: &Unmet) -> impl Iterator<Item = usize> {
         let origins =
-            if unmet.more_pages_may_help() { unmet::origins(self.shape, unmet) } else { Vec::new() };
+            if unmet.more_pages_may_help() { unmet::origins(&self.shape, unmet) } else { Vec::new() };
         origins.into_iter().filter(|&origin| self.may_go_on(origin))
     }
 
@@ -298,9 +326,11 @@ pub(super) fn borrowed(page: &Page<Text>) -> Page<&[u8]> {
     Page { head: &page.head, body: &page.body, cursor: &page.cursor }
 }
 
-/// Sets a hole to the `text` of the field of its name.
-fn set_hole(template: &Template, values: &mut Values, name: &str, text: &str) -> Result<()> {
-    let hole = template.hole(name);
+/// Sets a hole to what was `found` for the field of its name.
+fn set_hole(template: &Template, values: &mut Values, name: &str, found: &Found) -> Result<()> {
+    let (hole, text) = (template.hole(name), found.spelling.as_str());
+    let problem = format_args!("the alphabet of {hole} would test a part of the page that has your login");
+    Kind::Credential.unless(!(found.has_secret && hole.alphabet.tells_letters_apart()), problem)?;
     if values.get(name).is_some_and(|value| value != text) {
         let problem =
             format!("it isn't what {hole} is elsewhere, so the page is of another account or person");

@@ -55,13 +55,14 @@ impl Pages<'_> {
     pub fn add_saved(&mut self, index: usize, data: &[u8]) -> Result<()> {
         let request = self.template.request(index);
         status_of(data).map_or(Ok(()), |status| unmet::check_status(request, status))?;
-        let asked = sharing::asked(self.template, self.shape, &[index]);
+        let asked = sharing::asked(self.template, &self.shape, &[index]);
         let layout = Stream { data, is_closed: true, has_marker: false }
             .walk(&asked, |_, at| Head::of(&data[at..]))?;
         let mut values = blindnotary_template::Values::default();
         self.set_cursor(index, &mut values);
         let cursor = request.cursor().and_then(|name| values.get(name)).unwrap_or_default();
         layout.heads(data).for_each(|head| self.secrets.add_head(head));
+        self.veil_secrets();
         let response = &layout.responses[0];
         let page = Page {
             head: data[response.head.clone()].to_vec(),

@@ -2,7 +2,7 @@
 
 use blindnotary_template::{
     Request, Template,
-    shape::{Declared, Fault, Shape, Unmet},
+    shape::{Declared, Fault, MAX_TEXT, Shape, Unmet},
 };
 
 use super::consent;
@@ -67,10 +67,13 @@ fn failed_condition(template: &Template, shape: &Shape, place: &str) -> Error {
 }
 
 /// The error for pages that fail `template`, where pages that it doesn't read might have met it.
-pub(super) fn on_these_pages(template: &Template, unmet: &Unmet) -> Error {
+pub(super) fn on_these_pages(template: &Template, unmet: &Unmet, is_next_too_long: bool) -> Error {
     let cause = shortfall(template, unmet);
-    let problem =
-        format!("{cause} on these pages. The list may go on, and the template reads no further page");
+    let obstacle = match is_next_too_long {
+        true => format!("with its next page a proof would pass its limit of {} MiB", MAX_TEXT >> 20),
+        false => "the template reads no further page".to_owned(),
+    };
+    let problem = format!("{cause} on these pages. The list may go on, and {obstacle}");
     let mut error = Kind::Selector.error(problem).because("next_page");
     error.field = cause.field;
     error

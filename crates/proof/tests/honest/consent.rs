@@ -61,6 +61,17 @@ fn a_login_in_the_path_is_refused_whatever_else_the_request_has() {
 }
 
 #[test]
+#[should_panic(expected = r#"left: ["32768"]"#)]
+fn known_issue_a_number_of_the_query_that_a_page_has_by_chance_needs_consent() {
+    let page = typed("application/json", r#"{"cents":32768}"#);
+    let capture = World::new().exchange(request("/?size=32768", "Accept: */*"), page);
+    assert!(
+        asked(&capture, Disclosure { reveal_query: vec!["size".into()], ..Disclosure::body() }).is_empty()
+    );
+    assert_eq!(asked(&capture, Disclosure::body()), [""; 0]);
+}
+
+#[test]
 fn a_shown_request_body_keeps_its_secrets() {
     let world = World::new();
     let post = |body: &str| {

@@ -257,3 +257,15 @@ fn misspelled_selectors_are_refused() {
     }
     assert_eq!("/a=b=1".parse::<Threshold>().unwrap().selector().to_string(), "/a=b");
 }
+
+#[test]
+#[should_panic(expected = "it is read as one name")]
+fn known_issue_a_name_with_a_blank_needs_quotes_in_a_filter() {
+    let world = World::new();
+    let capture = world.page("application/json", r#"[{"days late":1,"sum":5}]"#);
+    assert_eq!(world.field(&capture, "$[?@['days late']==1].sum").unwrap(), "5");
+    assert!(
+        "$[?@.days late==1].sum".parse::<blindnotary_proof::Selector>().is_err(),
+        "it is read as one name"
+    );
+}

@@ -16,6 +16,8 @@ struct Line<'a> {
     /// In lower case. It is empty for a line that has none, which browsers skip.
     name: String,
     value: &'a [u8],
+    /// The offset after the value.
+    end: usize,
     /// Whether it goes on in the next line.
     is_folded: bool,
 }
@@ -33,8 +35,10 @@ impl<'a> Final<'a> {
                 let colon = line.iter().position(|&byte| byte == b':');
                 let name = String::from_utf8_lossy(&line[..colon.unwrap_or(0)]);
                 let name = Some(name.trim_end_matches(BLANKS)).filter(|name| name.bytes().all(is_in_name));
+                let offset = line.as_ptr().addr() - head.as_ptr().addr();
                 found.lines.push(Line {
-                    offset: line.as_ptr().addr() - head.as_ptr().addr(),
+                    offset,
+                    end: offset + line.len(),
                     name: name.unwrap_or_default().to_ascii_lowercase(),
                     value: &line[colon.map_or(0, |colon| colon + 1)..],
                     is_folded: matches!(lines.peek(), Some([b' ' | b'\t', ..])),
@@ -102,9 +106,14 @@ impl Rule {
     fn read(&self, shape: &Shape, line: &Line, matched: &mut Matched) -> Result<(), Fault> {
         let value = str::from_utf8(line.value).ok().filter(|_| !line.is_folded).ok_or(Fault::Differs)?;
         let trimmed = value.trim_matches(BLANKS);
+        let spelling = value.trim_start_matches(BLANKS);
+        let at = line.end - spelling.len();
+        if let Expects::OneOf(words) = &self.expects {
+            shape.veil.check_word(words, (spelling, Escapes::None), |it| at + it)?;
+        }
         match &self.expects {
             Expects::Field(field) => {
-                let found = shape.fields[*field].read(value.trim_start_matches(BLANKS), Escapes::None)?;
+                let found = shape.veil.read(&shape.fields[*field], at, spelling, Escapes::None)?;
                 matched.values.push((*field, found));
             }
             Expects::Type(parts) if media_type(value) == *parts => {}

@@ -130,15 +130,16 @@ impl Shape {
         page: &Page<&[u8]>,
         picks: Option<&[usize]>,
     ) -> Result<Matched, Unmet> {
-        let head =
-            request.head.read(self, page.head).map_err(|unmet| unmet.moved(|spot| spot.in_head = true))?;
+        let head = request.head.read(&self.for_text(page.head, true), page.head);
+        let head = head.map_err(|unmet| unmet.moved(|spot| spot.in_head = true))?;
+        let shape = || self.for_text(page.body, false);
         let mut matched = match &request.body {
-            Body::Markup(units) => markup::read::read(self, units, page.body, picks)?,
-            Body::Csv(file) => csv::read::read(self, file, page.body, picks)?,
+            Body::Markup(units) => markup::read::read(&shape(), units, page.body, picks)?,
+            Body::Csv(file) => csv::read::read(&shape(), file, page.body, picks)?,
             Body::Document(_) => Matched::default(),
             Body::Json(node) => {
                 let text = page.body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(page.body);
-                walk::json(self, node, text, page.body.len() - text.len())?
+                walk::json(&shape(), node, text, page.body.len() - text.len())?
             }
         };
         matched.absorb(head);

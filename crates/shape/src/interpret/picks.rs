@@ -98,10 +98,13 @@ impl Shape {
             all.absorb(Chooser { shape: self, page, with_new_names }.settle(matched));
         }
         // A joint list has rows of several owners, and all lists must take the same one's.
-        let owners = match self.owner_of(&all).or(owner) {
-            Some(owner) => BTreeSet::from([owner]),
+        let mut owners = match self.owner_of(&all).or(owner) {
+            Some(owner) => vec![owner],
             None => self.owners_in(&all),
         };
+        // They stay in the pages' order, since sorting would compare an id that is a secret with others.
+        let mut seen = BTreeSet::new();
+        owners.retain(|&owner| seen.insert(owner));
         let selections = owners.into_iter().take(MAX_OWNERS).map(|owner| self.select(None, &[&all], owner));
         let best = selections.min_by_key(|it| it.misses);
         let mut picks = best.unwrap_or_else(|| self.select(None, &[&all], "")).picks;
@@ -119,7 +122,7 @@ impl Shape {
     }
 
     /// The links of the open rows of `choice`, at any depth.
-    fn owners_in<'a>(&self, choice: &Choice<'a>) -> BTreeSet<&'a str> {
+    fn owners_in<'a>(&self, choice: &Choice<'a>) -> Vec<&'a str> {
         let of_row =
             |(_, row): &(usize, Choice<'a>)| self.owners_in(row).into_iter().chain(self.owner_of(row));
         choice.open.iter().flat_map(of_row).collect()
@@ -196,7 +199,7 @@ impl<'a> Chooser<'a> {
         choice.picks.extend(matched.picks.iter().map(|&offset| Pick { page: self.page, offset }));
         for row in &matched.rows {
             match (self.shape.lists[row.list].take, &row.skipped) {
-                (Take::All(_), Some(Ok(skipped))) if row.taken.is_err() => {
+                (Take::All(_), Some(Ok(skipped))) if self.must_skip(row) => {
                     choice.absorb(self.settle(skipped))
                 }
                 (Take::All(_), _) => choice.absorb(self.take(row)),
@@ -209,6 +212,11 @@ impl<'a> Chooser<'a> {
             choice.absorb(best.unwrap_or(Choice { fails: true, ..Choice::default() }));
         }
         choice
+    }
+
+    /// Without tests no word says which rows are skipped, so any is that has an unfit list inside it.
+    fn must_skip(&self, row: &'a Row) -> bool {
+        row.taken.is_err() || !self.shape.has_tests && self.take(row).fails
     }
 
     fn take(&self, row: &'a Row) -> Choice<'a> {

@@ -12,6 +12,8 @@ pub struct Found {
     pub spelling: String,
     /// What they mean.
     pub value: Value,
+    /// Whether it has one of the secrets that the shape [veils](crate::Shape::veiling).
+    pub has_secret: bool,
 }
 
 /// What a field's value means.
@@ -64,7 +66,7 @@ impl Field {
             (Kind::Amount { each, .. }, Value::Amount(units)) => each.contains(units),
             _ => true,
         };
-        passes.then(|| Found { spelling: spelling.to_owned(), value }).ok_or(Fault::Test)
+        passes.then(|| Found { spelling: spelling.to_owned(), value, has_secret: false }).ok_or(Fault::Test)
     }
 
     /// Reads the word of a skipped row, and returns it if the field lists it neither way.

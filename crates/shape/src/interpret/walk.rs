@@ -1,11 +1,12 @@
 //! Matches a JSON value against a skeleton.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::{Matched, Row, Value};
 use crate::escapes::forms;
 use crate::json::{Inside, Json, JsonError, unescape};
-use crate::language::{Form, Node, Shape, Take};
+use crate::language::{Field, Form, Node, Shape, Take};
 use crate::{Escapes, Fault, MAX_DEPTH, NewName, Unmet};
 
 /// Matches `text`, which is one JSON value and starts at the offset `base` of its page.
@@ -16,6 +17,9 @@ pub fn json(shape: &Shape, node: &Node, text: &[u8], base: usize) -> Result<Matc
         let end = text.iter().rposition(is_text).map_or(0, |last| last + 1);
         let inside =
             text[start..end].strip_prefix(before.as_bytes()).and_then(|it| it.strip_suffix(after.as_bytes()));
+        let is_veiled =
+            |at: usize, guard: &str| shape.veil.within(base + at..base + at + guard.len()).is_some();
+        let inside = inside.filter(|_| !is_veiled(start, before) && !is_veiled(end - after.len(), after));
         let inside = inside.ok_or_else(|| Unmet::at(&node.place, Fault::Differs).near(base + start))?;
         return json(shape, inner, inside, base + start + before.len());
     }
@@ -72,6 +76,12 @@ impl<'a> Walk<'a> {
         (&spelling[sources[self.start(text)]..end], Escapes::JsonTwice)
     }
 
+    /// Where the page has that spelling.
+    fn span(&self, json: &Json) -> Range<usize> {
+        let start = self.base + self.source(self.start(json.quoted().unwrap_or(json.raw)));
+        start..start + self.spelling(json).0.len()
+    }
+
     fn matched(&self, pairs: &[(&Node, &Json)], depth: usize) -> Result<Matched, Unmet> {
         let mut matched = Matched::default();
         pairs.iter().try_for_each(|(node, json)| self.value(node, json, depth, &mut matched))?;
@@ -125,20 +135,29 @@ impl<'a> Walk<'a> {
         let is_bare = json.quoted().is_none();
         let (spelling, escapes) = self.spelling(json);
         let text = || json.quoted().and_then(unescape);
+        let (veil, span) = (&self.shape.veil, self.span(json));
+        let (at, has_secret) = (span.start, veil.within(span).is_some());
+        let is_read = |field: &Field| !has_secret || field.may_cover_secret();
         match form {
-            Form::Text(expected) if text().is_some_and(|text| forms(expected).contains(&text)) => {}
-            Form::Bare(expected) if json.raw == expected => {}
+            Form::Text(expected)
+                if !has_secret && text().is_some_and(|text| forms(expected).contains(&text)) => {}
+            Form::Bare(expected) if !has_secret && json.raw == expected => {}
             Form::Text(_) | Form::Bare(_) if !self.shape.has_tests => {}
             Form::Items(items) if items.is_empty() && !self.shape.has_tests => {}
             Form::Field(index) | Form::Skip(index)
-                if is_bare && !self.shape.fields[*index].may_be(json.raw) =>
+                if is_bare
+                    && is_read(&self.shape.fields[*index])
+                    && !self.shape.fields[*index].may_be(json.raw) =>
             {
                 return Err(Fault::Type);
             }
             Form::Field(index) => {
-                out.values.push((*index, self.shape.fields[*index].read(spelling, escapes)?))
+                out.values.push((*index, veil.read(&self.shape.fields[*index], at, spelling, escapes)?))
             }
-            Form::Skip(index) => out.new_names.extend(self.shape.fields[*index].skip(spelling, escapes)?),
+            Form::Skip(index) => {
+                out.new_names
+                    .extend(veil.skip(&self.shape.fields[*index], (spelling, escapes), |it| at + it)?)
+            }
             Form::Count(list) => out.counts.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
             Form::Flag(list) => out.flags.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
             Form::Cursor(_) if ["null", "false", "\"\""].contains(&json.raw) => {}
@@ -179,7 +198,13 @@ impl<'a> Walk<'a> {
         let mut seen: BTreeSet<&str> = BTreeSet::new();
         for (key, value) in json.members() {
             let name = key.quoted().and_then(unescape).expect("a key is a string");
-            let Ok(at) = expected.binary_search_by(|(key, _)| key.cmp(&name)) else {
+            let known = expected.binary_search_by(|(key, _)| key.cmp(&name));
+            // A header's value, such as `mobile`, may well be one of the page's keys. A PIN isn't.
+            if known.is_err() || name.contains(|c: char| c.is_ascii_digit()) {
+                let unmet = |fault| Unmet::at(&object.place, fault).near(self.offset(key.raw));
+                self.shape.veil.check_name(self.span(key)).map_err(unmet)?;
+            }
+            let Ok(at) = known else {
                 out.new_names.insert(NewName { place: object.place.clone(), name });
                 continue;
             };

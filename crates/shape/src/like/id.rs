@@ -51,26 +51,28 @@ impl IdPattern {
 
     /// Whether it says more of an id than its label, such as `cus_`, its marks, its length and its kind of characters.
     pub fn spells(&self) -> bool {
-        const KINDS: [RangeInclusive<char>; 5] = ['0'..='9', 'a'..='f', 'a'..='z', 'A'..='F', 'A'..='Z'];
         let letters =
             |run: &Run| BTreeSet::from_iter(run.chars.iter().copied().filter(char::is_ascii_alphanumeric));
-        let literal = self
+        let mut literal = self
             .runs
             .iter()
             .take_while(|run| run.chars.len() == 1 && !run.chars.iter().any(char::is_ascii_digit));
-        let label = Vec::from_iter(literal).iter().rposition(|run| letters(run).is_empty()).unwrap_or(0);
+        // With several words, each guess could add one to the last.
+        let label = literal.position(|run| letters(run).is_empty()).unwrap_or(0);
         let sets = BTreeSet::from_iter(self.runs[label..].iter().map(letters).filter(|set| !set.is_empty()));
-        let is_of_whole_kinds = |set: &BTreeSet<char>| {
-            set.iter().all(|c| {
-                KINDS.into_iter().any(|mut kind| kind.contains(c) && kind.all(|it| set.contains(&it)))
-            })
-        };
-        sets.len() != 1 || !sets.iter().all(is_of_whole_kinds)
+        sets.len() != 1 || sets.iter().any(|set| tells_letters_apart(|c| set.contains(&c)))
     }
 
     pub fn allows(&self, c: char) -> bool {
         self.runs.iter().any(|run| run.chars.contains(&c))
     }
+}
+
+/// Whether the set that `has` some characters splits a kind of them: digits, or one case's letters or those of hex.
+pub fn tells_letters_apart(has: impl Fn(char) -> bool) -> bool {
+    const KINDS: [RangeInclusive<char>; 5] = ['0'..='9', 'a'..='f', 'a'..='z', 'A'..='F', 'A'..='Z'];
+    let has_kind_of = |c: char| KINDS.into_iter().any(|mut kind| kind.contains(&c) && kind.all(&has));
+    KINDS.into_iter().flatten().any(|c| has(c) && !has_kind_of(c))
 }
 
 /// Takes one character, or a set such as `[a-f0-9-]`, off the start of `text`.

@@ -6,4 +6,4 @@ mod id;
 
 pub use self::amount::{AmountLike, Sign};
 pub use self::date::{Calendar, DateLike, Piece, is_in_time};
-pub use self::id::{IdPattern, Run};
+pub use self::id::{IdPattern, Run, tells_letters_apart};

@@ -33,6 +33,8 @@ pub struct Markup {
     pub headings: Vec<Text>,
     /// Each table's column titles.
     pub tables: Vec<Vec<Text>>,
+    /// Whether some unit holds a `caption`. Every table's first title is then its caption, and a missing one is empty.
+    pub has_captions: bool,
     /// The name of the end tag which shows that the page wasn't cut. What follows it is free.
     pub last_tag: Option<String>,
     /// What the units hold, as the shape's text has it, by its place there.
@@ -40,6 +42,12 @@ pub struct Markup {
 }
 
 impl Markup {
+    /// Whether a heading or title with this element fits nothing, which saves the element's states at each space.
+    /// A list of all can't afford that, since it would miss the rows there.
+    pub fn spoils_caption(&self, name: &str) -> bool {
+        self.dialect == Dialect::Html && matches!(name, "script" | "textarea") && !self.takes_all()
+    }
+
     /// Allows a new class in a unit's rows, or frees a new key in its script.
     pub fn ignore(&mut self, new: &NewName) -> bool {
         self.units.iter_mut().any(|unit| {
@@ -98,6 +106,14 @@ impl Unit {
         self.opening_picks().count() + self.row.fields().count()
     }
 
+    /// Whether an element with this name may start in the container of a list of all without being a row. A
+    /// table inside a named one may not, since its rows would be out of the list's place.
+    pub fn is_group(&self, dialect: Dialect, name: &str) -> bool {
+        dialect.row_groups().contains(&name)
+            && (name != "table" || self.table.is_none())
+            && self.rows().all(|row| row.name() != name)
+    }
+
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         [&self.row].into_iter().chain(&self.skips)
     }
@@ -130,6 +146,14 @@ impl Row {
 
     pub fn has_heading(&self) -> bool {
         self.parts.iter().any(|part| HEADINGS.contains(&part.name.as_str()))
+    }
+
+    /// Whether it has a script with JSON and a constant `id`, which a well-formed page has only once.
+    pub fn names_its_script(&self) -> bool {
+        let scripts = self.parts.iter().filter(|part| matches!(part.content, Content::Script(_)));
+        scripts.flat_map(|part| &part.attributes).any(|(name, held)| {
+            name == "id" && matches!(held, Held::Value(id) if id.holes.is_empty() && !id.start.is_empty())
+        })
     }
 
     /// The fields of its texts and attributes.
@@ -235,6 +259,10 @@ impl Text {
         self.holes
             .iter()
             .filter_map(|(hole, _)| if let Hole::Field(field) = hole { Some(*field) } else { None })
+    }
+
+    pub fn constants(&self) -> impl Iterator<Item = &str> {
+        [&*self.start].into_iter().chain(self.holes.iter().map(|(_, after)| &**after))
     }
 
     /// Whether one space can stand both before and after the `{any}` with this index, if that is empty.

@@ -56,6 +56,11 @@ impl Dialect {
                 .any(|it| it == name)
     }
 
+    /// The elements that only group rows.
+    fn row_groups(self) -> &'static [&'static str] {
+        if self == Self::Html { &["dl", "ol", "ul", "table", "thead", "tbody", "tfoot"] } else { &[] }
+    }
+
     /// The tags that end an element with this name if its own end tag is left out. An end tag's name starts
     /// with `/` here. There are none if the end tag is needed.
     pub fn closers(self, name: &str) -> &'static [&'static str] {

@@ -84,6 +84,17 @@ impl Spelled {
         self.origins[index].offset
     }
 
+    /// Where the page has the bytes in `range`.
+    pub(super) fn span(&self, range: Range<usize>) -> Range<usize> {
+        if range.is_empty() { 0..0 } else { self.offset(range.start)..self.offset(range.end - 1) + 1 }
+    }
+
+    /// Where the page has `part`, which is a slice of its bytes.
+    pub(super) fn span_of(&self, part: &[u8]) -> Range<usize> {
+        let start = part.as_ptr().addr() - self.bytes.as_ptr().addr();
+        self.span(start..start + part.len())
+    }
+
     /// Whether a comment splits a word, a reference or a character within `range`.
     pub(super) fn is_split(&self, range: Range<usize>) -> bool {
         range.skip(1).any(|index| {

@@ -97,7 +97,7 @@ pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
         "`distinct` must name a field of its row"
     } else if floors > 0 && list.distinct.is_none() {
         "a sum that must reach a bound needs `distinct`, or one row could count twice"
-    } else if shape.may_omit(list) && count(Kind::caps_total) > 0 {
+    } else if shape.fields_of(index).any(|(_, it)| it.is_picked && it.kind.caps_total()) {
         "a cap on a sum needs `\"take\": \"all\"`, also in any list around it, or the borrower \
          could leave rows out"
     } else if picks_freely && skips > 0 {

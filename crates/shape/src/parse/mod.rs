@@ -40,6 +40,7 @@ impl Shape {
             end_flags: Vec::new(),
             text,
             has_tests: true,
+            veil: Default::default(),
         };
 
         let link = object.optional("link", |source| list::id(source, &shape.fields))?;

@@ -254,3 +254,57 @@ fn a_quote_that_is_spelled_by_its_number_hides_no_key_in_a_name() {
         assert!(read(other).is_err(), "{other}");
     }
 }
+
+#[test]
+fn nothing_goes_unread_in_a_list_of_all() {
+    let rig = Rig::new(json!({
+        "requests": [{
+            "json": {"loans": [{"state": "{state}", "owed": "{debt}"}]},
+            "lists": {"/loans": {"take": "all", "most": 2, "end": {"fewer_than": 9}}}}],
+        "fields": {"state": {"type": "word", "take": ["open"], "skip": ["paid"]},
+                   "debt": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}));
+    rig.accepts(r#"{"loans":[]}"#);
+    rig.accepts(r#"{"loans":[{"state":"paid","owed":900},{"state":"open","owed":5}]}"#);
+    for loans in [
+        "[#]",
+        "[[#]]",
+        "[900]",
+        r#"["$L5"]"#,
+        "[null]",
+        "[{}]",
+        r#"[{"loan":#}]"#,
+        r#"[{"owed":900}]"#,
+        r#"[{"state":"open","due":900}]"#,
+        r#"[{"state":"paid","state":"open","owed":900}]"#,
+        r#"[{"state":"open","owed":5,"parts":[#]}]"#,
+        "#",
+        "null",
+        r#"[],"loans":[#]"#,
+        r#"[],"late":[#]"#,
+        r#"[]}{"loans":[#]"#,
+    ] {
+        let page = format!(r#"{{"loans":{}}}"#, loans.replace('#', r#"{"state":"open","owed":900}"#));
+        assert!(rig.verdict(&page).is_err() && rig.marked(&page).is_err(), "{page}");
+        for (before, after) in (0..page.len()).map(|pick| page.split_at(pick)) {
+            assert!(rig.marked(&format!("{before}^{after}")).is_err(), "{before}^{after}");
+        }
+    }
+}
+
+#[test]
+fn nothing_is_said_of_all_rows_if_the_borrower_picks_in_an_outer_or_inner_list() {
+    let all = json!({"take": "all", "most": 4, "end": {"fewer_than": 9}});
+    let [one, some] = [json!({"take": "one"}), json!({"take": "some", "most": 2})];
+    let said = |outer, inner, test: &str| {
+        let shape = parse(&json!({
+            "requests": [{"json": [{"loans": [{"owed": "{debt}"}]}], "lists": {"": outer, "/0/loans": inner}}],
+            "fields": {"debt": {"type": "amount", "like": "1234", test: "100"}}}));
+        shape.map(|shape| shape.fields().next().unwrap().sentence)
+    };
+    for (outer, inner) in [(&all, &one), (&one, &all), (&some, &all)] {
+        assert!(said(outer, inner, "sum_at_most").unwrap_err().cause.contains("leave rows out"));
+        assert_eq!(said(outer, inner, "at_most").unwrap(), "debt is at most 100, in 0 to 4 rows");
+    }
+    let total = said(&all, &all, "sum_at_most").unwrap();
+    assert_eq!(total, "debt totals at most 100, in all rows, which are 0 to 4");
+}

@@ -183,3 +183,17 @@ fn pages_have_limits() {
     assert_eq!(rig.pick(&[]), Err(Unmet::Pages));
     assert_eq!(rig.pick(&[b"{}", b"{}"]), Err(Unmet::Pages));
 }
+
+#[test]
+fn a_word_that_the_author_spelled_otherwise_hides_no_bet() {
+    let rig = bets(json!({"flag": "/more"}), json!(false));
+    let of = |kind, bet| spending("false", bet, 2).replace("CASINO", kind);
+    assert!(matches!(rig.verdict(&of("Casino", 5000)), Err(Unmet::NewNames(_))));
+    let mut shape = rig.text.clone();
+    shape["fields"]["kind"]["take"] = json!(["PRE\u{302}T"]);
+    let rig = Rig::new(shape);
+    for kind in ["PR\u{ca}T", "PRE\u{302}T"] {
+        assert!(matches!(rig.verdict(&of(kind, 5000)), Err(Unmet::At { fault: Fault::Total, .. })));
+        rig.accepts(&of(kind, 20));
+    }
+}

@@ -132,6 +132,7 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
     }
     // Where a request couldn't be read, what is said of its holes would only mislead.
     let requests_are_whole = mistakes.0.len() == mistakes_before;
+    let mut lenders_logins = Vec::new();
     let template = Template {
         members: top.members.iter().filter(|(key, _)| key != "signature").cloned().collect(),
         signature: top.get("signature").and_then(|json| {
@@ -143,10 +144,13 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
         selecting,
         is_strict: version >= 2,
         title: top.text("title", mistakes).map(str::to_owned),
-        login: top.text("login", mistakes).and_then(|url| address("login", url, &inputs, mistakes)),
+        login: top
+            .text("login", mistakes)
+            .and_then(|url| address("login", url, (&inputs, &mut lenders_logins), mistakes)),
         login_posts: (top.texts("login_posts", mistakes).into_iter())
-            .filter_map(|(at, url)| address(&at, url, &inputs, mistakes)?.parse().ok())
+            .filter_map(|(at, url)| address(&at, url, (&inputs, &mut lenders_logins), mistakes)?.parse().ok())
             .collect(),
+        lenders_logins,
         max_age: top.parsed("max_age", mistakes).unwrap_or_default(),
         link: top.text("link", mistakes).map(|link| crate::hole_name(link).unwrap_or(link).to_owned()),
         link_by_login: top.flag("link_by_login", mistakes).unwrap_or(false),
@@ -187,13 +191,20 @@ fn selecting_requests(listed: Vec<(String, Json)>, mistakes: &mut Mistakes) -> D
     Declared { requests: requests.collect(), later_pages: Vec::new(), pages: None }
 }
 
-/// An address of the bank's login, with any subdomain filled in.
-fn address(at: &str, url: &str, inputs: &[Input], mistakes: &mut Mistakes) -> Option<String> {
+/// An address of the bank's login, with any subdomain filled in. If it has one, it joins `lenders`.
+fn address(
+    at: &str,
+    url: &str,
+    (inputs, lenders): (&[Input], &mut Vec<Url>),
+    mistakes: &mut Mistakes,
+) -> Option<String> {
     let mut url = url.to_owned();
-    inputs::fill_host(&mut url, inputs, &mut HashSet::new());
+    let is_lenders = inputs::fill_host(&mut url, inputs, &mut HashSet::new());
     let is_plain = url.starts_with("https://") && !url.contains("{{");
     mistakes.unless(is_plain, at, "expected a URL that starts with https:// and has no holes");
-    mistakes.note(at, url.parse::<Url>()).map(|_| url)
+    let parsed = mistakes.note(at, url.parse())?;
+    lenders.extend(is_lenders.then_some(parsed));
+    Some(url)
 }
 
 fn check_requests(template: &Template, mistakes: &mut Mistakes) {

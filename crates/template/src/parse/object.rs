@@ -24,7 +24,9 @@ impl<'j> Object<'j> {
     pub fn with_keys(json: &'j Json, at: String, keys: &[&str], mistakes: &mut Mistakes) -> Option<Self> {
         let object = Self::open(json, at, mistakes)?;
         for (key, _) in object.members.iter().filter(|(key, _)| !keys.contains(&key.as_str())) {
-            mistakes.add(&object.at(key), format_args!("unknown key; expected one of {}", keys.join(", ")));
+            let expected =
+                if keys.is_empty() { "none".into() } else { format!("one of {}", keys.join(", ")) };
+            mistakes.add(&object.at(key), format_args!("unknown key; expected {expected}"));
         }
         Some(object)
     }

@@ -38,6 +38,14 @@ pub fn saved(record: &Record) -> Verdict {
             let kept = dump.get(entry.index as usize) == Some(entry);
             verdict.require(kept, format_args!("seat {seat} lost the {} at {}", entry.kind, entry.index));
         }
+        for &(session, index) in &record.history.old_proofs {
+            let attests = |line: &Line| line.kind == Line::ATTESTATION && line.session == Some(session);
+            let kept = dump.get(index as usize).is_some_and(attests);
+            verdict.require(
+                kept,
+                format_args!("seat {seat} lost the previous release's attestation at {index}"),
+            );
+        }
     }
     one_tree(record, &confirmed, &mut verdict);
     restarts(record, &confirmed, &mut verdict);

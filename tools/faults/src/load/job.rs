@@ -210,6 +210,7 @@ impl Trip {
         let is_meant = |call: &&mut Call| call.admitted.is_some_and(|(_, id)| Some(id) == session);
         let Some(call) = job.calls.iter_mut().find(is_meant) else { return };
         let now = self.shared.now();
+        call.commitment_due |= matches!(progress, Progress::Waiting | Progress::Attesting);
         match progress {
             Progress::Preparing { .. } => call.spare = false,
             Progress::Handshake => call.bank_dialled = Some(now),

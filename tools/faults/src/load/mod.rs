@@ -21,7 +21,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use blindnotary_client::{Config, Roots};
 use blindnotary_net::{Credentials, FleetDir};
-use blindnotary_trust::{Role, Ticket};
+use blindnotary_trust::{Role, SessionId, Ticket};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -51,7 +51,7 @@ pub struct Load {
 }
 
 impl Load {
-    /// Starts the borrowers and the observers. The record goes to the new or empty folder `out`.
+    /// Starts the observers, which append to the log and read it. The record goes to the new or empty folder `out`.
     pub fn start(target: Target, banks: Banks, workload: &Workload, out: &Path) -> Result<Self> {
         fs::create_dir_all(out).with_context(|| format!("can't make {}", out.display()))?;
         ensure!(fs::read_dir(out)?.next().is_none(), "{} is not empty", out.display());
@@ -105,14 +105,22 @@ impl Load {
 
         let arrivals = CancellationToken::new();
         let observers = TaskTracker::new();
-        for (seed, mix) in mixes(&shared) {
-            io.spawn(arrivals.clone().run_until_cancelled_owned(arrive(shared.clone(), seed, mix)));
-        }
         observers.spawn_on(observers::append(shared.clone()), io.handle());
         for seat in 0..shared.fleet.replicas.len() {
             observers.spawn_on(observers::read(shared.clone(), seat), io.handle());
         }
         Ok(Self { shared, arrivals, observers, work, io })
+    }
+
+    /// Lets borrowers come from now on, until [`finish`](Self::finish). Call it once.
+    pub fn send_borrowers(&self) {
+        for (seed, mix) in mixes(&self.shared) {
+            self.io.spawn(self.arrivals.clone().run_until_cancelled_owned(arrive(
+                self.shared.clone(),
+                seed,
+                mix,
+            )));
+        }
     }
 
     /// The record's clock.
@@ -129,6 +137,11 @@ impl Load {
     pub fn note(&self, what: &str, from: Ms, effect: Effect) {
         let fault = Fault { what: what.to_owned(), from, to: self.now(), effect };
         self.shared.history.lock().faults.push(fault);
+    }
+
+    /// Records a proof that the previous release made, whose attestation the log must keep at `index`.
+    pub fn note_old_proof(&self, session: SessionId, index: u64) {
+        self.shared.history.lock().old_proofs.push((session, index));
     }
 
     /// Records why the run can't go on.

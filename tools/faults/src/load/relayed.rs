@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result, ensure};
 use blindnotary_client::{Error, Kind, Party, Platform};
 use blindnotary_net::{Endpoint, web::Carrier};
-use futures::{SinkExt, Stream, StreamExt, channel::mpsc, future::ok, stream::try_unfold};
+use futures::{Sink, SinkExt, Stream, StreamExt, channel::mpsc, sink, stream::try_unfold};
+use tokio::io::AsyncWrite;
 use tokio_tungstenite::client_async;
 use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 use tokio_util::io::{CopyToBytes, SinkWriter, StreamReader};
@@ -56,11 +57,17 @@ async fn through(trip: Arc<Trip>, url: String) -> Result<(Carrier, Arc<Relayed>)
         io::Error::other(trip.relays.lost(&url, down(cause), Tapped(trip.clone()).now()))
     };
     let reader = received.inspect(move |_| _ = &pump).map(move |bytes| bytes.map_err(&lost));
-    let writer =
-        sink.sink_map_err(io::Error::other).with(|bytes: Bytes| ok::<_, io::Error>(Message::Binary(bytes)));
-    let stream =
-        tokio::io::join(StreamReader::new(Box::pin(reader)), SinkWriter::new(CopyToBytes::new(writer)));
+    let stream = tokio::io::join(StreamReader::new(Box::pin(reader)), writer(sink));
     Ok((Box::new(stream), relayed))
+}
+
+/// Sends bytes as messages. As in a browser, no write fails: only a read finds that the connection has broken.
+fn writer(messages: impl Sink<Message> + Unpin) -> impl AsyncWrite + Unpin {
+    let bytes = sink::unfold(messages, |mut messages, bytes| async move {
+        messages.send(Message::Binary(bytes)).await.ok();
+        io::Result::Ok(messages)
+    });
+    SinkWriter::new(CopyToBytes::new(Box::pin(bytes)))
 }
 
 /// The server's next bytes, or none at the end of its stream.
@@ -84,4 +91,29 @@ async fn next_bytes(
 
 fn down(cause: anyhow::Error) -> Error {
     Error::new(Kind::Unreachable, Party::Relay, format!("a relay failed: {cause}")).transient()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio_tungstenite::{WebSocketStream, tungstenite::protocol::Role};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_client_may_keep_writing_to_a_relay_that_has_died() {
+        let (near, far) = tokio::io::duplex(64);
+        let mut writer = writer(WebSocketStream::from_raw_socket(near, Role::Client, None).await);
+        let mut relay = WebSocketStream::from_raw_socket(far, Role::Server, None).await;
+        let mut send = async |bytes: &[u8]| {
+            writer.write_all(bytes).await?;
+            writer.flush().await
+        };
+        send(b"hello").await.unwrap();
+        assert_eq!(relay.next().await.unwrap().unwrap(), Message::binary("hello"));
+
+        drop(relay);
+        send(b"key exchange").await.unwrap();
+        send(b"finished").await.unwrap();
+    }
 }

@@ -104,7 +104,7 @@ impl Tap {
     async fn upward_protocol(&self, mut bytes: Vec<u8>) -> Fate {
         let point = self.note(|call, _| match call {
             Call { released: Some(_), .. } => Some(Point::Proof),
-            Call { requested: true, .. } => Some(Point::Commit),
+            Call { commitment_due: true, .. } => Some(Point::Commit),
             _ => call.bank_dialled.map(|_| Point::Handshake),
         });
         match (point.flatten(), self.trip.kind) {
@@ -137,8 +137,8 @@ impl Tap {
                     self.note(|call, _| call.notary_share = share);
                 }
                 let is_release = |call: &mut Call, now| {
-                    call.released = call.released.or(call.requested.then_some(now));
-                    call.requested
+                    call.released = call.released.or(call.commitment_due.then_some(now));
+                    call.commitment_due
                 };
                 if self.note(is_release) == Some(true) {
                     self.hold(Point::Release).await;

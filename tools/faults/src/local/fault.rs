@@ -61,7 +61,7 @@ pub enum Fault {
     Reach(Reach),
     /// The notaries go back to the previous release and forward again, while borrowers of both keep coming.
     UpgradeNotaries,
-    /// The replicas go back to the previous release and forward again, one at a time.
+    /// The fleet begins on the previous release, and is upgraded one node at a time.
     Upgrade,
 }
 

@@ -25,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Makes each sync take as long as on a disk that manages 50 operations a second.
 const SLOW_DISK: &str = "-D -f --seccomp-bpf -qq -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_exit=200000";
 
+const NO_PREVIOUS: &str = "name the previous release's program with --previous";
+
 /// What is wrong with a node's machine.
 #[derive(Clone, Copy)]
 pub(super) enum Launch {
@@ -53,14 +55,18 @@ pub(super) struct Testbed {
 }
 
 impl Testbed {
-    /// Starts `cluster up`, and restarts each node with the proxies in place of the replicas' addresses.
+    /// Starts `cluster up`, and restarts each node with the proxies in place of the replicas' addresses. If the
+    /// fleet `begins_old`, the previous release founds it and runs every node.
     pub fn start(
         binary: &Path,
         previous: Option<PathBuf>,
+        begins_old: bool,
         regions: Regions,
         options: &testbed::Options,
     ) -> Result<Self> {
-        let mut cluster = Cluster::start(binary, options)?;
+        let founder = if begins_old { previous.as_deref().context(NO_PREVIOUS)? } else { binary };
+        let mut cluster = Cluster::start(founder, options)?;
+        cluster.replace_program(binary);
         let nodes: Vec<Node> = cluster.nodes().cloned().collect();
         let names =
             |role| nodes.iter().filter(|node| node.role == role).map(|node| node.name.clone()).collect();
@@ -75,7 +81,7 @@ impl Testbed {
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
             cluster,
             previous,
-            outdated: HashSet::new(),
+            outdated: nodes.iter().filter(|_| begins_old).map(|node| node.name.clone()).collect(),
         };
         fleet.spread()?;
         fleet.revive()?;
@@ -179,7 +185,7 @@ impl Testbed {
 
     /// Says which release a node runs from its next start on.
     pub fn set_release(&mut self, name: &str, previous: bool) -> Result<()> {
-        ensure!(self.previous.is_some(), "name the previous release's program with --previous");
+        ensure!(self.previous.is_some(), NO_PREVIOUS);
         if previous {
             self.outdated.insert(name.into())
         } else {

@@ -130,27 +130,3 @@ fn jump(saboteur: &mut Saboteur<'_>) -> Result<()> {
     saboteur.load.note(&saboteur.what, from, Effect::Jump);
     Ok(())
 }
-
-/// Takes each replica back to the previous release and then forward again, and kills the leader at every mix.
-///
-/// The previous release can't open this one's data folder, so a replica goes back with an empty one. Going forward
-/// converts the folder that it has filled by then.
-pub(super) fn upgrade(saboteur: &mut Saboteur<'_>) -> Result<()> {
-    for previous in [true, false] {
-        for name in saboteur.fleet.replicas.clone() {
-            saboteur.fleet.set_release(&name, previous)?;
-            if previous {
-                saboteur.fleet.kill(slice::from_ref(&name))?;
-                saboteur.fleet.forget_backup(&name)?;
-                saboteur.fleet.swap_disk(&name)?;
-            }
-            saboteur.fleet.launch(&name, Launch::Plain)?;
-            let leader = saboteur.fleet.await_health()?;
-            saboteur.fleet.kill(slice::from_ref(&leader))?;
-            saboteur.endure(Effect::Loss);
-            saboteur.fleet.revive()?;
-            saboteur.fleet.await_health()?;
-        }
-    }
-    Ok(())
-}

@@ -3,11 +3,11 @@
 mod fault;
 mod fleet;
 mod grey;
-mod pools;
 mod reach;
 mod restore;
 mod saboteur;
 mod storm;
+mod upgrade;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -103,8 +103,16 @@ pub fn run(binary: &Path, scenario: &Scenario, workload: &Workload, out: &Path) 
         notary_settings: vec![format!("max_sessions = {seats}"), "rotate_every_s = 20".into()],
         flags,
     };
-    let mut fleet = Testbed::start(binary, scenario.previous.clone(), regions, &options)?;
+    let begins_old = faults.first() == Some(&Fault::Upgrade);
+    ensure!(
+        faults.iter().skip(1).all(|fault| *fault != Fault::Upgrade),
+        "`upgrade` can only be the first fault"
+    );
+    let mut fleet = Testbed::start(binary, scenario.previous.clone(), begins_old, regions, &options)?;
     let load = Load::start(fleet.target(binary)?, banks, workload, out)?;
+    if !begins_old {
+        load.send_borrowers();
+    }
 
     let capacity = seats * options.notaries;
     let start = Instant::now();
@@ -141,8 +149,8 @@ fn inflict(saboteur: &mut Saboteur<'_>, fault: Fault) -> Result<()> {
             saboteur.fleet.spread()?;
         }
         Fault::Reach(fault) => reach::inflict(saboteur, fault)?,
-        Fault::UpgradeNotaries => pools::upgrade(saboteur)?,
-        Fault::Upgrade => grey::upgrade(saboteur)?,
+        Fault::UpgradeNotaries => upgrade::notaries(saboteur)?,
+        Fault::Upgrade => upgrade::whole_fleet(saboteur)?,
     }
     saboteur.fleet.await_health().map(drop)
 }

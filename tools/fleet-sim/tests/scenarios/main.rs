@@ -57,13 +57,14 @@ fn an_overload_after_a_loss_falls_on_every_region_and_wastes_no_capacity() {
     assert!(report.goodput(30..120) > 0.9 * 6.0 * 7.2, "{report}");
 }
 
-/// The links can carry 44 proofs a second. The burst lasts from 15 to 30 s, and its 840 too many take until 150 s to serve.
+/// The links can carry 44 proofs a second. The burst lasts from 15 to 30 s, and its 840 too many take until 125 s to serve.
 const FULL_LINKS: &str = "--notaries 9 --distances a:b=0 --appends 20ms --link-mbit 250 --rate 35 --burst 65";
 
 #[test]
 fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
     let report = run(&format!("{FULL_LINKS} --stated --duration 200s"));
     assert!(report.goodput(20..35) > 0.9 * 44.4, "{report}");
+    assert!(report.of(|visit| visit.came_in(125..150)).p99 < 2.2, "{report}");
     assert!(report.of(|visit| visit.came_in(175..200)).p99 < 2.2, "{report}");
     let [flooding, small] = [0..1, 1..4].map(|tenants| report.of(|visit| tenants.contains(&visit.tenant)));
     assert!(flooding.failed == 0.0 && flooding.p99 < 35.0, "{report}");
@@ -74,6 +75,12 @@ fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
 fn full_links_whose_rate_is_unstated_fail_nobody() {
     let report = run(&format!("{FULL_LINKS} --duration 70s"));
     assert!(report.of(|_| true).failed == 0.0 && report.goodput(30..70) > 0.9 * 44.4, "{report}");
+}
+
+#[test]
+fn waits_on_unstated_links_are_usual_once_a_burst_has_been_served() {
+    let report = run(&format!("{FULL_LINKS} --duration 150s"));
+    assert!(report.of(|visit| visit.came_in(125..150)).p99 < 2.2, "{report}");
 }
 
 #[test]
@@ -138,4 +145,14 @@ fn known_issue_another_region_takes_over_five_seconds_at_any_load() {
     let far = report.of(|visit| !visit.near);
     assert!(far.count > 0 && far.failed == 0.0, "{report}");
     assert!(far.longest <= 5.0, "a borrower waited over 5 s\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "though the burst is 10 s past")]
+fn known_issue_a_burst_delays_its_tenants_later_borrowers() {
+    let report = run(&format!("{FULL_LINKS} --stated --duration 45s"));
+    let [before, after] =
+        [0..10, 40..45].map(|seconds| report.of(|it| it.tenant == 0 && it.came_in(seconds.clone())));
+    assert!(before.p50 < 2.2 && after.failed == 0.0, "{report}");
+    assert!(after.p50 <= 5.0, "most wait over 5 s though the burst is 10 s past\n{report}");
 }

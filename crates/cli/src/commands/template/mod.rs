@@ -167,6 +167,8 @@ fn read_shaped(path: &Path) -> Result<Template, Failure> {
 /// Reads a template for its author, who must also keep to the rules that are newer than some templates.
 fn read_checked(path: &Path) -> Result<Template, Failure> {
     let template = parse_checked(path, &files::read_text(path, files::SMALL)?)?;
+    blindnotary_client::vet_template(&template)
+        .map_err(|error| Failure::local("template", format!("{}: {error}", path.display())))?;
     let faults = template.check_patterns().and_then(|()| template.check_faults()).err();
     let mistakes = Vec::from_iter(faults.into_iter().chain(template.check_pins().err()).flat_map(|it| it.0));
     if mistakes.is_empty() { Ok(template) } else { Err(mistaken(path, &Mistakes(mistakes))) }

@@ -13,6 +13,8 @@ const BESIDE: &str = "These stand beside your fields. Hold each one that could c
     currency, a kind of account or a status. Free the others, since a borrower who lacks a held value is refused.";
 const UNSHARED: &str = "Only one customer's page has these keys, classes or titles. Every borrower will get the \
     template, so keep those that are the bank's, and omit any that are the customer's own.";
+/// The most characters shown of what a value would be held to. A row of markup has no more.
+const MAX_HELD: usize = 4096;
 
 /// The names in one answer about what to hold, each with its text if it has one.
 pub fn held(answer: &str) -> Vec<(String, Option<String>)> {
@@ -132,8 +134,9 @@ fn table(values: &[&Beside]) -> String {
         lines.push(format!("  {name:width$}  {shown}"));
         let others = Vec::from_iter(other_rows.iter().map(|it| spell(it))).join("  /  ");
         lines.extend((!others.is_empty()).then(|| format!("  {:width$}    in other rows: {others}", "")));
-        let pattern = held.iter().filter(|held| held.contains("{any}"));
-        lines.extend(pattern.map(|held| format!("  {:width$}    if held: {held}", "")));
+        // A shortened value may have lost what matters, such as the class of a status icon at its row's end.
+        let unseen = held.iter().filter(|held| held.contains("{any}") || own[0].ends_with('…'));
+        lines.extend(unseen.map(|held| format!("  {:width$}    if held: {held:.MAX_HELD$}", "")));
     }
     BESIDE.to_owned() + &String::from_iter(lines.iter().map(|line| format!("\n{}", escape(line))))
 }
@@ -141,6 +144,16 @@ fn table(values: &[&Beside]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_value_that_could_be_held_is_shown_to_its_end() {
+        let listed = |shown: &str, held: &str| {
+            let (values, held) = (vec![Some(shown.to_owned()); 2], Some(held.to_owned()));
+            table(&[&Beside { name: "funds.classes".into(), values, other_rows: Vec::new(), held }])
+        };
+        assert!(listed("row ic…", "row icon is-open").ends_with("if held: row icon is-open"));
+        assert!(!listed("row", "row").contains("if held"));
+    }
 
     #[test]
     fn at_a_terminal_only_a_typed_word_frees_a_value() {

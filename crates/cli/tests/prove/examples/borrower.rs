@@ -1,20 +1,21 @@
-use blindnotary_client::{Client, Config, Disclosure, Options, Request, Roots};
+use blindnotary_client::{Client, Config, Roots, Template, TemplateOptions, Values, Verified};
 
-pub async fn prove_balance(
+pub async fn prove_for_review(
     client_toml: &str,
     roots: Roots,
-    url: &str,
-    login: impl Future<Output = String>,
-) -> Result<Vec<u8>, Box<dyn std::error::Error>> {
+    template_json: &str,
+    bank_host: &str,
+    token: impl Future<Output = String>,
+) -> Result<(Vec<u8>, Verified), Box<dyn std::error::Error>> {
     let client = Client::new(&Config::from_toml(client_toml)?)?.roots(roots);
-    // The heavy part needs no request, so it runs while the borrower logs in.
-    let (prepared, cookie) = tokio::join!(client.prepare(2048), login);
-
-    let request = Request::new(url)?.header("Cookie", cookie)?;
-    let options = Options {
-        bind: Some("loan 4711".to_owned()),
-        disclosure: Disclosure { reveal: vec!["/accounts/0/balance".parse()?], ..Disclosure::default() },
-        ..Options::default()
+    let mut options = TemplateOptions { bind: "loan-4711".into(), ..Default::default() };
+    options.choices.allow = vec![bank_host.into(), "reads".into()];
+    options.choices.will_review = true;
+    let login = async {
+        let mut values = Values::default();
+        values.set("token", &token.await);
+        Ok(values.into())
     };
-    Ok(client.prove_prepared(prepared?, &request, &options).await?.proof)
+    let proved = client.prove_template(&Template::parse(template_json)?, login, &options).await?;
+    Ok((proved.proof, proved.verified))
 }

@@ -3,7 +3,9 @@
 mod borrower;
 mod lender;
 
-use crate::rig::Stage;
+use serde_json::{Value, json};
+
+use crate::{rig::Stage, template::showing_name};
 
 #[test]
 fn the_page_shows_the_code_that_is_tested() {
@@ -12,23 +14,29 @@ fn the_page_shows_the_code_that_is_tested() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_borrower_proves_a_balance() {
+async fn the_borrowers_example_makes_a_proof_that_the_lenders_accepts() {
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --host localhost");
     let read = |name| std::fs::read_to_string(stage.cluster.path(name)).unwrap();
-    let login = &stage.login;
-    let roots = stage.roots();
-    let url = stage.bank.url("/api/accounts");
-    let cookie = async { login.cookie.clone() };
-    let proof = borrower::prove_balance(&read("client.toml"), roots, &url, cookie).await.unwrap();
-    std::fs::write(stage.cluster.path("page.proof"), proof).unwrap();
-    stage.assert_balance_proved();
+    let request = json!({"url": stage.bank.url("/api/accounts"), "headers": {"Cookie": "session={{token}}"}});
+    let template = showing_name(request).to_string().replace("{name}", "{holder}");
+    let mut template: Value = serde_json::from_str(&template).unwrap();
+    template["fields"] = json!({"holder": template["fields"]["name"]});
+    let template = template.to_string();
+
+    let token = async { stage.login.cookie.strip_prefix("session=").unwrap().to_owned() };
+    let config = read("client.toml");
+    let proving = borrower::prove_for_review(&config, stage.roots(), &template, "localhost", token);
+    let (proof, reviewed) = proving.await.unwrap();
+    let holder = lender::read_holder(&proof, &read("trust.json"), stage.roots(), &template, "loan-4711");
+    assert_eq!(holder.unwrap(), stage.login.name);
+    assert_eq!(reviewed.field("holder").unwrap().concat(), stage.login.name);
 }
 
 #[test]
 fn a_lender_reads_the_holder() {
     let stage = Stage::new(1, &[]);
-    let template = stage.write_template(serde_json::json!({})).to_json();
+    let template = stage.write_template(json!({})).to_json();
     stage.prove_template(&["--var", &stage.token_flag()]).ok();
     let proof = std::fs::read(stage.cluster.path("page.proof")).unwrap();
     let trust = std::fs::read_to_string(stage.cluster.path("trust.json")).unwrap();

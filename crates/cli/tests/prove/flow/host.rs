@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 use super::site::{Site, content_type};
-use crate::rig::{PATIENCE, Stage};
+use crate::rig::{Clocked, PATIENCE, Stage};
 
 pub const BIND: &str = "loan 7";
 const ORIGIN: &str = "https://apply.example";
@@ -69,7 +69,7 @@ impl Host {
         let (prover, roots, port) = (flow.clone(), stage.roots(), site.port);
         tokio::spawn(async move {
             while let Some(job) = prover.next_job().await {
-                let platform = Tokio::default().resolve("*", port, vec![Ipv4Addr::LOCALHOST.into()]);
+                let platform = Clocked(Tokio::default().resolve("*", port, vec![Ipv4Addr::LOCALHOST.into()]));
                 let platform = Guarded::new(platform, |pump| drop(tokio::spawn(pump)));
                 let client = Client::on(platform, &Config::from_toml(&job.ask().config[0]).unwrap()).unwrap();
                 job.run(&client.roots(roots.clone()).retry_for(PATIENCE)).await;

@@ -40,7 +40,10 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let stage = Stage::new(1, &[]);
+        Self::on(Stage::new(1, &[]))
+    }
+
+    fn on(stage: Stage) -> Self {
         Self { site: Site::start(&stage), stage }
     }
 
@@ -222,7 +225,7 @@ async fn of_two_accounts_the_one_that_meets_the_condition_is_taken() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn neither_a_report_nor_the_traffic_depends_on_a_bound() {
-    let scene = Scene::new();
+    let scene = Scene::on(Stage::simulated(1, &[]));
     for ((key, trap), outcomes, is_offered) in [
         (("name", "{name}"), [Review, ScreenKind::Trouble(Unmet)], false),
         (("name", "{trap}"), [Unreadable, Unreadable].map(ScreenKind::Trouble), true),
@@ -234,6 +237,8 @@ async fn neither_a_report_nor_the_traffic_depends_on_a_bound() {
                 scene.apply(&scene.template(json!({ "json": { "balance": "{balance}", key: trap } }))).await;
             assert_eq!(host.reach(outcome).await.text().contains("Tell Ledgerlight"), is_offered);
             assert_eq!(scene.site.provers_requests(), ["GET /me"]);
+            // A relay would see these. Earlier ones can't depend on the page.
+            assert_eq!(scene.site.later_connections.load(std::sync::atomic::Ordering::Relaxed), 0);
         }
     }
 }
@@ -316,7 +321,7 @@ async fn a_token_that_the_bank_hands_out_with_the_name_is_tied_to_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_login_loses_at_most_three_sessions_across_asks_though_a_cookie_beside_it_changes() {
-    let scene = Scene::new();
+    let scene = Scene::on(Stage::simulated(1, &[]));
     scene.site.serve(|visit| if visit.is_provers { None } else { ann() });
     let template = scene.template(json!({ "url": scene.site.url("/me?s={{s}}") }));
     let mut counts = Counts::default();
@@ -328,13 +333,10 @@ async fn one_login_loses_at_most_three_sessions_across_asks_though_a_cookie_besi
         counts = host.counts;
         outcome
     };
-    // Each ask loses at least one session. The client's simulated clock has the exact number.
-    for roll in 0..4 {
-        let outcome = ask(roll, "old").await;
-        let is_left = roll < 2 && outcome == ScreenKind::Trouble(BankSilent);
-        assert!(is_left || outcome == ScreenKind::Trouble(LoginSpent), "{roll}: {outcome:?}");
+    for (roll, trouble) in (0..).zip([BankSilent, BankSilent, LoginSpent, LoginSpent]) {
+        assert_eq!(ask(roll, "old").await, ScreenKind::Trouble(trouble), "{roll}");
     }
-    assert!((1..=3).contains(&scene.site.provers_requests().len()));
+    assert_eq!(scene.site.provers_requests().len(), 3);
     scene.site.serve(|_| ann());
     assert_eq!(ask(4, "new").await, Review);
 }

@@ -3,7 +3,10 @@
 use std::{
     io::{self, Read, Write},
     net::{TcpListener, TcpStream},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     thread,
 };
 
@@ -48,6 +51,8 @@ pub struct Site {
     pub port: u16,
     answering: Arc<Mutex<Answering>>,
     visits: Arc<Mutex<Vec<Visit>>>,
+    /// How many connections came after the prover had made a request.
+    pub later_connections: Arc<AtomicUsize>,
 }
 
 impl Site {
@@ -67,10 +72,18 @@ impl Site {
         let config = Arc::new(config);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let port = listener.local_addr().unwrap().port();
-        let site = Self { port, answering: Arc::new(Mutex::new(Box::new(|_| None))), visits: Arc::default() };
+        let site = Self {
+            port,
+            answering: Arc::new(Mutex::new(Box::new(|_| None))),
+            visits: Arc::default(),
+            later_connections: Arc::default(),
+        };
         let serving = site.clone();
         thread::spawn(move || {
             for socket in listener.incoming() {
+                if !serving.provers_requests().is_empty() {
+                    serving.later_connections.fetch_add(1, Relaxed);
+                }
                 let stream =
                     StreamOwned::new(ServerConnection::new(config.clone()).unwrap(), socket.unwrap());
                 let site = serving.clone();

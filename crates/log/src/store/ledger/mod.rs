@@ -6,7 +6,7 @@
 pub(crate) mod losses;
 pub(crate) mod preview;
 pub(crate) mod queries;
-mod snapshot;
+pub(super) mod snapshot;
 mod staging;
 mod tip;
 

@@ -16,20 +16,22 @@ use blindnotary_net::disk::{self, Existing};
 use serde::{Deserialize, Serialize};
 
 use super::Head;
-use crate::store::{
-    files::{self, damaged},
-    leaves::Leaves,
-    segment::Segment,
-};
+use crate::store::{files, leaves::Leaves, segment::Segment};
 
 const SNAPSHOT: &str = "snapshot";
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Snapshot {
+pub(in crate::store) struct Snapshot {
     /// A segment has `2^height` entries.
     pub height: u8,
     pub head: Head,
     pub note: Vec<u8>,
+}
+
+impl Snapshot {
+    pub fn read(folder: &Path) -> io::Result<Self> {
+        files::read_record(&folder.join(SNAPSHOT))
+    }
 }
 
 /// What is on the disk.
@@ -52,10 +54,7 @@ impl SnapshotFiles {
 
     /// The snapshot, and the segment that it ends in. The caller checks that against the head.
     pub fn open(folder: &Path) -> io::Result<(Self, Snapshot, Segment)> {
-        let path = folder.join(SNAPSHOT);
-        let record = files::records::<Snapshot>(&files::read(&path)?).next();
-        let (_, snapshot) =
-            record.ok_or_else(|| damaged(format_args!("{} doesn't fit its checksum", path.display())))?;
+        let snapshot = Snapshot::read(folder)?;
         let size = snapshot.head.checkpoint.size;
         let mut open = Segment::new(size >> snapshot.height, snapshot.height);
         let stored = Leaves::parse(files::read(&folder.join(tail_name(open.number)))?);

@@ -5,19 +5,29 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use openraft::{RaftSnapshotBuilder, storage::RaftStateMachine};
+
 use super::{FIRST, MARKED, SEALED, Sample};
 use crate::{
-    consensus::lineage::Lineage,
+    consensus::{
+        lineage::Lineage,
+        starts::{Claim, Starts},
+    },
+    raft::types::{LeaderId, LogId, RaftId},
     store::{
         archive::Stretch,
-        files::damage,
+        files::{self, damage},
         folder::{self, Flaw, Folder},
+        ledger::Head,
+        seen::{self, Seen},
+        spare::{self, Live},
+        starts,
     },
 };
 
 /// Something done to one file or folder.
 #[derive(Clone, Copy, Debug)]
-enum Harm {
+pub(super) enum Harm {
     Remove,
     /// Keeps this many eighths.
     Cut(usize),
@@ -25,7 +35,7 @@ enum Harm {
     Flip(usize),
 }
 
-fn harm(path: &Path, harm: Harm) {
+pub(super) fn harm(path: &Path, harm: Harm) {
     let Ok(mut bytes) = fs::read(path) else { return fs::remove_dir_all(path).unwrap() };
     let len = bytes.len();
     match harm {
@@ -132,25 +142,147 @@ fn a_note_of_a_fork_counts_even_if_it_cannot_be_read_and_every_fork_is_kept() {
     }
 }
 
+/// The empty tree, as seen under a leader of `term`.
+fn seen_in(term: u64) -> Seen {
+    let applied = Some(LogId::new(LeaderId { term, node_id: RaftId::founder(0) }, 1));
+    Seen { epoch: 0, size: 0, root: Head::default().checkpoint.root, applied }
+}
+
+/// Damages the folder, which has heard `starts` and followed a leader since, and has that set aside.
+fn set_aside(path: &Path, starts: &Starts) {
+    seen::write(path, seen_in(9)).unwrap();
+    starts::write(path, starts).unwrap();
+    fs::remove_file(path.join("confirmed")).unwrap();
+    assert_eq!(Folder::open_or_repair(path, SEALED.root(), 0).unwrap().1, Some(Flaw::Damaged));
+}
+
+/// Deletes what a replica would whose log is the sample's, and says whether anything is left aside.
+fn keeps_any(path: &Path, lineage: Lineage, starts: Starts) -> bool {
+    let (whole, root) = (SEALED.copy(), SEALED.root());
+    let ledger = &Folder::open(whole.path(), root, 0, false).unwrap().ledger;
+    let found = Live { root, seat: 0, lineage, starts, ledger }.find_spare(path).unwrap();
+    spare::delete(path, found.as_deref()).unwrap();
+    files::names(path).unwrap().iter().any(|name| name.starts_with("damaged"))
+}
+
+fn claim(id: RaftId, number: u64) -> Starts {
+    Starts([(id, Claim { number, token: 0 })].into())
+}
+
 #[test]
 fn a_damaged_folder_of_another_history_is_not_deleted() {
     let dir = SEALED.copy();
-    fs::remove_file(dir.path().join("entries/snapshot")).unwrap();
-    Folder::open_or_repair(dir.path(), SEALED.root(), 0).unwrap();
+    set_aside(dir.path(), &Starts::default());
     let restored = Lineage::Restored { copy: 1, tokens: vec![(0, 1)] };
     for (lineage, is_kept) in [(restored, true), (Lineage::Founded, false)] {
-        folder::discard_damaged(dir.path(), SEALED.root(), &lineage, (0, None)).unwrap();
-        assert_eq!(Flaw::Damaged.is_set_aside(dir.path()), is_kept);
+        assert_eq!(keeps_any(dir.path(), lineage, Starts::default()), is_kept);
     }
 }
 
 #[test]
 fn a_damaged_folder_is_not_deleted_if_the_log_has_gone_on_without_its_seat() {
     let dir = SEALED.copy();
-    fs::remove_file(dir.path().join("entries/snapshot")).unwrap();
-    Folder::open_or_repair(dir.path(), SEALED.root(), 0).unwrap();
-    folder::discard_damaged(dir.path(), SEALED.root(), &Default::default(), (0, Some(7))).unwrap();
-    assert!(Flaw::Damaged.is_set_aside(dir.path()));
+    set_aside(dir.path(), &Starts::default());
+    assert!(keeps_any(dir.path(), Lineage::Founded, claim(RaftId::given_up(0), 7)));
+}
+
+#[test]
+fn a_damaged_folder_is_deleted_only_if_its_last_outage_was_the_logs() {
+    let dir = SEALED.copy();
+    set_aside(dir.path(), &claim(RaftId::RESUMED, 7));
+    for (term, is_kept) in [(8, true), (6, true), (7, false)] {
+        assert_eq!(keeps_any(dir.path(), Lineage::Founded, claim(RaftId::RESUMED, term)), is_kept, "{term}");
+    }
+}
+
+#[test]
+fn a_damaged_folder_is_deleted_only_if_the_log_has_the_tree_that_it_saw() {
+    let dir = SEALED.copy();
+    let own = Folder::open(SEALED.copy().path(), SEALED.root(), 0, false).unwrap().ledger.head().checkpoint;
+    set_aside(dir.path(), &Starts::default());
+    for (size, root, is_kept) in
+        [(own.size + 1, own.root, true), (own.size, [7; 32], true), (own.size, own.root, false)]
+    {
+        seen::write(&dir.path().join("damaged"), Seen { size, root, ..seen_in(9) }).unwrap();
+        assert_eq!(keeps_any(dir.path(), Lineage::Founded, Starts::default()), is_kept);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_folder_stays_if_the_log_lacks_its_snapshot_though_seen_lags() {
+    let dir = SEALED.copy();
+    let mut folder = Folder::open(dir.path(), SEALED.root(), 0, false).unwrap();
+    folder.apply_rest().await.unwrap();
+    folder.machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    drop(folder);
+    super::reopen(dir.path(), SEALED.root()).unwrap();
+    set_aside(dir.path(), &claim(RaftId::RESUMED, 7));
+    assert!(keeps_any(dir.path(), Lineage::Founded, claim(RaftId::RESUMED, 7)));
+}
+
+/// The log here has the sample's snapshot, and lacks the batches after it.
+#[test]
+fn a_damaged_folder_stays_if_it_has_heard_of_the_outage_but_followed_no_leader_since() {
+    for id in [RaftId::RESUMED, RaftId::given_up(0), RaftId::CONTESTED] {
+        let dir = SEALED.copy();
+        set_aside(dir.path(), &claim(id, 7));
+        for (term, is_kept) in [(7, true), (8, false)] {
+            seen::write(&dir.path().join("damaged"), seen_in(term)).unwrap();
+            assert_eq!(keeps_any(dir.path(), Lineage::Founded, claim(id, 7)), is_kept, "{id:?} {term}");
+        }
+    }
+}
+
+#[test]
+fn ordinary_damage_to_any_one_part_of_the_log_leaves_nothing_aside() {
+    for part in ["replica.toml", "confirmed", "batches", "entries", "entries/snapshot", "entries/catalog"] {
+        let (used, empty) = (SEALED.copy(), tempfile::tempdir().unwrap());
+        for path in [used.path(), empty.path()] {
+            Folder::open(path, SEALED.root(), 0, false).unwrap();
+            starts::write(path, &claim(RaftId::RESUMED, 0)).unwrap();
+            harm(&path.join(part), Harm::Remove);
+            assert_eq!(Folder::open_or_repair(path, SEALED.root(), 0).unwrap().1, Some(Flaw::Damaged));
+            assert!(!keeps_any(path, Lineage::Founded, claim(RaftId::RESUMED, 0)), "{part}");
+        }
+    }
+}
+
+#[test]
+fn a_damaged_folder_without_a_label_is_of_the_epoch_that_it_saw() {
+    let dir = SEALED.copy();
+    set_aside(dir.path(), &Starts::default());
+    fs::remove_file(dir.path().join("damaged/replica.toml")).unwrap();
+    let live = Lineage::Epoch { number: 2, id: files::decode(&[0; 64]).unwrap() };
+    for (epoch, is_kept) in [(1, true), (2, false)] {
+        seen::write(&dir.path().join("damaged"), Seen { epoch, ..seen_in(9) }).unwrap();
+        assert_eq!(keeps_any(dir.path(), live.clone(), Starts::default()), is_kept);
+    }
+}
+
+#[test]
+fn contents_that_have_lost_their_note_are_not_overwritten_by_the_next() {
+    let dir = SEALED.copy();
+    set_aside(dir.path(), &Starts::default());
+    fs::remove_file(dir.path().join("damaged/damaged.txt")).unwrap();
+    set_aside(dir.path(), &Starts::default());
+    assert!(dir.path().join("damaged/entries/segments/000000").exists());
+}
+
+#[test]
+fn a_recovery_from_a_data_folder_looks_in_its_damaged_contents_too() {
+    let dir = SEALED.copy();
+    set_aside(dir.path(), &Starts::default());
+    assert_eq!(crate::LostSource::layers(dir.path()), [dir.path(), &dir.path().join("damaged")]);
+}
+
+#[test]
+fn damaged_contents_that_missed_an_outage_outlast_those_before_and_after_them() {
+    let dir = SEALED.copy();
+    let [missed, heard] = [7, 8].map(|term| claim(RaftId::RESUMED, term));
+    [&heard, &missed, &heard, &heard].into_iter().for_each(|starts| set_aside(dir.path(), starts));
+    assert!(keeps_any(dir.path(), Lineage::Founded, heard));
+    assert_eq!(starts::read(&dir.path().join("damaged/again")), missed);
+    assert!(!dir.path().join("damaged/again/again").exists());
 }
 
 /// Nothing reads some of these pages until the scrub does.

@@ -111,6 +111,30 @@ async fn a_rewind_that_is_cut_off_anywhere_keeps_the_raft_id_and_every_entry() {
     }
 }
 
+/// A crash just after a new folder's label was written leaves its draft too.
+#[test]
+fn a_draft_that_a_crash_left_does_not_make_a_used_folder_worthless() {
+    let (dir, root) = (SEALED.copy(), SEALED.root());
+    fs::write(dir.path().join("replica.toml.new"), "").unwrap();
+    Folder::open_or_repair(dir.path(), root, 0).unwrap();
+    fs::remove_file(dir.path().join(LABEL)).unwrap();
+    assert_eq!(Folder::open_or_repair(dir.path(), root, 0).unwrap().1, Some(Flaw::Damaged));
+    assert!(dir.path().join("damaged/entries/segments/000000").exists());
+}
+
+#[test]
+fn neither_an_old_draft_nor_an_old_label_in_the_labels_place_empties_a_used_folder() {
+    let old_label =
+        fs::read_to_string(SEALED.copy().path().join(LABEL)).unwrap().replace("version = 2", "version = 1");
+    for name in ["replica.toml.new", LABEL] {
+        let dir = SEALED.copy();
+        fs::remove_file(dir.path().join(LABEL)).unwrap();
+        fs::write(dir.path().join(name), &old_label).unwrap();
+        Folder::open_or_repair(dir.path(), SEALED.root(), 0).unwrap();
+        assert!(dir.path().join("damaged/entries/segments/000000").exists(), "{name}");
+    }
+}
+
 /// The mark is the last thing to be checked.
 #[test]
 fn a_conversion_that_fails_leaves_the_old_folder_as_it_was() {

@@ -25,7 +25,7 @@ fn commitment(session: SessionId, digest: u8) -> Entry {
     Entry::Commitment { session, digest: [digest; 32] }
 }
 
-fn commitments(fleet: &Fleet, count: usize) -> Vec<Entry> {
+pub(super) fn commitments(fleet: &Fleet, count: usize) -> Vec<Entry> {
     (0..count).map(|n| commitment(fleet.session(0), n as u8)).collect()
 }
 
@@ -33,18 +33,18 @@ fn registered(key: &SigningKey) -> Entry {
     Entry::KeyRegistered(Box::new(key.certificate().clone()))
 }
 
-fn apply_all(ledger: &Ledger, entries: &[Entry]) {
+pub(super) fn apply_all(ledger: &Ledger, entries: &[Entry]) {
     for entry in entries {
         let next = ledger.size();
         assert_eq!(ledger.apply(entry).unwrap(), Ok(next));
     }
 }
 
-fn save(ledger: &Ledger) {
+pub(super) fn save(ledger: &Ledger) {
     ledger.save(&ledger.head(), &()).unwrap();
 }
 
-fn stage(ledger: &Ledger, from: u64, entries: &[Entry]) -> u64 {
+pub(super) fn stage(ledger: &Ledger, from: u64, entries: &[Entry]) -> u64 {
     ledger.stage(from, &Leaves::of(entries).unwrap()).unwrap()
 }
 

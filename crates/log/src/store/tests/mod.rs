@@ -1,7 +1,9 @@
 //! The store on a real disk. Most tests use segments of 16 entries, so that a few thousand fill every kind of file.
 
 mod damage;
+mod fleets;
 mod folders;
+mod last_copies;
 mod ledger;
 mod losses;
 mod raft_log;
@@ -73,10 +75,14 @@ impl Sample {
     }
 }
 
-/// Opens a folder once the last job of its previous user has let go of it.
-fn reopen(path: &Path, root: RootKey) -> io::Result<Folder> {
+/// Waits until the last job of a folder's previous user has let go of it.
+fn await_closed(path: &Path) {
     while folder::lock(path).is_err() {
         std::thread::yield_now();
     }
+}
+
+fn reopen(path: &Path, root: RootKey) -> io::Result<Folder> {
+    await_closed(path);
     Folder::open(path, root, 0, true)
 }

@@ -14,11 +14,11 @@ use crate::{
     store::{files, folder, raft_log::RaftLog},
 };
 
-fn id(term: u64, index: u64) -> LogId {
+pub(super) fn id(term: u64, index: u64) -> LogId {
     LogId::new(Vote::new(term, RaftId::founder(0)).leader_id, index)
 }
 
-fn blank(log_id: LogId) -> RaftEntry {
+pub(super) fn blank(log_id: LogId) -> RaftEntry {
     RaftEntry { log_id, payload: EntryPayload::Blank }
 }
 

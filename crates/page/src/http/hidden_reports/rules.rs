@@ -189,7 +189,7 @@ fn the_stored_readers_are_those_of_the_rules() {
 }
 
 #[test]
-#[ignore = "rewrites the stored readers, which may change only until a release has written format 5"]
+#[ignore = "rewrites the stored readers, which are a part of format 5 and so must never change"]
 fn write_the_stored_readers() {
     for (name, is_storable) in [("unstorable", false), ("storable", true)] {
         let path = format!("{}/src/http/hidden_reports/{name}.gz", env!("CARGO_MANIFEST_DIR"));

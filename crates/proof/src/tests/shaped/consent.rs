@@ -106,9 +106,9 @@ fn a_right_guess_at_a_secret_fails_as_a_wrong_one_does() {
             "content_type": "text/html", "markup": [{"row": format!("<p>{guess}{{any}}</p>")}, {"row": "<b>{it}</b>"}]});
         let response = ok("Content-Type: text/html\r\n", format!("<p>{TOKEN}</p></html>").as_bytes());
         let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": {"it": {"type": "name"}}}));
-        let report = loan.only(str::from_utf8(&response).unwrap()).proof().unwrap_err().mismatch.unwrap();
+        let late = loan.only(str::from_utf8(&response).unwrap()).proof().unwrap_err();
         let early = loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap_err();
-        (report.place, report.kind, early.mismatch.unwrap().place)
+        format!("{late:?} {early:?}")
     });
     assert_eq!(right, wrong);
 }
@@ -145,10 +145,10 @@ fn no_error_confirms_a_guess_at_a_secret_that_the_page_respells() {
             let proof = loan.only(&page(&format!(r#"{{"a":"{a}","b":"\"{spelling}\""}}"#))).proof();
             proof.map(drop).map_err(|error| (error.kind, error.reason, error.mismatch))
         };
-        let unmet = Err((Kind::Selector, Some("unmet"), None));
-        assert_eq!(outcome(start, &spelling), unmet, "{spelling}");
-        assert_eq!(outcome("Y*", &spelling), unmet, "{spelling}");
-        assert_eq!(outcome("Y*", "No"), unmet);
+        let refused = Err((Kind::Credential, None, None));
+        assert_eq!(outcome(start, &spelling), refused, "{spelling}");
+        assert_eq!(outcome("Y*", &spelling), refused, "{spelling}");
+        assert_eq!(outcome("Y*", "No"), Err((Kind::Selector, Some("unmet"), None)));
         assert_eq!(outcome("Y*", "Yes"), Ok(()));
     }
 }
@@ -182,9 +182,10 @@ fn a_guess_at_a_secret_does_not_decide_which_page_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "Credential")]
-fn known_issue_an_error_confirms_a_guess_that_a_blanked_secret_fits_too() {
-    assert_eq!(error_of_two_pages("a", &page("{}")).0, error_of_two_pages("", &page("{}")).0);
+fn no_error_confirms_a_guess_by_a_text_of_markup() {
+    for wrong in ["a", "1", "Y"] {
+        assert_eq!(error_of_two_pages(wrong, &page("{}")), error_of_two_pages("Z", &page("{}")));
+    }
 }
 
 #[test]
@@ -198,6 +199,13 @@ fn a_pattern_may_say_what_kind_of_id_a_secret_is_but_may_not_spell_it() {
     };
     for guess in ["Zk3x[!-~]+", "[N-Z][!-~]+", "[A-Z][!-~]+", "[A-Z2-9a-z]+", TOKEN] {
         assert!(outcome(guess, TOKEN).is_err(), "{guess}");
+    }
+    for guess in ["correct-horse-[a-z0-9]+", "correct-house-[a-z0-9]+"] {
+        refused(
+            outcome(guess, "correct-horse-k3x9v7m2"),
+            Kind::Credential,
+            "test the value of the cookie user",
+        );
     }
     let uuid = "3f2a9c1e-77b0-4d5e-9a10-c4e8b2d6f031";
     for (form, id) in [

@@ -130,3 +130,10 @@ fn a_document_ends_a_shared_session_and_is_of_the_pages_owner() {
     linked["requests"].as_array_mut().unwrap().reverse();
     assert_eq!(reason(Loan::new(&linked).fetch(&[0, 1], &(file(PDF) + &me)).proof()), "pipelining");
 }
+
+#[test]
+#[should_panic(expected = "limit of 4 MiB")]
+fn known_issue_a_document_over_four_mebibytes_is_refused() {
+    let large = PDF.replace("trailer", &"x".repeat(4 << 20));
+    Loan::new(&template()).only(&file(&large)).disclose(&reviewed()).unwrap();
+}

@@ -95,6 +95,22 @@ fn a_full_page_proves_no_total() {
 }
 
 #[test]
+fn a_picked_account_without_loans_proves_no_absence_of_debts() {
+    let all = json!({"take": "all", "most": 2, "end": {"fewer_than": 3}});
+    let said = |outer: &Value, body: &str| {
+        let mut request = request("/", json!([{"loans": [{"owed": "{debt}"}]}]));
+        request["lists"] = json!({"": outer, "/0/loans": all});
+        let fields = json!({"debt": {"type": "amount", "like": "1234", "show": true}});
+        let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": fields}));
+        let report = loan.only(&page(body)).prove().unwrap().report().unwrap();
+        Vec::from_iter(report.findings.into_iter().map(|it| (it.text, it.picked)))
+    };
+    let picked = said(&json!({"take": "one"}), r#"[{"loans":[]},{"loans":[{"late":900}]}]"#);
+    assert_eq!(picked, [("debt is absent, in the picked rows".to_owned(), true)]);
+    assert_eq!(said(&all, r#"[{"loans":[]}]"#), [("debt is absent".to_owned(), false)]);
+}
+
+#[test]
 fn one_account_listed_twice_counts_once() {
     let mut loan = of_rows(
         json!({"number": "{account}", "balance": "{funds}"}),

@@ -112,7 +112,7 @@ fn a_page_that_does_not_show_its_end_needs_a_length() {
 
 /// All debts in a list total at most 1,000. Nothing shows where the page ends.
 fn debts() -> Loan {
-    let unit = json!({"take": "all", "most": 2, "end": {"fewer_than": 9}, "row": "<li>{debt}</li>"});
+    let unit = json!({"inside": ["<ul>"], "take": "all", "most": 2, "end": {"fewer_than": 9}, "row": "<li>{debt}</li>"});
     let loan = Loan::new(&json!({"version": 3,
         "fields": {"debt": {"type": "amount", "like": "1234", "sum_at_most": "1000"}},
         "requests": [{"url": "https://harbor.test/", "content_type": "text/html", "last_tag": null, "markup": [unit]}]}));
@@ -154,13 +154,13 @@ fn html_of_length(length: usize, body: &str) -> String {
 #[test]
 fn a_memo_cannot_pass_for_the_markers_answer() {
     let mut loan = debts();
-    let start = html_of_length(10, "<li>5</li>");
+    let start = html_of_length(19, "<ul><li>5</li></ul>");
     loan.only(&format!("{start}{MARKERS_ANSWER}")).assert_valid();
     let honest = loan.plan();
     for rest in [
-        "HTTP/1.<li>9000</li>#",
-        "HTTP/1.1 200 OK\nfee: <li>9000</li>#",
-        "HTTP/1.\n\n<li>9000</li>#",
+        "HTTP/1.<ul><li>9000</li></ul>#",
+        "HTTP/1.1 200 OK\nfee: <ul><li>9000</li></ul>#",
+        "HTTP/1.\n\n<ul><li>9000</li></ul>#",
         "HTTP/1.",
     ] {
         loan.only(&(start.clone() + &rest.replace('#', MARKERS_ANSWER)));
@@ -172,9 +172,9 @@ fn a_memo_cannot_pass_for_the_markers_answer() {
 #[test]
 fn the_markers_answer_cannot_fill_up_a_page_that_was_cut() {
     let mut loan = debts();
-    loan.only(&html_of_length(10, "<li>5</li>")).assert_valid();
+    loan.only(&html_of_length(19, "<ul><li>5</li></ul>")).assert_valid();
     let honest = loan.plan();
-    let filled = format!("<li>5</li>{MARKERS_ANSWER}");
+    let filled = format!("<ul><li>5</li></ul>{MARKERS_ANSWER}");
     assert_eq!(reason(loan.only(&html_of_length(filled.len(), &filled)).proof()), "end");
     refused(loan.submit_as(&honest), Kind::Disclosure, UNPROVED);
 }

@@ -2,7 +2,7 @@
 
 use blindnotary_template::shape::Pick;
 
-use super::*;
+use super::{known_issues::html, *};
 use crate::Pages;
 
 /// The pick of each row of these bodies.
@@ -48,6 +48,18 @@ fn only_a_list_that_has_ended_tells_a_borrower_that_they_do_not_qualify() {
         let error = loan.proof().unwrap_err();
         assert_eq!((error.reason, error.mismatch), (Some(expected), None));
         loan.sessions.pop();
+    }
+}
+
+#[test]
+fn a_borrower_is_told_if_the_pages_length_is_why_a_list_is_not_read_on() {
+    let mut loan = Loan::new(&income());
+    loan.fetch(&[0], &page(&statement("c-17", &[(1, 5000)])));
+    for is_too_long in [false, true] {
+        let mut pages = loan.pages();
+        pages.stop(1, is_too_long);
+        let error = pages.check().unwrap_err();
+        assert_eq!((error.reason, error.to_string().contains("2 MiB")), (Some("next_page"), is_too_long));
     }
 }
 
@@ -173,6 +185,26 @@ fn a_whole_list_follows_its_cursors_to_the_end() {
     template["requests"][0]["pages"]["stable"] = true.into();
     shared(&template, "c").assert_valid();
     refused(shared(&template, "z").lie(|_| {}), Kind::Disclosure, UNPROVED);
+}
+
+#[test]
+fn no_bound_decides_whether_fetching_goes_on_after_a_skipped_row_with_an_odd_list() {
+    let response = page(r#"{"funds":7,"rows":[{"kind":"FEE","parts":[{"sum":null}]}]}"#);
+    for inner in [json!({"take": "one"}), json!({"take": "all", "most": 2, "end": {"fewer_than": 9}})] {
+        for bound in ["5", "9"] {
+            let skeleton =
+                json!({"funds": "{funds}", "rows": [{"kind": "{kind}", "parts": [{"sum": "{sum}"}]}]});
+            let mut request = request("/", skeleton);
+            request["lists"] = json!({"/rows": {"take": "all", "most": 2, "end": {"fewer_than": 9}}, "/rows/0/parts": inner});
+            let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": {
+                "funds": {"type": "amount", "like": "1234", "at_least": bound},
+                "kind": {"type": "word", "take": ["PAY"], "skip": ["FEE"]},
+                "sum": {"type": "amount", "like": "1234"}}}));
+            loan.only(&response);
+            loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
+            assert_eq!(loan.proof().err().map(|error| error.mismatch), (bound == "9").then_some(None));
+        }
+    }
 }
 
 #[test]
@@ -328,4 +360,36 @@ fn a_cursor_comes_from_the_script_that_has_the_constants() {
     let mut values = Values::default();
     loan.pages().set_cursor(1, &mut values);
     assert_eq!(values.get("next"), Some("pay"));
+}
+
+#[test]
+#[should_panic(expected = "the traffic tells the plan")]
+fn known_issue_a_test_that_tells_two_scripts_apart_decides_on_the_next_page() {
+    let skeleton = json!({"plan": "gold", "of": "{owner}", "next": "{next}", "rows": [{"id": "{tx}", "amount": "{pay}"}]});
+    let lists = &income()["requests"][0]["lists"];
+    let mut template = income();
+    template["requests"][0] = json!({"url": "https://harbor.test/tx", "content_type": "text/html",
+        "pages": {"most": 3, "cursor": "next", "url": "https://harbor.test/tx?c={{next}}"},
+        "markup": [{"row": "<script>{json}</script>", "json": skeleton, "lists": lists}]});
+    let mut loan = Loan::new(&template);
+    let script = |plan: &str, next: Option<&str>| {
+        format!(
+            "<script>{}</script>",
+            json!({"plan": plan, "of": "c-17", "next": next, "rows": [{"id": 1, "amount": 5}]})
+        )
+    };
+    let mut wanted =
+        |plan| loan.only(&html("", &(script("iron", None) + &script(plan, Some("b"))))).pages().wanted();
+    assert_eq!(wanted("gold"), wanted("iron"), "the traffic tells the plan");
+}
+
+#[test]
+#[should_panic(expected = "more than 2097152 bytes together")]
+fn known_issue_a_list_whose_pages_pass_two_mebibytes_gives_no_proof() {
+    let mut loan = Loan::new(&income());
+    for (index, id) in [(0, 1), (1, 2)] {
+        let padded = statement("c-17", &[(id, 5000)]).replacen('[', &(" ".repeat(1 << 20) + "["), 1);
+        loan.fetch(&[index], &page(&padded));
+    }
+    loan.pages().check().unwrap();
 }

@@ -445,6 +445,18 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
 }
 
 #[test]
+#[should_panic(expected = "the second value is taken for an error")]
+fn known_issue_lines_of_json_that_call_themselves_json_are_only_genuine() {
+    let world = World::new();
+    let capture = world.page("application/json", "{\"loan\":1}\n{\"loan\":2}\n");
+    assert_ne!(
+        by_url(&world, &capture, &Disclosure::body())[0],
+        "end",
+        "the second value is taken for an error"
+    );
+}
+
+#[test]
 fn a_fragment_in_chunks_is_only_genuine() {
     let chunked = |kind: &str, body: &str| {
         let head = format!("HTTP/1.1 200 OK\r\nContent-Type: {kind}\r\nTransfer-Encoding: chunked");

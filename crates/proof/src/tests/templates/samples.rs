@@ -1,4 +1,4 @@
-//! The pages behind the stored proofs of the newest format, and how those proofs are made.
+//! The pages behind the stored proofs of format 4.
 
 use blindnotary_template::Values;
 
@@ -58,15 +58,9 @@ fn responses() -> Vec<(&'static str, Vec<String>)> {
     ]
 }
 
-/// With `WRITE_SAMPLES` set, this replaces the stored proofs. That is only for a format that no release has written.
 #[test]
 fn each_samples_template_proves_its_pages() {
     let world = World::new();
-    let store = |name: &str, bytes: &[u8]| {
-        if std::env::var_os("WRITE_SAMPLES").is_some() {
-            std::fs::write(format!("../cli/tests/fixtures/{name}"), bytes).unwrap();
-        }
-    };
     for (name, responses) in responses() {
         let template = Template::parse(str::from_utf8(&sample(&format!("{name}.json"))).unwrap()).unwrap();
         let mut values = Values::default();
@@ -81,9 +75,5 @@ fn each_samples_template_proves_its_pages() {
             TemplateCapture { captures: captures.collect(), groups: template.separate_groups(), template };
         let (proof, _) = capture.disclose(&reviewed()).unwrap_or_else(|error| panic!("{name}: {error}"));
         assert_eq!(world.verify(&proof).err(), None, "{name}");
-        let (folder, _) = name.split_once('/').unwrap();
-        store(&format!("{name}.proof"), &proof);
-        store(&format!("{folder}/trust.json"), world.trust.to_json().as_bytes());
-        store(&format!("{folder}/ca.pem"), world.bank.ca_pem().as_bytes());
     }
 }

@@ -163,6 +163,15 @@ impl Lexer {
         }
     }
 
+    /// Whether `byte` shows that there is more than white space between two tags.
+    pub fn finds_text(self, dialect: Dialect, byte: u8) -> bool {
+        let mut blank = |event| match event {
+            Event::Text(byte) | Event::Late(byte) if !byte.is_ascii_whitespace() => None,
+            _ => Some(()),
+        };
+        !matches!(self, Self::Tag(..)) && self.step(dialect, byte, &mut blank).is_none()
+    }
+
     /// Whether the next byte can end an attribute that has no value, and start another.
     pub fn is_after_attribute(self) -> bool {
         matches!(self, Self::Tag(InTag::AfterName, _))

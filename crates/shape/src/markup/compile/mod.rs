@@ -212,9 +212,14 @@ impl Page<'_> {
         byte: u8,
         is_picked: bool,
     ) -> Step {
+        // Where a list takes all rows, no text and no element may go unread.
+        let dialect = self.markup.dialect;
+        if self.follower.list_of_all(&outside.context).is_some() && outside.lexer.finds_text(dialect, byte) {
+            return None;
+        }
         let must_be_row = |name: &str, context: &Context| {
-            let of_all = self.rows.iter().filter(|it| it.unit.takes_all && it.row.name() == name);
-            { of_all }.any(|it| self.follower.holds(context, it.unit))
+            let list = self.follower.list_of_all(context);
+            !name.starts_with('/') && list.is_some_and(|unit| !unit.is_group(dialect, name))
         };
         let was_open = outside.lexer == Lexer::Open;
         let (outside, named) = self.follower.step(outside, byte, must_be_row)?;
@@ -229,7 +234,9 @@ impl Page<'_> {
             closes(named.name).then_some(())?;
             unclosed = None;
             if named.is_stopped {
-                return self.go_on(outside.context.into(), rows).map(|state| (state, label));
+                // If no row starts so, this is a dead end. `None` would let a longer row go on past its closer.
+                let around = outside.context.into();
+                return Some((self.go_on(around, rows).unwrap_or(State::Row(around, NO_ROWS)), label));
             }
             let is_last =
                 named.name.strip_prefix('/').is_some_and(|it| self.markup.last_tag.as_deref() == Some(it));

@@ -58,6 +58,14 @@ impl Csv {
         cells.require(row.len() == titles.len(), "expected a cell for each of `columns`")?;
         row.iter().try_for_each(|cell| text::check(shape, cell)).map_err(|cause| cells.error(cause))?;
         let skips = if takes_all { skips(shape, &mut object, &cells, &row)? } else { Vec::new() };
+        if takes_all {
+            text::check_titles(shape, source, titles.iter().zip(&row))?;
+            source.require(
+                last_line.iter().all(|last| skips.iter().chain([&row]).all(|line| differ(shape, last, line))),
+                "`last_line` must differ from `row` and `skip` in its length or a constant, or the borrower could \
+                 cut the file after a row",
+            )?;
+        }
         let (place, separator) = (source.place.clone(), separator.unwrap_or(b','));
         let csv =
             Self { place, separator, preamble, titles, row, skips, last_line, list, takes_all, constants };
@@ -89,6 +97,12 @@ fn line(source: &Source, place: &mut Place) -> Result<Vec<Text>, ShapeError> {
     source.items(MAX_COLUMNS)?.iter().map(|cell| text::of(cell, Escapes::Csv, place)).collect()
 }
 
+/// Whether it is plain that no line fits both.
+fn differ(shape: &Shape, one: &[Text], other: &[Text]) -> bool {
+    one.len() != other.len()
+        || one.iter().zip(other).any(|(one, other)| text::differ(shape, one, other, Escapes::Csv))
+}
+
 fn skips(
     shape: &Shape,
     object: &mut Object,
@@ -98,9 +112,8 @@ fn skips(
     let mut skips = Vec::new();
     for source in object.optional("skip", |it| it.items(MAX_SKIPS - 1))?.unwrap_or_default() {
         let cells = line(&source, &mut text::no_field)?;
-        let differs = |(one, other)| text::differ(shape, one, other, Escapes::Csv);
         source.require(
-            cells.len() != row.len() || cells.iter().zip(row).any(differs),
+            differ(shape, &cells, row),
             "it must differ from `row` in its length or a constant, or the borrower could skip any row",
         )?;
         skips.push(cells);

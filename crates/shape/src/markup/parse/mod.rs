@@ -5,7 +5,8 @@ mod row;
 pub(super) mod text;
 
 use super::language::{
-    Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, MAX_COLUMNS, MAX_KINDS_OF_ROW, MAX_UNITS, Markup, Part, Row, Unit,
+    Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, MAX_COLUMNS, MAX_KINDS_OF_ROW, MAX_UNITS, Markup, Part, Row, Text,
+    Unit,
 };
 use super::{Dialect, INLINE, Tag, tokens};
 use crate::language::{End, Kind, Node, Shape, Take};
@@ -32,9 +33,13 @@ pub fn parse(
     })?;
     let (units, ancestors, headings, tables, constants) = Default::default();
     let (place, last_tag) = (source.place.clone(), last_tag.unwrap_or(usual));
-    let markup = Markup { place, dialect, units, ancestors, headings, tables, last_tag, constants };
+    let sources = source.items(MAX_UNITS)?;
+    let has_captions =
+        sources.iter().any(|it| it.object().is_ok_and(|it| it.members.contains_key("caption")));
+    let markup =
+        Markup { place, dialect, units, ancestors, headings, tables, has_captions, last_tag, constants };
     let mut parser = Parser { shape, markup, paging, flags: Vec::new() };
-    source.items(MAX_UNITS)?.iter().try_for_each(|unit| parser.add_unit(unit))?;
+    sources.iter().try_for_each(|unit| parser.add_unit(unit))?;
 
     let Parser { mut markup, flags, .. } = parser;
     for (place, pointer) in flags {
@@ -63,6 +68,7 @@ pub fn parse(
     )?;
     for unit in &markup.units {
         unit.rows().try_for_each(|row| check_in_context(&markup, unit, row))?;
+        check_captions(shape, &markup, unit)?;
     }
     rank(&mut markup.units)?;
     for unit in &markup.units {
@@ -82,20 +88,31 @@ struct Parser<'a> {
 impl Parser<'_> {
     fn add_unit(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
-        let held =
-            ["inside", "heading", "columns", "row", "skip"].iter().filter_map(|&key| object.members.get(key));
+        let held = ["inside", "heading", "caption", "columns", "row", "skip"]
+            .iter()
+            .filter_map(|&key| object.members.get(key));
         self.markup.constants.extend(held.map(|it| (it.place.clone(), it.json.raw.to_owned())));
 
         let caption = |source: &Source| text::of(source, Escapes::Markup, &mut text::no_field);
         let inside = self.ancestors(&mut object)?;
         let heading = object.optional("heading", caption)?.map(|it| index_in(&mut self.markup.headings, it));
         let titles = object.optional("columns", |it| it.items(MAX_COLUMNS)?.iter().map(caption).collect())?;
-        let table = titles.map(|titles| index_in(&mut self.markup.tables, titles));
+        let table = self.table(object.optional("caption", caption)?, titles.clone());
 
         let is_declared = object.members.contains_key("take");
         let list = self.list(source, &mut object)?;
         let takes_all = list.is_some_and(|list| matches!(self.shape.lists[list].take, Take::All(_)));
+        source.require(
+            !takes_all || inside.is_some() || table.is_some(),
+            "a list of `all` needs a container: name the rows' parent in `inside`, or their table by `columns`",
+        )?;
         let row = self.row(&mut object, list)?;
+        if let Some(titles) = titles.filter(|_| takes_all) {
+            let cells = row.parts.chunk_by(|_, next| next.is_end || !matches!(&*next.name, "td" | "th"));
+            let columns = (titles.iter().zip(cells.skip(1)))
+                .flat_map(|(title, cell)| cell.iter().flat_map(Part::texts).map(move |text| (title, text)));
+            text::check_titles(self.shape, source, columns)?;
+        }
         let is_capped = |field: usize| matches!(&self.shape.fields[field].kind, Kind::Amount { each, .. } if *each.end() != i128::MAX);
         source.require(
             is_declared || !row.fields().any(is_capped),
@@ -127,6 +144,17 @@ impl Parser<'_> {
         object.finish()
     }
 
+    /// Adds the table that a unit names to the page's.
+    fn table(&mut self, caption: Option<Text>, columns: Option<Vec<Text>>) -> Option<usize> {
+        (caption.is_some() || columns.is_some()).then(|| {
+            let caption = caption.or_else(|| self.markup.has_captions.then(Text::any));
+            index_in(
+                &mut self.markup.tables,
+                caption.into_iter().chain(columns.unwrap_or_default()).collect(),
+            )
+        })
+    }
+
     fn list(&mut self, source: &Source, object: &mut Object) -> Result<Option<usize>, ShapeError> {
         if !object.members.contains_key("take") {
             return Ok(None);
@@ -144,6 +172,7 @@ impl Parser<'_> {
 
     fn row(&mut self, object: &mut Object, list: Option<usize>) -> Result<Row, ShapeError> {
         let mut json = None;
+        let earlier_lists = self.shape.lists.len();
         if let Some(source) = object.members.remove("json") {
             source.require(list.is_none(), "a unit with `json` takes one row")?;
             let lists = object.optional("lists", Source::object)?.unwrap_or_default();
@@ -154,6 +183,11 @@ impl Parser<'_> {
         let mut place = |name: &str| self.shape.place_field(name, list, Escapes::Markup);
         let row = row::parse(&source, self.markup.dialect, &mut place, &mut json)?;
         source.require(json.is_none(), "a unit with `json` needs a script with {json}")?;
+        source.require(
+            row.names_its_script()
+                || !self.shape.lists[earlier_lists..].iter().any(|list| matches!(list.take, Take::All(_))),
+            "a script with a list of `all` needs a constant `id`, or the borrower could choose among scripts",
+        )?;
         let checked = row.parts.iter().flat_map(Part::texts).try_for_each(|it| text::check(self.shape, it));
         checked.map_err(|cause| source.error(cause)).map(|()| row)
     }
@@ -237,6 +271,18 @@ fn index_in<T: PartialEq>(known: &mut Vec<T>, item: T) -> usize {
     })
 }
 
+/// Refuses a list of all whose table another unit could name by its caption alone, since its titles would go unread.
+fn check_captions(shape: &Shape, markup: &Markup, unit: &Unit) -> Result<(), ShapeError> {
+    let Some(table) = unit.table.filter(|_| unit.takes_all && markup.has_captions) else { return Ok(()) };
+    let own = &markup.tables[table];
+    let mut alone = markup.tables.iter().filter(|other| other.len() == 1);
+    if own.len() > 1 && alone.any(|other| !text::differ(shape, &other[0], &own[0], Escapes::Markup)) {
+        let cause = "another unit's `caption` could be this table's, so give both a `caption` and `columns`";
+        return Err(ShapeError::new(&unit.place, cause));
+    }
+    Ok(())
+}
+
 /// Refuses a row that would change the context of what follows it unseen.
 fn check_in_context(markup: &Markup, unit: &Unit, row: &Row) -> Result<(), ShapeError> {
     if let Some(it) = markup.ancestors.iter().find(|it| row::left_open(&row.parts, &it.name) != Some(0)) {
@@ -251,8 +297,15 @@ fn check_in_context(markup: &Markup, unit: &Unit, row: &Row) -> Result<(), Shape
         let cause = format!("{{any tags}} could hide a <{name}> that names an ancestor or starts a row");
         return Err(ShapeError::new(&row.place, cause));
     }
-    if unit.list.is_some() && unit.heading.is_some() && row.has_heading() {
-        let cause = "a row's own heading would be the next row's last, so name the list by `inside`";
+    let may_stand_among = |all: &Unit| {
+        all.takes_all
+            && all.inside.is_none_or(|index| markup.chain(unit.inside).any(|it| it == index))
+            && (all.table.is_none() || unit.table.is_some())
+    };
+    let own = unit.list.map(|_| unit);
+    let mut lists = markup.units.iter().filter(|it| may_stand_among(it)).chain(own);
+    if row.has_heading() && lists.any(|list| list.heading.is_some()) {
+        let cause = "a row's own heading would be the next row's last, so name the list by `inside` alone";
         return Err(ShapeError::new(&row.place, cause));
     }
     Ok(())

@@ -41,6 +41,15 @@ impl Markup {
         self.units.iter().any(|unit| unit.takes_all)
     }
 
+    /// The next ancestor that each list of all needs where `innermost` is open, after the list's index. One that is
+    /// no child of `innermost` can't open there, so its rows would go unread.
+    pub fn awaited(&self, innermost: Option<usize>) -> impl Iterator<Item = (usize, usize)> {
+        let is_closed = move |index: &usize| self.chain(innermost).all(|open| open != *index);
+        let lists = self.units.iter().enumerate().filter(|(_, unit)| unit.takes_all);
+        lists
+            .filter_map(move |(index, unit)| Some((index, self.chain(unit.inside).filter(is_closed).last()?)))
+    }
+
     /// Refuses ignored classes without which a unit's row can't be told from one to skip.
     pub fn check_ignored(&self, shape: &Shape) -> Result<(), ShapeError> {
         for unit in &self.units {

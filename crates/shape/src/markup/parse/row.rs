@@ -159,7 +159,12 @@ fn closers(parts: &[Part], dialect: Dialect) -> Result<&'static [&'static str], 
     let is_start_of_div = parts[0].name == "div" && left_open(&parts[1..], "div") == Some(0);
     for Part { name, .. } in &parts[usize::from(is_start_of_div && parts[parts.len() - 1].is_end)..] {
         let may_stay_open = dialect.is_void(name) || !dialect.closers(name).is_empty();
-        if !left_open(parts, name).is_some_and(|open| open == 0 || may_stay_open) {
+        let is_paired = match left_open(parts, name) {
+            Some(open) => open == 0 || may_stay_open,
+            // Pages have spare end tags, as in `</a></a>`. An inline one can't end a cell or a row.
+            None => dialect == Dialect::Html && INLINE.contains(&&**name) && parts[0].name == "tr",
+        };
+        if !is_paired {
             return Err(format!("<{name}> and </{name}> must come in pairs"));
         }
     }

@@ -184,3 +184,23 @@ pub fn differ(shape: &Shape, one: &Text, other: &Text, escapes: Escapes) -> bool
         || one.start.chars().zip(other.start.chars()).any(|(left, right)| left != right)
         || end(one).chars().rev().zip(end(other).chars().rev()).any(|(left, right)| left != right)
 }
+
+/// Refuses a list of all whose first row could be read as its titles. `columns` has each title with a text under it.
+pub fn check_titles<'a>(
+    shape: &Shape,
+    source: &Source,
+    mut columns: impl Iterator<Item = (&'a Text, &'a Text)>,
+) -> Result<(), ShapeError> {
+    let is_telling = |(title, cell): (&Text, &Text)| {
+        let likes =
+            cell.fields().filter_map(|it| shape.text["fields"][&shape.fields[it].name]["like"].as_str());
+        let of_cell = String::from_iter(cell.constants().chain(likes));
+        let has_own_word =
+            title.constants().flat_map(str::split_whitespace).any(|word| !of_cell.contains(word));
+        cell.fields().count() > 0 && (title.holes.is_empty() || has_own_word)
+    };
+    source.require(
+        columns.any(is_telling),
+        "a first row could pass for the titles, so `columns` must hold the title of some field's column",
+    )
+}

@@ -1,9 +1,12 @@
 //! Where a tag stands: inside which named ancestors, under which heading, and in which table.
 
+use std::cell::Cell;
+
 use super::text;
 use crate::language::Shape;
 use crate::markup::language::{Ancestor, MAX_COLUMNS, Markup, Text, Unit};
 use crate::markup::{Dialect, HEADINGS, Spelled, Tag, Token};
+use crate::veil::Veil;
 use crate::{Escapes, Fault};
 
 #[derive(Clone)]
@@ -12,6 +15,8 @@ pub struct Context<'a> {
     markup: &'a Markup,
     /// The open named ancestors, the outermost first, each with the open elements of its name inside it.
     open: Vec<(usize, usize)>,
+    /// The lists of all whose ancestor couldn't open, each after the position in `open` of the one in its way.
+    covered: Vec<(usize, usize)>,
     /// The shape's headings that the last heading fits.
     headings: Vec<usize>,
     /// The shape's tables whose titles the open table has.
@@ -19,6 +24,8 @@ pub struct Context<'a> {
     /// Whether another table is open inside that one.
     is_nested: bool,
     caption: Caption,
+    /// The fault of a heading or a title that would fit if a secret were spelled so. A reader might find a place there.
+    guess: Cell<Option<Fault>>,
 }
 
 /// The text that is being gathered.
@@ -32,8 +39,8 @@ enum Caption {
 
 impl<'a> Context<'a> {
     pub fn new(shape: &'a Shape, markup: &'a Markup) -> Self {
-        let (open, headings, tables, caption) = Default::default();
-        Self { shape, markup, open, headings, tables, is_nested: false, caption }
+        let (open, covered, headings, tables, caption, guess) = Default::default();
+        Self { shape, markup, open, covered, headings, tables, is_nested: false, caption, guess }
     }
 
     /// The first of a unit's `inside`, `heading` and `columns` that doesn't hold here, counted from 0.
@@ -52,6 +59,23 @@ impl<'a> Context<'a> {
         holds.iter().position(|holds| !holds)
     }
 
+    /// Whether a list of all may have its place here, unseen because of another unit's ancestor or table.
+    pub fn covers_list(&self) -> bool {
+        self.markup.units.iter().enumerate().any(|(index, unit)| {
+            unit.takes_all
+                && self.lacks(unit).is_some()
+                && unit.heading.is_none_or(|it| self.headings.contains(&it))
+                && unit.table.is_none_or(|it| self.tables.contains(&it) || self.is_nested)
+                && (unit.inside.is_none_or(|it| self.open.iter().any(|open| open.0 == it))
+                    || self.covered.iter().any(|covered| covered.1 == index))
+        })
+    }
+
+    /// The unit that takes all rows here.
+    pub fn list_of_all(&self) -> Option<&'a Unit> {
+        self.markup.units.iter().find(|unit| unit.takes_all && self.lacks(unit).is_none())
+    }
+
     /// Whether some unit has this table under the last heading, or under none.
     fn wants(&self, table: usize) -> bool {
         let mut units = self.markup.units.iter().filter(|unit| unit.table == Some(table));
@@ -63,7 +87,10 @@ impl<'a> Context<'a> {
     }
 
     fn fits(&self, expected: &Text, found: &Spelled) -> bool {
-        text::fit(self.shape, expected, found, Escapes::Markup).is_ok()
+        let mut guessed = None;
+        let fits = text::fit_guessing(self.shape, expected, found, Escapes::Markup, &mut guessed).is_ok();
+        self.guess.set(self.guess.get().or(guessed.filter(|_| fits).map(|part| part.fault(false))));
+        fits
     }
 
     /// A table's titles end at the edge of a row.
@@ -110,6 +137,7 @@ impl<'a> Context<'a> {
     /// Passes a tag outside rows, and the text after it.
     pub fn pass(&mut self, tag: &Tag, text: &Spelled) -> Result<(), Fault> {
         self.follow_captions(tag)?;
+        self.guess.get().map_or(Ok(()), Err)?;
         match &mut self.caption {
             _ if !tag.is_end && !tag.is_empty && self.markup.dialect.is_raw(&tag.name) => {}
             Caption::Heading(heading) => heading.append(text),
@@ -155,14 +183,20 @@ impl<'a> Context<'a> {
                 self.is_nested = !is_end;
                 Caption::None
             }
+            (Caption::Titles(cells), false)
+                if name == "caption" && markup.has_captions && cells.is_empty() =>
+            {
+                Caption::Titles(vec![Spelled::default()])
+            }
             (Caption::Titles(mut cells), false) if matches!(name, "th" | "td") => {
+                if markup.has_captions && cells.is_empty() {
+                    cells.push(Spelled::default());
+                }
                 cells.push(Spelled::default());
                 Caption::Titles(cells)
             }
             (Caption::Titles(cells), _) if cells.is_empty() => Caption::Titles(cells),
-            (_, false) if markup.dialect == Dialect::Html && matches!(name, "script" | "textarea") => {
-                Caption::None
-            }
+            (_, false) if markup.spoils_caption(name) => Caption::None,
             (caption, _) => caption,
         };
         Ok(())
@@ -176,7 +210,9 @@ impl<'a> Context<'a> {
     fn enter(&mut self, tag: &Tag) -> Result<(), Fault> {
         let parent = self.open.last().map(|open| open.0);
         let ancestors = &self.markup.ancestors;
-        if let Some(index) = ancestors.iter().position(|it| it.parent == parent && is_named(it, tag)) {
+        let fits = |ancestor| is_named(ancestor, tag, &self.shape.veil);
+        let child = ancestors.iter().position(|it| it.parent == parent && fits(it));
+        if let Some(index) = child {
             self.open.push((index, 0));
         } else if let Some(level) = self.innermost(&tag.name) {
             let (index, depth) = &mut self.open[level];
@@ -185,6 +221,8 @@ impl<'a> Context<'a> {
                 return Err(Fault::Nesting);
             }
         }
+        let missed = self.markup.awaited(parent).filter(|&(_, it)| fits(&ancestors[it]) && Some(it) != child);
+        self.covered.extend(missed.map(|(list, _)| (self.open.len() - 1, list)));
         Ok(())
     }
 
@@ -195,16 +233,22 @@ impl<'a> Context<'a> {
             Some(level) => self.open.truncate(level),
             None => {}
         }
+        self.covered.retain(|&(level, _)| level < self.open.len());
         Ok(())
     }
 }
 
-fn is_named(ancestor: &Ancestor, tag: &Tag) -> bool {
+fn is_named(ancestor: &Ancestor, tag: &Tag, veil: &Veil) -> bool {
     let has = |(attribute, expected): &(String, String)| {
         let mut values = tag.attributes.iter().filter(|(name, _)| name == attribute);
-        values.any(|(_, value)| match attribute.as_str() {
-            "class" => value.words().any(|class| class == expected.as_bytes()),
-            _ => value.bytes.trim_ascii_end() == expected.as_bytes(),
+        values.any(|(_, value)| {
+            let is_expected =
+                |text: &[u8]| text == expected.as_bytes() && veil.within(value.span_of(text)).is_none();
+            if attribute == "class" {
+                value.words().any(is_expected)
+            } else {
+                is_expected(value.bytes.trim_ascii_end())
+            }
         })
     };
     ancestor.name == tag.name && ancestor.marks.iter().all(has)

@@ -61,25 +61,37 @@ impl<'a> Walk<'a> {
         self.settle().map_err(|fault| Unmet::at(&markup.place, fault))?;
         // How many tokens are left of a row whose tags the context follows.
         let mut in_row: usize = 0;
-        while let Some(Token { tag, text, offset, .. }) = tokens.first() {
+        // Whether that row has no end tag, so that its last token's text is its own.
+        let mut ends_in_text = false;
+        while let Some(token @ Token { tag, text, offset, .. }) = tokens.first() {
             let unmet = |fault| Unmet::at(&markup.place, fault).near(*offset);
             self.context.before(tag);
             self.settle().map_err(unmet)?;
             if in_row == 0
                 && let Some((unit, row, len)) = self.row(tokens)?
             {
+                ends_in_text = !row.closers.is_empty();
                 if unit.takes_all || !markup.takes_all() {
                     self.context.pass_row(row.has_heading());
+                    if !ends_in_text {
+                        self.check_text(&tokens[len - 1])?;
+                    }
                     tokens = &tokens[len..];
                     continue;
                 }
                 in_row = len;
+            }
+            if in_row == 0 {
+                self.check_tag(token)?;
             }
             self.context.pass(tag, text).and_then(|()| self.settle()).map_err(unmet)?;
             self.context.after(tag).map_err(unmet)?;
             let is_last = in_row == 0 && tag.is_end && markup.last_tag.as_ref() == Some(&tag.name);
             if is_last && self.context.is_closed() {
                 return self.finish();
+            }
+            if in_row == 0 || in_row == 1 && !ends_in_text {
+                self.check_text(token)?;
             }
             in_row = in_row.saturating_sub(1);
             tokens = &tokens[1..];
@@ -90,7 +102,21 @@ impl<'a> Walk<'a> {
         self.finish()
     }
 
+    /// Refuses an element that is in no row where a list takes all rows, since it might be one.
+    fn check_tag(&self, Token { tag, offset, .. }: &Token) -> Result<(), Unmet> {
+        let list = self.context.list_of_all();
+        stray(list.filter(|unit| !tag.is_end && !unit.is_group(self.markup.dialect, &tag.name)), *offset)
+    }
+
+    /// Refuses a text that is in no row where a list takes all rows.
+    fn check_text(&self, Token { text, span, .. }: &Token) -> Result<(), Unmet> {
+        stray(self.context.list_of_all().filter(|_| !text.bytes.is_empty()), span.start)
+    }
+
     fn settle(&mut self) -> Result<(), Fault> {
+        if self.context.covers_list() {
+            return Err(Fault::Covered);
+        }
         let mut lists_of_all = 0;
         for (unit, progress) in self.markup.units.iter().zip(&mut *self.progress) {
             let lacks = self.context.lacks(unit);
@@ -102,7 +128,12 @@ impl<'a> Walk<'a> {
 
     fn finish(mut self) -> Result<Matched, Unmet> {
         for (unit, progress) in self.markup.units.iter().zip(self.progress) {
-            let missing = Unmet::at(&format!("{}/{}", unit.place, KEYS[progress.keys]), Fault::Missing);
+            let is_caption = |table: usize| self.markup.has_captions && self.markup.tables[table].len() == 1;
+            let key = match KEYS[progress.keys] {
+                "columns" if unit.table.is_some_and(is_caption) => "caption",
+                key => key,
+            };
+            let missing = Unmet::at(&format!("{}/{key}", unit.place), Fault::Missing);
             match (unit.list, progress.rows) {
                 (None, 0) => return Err(progress.nearest.take().map_or(missing, |nearest| nearest.1)),
                 (None, 2..) if self.shape.has_tests => return Err(Unmet::Picks),
@@ -189,7 +220,7 @@ impl<'a> Walk<'a> {
         let offset = tokens[0].offset;
         if !self.shape.has_tests
             && let Some(single) = self.note_singles(units, tokens)
-            && units.iter().any(|(_, unit)| unit.takes_all)
+            && self.context.list_of_all().is_some()
         {
             return Some(single);
         }
@@ -248,4 +279,8 @@ impl<'a> Walk<'a> {
         let best = fitting.min_by_key(|fit| (fit.matched.new_names.len(), fit.len));
         best.ok_or_else(|| self.take(unit, tokens).err().unwrap_or(Unmet::Picks))
     }
+}
+
+fn stray(list: Option<&Unit>, offset: usize) -> Result<(), Unmet> {
+    list.map_or(Ok(()), |unit| Err(Unmet::at(&unit.place, Fault::Stray).near(offset)))
 }

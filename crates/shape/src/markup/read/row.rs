@@ -58,8 +58,14 @@ impl<'a> Fitter<'a> {
                 Content::Text(text) => self.text(text, &token.text, &mut fit.matched).map_err(in_text)?,
                 Content::Script(script) => {
                     let span = json_span(script, &self.page[token.span.clone()]).filter(|_| !is_half_read);
-                    let [start, end] =
-                        span.ok_or_else(|| in_text(Fault::Differs))?.map(|it| token.span.start + it);
+                    let span = span.map(|span| span.map(|it| token.span.start + it));
+                    let has_no_secret = |&[start, end, last]: &[usize; 3]| {
+                        [token.span.start..start, end..last]
+                            .into_iter()
+                            .all(|it| self.shape.veil.within(it).is_none())
+                    };
+                    let [start, end, _] =
+                        span.filter(has_no_secret).ok_or_else(|| in_text(Fault::Differs))?;
                     fit.matched.absorb(walk::json(self.shape, &script.json, &self.page[start..end], start)?);
                 }
             }
@@ -97,12 +103,15 @@ impl<'a> Fitter<'a> {
 
     fn classes(&self, classes: &Classes, value: &Spelled, matched: &mut Matched) -> Result<(), Fault> {
         let mut needed = classes.needed.iter().map(String::as_bytes);
-        let mut later = value.words();
+        let veil = &self.shape.veil;
+        let words = || value.words().filter(|word| veil.within(value.span_of(word)).is_none());
+        let mut later = words();
         let has_all = match classes.needed.len() {
-            ..=MAX_REMEMBERED_CLASSES => needed.all(|class| value.words().any(|word| word == class)),
+            ..=MAX_REMEMBERED_CLASSES => needed.all(|class| words().any(|word| word == class)),
             _ => needed.all(|class| later.any(|word| word == class)),
         };
         for word in value.words().filter(|_| !classes.is_open) {
+            veil.check_name(value.span_of(word))?;
             let name = String::from_utf8(word.to_vec()).map_err(|_| Fault::Differs)?;
             if !classes.allows(&name) && !self.unit.ignored.contains(&name) {
                 matched.new_names.insert(NewName { place: self.unit.place.clone(), name });
@@ -112,8 +121,8 @@ impl<'a> Fitter<'a> {
     }
 }
 
-/// Where the value starts and ends in a script, if the rest of that is right.
-fn json_span(script: &Script, text: &[u8]) -> Option<[usize; 2]> {
+/// Where the value starts and ends in a script, and where what is held ends, if the rest of the script is right.
+fn json_span(script: &Script, text: &[u8]) -> Option<[usize; 3]> {
     fn after<'a>(text: &'a [u8], expected: &str) -> Option<&'a [u8]> {
         let rest =
             expected.bytes().try_fold(text, |rest, byte| rest.trim_ascii_start().strip_prefix(&[byte]));
@@ -125,5 +134,5 @@ fn json_span(script: &Script, text: &[u8]) -> Option<[usize; 2]> {
     let end = start + values.byte_offset();
     let has_markup = text[start..end].windows(2).any(|pair| matches!(pair, b"</" | b"<!"));
     let rest = after(&text[end..], &script.after)?;
-    (!has_markup && (script.is_open || rest.is_empty())).then_some([start, end])
+    (!has_markup && (script.is_open || rest.is_empty())).then_some([start, end, text.len() - rest.len()])
 }

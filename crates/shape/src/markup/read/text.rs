@@ -8,13 +8,22 @@ use crate::interpret::Matched;
 use crate::language::{Field, Kind, Shape};
 use crate::markup::language::{Hole, Text, ends_itself};
 use crate::markup::{Spelled, references};
+use crate::veil::{Veil, Veiled};
 
-/// Every index at which a spelling of `constant` that starts at `start` can end, in ascending order.
-fn ends(bytes: &[u8], start: usize, constant: &str, escapes: Escapes) -> Vec<usize> {
+/// Every index at which a spelling of `constant` that starts at `start` can end, in ascending order. A secret's letter
+/// or digit stands for any, so that where a constant is found doesn't depend on it.
+fn ends(veil: &Veil, page: &Spelled, start: usize, constant: &str, escapes: Escapes) -> Vec<usize> {
+    let is_unknown = |at: usize| {
+        page.bytes.get(at).is_some_and(u8::is_ascii_alphanumeric)
+            && veil.within(page.span(at..at + 1)).is_some()
+    };
     let mut ends = vec![start];
     for c in constant.chars() {
-        ends =
-            ends.iter().flat_map(|&at| lengths(&bytes[at..], c, escapes).map(move |len| at + len)).collect();
+        let after = |&at: &usize| {
+            let c = if c.is_ascii_alphanumeric() && is_unknown(at) { page.bytes[at].into() } else { c };
+            lengths(&page.bytes[at..], c, escapes).map(move |len| at + len)
+        };
+        ends = ends.iter().flat_map(after).collect();
         if ends.is_empty() {
             break;
         }
@@ -42,35 +51,61 @@ fn is_readable(field: &Field, spelling: &str) -> bool {
 
 /// The text's values, with a pick on the last byte of each.
 pub fn fit(shape: &Shape, text: &Text, page: &Spelled, escapes: Escapes) -> Result<Matched, Fault> {
-    let bytes = &page.bytes[..];
+    let mut guessed = None;
+    let matched = fit_guessing(shape, text, page, escapes, &mut guessed);
+    match guessed {
+        Some(part) if matched.is_ok() => Err(part.fault(false)),
+        Some(_) => Err(Fault::Differs),
+        None => matched,
+    }
+}
+
+/// Like [`fit`], but a constant may lie on a secret that could be spelled so. That secret is noted in `guessed`.
+pub fn fit_guessing<'s>(
+    shape: &'s Shape,
+    text: &Text,
+    page: &Spelled,
+    escapes: Escapes,
+    guessed: &mut Option<&'s Veiled>,
+) -> Result<Matched, Fault> {
+    let (bytes, veil) = (&page.bytes[..], &shape.veil);
     // Where the constant after this many holes stands, if it starts at `start`. The last one ends the text.
     let place = |holes: usize, constant: &str, start: usize| {
-        let mut ends = ends(bytes, start, constant, escapes).into_iter();
+        let mut ends = ends(veil, page, start, constant, escapes).into_iter();
         ends.find(|&end| holes < text.holes.len() || end == bytes.len()).map(|end| start..end)
     };
     let unsplit = |place: Range<usize>| (!page.is_split(place.clone())).then_some(place.end);
-    let mut at = place(0, &text.start, 0).and_then(unsplit).ok_or(Fault::Differs)?;
+    let mut pass = |place: Range<usize>| {
+        *guessed = guessed.or(veil.within(page.span(place.clone())));
+        unsplit(place)
+    };
+    let mut at = place(0, &text.start, 0).and_then(&mut pass).ok_or(Fault::Differs)?;
     let mut matched = Matched::default();
     for (index, (hole, constant)) in text.holes.iter().enumerate() {
         let places = |from: usize| (from..bytes.len()).filter_map(|start| place(index + 1, constant, start));
         let end = match hole {
             Hole::Any => {
                 let shared = text.shares_space(index).then(|| place(index + 1, &constant[1..], at));
-                shared.flatten().or_else(|| places(at).next()).map(|place| place.end)
+                let place = shared.flatten().or_else(|| places(at).next());
+                place.map(|place| pass(place.clone()).unwrap_or(place.end))
             }
             &Hole::Skip(field) => {
                 let place = places(at).next().ok_or(Fault::Differs)?;
                 let word = str::from_utf8(&bytes[at..place.start]).ok().filter(|word| !word.contains('\0'));
-                matched.new_names.extend(shape.fields[field].skip(word.ok_or(Fault::Type)?, escapes)?);
+                pass(place.clone());
+                let word = (word.ok_or(Fault::Type)?, escapes);
+                matched.new_names.extend(veil.skip(&shape.fields[field], word, |it| page.offset(at + it))?);
                 Some(place.end)
             }
             &Hole::Field(field) => {
                 let declared = &shape.fields[field];
                 let read = |place: Range<usize>| {
                     let spelling = unsplit(at..place.start).and_then(|end| page.spelling(at..end));
+                    let span = page.span(at..place.start);
+                    let is_read = veil.within(span.clone()).is_none() || declared.may_cover_secret();
                     let spelling = spelling
-                        .filter(|spelling| escapes != Escapes::Markup || is_readable(declared, spelling));
-                    let found = declared.read(&spelling.ok_or(Fault::Type)?, escapes)?;
+                        .filter(|it| escapes != Escapes::Markup || !is_read || is_readable(declared, it));
+                    let found = veil.read(declared, span.start, &spelling.ok_or(Fault::Type)?, escapes)?;
                     Ok((found, place))
                 };
                 // The constant may also occur inside an amount or a date.
@@ -83,7 +118,7 @@ pub fn fit(shape: &Shape, text: &Text, page: &Spelled, escapes: Escapes) -> Resu
                     tries.find(|it| !matches!(it, Err(Fault::Type))).unwrap_or(Err(Fault::Type))?;
                 matched.values.push((field, value));
                 matched.picks.push(page.offset(place.start - 1));
-                unsplit(place)
+                pass(place)
             }
         };
         at = end.ok_or(Fault::Differs)?;

@@ -31,6 +31,7 @@ fn all_rows_are_read_up_to_the_last_line() {
     assert!(rig.shape.shows_end(0));
     (0..file.len()).for_each(|len| rig.refuses(&file[..len], "csv", Fault::Cut));
     rig.refuses(&file.replace("End", "Open\t$1\nEnd"), "csv", Fault::NoEnd);
+    rig.refuses(&file.replace("Paid off\t", "Open;$900,000"), "csv/row", Fault::Differs);
     rig.refuses(&file.replace("Paid off", "Late"), "csv/row/1", Fault::Differs);
 }
 

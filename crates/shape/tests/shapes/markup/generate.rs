@@ -65,7 +65,7 @@ fn accounts(index: usize) -> Sample {
             json!({"columns": ["State", "Owed"], "take": "all", "most": 3, "end": {"fewer_than": 6},
                    "row": "<tr><td>{state}<td>{debt}", "skip": ["<tr class='total'><td>{any}"]}),
             "<table@><caption>Loans</caption><tr><th>State<th>Owed^<tr@><td>Open<td>$4,000<tr><td>Paid off<td>-\
-             <tr><td>^Late: 3 days<td>^$5,000^<tfoot>~<tr class='total'><td>$9,000</table>",
+             <tr><td>^Late: 3 days<td>^$5,000^<tfoot>^<tr class='total'><td>$9,000</table>",
             "<tr><td>Open<td>$7,000",
         ),
         (
@@ -78,8 +78,8 @@ fn accounts(index: usize) -> Sample {
         (
             json!({"inside": ["<div class='loans'>"], "nesting": 3, "heading": "Loans", "take": "all", "most": 2,
                    "end": {"fewer_than": 9}, "row": "<article><svg class='{any}'><title>{any}</title><path/></svg>{debt}</article>"}),
-            "<h3>Loans</h3>~<div class='loans card'@>~<article@><svg class='x y'><title><b></title><path d='M0'@/></svg>\
-             ^$9,000^</article>~<h3>Offers</h3><article>$50,000</article></div>",
+            "<h3>Loans</h3>~<div class='loans card'@>^<article@><svg class='x y'><title><b></title><path d='M0'@/></svg>\
+             ^$9,000^</article>^</div>~<h3>Offers</h3><div class='loans'>~<article>$50,000</article></div>",
             "<article><svg><title></title><path></path></svg>$7,000</article>",
         ),
     ];
@@ -108,8 +108,8 @@ impl Case {
             {"inside": ["<b:Report>", "<b:Loans>"], "take": "all", "most": 4, "end": {"fewer_than": 50},
              "row": "<b:Loan state='{state}'><title>{any}</title><Sum Ccy='USD'>{debt}</Sum></b:Loan>"}]});
         let outline = "<?xml version=\"1.0\"?>^<b:Report xmlns:b='urn:bank'>~<b:Name>Bank</b:Name><b:Owner@>~\
-            <b:Name>^<![CDATA[Ada & Bo]]>^</b:Name></b:Owner>~<b:Loans@>~<b:Loan state='Open'@>^<title/>\
-            <Sum Ccy='USD'@>$9,000</Sum></b:Loan>~<b:Loan state='R&amp;D 2'><title><![CDATA[a]]]b<i>]]></title>\
+            <b:Name>^<![CDATA[Ada & Bo]]>^</b:Name></b:Owner>~<b:Loans@>^<b:Loan state='Open'@>^<title/>\
+            <Sum Ccy='USD'@>$9,000</Sum></b:Loan>^<b:Loan state='R&amp;D 2'><title><![CDATA[a]]]b<i>]]></title>\
             <Sum Ccy='EUR'/></b:Loan></b:Loans></b:Report>^";
         Self { request, outline: outline.into(), decoy: "<b:Name>Eve</b:Name><b:Loan/>" }
     }

@@ -19,6 +19,8 @@ fn a_faulty_row_is_refused_with_its_cause() {
         ("<b>{holder}</b> x", "ends with a tag"),
         ("<b>{holder}", "in pairs"),
         ("<b>{holder}</b></div>", "in pairs"),
+        ("<b>{holder}</b></a>", "in pairs"),
+        ("<tr><td>{holder}</div></td></tr>", "in pairs"),
         ("<p>{holder}<b>{any tags}</b></p>", "isn't inline"),
         ("<tr><td>{holder}<td>{any tags}", "isn't inline"),
         ("<b>{holder}</b", "isn't closed"),
@@ -72,7 +74,8 @@ fn free_text_can_neither_spell_a_field_nor_hide_a_sign() {
 #[test]
 fn a_unit_that_could_mislead_is_refused() {
     let all = |key: &str, value: serde_json::Value| {
-        let mut unit = json!({"take": "all", "most": 2, "end": {"fewer_than": 9}, "row": "<li><h3>Loan</h3>{debt}</li>"});
+        let mut unit = json!({"inside": ["<ul>"], "take": "all", "most": 2, "end": {"fewer_than": 9},
+            "row": "<li><h3>Loan</h3>{debt}</li>"});
         unit[key] = value;
         shape_of(json!({"markup": [unit]}))
     };
@@ -89,6 +92,26 @@ fn a_unit_that_could_mislead_is_refused() {
     refused(&all("end", json!({"count": "/0"})), "`flag` or `fewer_than`");
     refused(&all("inside", json!(["<ul id='{any}'>"])), "without holes");
     refused(&all("inside", json!(["<ul class='a b c d'>"])), "at most 3");
+
+    let debts = super::omissions::all;
+    let page = |units| shape_of(json!({"markup": units}));
+    refused(&page(json!([debts(json!({"row": "<p>{debt}</p>"}))])), "needs a container");
+    refused(&page(json!([debts(json!({"heading": "Loans", "row": "<p>{debt}</p>"}))])), "needs a container");
+    let headed = debts(json!({"inside": ["<main>"], "heading": "Loans", "row": "<p>{debt}</p>"}));
+    Shape::parse(&page(json!([headed, {"row": "<h3>{holder}</h3>"}]))).unwrap();
+    refused(
+        &page(json!([headed, {"inside": ["<main>"], "row": "<h3>{holder}</h3>"}])),
+        "a row's own heading",
+    );
+
+    let script = |id: &str| {
+        page(json!([{"row": format!("<script {id}>add({{json}})</script>"), "json": {"loans": ["{debt}"]},
+            "lists": {"/loans": debts(json!({}))}}]))
+    };
+    Shape::parse(&script("id='loans'")).unwrap();
+    for id in ["", "id", "id='{any}'", "id='part-{any}'"] {
+        refused(&script(id), "needs a constant `id`");
+    }
 
     let capped = |unit| shape_of(json!({"markup": [unit]})).replace("at_least", "at_most");
     refused(&capped(json!({"row": "<b>{funds}</b>"})), "`at_most` needs `take`");
@@ -108,5 +131,31 @@ fn free_tags_cannot_join_the_start_of_one_element_to_the_end_of_another() {
         ["<a><div>{any tags}</div><p>{funds}</p></a>", "<li><a>Open</a><br>{any tags}<p>{funds}</p></li>"]
     {
         Shape::parse(&row(honest)).unwrap();
+    }
+}
+
+#[test]
+fn a_caption_alone_cannot_take_a_table_from_a_list_of_all() {
+    let mut debts = super::omissions::all(json!({"columns": ["Sum"], "row": "<tr><td>{debt}</td></tr>"}));
+    let holder = json!({"caption": "Owner", "row": "<b>{holder}</b>"});
+    refused(&shape_of(json!({"markup": [debts, holder]})), "could be this table's");
+    debts["caption"] = "Loans".into();
+    super::Rig::new(json!({"markup": [debts, holder]}));
+    debts["columns"] = json!(["{any}"]);
+    refused(&shape_of(json!({"markup": [debts]})), "could pass for the titles");
+}
+
+#[test]
+fn a_spare_end_tag_cannot_close_an_ancestor_or_join_two_rows() {
+    let inside =
+        |tag| json!({"markup": [{"inside": [tag], "row": "<tr><td>Own</a></td><td>{holder}</td></tr>"}]});
+    refused(&shape_of(inside("<a>")), "names an ancestor");
+    let rig = super::Rig::new(inside("<main>"));
+    let proves = |between| rig.proves(&format!("<main>^<tr><td>Own{between}<td>A^l</td></tr></main></html>"));
+    assert!(proves("</a></td>"));
+    for between in
+        ["</td>", "</a></a></td>", "</a></td></tr><tr>", "</a><tr>", "</main></td>", "</a></td><td>"]
+    {
+        assert!(!proves(between), "{between}");
     }
 }

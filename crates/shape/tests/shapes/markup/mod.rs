@@ -1,5 +1,7 @@
 //! Shapes of HTML, XML and CSV.
 
+mod captions;
+mod containers;
 mod csv;
 mod generate;
 mod language;

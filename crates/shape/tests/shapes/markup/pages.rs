@@ -309,11 +309,14 @@ fn free_tags_are_inline_and_hide_no_cell_or_row() {
     let rng = &mut crate::support::Rng::new(0);
     for end in ["</td>", ""] {
         let row = format!("<tr><td>{{any tags}}{end}<td>{{debt}}</td></tr>");
-        let rig =
-            Rig::new(json!({"markup": [{"row": row, "take": "all", "most": 3, "end": {"fewer_than": 9},
-            "skip": [format!("<tr><td>{{any tags}}{end}<th>{{any}}</th></tr>")]}]}));
+        let rig = Rig::new(
+            json!({"markup": [{"inside": ["<main>"], "row": row, "take": "all", "most": 3, "end": {"fewer_than": 9},
+            "skip": [format!("<tr><td>{{any tags}}{end}<th>{{any}}</th></tr>")]}]}),
+        );
         let page = |cell: &str| {
-            format!("<tr><td>{cell}{end}<td>$5</td></tr><tr><td><b>Sum</b>{end}<th>5</th></tr></html>")
+            format!(
+                "<main><tr><td>{cell}{end}<td>$5</td></tr><tr><td><b>Sum</b>{end}<th>5</th></tr></main></html>"
+            )
         };
         assert_eq!(rig.accepts(&page("Car <span class=new><img src=a>Joint</span>")), "debt=500");
         assert_eq!(rig.accepts(&page("")), "debt=500");
@@ -326,10 +329,29 @@ fn free_tags_are_inline_and_hide_no_cell_or_row() {
 }
 
 #[test]
+fn a_tables_row_may_have_a_spare_inline_end_tag() {
+    let rig = Rig::new(json!({"markup": [{"row": "<tr><td><a>Holder</a></a></td><td>{holder}</td></tr>"}]}));
+    let page = |cell: &str| format!("<tr><td>{cell}</td><td>Ada</td></tr></html>");
+    assert_eq!(rig.accepts(&page("<a>Holder</a></a>")), "holder=Ada");
+    for cell in ["<a>Payee</a></a>", "<a>Holder</a>'s payee</a>", "<a>Holder</a></a>'s payee"] {
+        rig.refuses(&page(cell), "markup/0/row", Fault::Differs);
+    }
+}
+
+#[test]
 fn a_row_may_be_the_start_of_a_div() {
     let rig = Rig::new(json!({"markup": [{"row": "<div>Hello, <b>{holder}</b>"}]}));
     assert_eq!(
         rig.accepts("<div>To <b>Eve</b></div><div>Hello, <b>Ada</b>. <form></form></div></html>"),
         "holder=Ada"
     );
+}
+
+#[test]
+#[should_panic(expected = "not one JSON value")]
+fn known_issue_json_after_a_rows_number_in_a_string_can_be_read() {
+    // The App Router of Next.js sends its data like this.
+    let unit = json!({"row": "<script>self.__next_f.push({json})</script>", "json": [1, {"{json}": {"name": "{named}"}}]});
+    let page = r#"<script>self.__next_f.push([1,"5:{\"name\":\"Ada\"}\n"])</script></html>"#;
+    assert_eq!(Rig::new(json!({"markup": [unit]})).accepts(page), "named=Ada");
 }

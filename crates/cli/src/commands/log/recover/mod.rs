@@ -70,6 +70,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     }
     let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
     let mut intake = Intake::new(&log, authority.root(), intervals, status, trust);
+    let mut failures = Vec::new();
     for (path, source) in sources {
         match source {
             Source::Proof(proof) => {
@@ -82,7 +83,11 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
                 }
             }
             Source::Folder(mut folder) => {
-                while let Some(found) = folder.next().await.map_err(|error| source_failure(&path, error))? {
+                // Damage in one folder holds up neither the other sources nor the revocations.
+                while let Some(found) = folder.next().await.unwrap_or_else(|error| {
+                    failures.push(source_failure(&path, error));
+                    None
+                }) {
                     intake.tally.invalid += found.keyless;
                     intake.take(found.entries, None).await?;
                     intake.retire(&found.retired).await?;
@@ -97,7 +102,8 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
         write_published(fleet, &trust)?;
         publish(fleet).await
     };
-    tally.report(published, output)
+    failures.extend(published.err());
+    tally.report(failures, output)
 }
 
 async fn open(path: &Path, fleet: &FleetDir) -> Result<Source, Failure> {

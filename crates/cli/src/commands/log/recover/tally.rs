@@ -79,8 +79,8 @@ impl Tally {
         }
     }
 
-    /// Fails unless the log now holds every entry, and the revocations were `published`. A conflict comes before all else.
-    pub fn report(&self, published: Result<(), Failure>, output: &Output) -> Result<(), Failure> {
+    /// Fails unless the log now holds every entry, and there are no other `failures`. A conflict comes before all else.
+    pub fn report(&self, failures: Vec<Failure>, output: &Output) -> Result<(), Failure> {
         let mut done = format!(
             "Recovered {} attestations and {} commitments. The log already held {} of the entries.",
             self.recovered_attestations, self.recovered_commitments, self.already_logged
@@ -88,8 +88,7 @@ impl Tally {
         if self.has_moved_dates {
             done += &format!(" Dates of retirements have moved: give lenders the new {TRUST_FILE}.");
         }
-        let failures = [self.conflict(), published.err(), self.left_out()];
-        let mut failures = failures.into_iter().flatten();
+        let mut failures = self.conflict().into_iter().chain(failures).chain(self.left_out());
         let Some(mut failure) = failures.next() else { return output.result(self, done) };
         let others: String = failures.map(|other| format!(" Also, {}.", other.message)).collect();
         failure.message = format!("{}.{others} {done}", failure.message);

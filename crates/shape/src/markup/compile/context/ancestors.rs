@@ -4,10 +4,16 @@ use super::{Context, Event, Follower, InMark, Prefix};
 
 impl Follower<'_> {
     /// The ancestors with this name that may open here.
-    pub(super) fn children(&self, context: &Context, name: &str) -> impl Iterator<Item = usize> {
+    fn children(&self, context: &Context, name: &str) -> impl Iterator<Item = usize> {
         let parent = context.inside.map(usize::from);
         let ancestors = self.markup.ancestors.iter().enumerate();
         ancestors.filter(move |(_, it)| it.parent == parent && it.name == name).map(|(index, _)| index)
+    }
+
+    /// The ancestors with this name that may open here, or that a list of all awaits.
+    pub(super) fn watched(&self, context: &Context, name: &str) -> impl Iterator<Item = usize> {
+        let awaited = self.markup.awaited(context.inside.map(usize::from)).map(|(_, index)| index);
+        self.children(context, name).chain(awaited.filter(move |&it| self.markup.ancestors[it].name == name))
     }
 
     /// The innermost open ancestor with this name, and how many are around it.
@@ -17,13 +23,19 @@ impl Follower<'_> {
     }
 
     pub(super) fn enter(&self, context: &mut Context, name: &str, met: u32) -> Option<()> {
-        let child =
-            self.children(context, name).find(|&child| self.marks_where(|mark| mark.0 == child) & !met == 0);
+        let fits = |index: usize| {
+            self.markup.ancestors[index].name == name && self.marks_where(|mark| mark.0 == index) & !met == 0
+        };
+        let child = self.children(context, name).find(|&child| fits(child));
+        let awaited = self.markup.awaited(context.inside.map(usize::from));
         if let Some(child) = child {
             context.inside = Some(child as u8);
         } else if let Some((index, level)) = self.innermost(context, name) {
             context.depths[level] += 1;
             (usize::from(context.depths[level]) <= self.markup.ancestors[index].nesting).then_some(())?;
+        }
+        for (list, _) in awaited.filter(|&(_, it)| fits(it) && Some(it) != child) {
+            context.covered[self.open(context).count() - 1] |= 1 << list;
         }
         self.settle(context)
     }
@@ -35,6 +47,7 @@ impl Follower<'_> {
             context.depths[level] -= 1;
             return Some(());
         }
+        context.covered[level] = 0;
         let parent = self.markup.ancestors[index].parent.map(|parent| parent as u8);
         (std::mem::replace(&mut context.inside, parent) == Some(index as u8)).then_some(())
     }
@@ -59,8 +72,8 @@ impl Follower<'_> {
             (InMark::Name(prefix), _) => {
                 let attribute = prefix.whole(&self.attributes).map(|index| self.attributes[index]);
                 let name = &self.markup.ancestors[usize::from(like)].name;
-                let may_open = |index| self.children(context, name).any(|child| child == index);
-                (met, start(self.marks_where(|mark| Some(mark.1) == attribute && may_open(mark.0)) & !met))
+                let matters = |index| self.watched(context, name).any(|it| it == index);
+                (met, start(self.marks_where(|mark| Some(mark.1) == attribute && matters(mark.0)) & !met))
             }
             (InMark::Value { marks, all, len, is_spaced }, _) => {
                 let whole = || met | marks & self.marks_where(|mark| mark.2.len() == usize::from(len));

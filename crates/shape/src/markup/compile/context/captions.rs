@@ -28,6 +28,14 @@ impl Follower<'_> {
         state.caption.take_if(|caption| caption.texts.iter().all(Option::is_none));
     }
 
+    /// Starts the title that is a table's `<caption>`. It stays empty if a cell comes first.
+    pub(super) fn start_titles(&self, state: &mut Outside) {
+        if let Some(titles @ Caption { cells: 0, .. }) = state.caption {
+            state.caption = self.next_cell(titles);
+            self.read_caption(state, |text, at| text.spaced(at));
+        }
+    }
+
     pub(super) fn next_cell(&self, mut caption: Caption) -> Option<Caption> {
         let started = usize::from(caption.cells);
         for (at, cells) in caption.texts.iter_mut().zip(&self.tables) {

@@ -21,6 +21,8 @@ pub struct Context {
     inside: Option<u8>,
     /// For each open named ancestor, the outermost first, the open elements with its name that it counts.
     depths: [u8; MAX_ANCESTORS],
+    /// For each open named ancestor, a bit for each list of all whose own ancestor it has kept from opening.
+    covered: [u8; MAX_ANCESTORS],
     /// A bit for each of the shape's headings that the last heading fits.
     headings: u8,
     /// A bit for each of the shape's tables whose titles the open table has.
@@ -55,7 +57,10 @@ impl Outside {
 enum InTag {
     No,
     /// An end tag's name starts with `/`.
-    Name(Prefix),
+    Name {
+        prefix: Prefix,
+        is_end: bool,
+    },
     /// In a tag of which nothing more matters.
     Passed,
     /// In a start tag that has the name of this ancestor, with a bit for each mark that it has had.
@@ -95,9 +100,10 @@ enum Role {
     HeadingEnd,
     Table,
     TableEnd,
+    Caption,
     Cell,
     RowEdge,
-    /// Raw text that a caption may not have, since each space in that would need its states.
+    /// See [`Markup::spoils_caption`].
     Script,
 }
 
@@ -128,10 +134,16 @@ impl<'a> Follower<'a> {
             elements.extend(["table", "tr"]);
             tags.extend(["th", "td", "tbody", "/thead"].map(String::from));
         }
+        if markup.has_captions {
+            tags.push("caption".to_owned());
+        }
         if markup.dialect == Dialect::Html {
             tags.extend(["script", "textarea"].map(String::from));
         }
         tags.extend(elements.iter().flat_map(|name| [name.to_string(), format!("/{name}")]));
+        if markup.takes_all() {
+            tags.extend(markup.dialect.row_groups().iter().map(|name| name.to_string()));
+        }
         for unit in &markup.units {
             tags.extend(unit.rows().filter(|_| unit.takes_all).map(|row| row.name().to_owned()));
             tags.extend(unit.rows().flat_map(|row| row.closers).map(|name| name.to_string()));
@@ -152,6 +164,9 @@ impl<'a> Follower<'a> {
 
     pub fn split(&self, state: &Outside, kinds: &mut Kinds) {
         state.lexer.split(kinds);
+        if self.list_of_all(&state.context).is_some() {
+            kinds.split(SPACES);
+        }
         if let (Some(caption @ Caption { cells: 1.., .. }), Some(late)) =
             (state.caption, state.lexer.before_text())
         {
@@ -163,7 +178,7 @@ impl<'a> Follower<'a> {
         match (state.tag, state.lexer) {
             (_, Lexer::Open) => split_letters(kinds, start.next(&self.tags)),
             (_, Lexer::EndOpen) => split_letters(kinds, start.step(&self.tags, b'/').next(&self.tags)),
-            (InTag::Name(prefix), _) => split_letters(kinds, prefix.next(&self.tags)),
+            (InTag::Name { prefix, .. }, _) => split_letters(kinds, prefix.next(&self.tags)),
             (InTag::Ancestor { at, .. }, _) => match at {
                 InMark::Name(prefix) => split_letters(kinds, prefix.next(&self.attributes)),
                 _ if state.lexer.is_after_attribute() => split_letters(kinds, start.next(&self.attributes)),
@@ -191,6 +206,11 @@ impl<'a> Follower<'a> {
             && unit.inside.is_none_or(|index| self.open(context).any(|it| it == index))
             && (unit.takes_all
                 || unit.inside == self.open(context).next() && unit.table.is_some() == (context.tables != 0))
+    }
+
+    /// The unit that takes all rows here.
+    pub fn list_of_all(&self, context: &Context) -> Option<&'a Unit> {
+        self.markup.units.iter().find(|unit| unit.takes_all && self.holds(context, unit))
     }
 
     /// A bit for each of the shape's tables that some unit has under one of these headings, or under none.
@@ -223,8 +243,9 @@ impl<'a> Follower<'a> {
     ) -> Option<(Outside, Option<Named<'_>>)> {
         let mut named: Option<Named> = None;
         state.lexer = state.lexer.step(self.markup.dialect, byte, &mut |event| match (state.tag, event) {
-            (InTag::Name(prefix), Event::TagNamed) => {
-                let name = prefix.whole(&self.tags).map_or("", |index| &self.tags[index]);
+            (InTag::Name { prefix, is_end }, Event::TagNamed) => {
+                let unknown = if is_end { "/" } else { "" };
+                let name = prefix.whole(&self.tags).map_or(unknown, |index| &self.tags[index]);
                 state.tag = InTag::Passed;
                 let role = self.role(name);
                 if role == Role::RowEdge {
@@ -250,9 +271,10 @@ impl<'a> Follower<'a> {
             [b'/', b'h', b'1'..=b'6'] => Role::HeadingEnd,
             b"table" if has_tables => Role::Table,
             b"/table" if has_tables => Role::TableEnd,
+            b"caption" if self.markup.has_captions => Role::Caption,
             b"th" | b"td" => Role::Cell,
             b"tr" | b"/tr" | b"tbody" | b"/thead" => Role::RowEdge,
-            b"script" | b"textarea" if self.markup.dialect == Dialect::Html => Role::Script,
+            _ if self.markup.spoils_caption(name) => Role::Script,
             _ => Role::None,
         }
     }
@@ -261,16 +283,17 @@ impl<'a> Follower<'a> {
         match (state.tag, event) {
             (InTag::No, Event::Open { is_end }) => {
                 self.read_caption(state, |text, at| text.spaced(at));
-                let prefix = Prefix::default();
-                state.tag = InTag::Name(if is_end { prefix.step(&self.tags, b'/') } else { prefix });
+                let start = Prefix::default();
+                let prefix = if is_end { start.step(&self.tags, b'/') } else { start };
+                state.tag = InTag::Name { prefix, is_end };
             }
             (InTag::No, Event::RawEnd) => state.tag = InTag::Passed,
             (InTag::No, Event::Raw(_)) => {}
             (InTag::No, _) => {
                 self.read_caption(state, |text, at| text.step(at, event, &mut { Effect::NONE }))
             }
-            (InTag::Name(prefix), Event::Name(byte)) => {
-                state.tag = InTag::Name(prefix.step(&self.tags, byte))
+            (InTag::Name { prefix, is_end }, Event::Name(byte)) => {
+                state.tag = InTag::Name { prefix: prefix.step(&self.tags, byte), is_end }
             }
             (InTag::Ancestor { like, met, .. }, Event::Close { is_empty }) => {
                 state.tag = InTag::No;
@@ -291,6 +314,9 @@ impl<'a> Follower<'a> {
     }
 
     fn named(&self, state: &mut Outside, name: &str, role: Role) -> Option<()> {
+        if self.markup.has_captions && matches!(role, Role::Caption | Role::Cell) {
+            self.start_titles(state);
+        }
         let context = &mut state.context;
         match (role, &mut state.caption) {
             (Role::Heading, caption) => {
@@ -325,7 +351,7 @@ impl<'a> Follower<'a> {
         if let Some(name) = name.strip_prefix('/') {
             self.leave(context, name)?;
         } else if let Some(like) = self.markup.ancestors.iter().position(|it| it.name == name) {
-            if self.markup.dialect == Dialect::Html && self.children(context, name).next().is_none() {
+            if self.markup.dialect == Dialect::Html && self.watched(context, name).next().is_none() {
                 return self.enter(context, name, 0);
             }
             state.tag = InTag::Ancestor { like: like as u8, met: 0, at: InMark::Name(Prefix::default()) };
@@ -335,8 +361,20 @@ impl<'a> Follower<'a> {
     }
 
     /// Notes the list of all rows that stands here. Two can't, or a row could be left out of either.
+    /// Nor may one stand where another unit's ancestor or table keeps it from being seen.
     fn settle(&self, context: &mut Context) -> Option<()> {
         let units = self.markup.units.iter().enumerate();
+        let is_covered = |(index, unit): (usize, &Unit)| {
+            unit.takes_all
+                && !self.holds(context, unit)
+                && unit.heading.is_none_or(|it| context.headings >> it & 1 == 1)
+                && unit.table.is_none_or(|it| context.tables >> it & 1 == 1 || context.is_nested)
+                && (unit.inside.is_none_or(|it| self.open(context).any(|open| open == it))
+                    || context.covered.iter().any(|lists| lists >> index & 1 == 1))
+        };
+        if units.clone().any(is_covered) {
+            return None;
+        }
         let here = units.filter(|(_, unit)| unit.takes_all && self.holds(context, unit));
         let here: u8 = here.map(|(index, _)| 1 << index).sum();
         context.seen |= here;
@@ -347,7 +385,7 @@ impl<'a> Follower<'a> {
 /// A tag whose name a step has ended.
 #[derive(Clone, Copy)]
 pub struct Named<'a> {
-    /// Empty if the tag doesn't matter.
+    /// Empty, but for an end tag's `/`, if the shape doesn't know it.
     pub name: &'a str,
     pub is_stopped: bool,
 }

@@ -1,0 +1,117 @@
+//! Proofs that are known to be lost or late. Each test fails on its last line.
+
+use std::{sync::mpsc, thread, time::Duration};
+
+use blindnotary_client::Budget;
+use serde_json::json;
+use testbed::clock;
+
+use crate::{
+    flow::site::Site,
+    library::balance,
+    rig::{PATIENCE, Stage, until},
+};
+
+#[test]
+#[should_panic(expected = "--show-credential X-App")]
+fn known_issue_a_post_whose_page_repeats_a_long_header_gives_no_proof() {
+    let stage = Stage::simulated(1, &[]);
+    let site = Site::start(&stage);
+    site.serve(|_| Some((200, r#"["online-banking-web"]"#.into())));
+    let prove = |header| stage.prove_url(&site.url("/me"), &["-d", "a=1", "-H", header], "");
+    assert_eq!(prove("X-App: mobile-client-four").code, 0);
+    prove("X-App: online-banking-web").ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it still waits, though the page is whole")]
+async fn known_issue_a_post_waits_at_a_server_that_stays_open_and_drops_the_marker() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --ignore-close --pipelined drop");
+    let (request, options) = (stage.request().body("a=1"), balance());
+    let (client, steps) = stage.client_of_any_port(&request);
+    let silence = async {
+        until("the page", async || steps.lock().unwrap().contains(&"receiving")).await;
+        clock::sleep(Duration::from_secs(3)).await;
+        assert_eq!(steps.lock().unwrap().last(), Some(&"receiving"));
+    };
+    tokio::select! {
+        proved = client.prove(&request, &options) => drop(proved.unwrap()),
+        () = silence => panic!("it still waits, though the page is whole"),
+    }
+}
+
+#[test]
+#[should_panic(expected = "its response was taken to have ended")]
+fn known_issue_a_post_is_lost_if_its_page_pauses_after_two_bytes_that_pass_for_close_notify() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
+    stage.assert_proves("/api/accounts?end=fin", &[]);
+    let page = stage.bank.exchanges().remove(0);
+    let before_pause = page.response_len - page.body.len().div_ceil(2);
+    stage
+        .prove(&format!("/api/accounts?end=fin&pause_ms=5000&record={}", before_pause - 2), &["-d", "a=1"])
+        .ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the download began again after the login")]
+async fn known_issue_a_login_far_above_its_usual_length_needs_a_second_download() {
+    let stage = Stage::simulated(1, &[]);
+    let template = stage.write_changed_template(|template| {
+        template["requests"][0]["headers"]["Cookie"] = "sso={{sso}}".into();
+        template["holes"]["sso"] = json!({"usual_length": 64});
+        template["holes"]["token"] = json!({"usual_length": 256});
+    });
+    let downloads_again = async |length: usize| {
+        let (client, steps) = stage.watched_client();
+        let login = async {
+            until("a session", async || steps.lock().unwrap().contains(&"prepared")).await;
+            steps.lock().unwrap().clear();
+            let mut values = stage.values();
+            values.set("sso", &"a".repeat(length));
+            Ok(values.into())
+        };
+        client.prove_template(&template, login, &crate::template::options()).await.unwrap();
+        steps.lock().unwrap().contains(&"preparing")
+    };
+    assert!(!downloads_again(100).await);
+    assert!(!downloads_again(2000).await, "the download began again after the login");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the server had been kept waiting")]
+async fn known_issue_a_third_of_a_megabit_is_too_slow_for_the_handshake() {
+    let stage = Stage::new(1, &[]);
+    let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "", |_| {});
+    let prepared = client.prepare(2500).await.unwrap();
+    puppet.change(|world| world.byte_time = Duration::from_micros(24));
+    let request = stage.request().header("X-Padding", "x".repeat(2000)).unwrap().budget(Budget::resume(2));
+    puppet.show(client.prove_prepared(prepared, &request, &balance())).finish().await.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the issuance log gave no receipt")]
+fn known_issue_a_post_is_lost_if_its_notary_hears_nothing_from_the_log_for_twelve_seconds() {
+    const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
+    let stage = Stage::simulated(1, &[]);
+    let site = Site::start(&stage);
+    let prove_with_silence = |seconds| {
+        let ((arrive, arrived), (answer, may_answer)) = (mpsc::channel(), mpsc::channel());
+        site.serve(move |_| {
+            arrive.send(()).unwrap();
+            may_answer.recv().ok()
+        });
+        thread::scope(|scope| {
+            let proving = scope.spawn(|| stage.prove_url(&site.url("/me"), &["-d", "a=1"], ""));
+            arrived.recv_timeout(PATIENCE).unwrap();
+            stage.cluster.pause_together(&REPLICAS).unwrap();
+            answer.send((200, "[]".to_owned())).unwrap();
+            tokio::runtime::Runtime::new().unwrap().block_on(clock::sleep(Duration::from_secs(seconds)));
+            REPLICAS.iter().for_each(|replica| stage.cluster.resume(replica).unwrap());
+            proving.join().unwrap()
+        })
+    };
+    assert_eq!(prove_with_silence(2).code, 0);
+    prove_with_silence(12).ok();
+}

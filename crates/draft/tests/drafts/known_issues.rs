@@ -1,0 +1,22 @@
+//! Honest customers whom a draft is known to refuse.
+
+use crate::{HTML, draft};
+
+const FUNDS: &str = "amount funds=$6,000.50; set funds.at_least=5000";
+
+#[test]
+#[should_panic(expected = "class='end sum px bold'")]
+fn known_issue_four_held_classes_are_refused_in_another_order() {
+    let of = |classes: &str, sum: &str| format!("<table><tr><td class='{classes}'>{sum}</td></tr></table>");
+    let pages = [&*of("sum end px bold", "$6,000.50"), &of("sum end px bold", "$1.25")];
+    draft(HTML, &pages, &format!("{FUNDS}; hold funds.classes"))
+        .judge(&[&of("sum end px bold", "$5,000"), &of("end sum px bold", "$5,000")], &[]);
+}
+
+#[test]
+#[should_panic(expected = "Good evening, Cy")]
+fn known_issue_a_draft_from_the_morning_refuses_the_evenings_greeting() {
+    let of = |time: &str, name: &str| format!("<p class=hi>Good {time}, {name}!</p>");
+    draft(HTML, &[&of("morning", "Ann Lee"), &of("morning", "Bob")], "name holder=Ann Lee; free rest")
+        .judge(&[&of("morning", "Cy"), &of("evening", "Cy")], &[]);
+}

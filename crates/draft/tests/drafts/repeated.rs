@@ -1,0 +1,108 @@
+//! Drafts from pages that have a value in several places.
+
+use serde_json::{Value, json};
+
+use crate::{HTML, JSON, draft};
+
+/// A list in which each row names the customer.
+fn list(name: &str, rows: &[(&str, &str, u32)]) -> String {
+    let customer = json!({"id": name.to_uppercase(), "name": name});
+    let rows = rows
+        .iter()
+        .map(|(kind, day, sum)| json!({"kind": kind, "day": day, "sum": sum, "customer": customer}));
+    Value::from_iter(rows).to_string()
+}
+
+const FEE: (&str, &str, u32) = ("FEE", "2026-10-23", 7);
+const FIRST: (&str, &str, u32) = ("SALARY", "2026-10-23", 5000);
+const SECOND: (&str, &str, u32) = ("SALARY", "2026-11-23", 5000);
+
+#[test]
+fn a_name_in_every_row_is_taken_from_the_row_of_the_amount() {
+    let said =
+        "name holder=Ann; amount pay=5000; set pay.like=1234; set pay.at_least=5000; hold kind; free rest";
+    draft(JSON, &[&list("Ann", &[FEE, FIRST]), &list("Bob", &[FIRST, FEE])], said).judge(
+        &[&list("Eve", &[SECOND]), &list("Eve", &[FEE, FEE, FIRST])],
+        &[&list("Eve", &[FEE, ("GIFT", "2026-10-23", 9000)])],
+    );
+}
+
+#[test]
+fn values_that_each_stand_in_several_rows_mean_the_row_that_has_them_all() {
+    let said = "name holder=Ann; id owner=ANN; link owner; set owner.pattern=[A-Z]{3}; date day=2026-10-23; \
+                word kind=SALARY; amount pay=5000; set pay.like=1234; set day.from=2026-10-01; \
+                set pay.sum_at_least=9000; free rest";
+    draft(JSON, &[&list("Ann", &[FEE, SECOND, FIRST]), &list("Bob", &[FIRST, FEE])], said).judge(
+        &[&list("Eve", &[FIRST, SECOND])],
+        &[&list("Eve", &[FIRST, FIRST]), &list("Eve", &[FEE, FIRST])],
+    );
+}
+
+/// A customer writes the memo, so it must never be taken for the bank's code without a question.
+#[test]
+fn a_memo_that_spells_another_cell_is_told_from_that_cell() {
+    for (outer, row, cell, more) in [("table", "tr", "td", ""), ("ul", "li", "div", "; set pay.row=2")] {
+        let page = |memo: &str, kind: &str, sum: &str| {
+            let cells = [memo, kind, sum].map(|it| format!("<{cell}><span>{it}</span></{cell}>")).concat();
+            format!("<html><{outer}><{row}>{cells}</{row}></{outer}></html>")
+        };
+        let [ann, bob] = &[page("SALARY", "SALARY", "6000.50"), page("May", "SALARY", "70.00")];
+        let said = format!("word kind=SALARY; amount pay=6000.50; set pay.at_least=5000; free rest{more}");
+        assert_eq!(draft(HTML, &[ann, bob], &said).asked(), ["kind.where"]);
+        draft(HTML, &[ann, bob], &format!("{said}; set kind.where=2"))
+            .judge(&[&page("June", "SALARY", "9000.00")], &[&page("SALARY", "TRANSFER", "9000.00")]);
+    }
+}
+
+/// Each page has `{a}`, which must not count, and then the field `it` at `{b}`. The author's sample has both equal.
+#[track_caller]
+fn assert_asks_which(content_type: &str, layout: &str, [good, bad]: [&str; 2], said: &str, answer: u8) {
+    let page = |a, b| layout.replace("{a}", a).replace("{b}", b);
+    let pages = [&*page(good, good), &page(bad, good)];
+    let said = format!("{said}; free rest");
+    assert_eq!(draft(content_type, &pages, &said).asked(), ["it.where"]);
+    draft(content_type, &pages, &format!("{said}; set it.where={answer}")).judge(&pages, &[&page(good, bad)]);
+}
+
+const CODES: [&str; 2] = ["SALARY", "GIFT"];
+const CODE: &str = "word it=SALARY; amount pay=6000.50; set pay.at_least=5000";
+const SUMS: [&str; 2] = ["6000.50", "7.25"];
+const SUM: &str = "amount it=6000.50; set it.at_least=5000";
+
+#[test]
+fn equal_items_of_an_array_are_asked_about() {
+    assert_asks_which(JSON, r#"["{a}","{b}",6000.50]"#, CODES, CODE, 2);
+    assert_asks_which(JSON, r#"[{"v":"{a}","f":0},{"v":"{b}","f":0},{"v":6000.50}]"#, CODES, CODE, 2);
+    assert_asks_which(JSON, "[{a},{b}]", SUMS, &format!("{SUM}; set it.list1=1"), 2);
+}
+
+#[test]
+fn equal_amounts_in_inner_objects_of_two_rows_are_asked_about() {
+    let layout = r#"[{"type":"limit","sum":{"value":{a}}},{"type":"booked","sum":{"value":{b}}}]"#;
+    assert_asks_which(JSON, layout, SUMS, &format!("{SUM}; hold type"), 2);
+}
+
+#[test]
+fn equal_values_in_one_text_are_asked_about() {
+    assert_asks_which(HTML, "<p>Limit: {a}, balance: {b}</p>", SUMS, &format!("{SUM}; hold it.text1"), 2);
+    let said = format!("{SUM}; hold column2");
+    assert_asks_which("text/csv", "Id;Sums\n1;Limit: {a} balance: {b}\n", SUMS, &said, 2);
+}
+
+#[test]
+fn equal_rows_under_two_headings_are_asked_about() {
+    let layout = "<h2>Loans</h2><table><tr><td>{a}</table><h2>Savings</h2><table><tr><td>{b}</table>";
+    assert_asks_which(HTML, layout, SUMS, &format!("{SUM}; hold it.heading"), 2);
+}
+
+#[test]
+fn a_memo_that_is_nearer_than_the_code_is_asked_about() {
+    let layout = "<li><p><b class=memo>{a}</b><i>6000.50</i></p><p><b class=code>{b}</b></p></li>";
+    assert_asks_which(HTML, layout, CODES, &format!("{CODE}; set pay.row=2"), 1);
+}
+
+#[test]
+fn a_memo_does_not_hide_a_code_in_an_attribute() {
+    let layout = "<table><tr data-code={b}><td>{a}</td><td>6000.50</td></tr></table>";
+    assert_asks_which(HTML, layout, CODES, CODE, 2);
+}
