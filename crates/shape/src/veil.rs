@@ -1,7 +1,8 @@
 //! Reading pages that repeat the borrower's secrets, so that a shape can't guess at those.
 //!
 //! Under a veil, no constant, key, word or test is compared with a secret's bytes. Only a free part, a cursor or a
-//! hidden id may cover them. Each format's interpreter asks here before it compares anything with a page's text.
+//! hidden id may cover them, and only a free part may cover a piece of one.
+//! Each format's interpreter asks here before it compares anything with a page's text.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -69,10 +70,17 @@ impl Veil {
         self.within(range).map_or(Ok(()), |part| Err(part.fault(true)))
     }
 
+    /// Fails if `range` cuts a secret. A piece is short enough to guess, and wouldn't be veiled in a page that echoed it.
+    pub fn check_whole(&self, range: Range<usize>) -> Result<(), Fault> {
+        let is_cut = |edge: usize| self.within(edge..edge + 1).filter(|part| part.range.start < edge);
+        is_cut(range.start).or(is_cut(range.end)).map_or(Ok(()), |part| Err(part.fault(false)))
+    }
+
     /// [`Field::read`] for a `spelling` that starts at the offset `at`.
     pub fn read(&self, field: &Field, at: usize, spelling: &str, escapes: Escapes) -> Result<Found, Fault> {
         let Some(part) = self.within(at..at + spelling.len()) else { return field.read(spelling, escapes) };
         if field.may_cover_secret() {
+            self.check_whole(at..at + spelling.len())?;
             return field.read(spelling, escapes).map(|found| Found { has_secret: true, ..found });
         }
         // The pages can all be fetched and kept, in case the borrower says that it is no secret.

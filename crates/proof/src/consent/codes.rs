@@ -42,20 +42,6 @@ pub(crate) fn is_plain(text: &str) -> bool {
     !has_code(text) && pieces(text).iter().all(|piece| piece.len() < CODE_LEN) && is_mostly_words(text)
 }
 
-/// Whether `text` is a URL or a path, and no Base64 that starts with a slash.
-pub(crate) fn is_address(text: &str) -> bool {
-    let path = text.strip_prefix("https:/").unwrap_or(text);
-    path.starts_with('/') && path.split('/').all(|segment| is_mostly_words(segment) || has_code(segment))
-}
-
-/// The segments, names and values of an `address`. A slash divides only a path, since a value may be in Base64.
-pub(crate) fn parts_of_address(address: &str) -> impl Iterator<Item = &str> {
-    address.split(['?', '#', '&', ';', '=']).flat_map(|part| {
-        let is_path = is_address(part);
-        part.split(move |it| is_path && it == '/')
-    })
-}
-
 fn is_mostly_words(text: &str) -> bool {
     let pieces = Vec::from_iter(pieces(text).into_iter().map(|piece| &text[piece]));
     pieces.is_empty() || !is_mostly_unexplained(&pieces)

@@ -13,6 +13,7 @@ use blindnotary_template::shape::{Secrets, Veiled};
 use zeroize::Zeroizing;
 
 use super::{
+    cover::Cover,
     search::{Search, squeezed},
     sent::{Sent, refusal, search_for},
 };
@@ -24,17 +25,20 @@ type Searched = (Zeroizing<Vec<u8>>, bool, Vec<Veiled>);
 #[derive(Default)]
 pub(crate) struct Locator {
     secrets: Vec<Sent>,
-    template: String,
-    /// With the secrets that are only the template's own words. There is none for more than can be searched for.
-    search: OnceLock<Option<(Search, BTreeSet<usize>)>>,
+    /// The words of the template, in small letters. A word has at most one digit, so that no PIN is one.
+    words: BTreeSet<Vec<u8>>,
+    /// There is none for more than can be searched for.
+    search: OnceLock<Option<Search>>,
     /// A page is read many times.
     searched: Mutex<Vec<Searched>>,
 }
 
 impl Locator {
     /// For pages that are read by the `template` with this text.
-    pub fn new(secrets: Vec<Sent>, template: String) -> Self {
-        Self { secrets, template, search: OnceLock::new(), searched: Mutex::default() }
+    pub fn new(secrets: Vec<Sent>, template: &str) -> Self {
+        let words = words(template.as_bytes(), 0..template.len()).map(|word| &template.as_bytes()[word]);
+        let words = words.filter(|word| word.iter().filter(|it| it.is_ascii_digit()).count() <= 1);
+        Self { secrets, words: words.map(<[u8]>::to_ascii_lowercase).collect(), ..Self::default() }
     }
 
     /// The error for a proof that would show, or else test, the secret with this number.
@@ -42,24 +46,16 @@ impl Locator {
         refusal(&[(&self.secrets[secret], if is_shown { "show" } else { "test" })])
     }
 
-    fn prepare(&self) -> Option<(Search, BTreeSet<usize>)> {
-        let search = search_for(&Vec::from_iter(&self.secrets)).ok()?;
-        // A cookie such as `tab=accounts-overview` mustn't keep a template from the key `accountsOverview`.
-        let mut known = search.find(self.template.as_bytes());
-        known.retain(|&secret| self.secrets[secret].may_be_words());
-        Some((search, known))
-    }
-
     fn search(&self, text: &[u8], is_head: bool) -> Vec<Veiled> {
-        let Some((search, known)) = self.search.get_or_init(|| self.prepare()) else {
+        let Some(search) = self.search.get_or_init(|| search_for(&Vec::from_iter(&self.secrets)).ok()) else {
             return vec![Veiled { range: 0..text.len(), secret: 0 }];
         };
         let mut found = search.locate(text);
-        found.retain(|Veiled { range, secret }| {
-            !known.contains(secret)
-                && (!is_head || self.secrets[*secret].counts_in_head())
-                && (is_one_text(&text[range.clone()]) || self.secrets[*secret].has_own_marks())
-        });
+        found.retain(|it| !is_head || self.secrets[it.secret].counts_in_head());
+        found.retain(|it| is_one_text(&text[it.range.clone()]) || self.secrets[it.secret].may_be_cut());
+        let (found, in_words): (Vec<_>, Vec<_>) =
+            found.into_iter().partition(|it| self.secrets[it.secret].cover == Cover::All);
+        let in_words = in_words.into_iter().flat_map(|it| self.unspelled_words(text, it));
         let is_exact = |it: &Veiled| self.secrets[it.secret].is_all_of(&squeezed(&text[it.range.clone()]));
         let (exact, mut others): (Vec<_>, Vec<_>) = found.into_iter().partition(is_exact);
         let exact = merged(exact);
@@ -68,7 +64,21 @@ impl Locator {
             around.is_none_or(|it| other.range.start < it.range.start)
         });
         let others = merged(others).into_iter().map(|it| Veiled { range: whole_word(text, it.range), ..it });
-        merged(exact.into_iter().chain(others).collect())
+        merged(exact.into_iter().chain(others).chain(in_words).collect())
+    }
+
+    /// The words of a `part` that the template doesn't have. So a cookie such as `page=/accounts/12345678` doesn't keep
+    /// a template from the link `/accounts/{id}`, and still no letter of it can be guessed by itself.
+    fn unspelled_words(&self, text: &[u8], Veiled { range, secret }: Veiled) -> Vec<Veiled> {
+        let range = whole_word(text, range);
+        // An escape makes a word of a single letter.
+        let is_escape = |pair: &[u8]| matches!(pair, [b'%', _] | b"&#" | br"\u" | br"\x");
+        if text[range.clone()].windows(2).any(is_escape) {
+            return vec![Veiled { range, secret }];
+        }
+        let unspelled =
+            words(text, range).filter(|it| !self.words.contains(&text[it.clone()].to_ascii_lowercase()));
+        unspelled.map(|range| Veiled { range, secret }).collect()
     }
 }
 
@@ -84,12 +94,21 @@ impl Secrets for Locator {
     }
 }
 
-/// Whether `bytes` lie in one string of JSON or one text of markup. A cookie that holds some JSON has the letters of
-/// a page's keys and values, and doesn't make those secret.
+/// Whether `bytes` lie in one string of JSON or one text of markup.
 fn is_one_text(bytes: &[u8]) -> bool {
     // A comment ends no text.
     let has_tag = bytes.windows(2).any(|pair| pair[0] == b'<' && pair[1] != b'!') && bytes.contains(&b'>');
     !has_tag && bytes.windows(2).all(|pair| pair[1] != b'"' || pair[0] == b'\\')
+}
+
+/// Each run of letters and digits in that `range` of `text`.
+fn words(text: &[u8], range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let runs = text[range.clone()].split(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric());
+    let runs = runs.scan(range.start, |next, run| {
+        let start = std::mem::replace(next, *next + run.len() + 1);
+        Some(start..start + run.len())
+    });
+    runs.filter(|run| !run.is_empty())
 }
 
 /// `range` with the letters and digits that touch it. Those beside a piece, or beside Base64, may be the secret's too.

@@ -4,6 +4,8 @@
 //! is a [`ConsentItem`], and there is no proof until they have agreed to each. Only a prover makes this check.
 
 pub(crate) mod codes;
+mod cover;
+pub(crate) mod files;
 pub(crate) mod locate;
 mod multipart;
 pub(crate) mod packed;

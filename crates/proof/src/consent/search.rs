@@ -89,7 +89,8 @@ impl Search {
 
     /// Decoding the text, rather than escaping the needle, covers every choice that an encoder has.
     fn locate_under(&self, text: &[u8], layers: u8) -> Vec<Veiled> {
-        const DECODERS: [(u8, Decoder); 3] = [
+        const DECODERS: [(u8, Decoder); 4] = [
+            (b'<', without_tags),
             (b'%', |text| percent_decode(text).into()),
             (b'\\', unescape_script),
             (b'&', |text| htmlize::unescape_bytes_in(text, htmlize::Context::General)),
@@ -252,6 +253,18 @@ fn encodings(secret: &[u8]) -> impl Iterator<Item = Secret> {
         all.as_bytes().get(own).unwrap_or_default().to_vec()
     });
     in_base64.chain([hex::encode(secret).into_bytes()]).map(Zeroizing::new)
+}
+
+/// `text` with a space for each tag, since tags may cut a secret into pieces.
+fn without_tags(text: &[u8]) -> Cow<'_, [u8]> {
+    let mut parts = text.split(|&byte| byte == b'<');
+    let mut plain = parts.next().unwrap_or_default().to_vec();
+    for part in parts {
+        let end = memchr::memchr(b'>', part);
+        plain.push(if end.is_some() { b' ' } else { b'<' });
+        plain.extend(&part[end.map_or(0, |end| end + 1)..]);
+    }
+    plain.into()
 }
 
 /// Undoes the escapes of JSON and JavaScript strings, in text that need be neither. A line break or a tab becomes a

@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 use super::{
     ConsentItem, ConsentKind,
     codes::{self, CODE_LEN},
+    cover::{Cover, Likeness, is_random},
     locate::Locator,
     packed,
     search::{Search, squeezed},
@@ -37,19 +38,19 @@ const IN_BODY: &str = "request body's field";
 #[derive(Clone, Default)]
 pub(crate) struct SentValues(Vec<Sent>);
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Sent {
     /// What kind of thing has this name, in words.
     what: &'static str,
     name: String,
     value: Zeroizing<Vec<u8>>,
     is_secret: bool,
-    /// Whether a template is kept from reading it in a page. Only a secret is.
-    is_veiled: bool,
+    /// What a shape can't read of it in a page.
+    pub(super) cover: Cover,
+    /// That of the whole value, if the borrower may log in with it.
+    likeness: Option<Likeness>,
     /// Whether it is only a piece of a value.
     is_piece: bool,
-    /// Whether it is a code, or a piece of one.
-    is_code: bool,
     /// Whether it is a template's link, which a page may well have in an attribute that a selector tests.
     pub may_be_tested: bool,
     /// Whether it fills a hole that a page's field may give.
@@ -111,6 +112,16 @@ impl SentValues {
         }
     }
 
+    /// Adds all that `template` would send of the borrower's `values`.
+    pub fn add_login(&mut self, template: &Template, values: &Values) {
+        for hole in template.holes().iter().filter(|hole| !is_cursor(template, &hole.name)) {
+            values.get(&hole.name).inspect(|value| self.add_hole(template, &hole.name, value.as_bytes()));
+        }
+        for (name, value) in template.requests().iter().flat_map(|request| request.optional_cookies(values)) {
+            self.add_sent_cookie(name, value.as_bytes());
+        }
+    }
+
     /// Adds one value of a hole. That a template shows a cookie, a header or a code of the borrower's own doesn't make
     /// it safe to show.
     pub fn add_hole(&mut self, template: &Template, name: &str, value: &[u8]) {
@@ -134,9 +145,17 @@ impl SentValues {
             _ => matches!(place, Place::Cookie(_)),
         };
         if is_login && !hole.is_declared_secret() && places.iter().all(is_set_by_browser) {
-            self.unveil_plain(start, HOLE, name, value);
+            self.cover_setting(start, HOLE, name, value);
         }
+        let text = decoded(value);
+        let may_log_in = places.iter().any(|place| match place {
+            Place::Cookie(_) => true,
+            Place::Header(_) => !is_set_by_browser(place),
+            _ => !is_given && is_random(&text),
+        });
+        let likeness = Likeness::of(&text, is_given).filter(|_| may_log_in);
         for sent in &mut self.0[start..] {
+            sent.likeness = likeness;
             sent.may_be_tested = is_link && !is_login;
             sent.may_be_of_page = is_given && !is_login;
         }
@@ -154,38 +173,58 @@ impl SentValues {
     }
 
     /// What finds the borrower's secrets in the pages of `template`, but for those that they have named.
-    /// `is_volunteered` says whether a page has a hole's value though its own request lacks that hole. A template
-    /// could read such a value without ever sending it, so no veil would guard it.
+    /// `is_volunteered` says whether a page has a value though its own request lacks all the holes that hold it. A
+    /// template could read such a value without ever sending it, so no veil would guard it.
     pub fn locator(
         &self,
         template: &Template,
         no_secrets: &[String],
-        is_volunteered: impl Fn(&str, &[u8]) -> bool,
+        is_volunteered: impl Fn(&[&str], &[u8]) -> bool,
     ) -> Locator {
-        let mut secrets = self.kept(no_secrets);
         // A hole's whole value comes before its parts.
         let mut names = BTreeSet::new();
         let wholes = self.0.iter().filter(|sent| sent.may_be_of_page && names.insert(&sent.name));
         let is_borrowers = |sent: &&Sent| {
-            codes::has_code(&percent_decode(&sent.value).decode_utf8_lossy())
-                && !is_volunteered(&sent.name, &sent.value)
+            let holders = self.0.iter().filter(|it| it.what == HOLE && it.value == sent.value);
+            codes::has_code(&decoded(&sent.value))
+                && !is_volunteered(&Vec::from_iter(holders.map(|it| it.name.as_str())), &sent.value)
         };
         let own = BTreeSet::from_iter(wholes.filter(is_borrowers).map(|sent| &sent.name));
-        secrets.retain(|sent| sent.is_veiled && (!sent.may_be_of_page || own.contains(&sent.name)));
-        Locator::new(secrets.into_iter().cloned().collect(), template.to_json())
+        let mut secrets = self.for_shape(no_secrets);
+        secrets.retain(|sent| sent.is_secret && (!sent.may_be_of_page || own.contains(&sent.name)));
+        Locator::new(secrets, &template.to_json())
+    }
+
+    /// The values that are [kept](Self::kept), as a shape must treat them. A secret is then whatever has a cover.
+    fn for_shape(&self, no_secrets: &[String]) -> Vec<Sent> {
+        let login = self.0.iter().filter_map(|sent| sent.likeness).max();
+        let mut values = Vec::new();
+        for sent in self.kept(no_secrets) {
+            let cover = if login.is_some() && sent.likeness == login { Cover::All } else { sent.cover };
+            let sent = Sent { cover, is_secret: cover != Cover::Nothing, ..sent.clone() };
+            if values.contains(&sent) {
+                continue;
+            }
+            values.push(sent.clone());
+            if sent.is_secret && !sent.is_piece && !codes::has_code(&decoded(&sent.value)) {
+                // A page may repeat only the token in `ann@example.com|Zq7Hx2Lm9v`.
+                let text = decoded(&sent.value);
+                let tokens =
+                    text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|word| is_random(word));
+                let tokens = tokens.map(|token| token.as_bytes().to_vec().into());
+                values.extend(tokens.map(|value| Sent { value, cover: Cover::All, ..sent.clone() }));
+            }
+        }
+        values
     }
 
     /// Adds one value of the record that was `sent`.
     pub fn add_filling(&mut self, template: &Template, filling: &Filling, sent: &[u8]) {
         let value = &sent[filling.range.clone()];
-        let mut senders =
-            template.all_requests().filter(|it| it.holes().any(|(name, _)| name == filling.name));
-        let is_cursor = senders.all(|request| request.cursor() == Some(&filling.name));
         match filling.hole {
-            // A cursor is the page's own text, and is often made of a row's id or date.
-            Some(_) if is_cursor => {}
+            Some(hole) if is_cursor(template, &hole.name) => {}
             Some(hole) => self.add_hole(template, &hole.name, value),
-            None => self.add_named_cookie(&filling.name, value),
+            None => self.add_sent_cookie(&filling.name, value),
         }
     }
 
@@ -217,19 +256,28 @@ impl SentValues {
     fn add_named_cookie(&mut self, name: &str, value: &[u8]) {
         let start = self.0.len();
         self.add(COOKIE, name, value, Secrecy::IfLong);
-        self.unveil_plain(start, COOKIE, name, value);
+        self.cover_setting(start, COOKIE, name, value);
     }
 
-    /// Cookies hold names, settings and the last page's address, which are the page's own words too. So `value`, which
-    /// was added from `start` on, isn't veiled if it is plain, and of an address only the codes are.
-    fn unveil_plain(&mut self, start: usize, what: &'static str, name: &str, value: &[u8]) {
-        let decoded = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
-        let text = decoded.trim().trim_matches('"');
-        if codes::is_plain(text) || codes::is_address(text) {
-            self.0[start..].iter_mut().for_each(|sent| sent.is_veiled = false);
-            // A code can run across a `=`, or across a slash.
-            let parts = BTreeSet::from_iter(text.split('/').chain(codes::parts_of_address(text)));
-            parts.into_iter().for_each(|part| self.add_codes(what, name, part));
+    /// Adds a cookie that goes along without a hole.
+    fn add_sent_cookie(&mut self, name: &str, value: &[u8]) {
+        let start = self.0.len();
+        self.add_named_cookie(name, value);
+        let likeness = Likeness::of(&decoded(value), false);
+        self.0[start..].iter_mut().for_each(|sent| sent.likeness = likeness);
+    }
+
+    /// Gives its cover to a `value` that may be only a setting, and that was added from `start` on.
+    fn cover_setting(&mut self, start: usize, what: &'static str, name: &str, value: &[u8]) {
+        let text = decoded(value);
+        let Some(whole) = self.0.get(start) else { return };
+        let cover = Cover::of_setting(&text, whole.is_secret);
+        for sent in &mut self.0[start..] {
+            sent.cover = if sent.is_secret { cover } else { Cover::of_setting(&decoded(&sent.value), false) };
+        }
+        if cover == Cover::Words {
+            // A code can run across a path's slashes, and so take in the words beside a token.
+            text.split(['/', '"']).for_each(|part| self.add_codes(what, name, part));
         }
     }
 
@@ -255,12 +303,10 @@ impl SentValues {
 
     /// Adds each code in `text`.
     fn add_codes(&mut self, what: &'static str, name: &str, text: &str) {
-        let start = self.0.len();
         for code in codes::find(text).into_iter().map(Zeroizing::new) {
             self.push(what, name, code.as_bytes(), true);
             self.add_pieces(what, name, code.as_bytes());
         }
-        self.0[start..].iter_mut().for_each(|sent| sent.is_code = true);
     }
 
     /// A page may repeat only a part of a login, so its pieces count too. Identifiers in a URL or a body often share
@@ -290,9 +336,9 @@ impl SentValues {
                 name,
                 value,
                 is_secret,
-                is_veiled: is_secret,
+                cover: if is_secret { Cover::All } else { Cover::Nothing },
+                likeness: None,
                 is_piece: false,
-                is_code: false,
                 may_be_tested: false,
                 may_be_of_page: false,
             });
@@ -324,24 +370,39 @@ impl SentValues {
         refuse_secrets(texts.iter().flat_map(|text| search.find(text)).map(|index| (kept[index], "show")))
     }
 
-    /// Like [`Self::find_in`], given the texts that are shown, the headers that are stated, and the texts that are tested.
+    /// Judges a shape's proof, given the texts that it shows, the headers that it states, the page's texts that it
+    /// tests, and the template's constants.
     pub(crate) fn find_among(
         &self,
-        texts: [Vec<String>; 3],
+        texts: [Vec<String>; 4],
         no_secrets: &[String],
     ) -> Result<Vec<ConsentItem>> {
-        let kept = self.kept(no_secrets);
-        if kept.is_empty() {
+        let values = self.for_shape(no_secrets);
+        if values.is_empty() {
             return Ok(Vec::new());
         }
-        let search = search_for(&kept)?;
-        let [shown, in_heads, tested] = texts.map(|texts| {
+        let search = search_for(&Vec::from_iter(&values))?;
+        let [shown, in_heads, tested, constants] = texts.map(|texts| {
             let found = BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text.as_bytes())));
-            found.into_iter().map(|at| kept[at])
+            found.into_iter().map(|at| &values[at])
         });
         let shown = shown.chain(in_heads.filter(|sent| sent.counts_in_head())).map(|sent| (sent, "show"));
+        // No constant has met a veiled byte. A refusal for one that spells a secret would confirm that guess.
+        let tested = tested.chain(constants.filter(|sent| !sent.is_secret));
         judge(shown.chain(tested.map(|sent| (sent, "test"))).collect())
     }
+}
+
+/// Whether only cursors fill the hole `name`. A cursor is the page's own text, and is often made of a row's id or date.
+fn is_cursor(template: &Template, name: &str) -> bool {
+    let mut senders = template.all_requests().filter(|it| it.holes().any(|(hole, _)| hole == name));
+    senders.all(|request| request.cursor() == Some(name))
+}
+
+/// A value without its percent escapes, and without the blanks and quotes around it.
+fn decoded(value: &[u8]) -> Zeroizing<String> {
+    let text = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
+    text.trim().trim_matches('"').to_owned().into()
 }
 
 /// Fails if any of the values is a secret, and otherwise gives an item for each.
@@ -360,16 +421,14 @@ impl Sent {
         self.value.len() >= CODE_LEN / 2 && self.is_secret
     }
 
-    /// Whether it is too long to be guessed, and may be words. A template that spells it out has it from the page.
-    pub(super) fn may_be_words(&self) -> bool {
-        let least = if self.is_piece { PIECE_LEN } else { CODE_LEN };
-        self.value.len() >= least && !self.is_code && !codes::has_code(&String::from_utf8_lossy(&self.value))
-    }
-
-    /// Whether it has a quote or a `<` as a password may, and not because it holds some JSON.
-    pub(super) fn has_own_marks(&self) -> bool {
-        let text = Zeroizing::new(percent_decode(&self.value).decode_utf8_lossy().into_owned());
-        text.contains(['"', '<']) && !text.contains("{\"") && !text.contains("[\"")
+    /// Whether it counts where tags or strings cut it. A page has the letters of a short piece, or of a cookie's keys and
+    /// values, in that way by chance.
+    pub(super) fn may_be_cut(&self) -> bool {
+        let text = decoded(&self.value);
+        let has_keys = text.contains("{\"")
+            || text.contains("[\"")
+            || (self.cover == Cover::Words && text.contains(['=', ':']));
+        !self.is_piece && !has_keys
     }
 
     /// Whether it is a whole value, and has just these `letters` and digits.

@@ -60,7 +60,7 @@ pub fn learn(
     choices: &Choices,
 ) -> Result<()> {
     let pages = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
-    let mut pages = pages.showing(&choices.show_credentials);
+    let mut pages = pages.showing(&choices.show_credentials).for_login(values);
     pages.add_unattested(index, &template.fill(index, values)?, plaintext)?;
     pages.learn(&[index], values)
 }

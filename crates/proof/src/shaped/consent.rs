@@ -9,7 +9,7 @@ use blindnotary_template::{
 use super::{documents::summary, findings::text_of, plan::Plan};
 use crate::{
     ConsentItem, ConsentKind, Contents,
-    consent::{Given, SentValues, digest},
+    consent::{Given, SentValues, digest, files},
     error::Result,
 };
 
@@ -70,10 +70,11 @@ pub(super) fn items(
     let mut items = Vec::from_iter(layout(template));
     let mut shown = Vec::new();
     let mut tested = Vec::new();
+    let mut constants = Vec::new();
     for (place, value) in shape.constants() {
         let about = "that your page has the template's value";
         items.push(ConsentItem::new(ConsentKind::Test, about, format!("{value} at {place}")));
-        tested.push(value);
+        constants.push(value);
     }
 
     for field in shape.fields() {
@@ -99,11 +100,6 @@ pub(super) fn items(
         items.push(ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value));
         shown.push(value.clone());
     }
-    for (document, bytes) in told.documents {
-        let text = format!("{}, with the digest {}", summary(document, bytes), digest(bytes));
-        items.push(ConsentItem::new(ConsentKind::Document, format!("all of {}", document.label), text));
-        shown.push(String::from_utf8_lossy(bytes).into_owned());
-    }
     for new in told.ignored {
         let about = "a name that your page has and the template doesn't know, without its value";
         items.push(ConsentItem::new(ConsentKind::Extra, about, &new.name));
@@ -111,7 +107,19 @@ pub(super) fn items(
     }
     // Each text may be one piece of a login.
     shown.push(shown.join(" "));
+    for (document, bytes) in told.documents {
+        let about = format!(
+            "all of {}, whose pictures and encoded text weren't searched for your login",
+            document.label
+        );
+        let text = format!("{}, with the digest {}", summary(document, bytes), digest(bytes));
+        items.push(ConsentItem::new(ConsentKind::Document, about, text));
+        shown.push(String::from_utf8_lossy(bytes).into_owned());
+        shown.extend(
+            files::unpacked(bytes)?.into_iter().map(|text| String::from_utf8_lossy(&text).into_owned()),
+        );
+    }
 
-    items.extend(secrets.find_among([shown, told.headers, tested], no_secrets)?);
+    items.extend(secrets.find_among([shown, told.headers, tested, constants], no_secrets)?);
     Ok(items)
 }

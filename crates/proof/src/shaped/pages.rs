@@ -8,7 +8,7 @@ use std::{
 
 use blindnotary_template::{
     Located, Place, Template, Values,
-    shape::{Fields, Found, MAX_TEXT, NewName, Page, Peek, Pick, Shape, Unmet},
+    shape::{Fields, Found, MAX_TEXT, NewName, Page, Peek, Pick, Secrets, Shape, Unmet},
 };
 use blindnotary_tls::Plaintext;
 use memchr::memmem;
@@ -16,7 +16,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use zeroize::Zeroizing;
 
 use super::{
-    framing::{Head, Layout, Stream, status_of},
+    framing::{Head, Layout, Response, Stream, status_of},
     sharing, unmet,
 };
 use crate::{
@@ -47,6 +47,8 @@ pub struct Pages<'t> {
     owner: Option<String>,
     /// By their requests' indexes.
     pub(super) pages: BTreeMap<usize, Page<Text>>,
+    /// The files that a proof shows whole, by their requests' indexes. Their pages have no body.
+    pub(super) documents: BTreeMap<usize, Arc<Text>>,
     /// The requests for pages that their servers have said not to exist.
     ended: BTreeSet<usize>,
     /// Those whose pages can't be used, though their lists may go on, each with whether it was too long.
@@ -74,6 +76,7 @@ impl<'t> Pages<'t> {
             shown_holes: Vec::new(),
             owner: None,
             pages: BTreeMap::new(),
+            documents: BTreeMap::new(),
             ended: BTreeSet::new(),
             stopped: BTreeMap::new(),
         })
@@ -86,11 +89,18 @@ impl<'t> Pages<'t> {
         self
     }
 
+    /// Veils the borrower's `login` from the first page on, which may repeat a value that only a later request sends.
+    pub fn for_login(mut self, login: &Values) -> Self {
+        self.secrets.add_login(self.template, login);
+        self.veil_secrets();
+        self
+    }
+
     /// Keeps the shape from reading any of the secrets so far.
     pub(super) fn veil_secrets(&mut self) {
-        let is_volunteered = |name: &str, value: &[u8]| {
+        let is_volunteered = |holes: &[&str], value: &[u8]| {
             self.pages.iter().any(|(&index, page)| {
-                self.template.request(index).holes().all(|(hole, _)| hole != name)
+                self.template.request(index).holes().all(|(hole, _)| !holes.contains(&hole))
                     && [&page.head, &page.body].iter().any(|text| memmem::find(text, value).is_some())
             })
         };
@@ -131,12 +141,7 @@ impl<'t> Pages<'t> {
         for ((&index, response), fillings) in group.iter().zip(&layout.responses).zip(&located.fillings) {
             let is_cursor = |name: &str| self.template.request(index).cursor() == Some(name);
             let cursor = fillings.iter().find(|it| it.hole.is_some_and(|hole| is_cursor(&hole.name)));
-            let page = Page {
-                head: data[response.head.clone()].to_vec().into(),
-                body: response.gather(data).into(),
-                cursor: cursor.map_or(Vec::new(), |it| sent[it.range.clone()].to_vec()).into(),
-            };
-            self.pages.insert(index, page);
+            self.keep(index, (response, data), cursor.map_or(&[], |it| &sent[it.range.clone()]));
         }
         self.secrets.add_session(self.template, (&located, sent), layout.heads(data));
         self.veil_secrets();
@@ -151,6 +156,18 @@ impl<'t> Pages<'t> {
         Ok((located, layout))
     }
 
+    /// Keeps the `response` in `data` as the page of request `index`, which sent `cursor`.
+    pub(super) fn keep(&mut self, index: usize, (response, data): (&Response, &[u8]), cursor: &[u8]) {
+        let page = Page {
+            head: data[response.head.clone()].to_vec(),
+            body: response.gather(data),
+            cursor: cursor.to_vec(),
+        };
+        self.pages.insert(index, page.map(Into::into));
+        self.documents
+            .extend(response.document.clone().map(|it| (index, Arc::new(data[it].to_vec().into()))));
+    }
+
     /// Checks each page of `group` by itself, and sets each hole that it gives. It judges no bound, or a later
     /// page's failure would tell that this one's were met.
     ///
@@ -161,6 +178,11 @@ impl<'t> Pages<'t> {
             let request = self.template.request(index);
             let peek = if self.is_too_long(index) { Err(Unmet::TooLong) } else { self.glance(index) };
             let peek = peek.map_err(|unmet| self.unreadable(index, &unmet))?;
+            if let Some((name, cursor)) = request.cursor().zip(peek.cursor.as_ref())
+                && !self.locator.locate(cursor.as_bytes(), false).is_empty()
+            {
+                self.check_passing(name, cursor)?;
+            }
             let is_link = |name: &str| self.template.link() == Some(name);
             for name in request.given_holes().filter(|name| request.page() == 0 || is_link(name)) {
                 // A joint list has several owners, so no page of it contradicts the one that was chosen.
@@ -173,11 +195,25 @@ impl<'t> Pages<'t> {
                 });
                 let first = |peek: &Peek| peek.fields.get(name)?.first().cloned();
                 if let Some(found) = givers.find_map(|&it| first(&self.peek(it)?)).or_else(|| first(&peek)) {
+                    if found.has_secret {
+                        self.check_passing(name, &found.spelling)?;
+                    }
                     set_hole(self.template, values, name, &found)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Fails if the secret in a page's `text` would be given away by filling the hole `name`.
+    fn check_passing(&self, name: &str, text: &str) -> Result<()> {
+        let (hole, text) = (self.template.hole(name), text.as_bytes());
+        // The next page may echo the value, and one word of a cookie wouldn't be veiled there. A number is let through,
+        // since cookies name the account that was last looked at.
+        let stays_veiled =
+            !self.locator.locate(text, false).is_empty() || text.iter().all(u8::is_ascii_digit);
+        let problem = format_args!("{hole} would show or test a part of the page that has your login");
+        Kind::Credential.unless(stays_veiled && !hole.shown && !hole.alphabet.tells_letters_apart(), problem)
     }
 
     /// Whether the page of request `index` and those before it are more than a proof can have.
@@ -329,8 +365,6 @@ pub(super) fn borrowed(page: &Page<Text>) -> Page<&[u8]> {
 /// Sets a hole to what was `found` for the field of its name.
 fn set_hole(template: &Template, values: &mut Values, name: &str, found: &Found) -> Result<()> {
     let (hole, text) = (template.hole(name), found.spelling.as_str());
-    let problem = format_args!("the alphabet of {hole} would test a part of the page that has your login");
-    Kind::Credential.unless(!(found.has_secret && hole.alphabet.tells_letters_apart()), problem)?;
     if values.get(name).is_some_and(|value| value != text) {
         let problem =
             format!("it isn't what {hole} is elsewhere, so the page is of another account or person");

@@ -63,13 +63,7 @@ impl Pages<'_> {
         let cursor = request.cursor().and_then(|name| values.get(name)).unwrap_or_default();
         layout.heads(data).for_each(|head| self.secrets.add_head(head));
         self.veil_secrets();
-        let response = &layout.responses[0];
-        let page = Page {
-            head: data[response.head.clone()].to_vec(),
-            body: response.gather(data),
-            cursor: cursor.into(),
-        };
-        self.pages.insert(index, page.map(Into::into));
+        self.keep(index, (&layout.responses[0], data), cursor.as_bytes());
         Ok(())
     }
 
@@ -92,11 +86,14 @@ impl Pages<'_> {
     /// Fails if a proof would show or test a secret.
     fn check_secrets(&self, met: &Met) -> Result<()> {
         let heads = self.pages.values().flat_map(|page| Head::of(&page.head));
+        let documents = self.documents.iter().filter_map(|(&index, file)| {
+            Some((self.shape.document(self.template.request(index).origin())?, &file[..]))
+        });
         let told = Told {
             fields: std::slice::from_ref(&met.fields),
             ignored: &Vec::from_iter(met.ignored.iter().cloned()),
             holes: self.shown_holes.clone(),
-            documents: Vec::new(),
+            documents: documents.collect(),
             headers: heads.flat_map(|head| head.headers).map(|header| header.value).collect(),
         };
         consent::items(self.template, told, &self.secrets, &[]).map(drop)

@@ -136,7 +136,12 @@ impl<'a> Walk<'a> {
         let (spelling, escapes) = self.spelling(json);
         let text = || json.quoted().and_then(unescape);
         let (veil, span) = (&self.shape.veil, self.span(json));
-        let (at, has_secret) = (span.start, veil.within(span).is_some());
+        let (at, has_secret) = (span.start, veil.within(span.clone()).is_some());
+        match form {
+            Form::Cursor(_) => veil.check_whole(span)?,
+            Form::Count(_) if has_secret => return Err(Fault::Differs),
+            _ => {}
+        }
         let is_read = |field: &Field| !has_secret || field.may_cover_secret();
         match form {
             Form::Text(expected)

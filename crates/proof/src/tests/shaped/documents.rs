@@ -49,6 +49,62 @@ fn a_document_must_be_whole_of_its_type_and_without_the_login() {
     loan.only(&file(PDF)).assert_valid();
 }
 
+fn deflated(text: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::ZlibEncoder::new(Vec::new(), flate2::Compression::default());
+    std::io::Write::write_all(&mut encoder, text).unwrap();
+    encoder.finish().unwrap()
+}
+
+/// Why a PDF with this stream gets no proof, if it gets none. A trial must say the same.
+fn problem_with_stream(dictionary: &str, stream: &[u8]) -> String {
+    let start = format!("%PDF-1.4\n4 0 obj<<{dictionary}>>stream\n");
+    let pdf = [start.as_bytes(), stream, b"\nendstream endobj\n%%EOF"].concat();
+    let response = ok("Content-Type: application/pdf\r\n", &pdf);
+    let mut loan = Loan::new(&template());
+    let request = loan.template.fill_group(&[0], &loan.values, false).unwrap();
+    let mut recording = loan.world.script(&request, response.chunks(16_000).map(data)).recording;
+    recording.binding = Binding::for_template(LOAN, &loan.template);
+    recording.statement.binding = recording.binding.digest();
+    loan.sessions.push((vec![0], loan.world.attest(recording)));
+    let mut pages = crate::Pages::new(&loan.template).unwrap();
+    pages.add_session(&[0], &loan.sessions[0].1.recording).unwrap();
+    let problem = loan.proof().err().map_or(String::new(), |error| error.to_string());
+    assert_eq!(pages.trial(None).problems.concat(), problem);
+    problem
+}
+
+#[test]
+fn the_login_is_found_however_a_document_has_packed_it() {
+    let printed =
+        |text: &str| format!("BT (Printed from /statement?sid={text}) Tj ET ").repeat(3).into_bytes();
+    let mut damaged = deflated(&printed(TOKEN));
+    *damaged.last_mut().unwrap() ^= 1;
+    let in_utf16 = String::from_iter(TOKEN.bytes().map(|byte| format!("00{byte:02X}")));
+    let kerned = format!("[({})-20(\\071{})15<{}>]TJ", &TOKEN[..5], &TOKEN[6..12], hex::encode(&TOKEN[12..]));
+    // A compressed line that prints the token, in ASCII85.
+    let in_ascii85 = br##"Garg^;:(-A2Qd=m/9<Sm%5B@%Yp^,<c#_H8#g#t`%06Hm*=3b~>"##;
+    for stream in [
+        printed(TOKEN),
+        deflated(&printed(TOKEN)),
+        deflated(&deflated(&printed(TOKEN))),
+        damaged,
+        deflated(format!("<FEFF{in_utf16}>").as_bytes()),
+        deflated(kerned.as_bytes()),
+        in_ascii85.to_vec(),
+    ] {
+        let problem = problem_with_stream("", &stream);
+        assert!(problem.contains("show the value of the hole token"), "{}: {problem}", stream.escape_ascii());
+    }
+    assert_eq!(problem_with_stream("", &deflated(&printed("none"))), "");
+}
+
+#[test]
+fn a_document_that_is_too_large_to_search_is_refused_unless_it_is_a_picture() {
+    let huge = deflated(&vec![0; 65 << 20]);
+    assert!(problem_with_stream("", &huge).contains("unpacks to over 64 MiB"));
+    assert_eq!(problem_with_stream("/Type /XObject /Subtype /Image", &huge), "");
+}
+
 #[test]
 fn no_byte_of_a_document_can_be_hidden() {
     let mut loan = Loan::new(&template());

@@ -456,8 +456,7 @@ fn known_issue_a_borrower_whose_amount_spells_a_pin_is_told_that_they_fall_short
 }
 
 #[test]
-#[should_panic(expected = "the guess is confirmed")]
-fn known_issue_a_template_can_guess_at_a_short_cookie_that_fills_no_hole() {
+fn a_template_cannot_guess_at_a_short_cookie_that_fills_no_hole() {
     let case = html("<p>SECRET</p><b>1</b>", json!([{"row": "<p>GUESS{any}</p><b>{it}</b>"}]), id());
     let [right, wrong] =
         ["Zq7Hx2Lm9v", "Yq7Hx2Lm9v"].map(|value| with_cookie(&case, value)[1].proof().is_ok());
@@ -473,8 +472,7 @@ fn known_issue_a_setting_in_a_header_of_the_banks_own_is_taken_for_a_pin() {
 }
 
 #[test]
-#[should_panic(expected = "the guess is confirmed")]
-fn known_issue_a_template_can_guess_at_a_cookie_of_words() {
+fn a_template_cannot_guess_at_a_cookie_of_words() {
     let case = html("<p>SECRET</p><b>1</b>", json!([{"row": "<p>GUESS{any}</p><b>{it}</b>"}]), id());
     let [right, wrong] = ["Zebra-horse-battery", "Yacht-horse-battery"]
         .map(|value| with_cookie(&case, value)[0].proof().is_ok());
@@ -489,15 +487,13 @@ fn known_issue_a_word_that_shares_a_cookie_with_a_code_cannot_be_held() {
 }
 
 #[test]
-#[should_panic(expected = "--show-credential c")]
-fn known_issue_a_path_that_shares_a_cookie_with_a_short_random_id_cannot_be_held() {
+fn a_path_that_shares_a_cookie_with_a_short_random_id_can_be_held() {
     let case = html("<a href='SECRET'>y</a>", json!([{"row": "<a href='/accounts/{it}'>y</a>"}]), id());
     with_cookie(&case, "/accounts/3f2a9c1e")[1].proof().unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the guess is confirmed")]
-fn known_issue_a_template_can_guess_at_a_short_token_among_a_cookies_words() {
+fn a_template_cannot_guess_at_a_short_token_among_a_cookies_words() {
     let case = html("<p>SECRET</p><b>1</b>", json!([{"row": "<p>GUESS{any}</p><b>{it}</b>"}]), id());
     let [right, wrong] = ["Zq7Hx2Lm9v", "Yq7Hx2Lm9v"]
         .map(|token| with_part_of_cookie(&case, "alexandra@example.com|PART", token)[0].proof().is_ok());
@@ -505,8 +501,7 @@ fn known_issue_a_template_can_guess_at_a_short_token_among_a_cookies_words() {
 }
 
 #[test]
-#[should_panic(expected = "the guess is confirmed")]
-fn known_issue_a_template_can_guess_at_a_login_that_tags_cut_into_pieces() {
+fn a_template_cannot_guess_at_a_login_that_tags_cut_into_pieces() {
     let case = html(
         "<p>SECRET</p><b>1</b>",
         json!([{"row": "<p><i>GUESS{any}</i><i>{any}</i></p><b>{it}</b>"}]),
@@ -525,8 +520,7 @@ fn known_issue_a_template_can_guess_at_a_login_that_tags_cut_into_pieces() {
 }
 
 #[test]
-#[should_panic(expected = "the guess is confirmed")]
-fn known_issue_a_template_can_guess_at_base64_whose_slashes_make_words_of_it() {
+fn a_template_cannot_guess_at_base64_whose_slashes_make_words_of_it() {
     let case = html("<p>SECRET</p><b>1</b>", json!([{"row": "<p>GUESS{any}</p><b>{it}</b>"}]), id());
     let [right, wrong] = ["Zax7Bom/Tiv4Ruq/Nol2Ke", "Yax7Bom/Tiv4Ruq/Nol2Ke"]
         .map(|value| with_cookie(&case, value)[0].proof().is_ok());

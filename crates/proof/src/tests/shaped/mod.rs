@@ -12,6 +12,7 @@ mod lies;
 mod paging;
 mod policy;
 mod samples;
+mod secrecy;
 
 use std::collections::BTreeSet;
 

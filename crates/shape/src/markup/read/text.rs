@@ -54,7 +54,7 @@ pub fn fit(shape: &Shape, text: &Text, page: &Spelled, escapes: Escapes) -> Resu
     let mut guessed = None;
     let matched = fit_guessing(shape, text, page, escapes, &mut guessed);
     match guessed {
-        Some(part) if matched.is_ok() => Err(part.fault(false)),
+        Some(part) if matches!(matched, Ok(_) | Err(Fault::Secret { .. })) => Err(part.fault(false)),
         Some(_) => Err(Fault::Differs),
         None => matched,
     }
