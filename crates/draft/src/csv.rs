@@ -1,25 +1,55 @@
 //! Drafting the shape of a CSV file.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde_json::json;
 
 use crate::{
-    Error, Pointer, Result,
+    Error, Kind, Pointer, Result,
+    check::{Change, Meant, Samples, Spoil, unread},
     draft::Body,
     interview::{Interview, shortened},
     pointer::{Occurrence, locate},
-    wording::{ANY, Texts, likeness},
+    wording::{ANY, Texts, decodable, likeness, spoiled},
 };
 
 type Line = Vec<String>;
 
-fn lines(page: &[u8], separator: u8) -> Vec<Line> {
+fn records(page: &[u8], separator: u8) -> impl Iterator<Item = ::csv::ByteRecord> {
     let mut reader = ::csv::ReaderBuilder::new();
-    let reader = reader.has_headers(false).flexible(true).delimiter(separator).from_reader(page);
+    reader
+        .has_headers(false)
+        .flexible(true)
+        .delimiter(separator)
+        .from_reader(page)
+        .into_byte_records()
+        .flatten()
+}
+
+fn lines(page: &[u8], separator: u8) -> Vec<Line> {
     let cell =
         |bytes: &[u8]| Vec::from_iter(String::from_utf8_lossy(bytes).split_ascii_whitespace()).join(" ");
-    reader.into_byte_records().flatten().map(|record| record.iter().map(cell).collect()).collect()
+    records(page, separator).map(|record| record.iter().map(cell).collect()).collect()
+}
+
+/// Where `page` has each of its [`lines`], with the line breaks after it.
+fn spans(page: &[u8], separator: u8) -> Vec<Range<usize>> {
+    let start = |record: ::csv::ByteRecord| {
+        let at = record.position().map_or(0, |it| it.byte() as usize);
+        at + page[at..].iter().take_while(|byte| b"\r\n".contains(byte)).count()
+    };
+    let starts = Vec::from_iter(records(page, separator).map(start).chain([page.len()]));
+    starts.windows(2).map(|pair| pair[0]..pair[1]).collect()
+}
+
+fn separator(page: &[u8]) -> u8 {
+    b"|\t;,".iter().copied().max_by_key(|&it| usual_width(&lines(page, it))).unwrap_or(b',')
+}
+
+/// Whether a page is text in which several lines have the same number of cells.
+pub fn is_likely(page: &[u8]) -> bool {
+    let (separators, width) = usual_width(&lines(page, separator(page)));
+    !page.contains(&0) && !page.starts_with(b"%PDF") && width > 1 && separators >= width
 }
 
 /// The number of cells in the lines that together have the most separators, after that number of separators.
@@ -36,8 +66,7 @@ pub fn draft<'p>(
     pointers: &[&'p Pointer],
     pages: &[&[u8]],
 ) -> Result<Option<Body<'p>>> {
-    let separator =
-        b"|\t;,".iter().copied().max_by_key(|&it| usual_width(&lines(pages[0], it))).unwrap_or(b',');
+    let separator = separator(pages[0]);
     let files = Vec::from_iter(pages.iter().map(|page| lines(page, separator)));
     let (_, width) = usual_width(&files[0]);
     let preamble = files[0].iter().position(|line| line.len() == width).unwrap_or(0);
@@ -70,10 +99,15 @@ pub fn draft<'p>(
 
     let mut columns = Vec::new();
     let mut cells = Vec::new();
+    let mut held = Vec::new();
     for (column, title) in files[0][preamble].iter().enumerate() {
         let sharing =
             files.iter().filter(|file| file.get(preamble).and_then(|it| it.get(column)) == Some(title));
-        columns.push(if interview.may_write(title, sharing.count()) { title } else { ANY });
+        columns.push(if interview.may_write(title, sharing.count()) {
+            decodable(title)
+        } else {
+            ANY.to_owned()
+        });
         let fields = located.iter().filter(|(_, it)| it.path[1] == column);
         let texts = Texts {
             name: format!("column{}", column + 1),
@@ -82,6 +116,13 @@ pub fn draft<'p>(
             fields: fields.map(|(pointer, it)| (it.at.clone(), *pointer)).collect(),
             escape: str::to_owned,
         };
+        if interview.is_held(&texts.name) {
+            let mut values = Vec::from_iter(texts.fields.iter().map(|it| it.0.clone()));
+            values.sort_by_key(|range| range.start);
+            let mut line = own.clone();
+            line[column] = spoiled(&own[column], &values);
+            held.push((interview.full_name(&texts.name), line));
+        }
         cells.push(texts.decide(interview)?);
     }
     let placed = Vec::from_iter(located.iter().map(|it| it.0));
@@ -90,5 +131,96 @@ pub fn draft<'p>(
     csv["preamble"] = json!(preamble);
     csv["columns"] = json!(columns);
     csv["row"] = json!(cells);
-    Ok(Some(Body { keys: json!({"csv": csv}), placed }))
+    let meant = File {
+        separator,
+        titles: preamble,
+        own: files[0].iter().position(|line| std::ptr::eq(line, own)).expect("it is one of them"),
+        fields: placed.iter().copied().cloned().collect(),
+        take: csv["take"].as_str().unwrap_or_default().to_owned(),
+        held,
+    };
+    Ok(Some(Body { keys: json!({"csv": csv}), placed, meant: Box::new(meant) }))
+}
+
+/// What was decided while a file's shape was drafted.
+struct File {
+    separator: u8,
+    /// The index of the line with the titles.
+    titles: usize,
+    /// The index of the first customer's line that was pointed at.
+    own: usize,
+    fields: Vec<Pointer>,
+    take: String,
+    /// The name of each cell that is held, and that line with something else there.
+    held: Vec<(String, Line)>,
+}
+
+impl Meant for File {
+    /// Asks about the lines that could be picked, and that stand in another section or name someone else.
+    fn review(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
+        let field = self.fields.iter().find(|it| it.kind == Kind::Amount).unwrap_or(&self.fields[0]);
+        let mut rivals = Vec::new();
+        for (customer, page) in samples.pages.iter().enumerate() {
+            let (lines, spans) = (lines(page.body, self.separator), spans(page.body, self.separator));
+            let offered = |field: &Pointer| {
+                let offers = samples.offered(customer, &field.name);
+                let line = |offset: usize| spans.partition_point(|span| span.start <= offset);
+                BTreeMap::from_iter(offers.map(|offer| (line(offer.rows[0]), offer.found.value.clone())))
+            };
+            let rows = offered(field);
+            if customer == 0 && !rows.contains_key(&self.own) {
+                return Err(unread(&field.name));
+            }
+            let Some(&first) = rows.keys().next().filter(|_| self.take != "all") else { continue };
+            let twin = if customer == 0 { self.own } else { first };
+            let is_label = |&index: &usize| {
+                let has_digit = lines[index].iter().any(|cell| cell.contains(|c: char| c.is_ascii_digit()));
+                !rows.contains_key(&index) && (lines[index].len() != lines[twin].len() || !has_digit)
+            };
+            let labels = Vec::from_iter((0..lines.len()).filter(is_label));
+            let section = |row: usize| labels[..labels.partition_point(|&label| label < row)].last();
+            for &row in rows.keys().filter(|&&row| section(row) != section(twin)) {
+                let label = section(row).map(|&label| lines[label].join(" ")).unwrap_or_default();
+                rivals.push(format!("{label:.60}: {}", lines[row].join(" ")));
+            }
+            for name in self.fields.iter().filter(|it| it.kind == Kind::Name && self.take == "one") {
+                let names = offered(name);
+                let others = names.iter().filter(|it| Some(it.1) != names.get(&twin));
+                rivals.extend(others.map(|(&row, _)| lines[row].join(" ")));
+            }
+        }
+        let own = lines(samples.pages[0].body, self.separator)[self.own].join(" ");
+        interview.doubt_place(&field.name, own, rivals, "hold a cell that tells them apart")
+    }
+
+    fn spoils(&self, samples: &Samples) -> Vec<Spoil> {
+        let page = samples.pages[0].body;
+        let spans = spans(page, self.separator);
+        let spoil = |change: Change, range: Range<usize>, text: Vec<u8>| Spoil {
+            field: self
+                .fields
+                .iter()
+                .find(|it| it.kind == Kind::Amount)
+                .unwrap_or(&self.fields[0])
+                .name
+                .clone(),
+            change,
+            edits: vec![(range, text)],
+        };
+        let mut spoils = Vec::from_iter(self.held.iter().map(|(name, line)| {
+            let mut writer = ::csv::WriterBuilder::new().delimiter(self.separator).from_writer(Vec::new());
+            writer.write_record(line).expect("it writes to memory");
+            spoil(
+                Change::Held(name.clone()),
+                spans[self.own].clone(),
+                writer.into_inner().unwrap_or_default(),
+            )
+        }));
+        if self.take == "all" {
+            let titles = spans[self.titles].clone();
+            spoils.push(spoil(Change::NoRows, titles.end..page.len(), Vec::new()));
+            spoils.push(spoil(Change::RowForTitles, titles, page[spans[self.own].clone()].to_vec()));
+        }
+        spoils
+    }
 }

@@ -1,33 +1,33 @@
 //! A template while its shapes are being drafted, one request after another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use blindnotary_shape::{Found, MAX_TEXT, Page, Shape, markup::Dialect};
+use blindnotary_shape::{MAX_TEXT, Page, markup::Dialect};
 use blindnotary_template::Template;
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Answers, Error, Kind, Pointer, Question, REST, Result, csv,
-    file::{self, BODY_KEYS},
+    Answers, Error, Kind, Pointer, Question, Result,
+    check::{self, Meant},
+    csv,
+    file::{self, BODY_KEYS, BOUNDS},
     head,
-    interview::Interview,
+    interview::{Applied, Interview},
     json, markup,
+    upgrade::UNDECIDED,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
 const SHAPE_KEYS: [&str; 4] = ["head", "lists", "guard", "last_tag"];
-/// A field's keys that test its value.
-const TESTS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_most", "from", "to"];
 
 /// A template's requests, and the shapes that they have so far.
 pub struct Draft {
     file: Value,
     pointers: Vec<Pointer>,
     fields: Map<String, Value>,
-    /// The fields that some request has.
-    placed: BTreeSet<String>,
-    /// The names in the answers that have meant something.
-    used: BTreeSet<String>,
+    /// The fields that some request has, each with that request's index.
+    placed: BTreeMap<String, usize>,
+    applied: Applied,
 }
 
 /// What came of drafting one request's shape.
@@ -48,13 +48,14 @@ pub struct Shaped {
     pub notes: Vec<String>,
 }
 
-/// A value of each field if no bound is tested, or else why the page doesn't fit.
+/// A value of each field, as the text, day or number that it is read as. Or else the word or constant that the page lacks.
 pub type Reading = Result<BTreeMap<String, String>, String>;
 
 /// A request's keys for the shape of its body, and the fields that are in it.
 pub struct Body<'p> {
     pub keys: Value,
     pub placed: Vec<&'p Pointer>,
+    pub meant: Box<dyn Meant>,
 }
 
 impl Draft {
@@ -66,7 +67,7 @@ impl Draft {
         }
         file::remove(&mut file, "signature");
         link.into_iter().for_each(|link| file["link"] = link.into());
-        for request in file::requests_mut(&mut file) {
+        for request in file::requests_mut(&mut file).filter(|it| !file::is_document(it)) {
             file::retain(Some(request), |key| !BODY_KEYS.contains(&key) && !SHAPE_KEYS.contains(&key));
         }
         let mut known = file::remove(&mut file, "fields");
@@ -97,7 +98,7 @@ impl Draft {
                            add --link owner";
             return Err(Error(problem.to_owned()));
         }
-        Ok(Self { file, pointers, fields, placed: BTreeSet::new(), used: BTreeSet::new() })
+        Ok(Self { file, pointers, fields, placed: BTreeMap::new(), applied: Applied::default() })
     }
 
     /// A template that sends the draft's requests, to fetch pages with. Its shapes are stand-ins.
@@ -105,22 +106,18 @@ impl Draft {
         let mut file = self.file.clone();
         let ids = self.pointers.iter().filter(|it| it.kind == Kind::Id && !self.is_cursor(&it.name));
         let ids = Vec::from_iter(ids.map(|it| it.name.as_str()));
-        let sent = file["requests"].to_string();
         file["fields"] = Value::from_iter(ids.iter().map(|&name| (name, json!({"type": "id"}))));
         if let Some(link) = self.file["link"].as_str() {
             file["fields"][link]["pattern"] = self.any_link().into();
         }
-        for request in file::requests_mut(&mut file) {
+        for request in file::requests_mut(&mut file).filter(|it| !file::is_document(it)) {
             request["json"] = Value::from_iter(ids.iter().map(|&name| (name, format!("{{{name}}}"))));
             if let Some(cursor) = request["pages"]["cursor"].as_str().map(str::to_owned) {
                 request["json"][&cursor] = format!("{{{cursor}}}").into();
             }
             request["content_type"] = request.get("content_type").cloned().unwrap_or(json!("*/*"));
         }
-        for key in ["inputs", "values"] {
-            file::retain(file.get_mut(key), |name| sent.contains(&format!("{{{{{name}}}}}")));
-        }
-        Template::parse(&file.to_string()).map_err(|mistakes| Error(mistakes.to_string()))
+        file::for_fetching(file)
     }
 
     /// Drafts the shape of the request with this index, from each customer's first page.
@@ -128,6 +125,9 @@ impl Draft {
     /// # Panics
     /// If there is no page, or no such request.
     pub fn shape(&mut self, request: usize, pages: &[Page<&[u8]>], answers: &Answers) -> Result<Step> {
+        if file::is_document(&self.file["requests"][request]) {
+            return Ok(Step::Done(Shaped { readings: Vec::new(), notes: Vec::new() }));
+        }
         if pages.iter().any(|page| page.head.len() + page.body.len() > MAX_TEXT) {
             return Err(Error(format!("a page may have {MAX_TEXT} bytes")));
         }
@@ -135,52 +135,58 @@ impl Draft {
             return Err(Error(ONE_CUSTOMER.to_owned()));
         }
         let mut interview = Interview::new(answers, request, self.fields.clone());
-        interview.is_last = request + 1 == file::requests(&self.file).len();
+        interview.is_last = file::requests(&self.file)[request + 1..].iter().all(file::is_document);
+        interview.cursor = self.file["requests"][request]["pages"]["cursor"].as_str().map(str::to_owned);
         let mut pointers = Vec::new();
         for pointer in &self.pointers {
             let wanted = interview.setting(&format!("{}.request", pointer.name));
-            let is_open =
-                !self.placed.contains(&pointer.name) && wanted.is_none_or(|it| it.parse() == Ok(request + 1));
+            let is_open = !self.placed.contains_key(&pointer.name)
+                && wanted.is_none_or(|it| it.parse() == Ok(request + 1));
             pointers.extend((is_open || self.file["link"] == pointer.name).then_some(pointer));
-            settle(&mut interview, pointer);
+            // An id is often in several pages, and the first gives it to the others' requests.
+            if !is_open && wanted.is_none() && pointer.kind != Kind::Id {
+                interview.earlier.push((pointer.clone(), self.placed[&pointer.name]));
+            }
+            settle(&mut interview, pointer)?;
             if self.file["link"] == pointer.name {
                 settle_link(&mut interview, pointer);
                 interview.repeated.insert(pointer.name.clone());
             }
         }
         let body = response(&mut interview, &pointers, pages)?;
-        let Some(Body { keys, placed }) = body.filter(|_| interview.questions.is_empty()) else {
+        let Some(body) = body.filter(|_| interview.questions.is_empty()) else {
             return Ok(Step::Asks(interview.questions));
         };
 
         let is_here =
-            |name: &String| placed.iter().any(|it| it.name == *name) || !self.fields.contains_key(name);
+            |name: &String| body.placed.iter().any(|it| it.name == *name) || !self.fields.contains_key(name);
         let fields =
             interview.fields.clone().into_iter().filter(|it| is_here(&it.0) && !self.is_cursor(&it.0));
-        let readings = read(&self.file["requests"][request], &keys, fields.collect(), pages)?;
-        check_first_reading(&readings, &placed, &interview.fields, &self.file["link"])?;
-        self.placed.extend(placed.iter().map(|it| it.name.clone()));
-        self.used.extend(interview.used);
+        let declared = (&self.file["requests"][request], &self.file["link"]);
+        let readings = check::run(&mut interview, declared, (&body, fields.collect()), pages)?;
+        interview.applied.extend(self.applied.clone());
+        if !interview.questions.is_empty() {
+            // A misspelled hold is the likeliest cause of a doubt.
+            if interview.is_last {
+                interview.applied.check(&Answers { hold: answers.hold.clone(), ..Answers::default() })?;
+            }
+            return Ok(Step::Asks(interview.questions));
+        }
+        self.placed.extend(body.placed.iter().map(|it| (it.name.clone(), request)));
+        self.applied = interview.applied;
         self.fields = interview.fields;
-        for (key, value) in keys.as_object().into_iter().flatten() {
+        for (key, value) in body.keys.as_object().into_iter().flatten() {
             self.file["requests"][request][key] = value.clone();
         }
         Ok(Step::Done(Shaped { readings, notes: interview.notes }))
     }
 
-    /// The template's text. It fails if an answer has meant nothing, since a misspelled one would leave a value free.
+    /// The template's text. It fails if an answer was never applied, since a misspelled one would leave a value free.
     pub fn finish(mut self, answers: &Answers) -> Result<String> {
-        if let Some(pointer) = self.pointers.iter().find(|it| !self.placed.contains(&it.name)) {
+        if let Some(pointer) = self.pointers.iter().find(|it| !self.placed.contains_key(&it.name)) {
             return Err(pointer.missing());
         }
-        let named = answers.free.iter().filter(|name| *name != REST);
-        if let Some(name) =
-            named.chain(answers.hold.keys()).chain(answers.set.keys()).find(|it| !self.used.contains(*it))
-        {
-            return Err(Error(format!(
-                "nothing is called {name}. Without your answers, the draft lists the names"
-            )));
-        }
+        self.applied.check(answers)?;
         let fields = self.fields.clone().into_iter().filter(|it| !self.is_cursor(&it.0));
         self.file["fields"] = fields.collect();
         let text = file::write(&self.file);
@@ -199,7 +205,7 @@ impl Draft {
     }
 }
 
-const ONE_CUSTOMER: &str =
+pub const ONE_CUSTOMER: &str =
     "give the pages of different customers. What two have in common counts as the bank's";
 
 /// A pointer's field, with what the file already says of it.
@@ -215,8 +221,15 @@ fn declared(pointer: &Pointer, mut field: Value) -> Value {
 }
 
 /// Gives a field the keys that the author has set, and asks for a test if it would prove nothing.
-fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) {
-    for key in TESTS
+fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) -> Result<()> {
+    if let Value::String(lost) = file::remove(&mut interview.fields[name], UNDECIDED) {
+        let text = format!("The older template said more about {name} than a draft does by itself. {lost}");
+        let choices = vec![("done".to_owned(), "I have held all of that, or I do without it".to_owned())];
+        if interview.answer(format!("{name}.{UNDECIDED}"), text, choices).is_some_and(|it| it != "done") {
+            return Err(Error(format!("{name}.{UNDECIDED} must be `done`")));
+        }
+    }
+    for key in BOUNDS
         .into_iter()
         .chain(["like", "negative", "label", "show", "longest", "pattern", "take", "skip", "months"])
     {
@@ -229,12 +242,13 @@ fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) {
     }
     let field = &interview.fields[name];
     let (key, question) = match kind {
-        _ if field["show"] == true || TESTS.iter().any(|key| field.get(key).is_some()) => return,
+        _ if field["show"] == true || BOUNDS.iter().any(|key| field.get(key).is_some()) => return Ok(()),
         Kind::Amount => ("at_least", format!("What is the least that {name} must be, such as 5000?")),
         Kind::Date => ("from", format!("What is the earliest that {name} may be, such as 2026-10-01?")),
-        _ => return,
+        _ => return Ok(()),
     };
     interview.answer(format!("{name}.{key}"), question, Vec::new());
+    Ok(())
 }
 
 /// Asks for the form of a link. No sample can show whether it is whole, or how other customers' ids vary.
@@ -263,13 +277,13 @@ fn response<'p>(
     let content_type = head::content_type(interview, pages)?;
     let essence = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
     let bodies = Vec::from_iter(pages.iter().map(|page| page.body));
-    // Servers often send JSON as text/html.
+    // Servers often send JSON as text/html, and a download under a type that names no format.
     let start = bodies[0].iter().find(|byte| byte.is_ascii_graphic());
     let body = if essence.ends_with("json") || matches!(start, Some(b'{' | b'[')) {
         json::draft(interview, pointers, &bodies)?
-    } else if essence.ends_with("html") || essence.ends_with("xml") {
+    } else if essence.ends_with("html") || essence.ends_with("xml") || start == Some(&b'<') {
         markup::draft(interview, pointers, &bodies, Dialect::of(&essence))?
-    } else if essence.ends_with("csv") {
+    } else if essence.ends_with("csv") || csv::is_likely(bodies[0]) {
         csv::draft(interview, pointers, &bodies)?
     } else {
         return Err(Error(format!(
@@ -291,71 +305,4 @@ fn response<'p>(
         body.keys["head"] = head;
     }
     Ok(Some(body))
-}
-
-/// Reads each page with the shape that has these `keys` for `request`, and no bounds.
-fn read(
-    request: &Value,
-    keys: &Value,
-    mut fields: Map<String, Value>,
-    pages: &[Page<&[u8]>],
-) -> Result<Vec<Reading>> {
-    fields
-        .values_mut()
-        .for_each(|field| file::retain(Some(field), |key| key != "label" && !TESTS.contains(&key)));
-    let mut keys = keys.clone();
-    request.get("status").into_iter().for_each(|status| keys["status"] = status.clone());
-    request["pages"].get("cursor").into_iter().for_each(|cursor| keys["cursor"] = cursor.clone());
-    let shape = Shape::parse(&json!({"requests": [keys], "fields": fields}).to_string())
-        .map_err(|error| Error(format!("no template can say this: {error}")))?;
-    let text = |found: &Found| match &found.value {
-        blindnotary_shape::Value::Text(text) => text.clone(),
-        _ => found.spelling.clone(),
-    };
-    let reading = |page: &Page<&[u8]>| {
-        let peek = shape.peek(0, page).map_err(|unmet| shape.cause(&[vec![*page]], unmet).to_string())?;
-        Ok(peek.fields.into_iter().map(|(name, values)| (name, text(&values[0]))).collect())
-    };
-    Ok(pages.iter().map(reading).collect())
-}
-
-/// Fails unless the shape finds in the first customer's page what was pointed at, and other customers in the others.
-fn check_first_reading(
-    readings: &[Reading],
-    placed: &[&Pointer],
-    fields: &Map<String, Value>,
-    link: &Value,
-) -> Result<()> {
-    let own = readings[0].as_ref();
-    let own = own.map_err(|cause| {
-        Error(format!("with these answers, the first customer's page is refused {cause}"))
-    })?;
-    let is_personal =
-        |it: &&&Pointer| *link == it.name || it.kind == Kind::Name && fields[&it.name]["show"] == true;
-    let personal = Vec::from_iter(placed.iter().filter(is_personal));
-    for pointer in &personal {
-        let name = &pointer.name;
-        if let Some(found) =
-            own.get(name).filter(|it| it.split_whitespace().ne(pointer.text.split_whitespace()))
-        {
-            return Err(Error(format!(
-                "with these answers, {name} could be {found:?}. Hold a label beside it, or in markup add --hold \
-                 {name}.heading or --set {name}.row=2"
-            )));
-        }
-    }
-    let is_same =
-        |other: &BTreeMap<String, String>| personal.iter().all(|it| other.get(&it.name) == own.get(&it.name));
-    let others = || readings[1..].iter().flatten();
-    if !personal.is_empty() && others().any(is_same) {
-        return Err(Error(ONE_CUSTOMER.to_owned()));
-    }
-    let links = Vec::from_iter([own].into_iter().chain(others()).filter_map(|it| it.get(link.as_str()?)));
-    match (1..links.len()).find(|&later| links[..later].contains(&links[later])) {
-        Some(shared) => Err(Error(format!(
-            "two customers have {:?}, so it may be a mask or a placeholder; link by something else",
-            links[shared]
-        ))),
-        None => Ok(()),
-    }
 }

@@ -1,11 +1,15 @@
 //! Reading a draft's file, and writing one that a person can read.
 
+use blindnotary_template::Template;
 use serde_json::Value;
 
 use crate::{Error, Result};
 
 /// The keys of a request that give its body's shape.
 pub const BODY_KEYS: [&str; 3] = ["json", "markup", "csv"];
+
+/// A field's keys that bound its value.
+pub const BOUNDS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_most", "from", "to"];
 
 /// The keys that come first, and those that come last, in their order.
 const FIRST: &str = "version title login link type like method url headers body pages content_type inside heading columns take";
@@ -16,7 +20,8 @@ const WIDTH: usize = 80;
 
 /// Whether `text` is a draft of version 3 in which some request has no shape yet.
 pub fn is_unfinished(text: &str) -> bool {
-    let lacks_shape = |request: &Value| BODY_KEYS.iter().all(|key| request.get(key).is_none());
+    let lacks_shape =
+        |request: &Value| !is_document(request) && BODY_KEYS.iter().all(|key| request.get(key).is_none());
     parse(text).is_ok_and(|file| file["version"] == 3 && requests(&file).iter().any(lacks_shape))
 }
 
@@ -34,6 +39,27 @@ pub fn add_requests(text: &str, other: &str) -> Result<String> {
     Ok(write(&file))
 }
 
+/// The finished template `text` without its bounds. Every sample must fit that.
+pub fn without_bounds(text: &str) -> Result<Template> {
+    let mut file = parse(text)?;
+    remove_bounds(&mut file);
+    for_fetching(file)
+}
+
+pub fn remove_bounds(file: &mut Value) {
+    let fields = file["fields"].as_object_mut().into_iter().flat_map(|fields| fields.values_mut());
+    fields.for_each(|field| retain(Some(field), |key| key != "label" && !BOUNDS.contains(&key)));
+}
+
+/// The template of a `file` that has no bounds, and so needs only the inputs that it sends.
+pub fn for_fetching(mut file: Value) -> Result<Template> {
+    let sent = file["requests"].to_string();
+    for key in ["inputs", "values"] {
+        retain(file.get_mut(key), |name| sent.contains(&format!("{{{{{name}}}}}")));
+    }
+    Template::parse(&file.to_string()).map_err(|mistakes| Error(mistakes.to_string()))
+}
+
 /// A file that is an object, with objects as its requests and its fields.
 pub fn parse(text: &str) -> Result<Value> {
     let file: Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))
@@ -48,6 +74,11 @@ pub fn parse(text: &str) -> Result<Value> {
         true => Ok(file),
         false => Err(Error("`fields` must have an object for each name".to_owned())),
     }
+}
+
+/// Whether a request's response is shown whole, and so needs no drafting.
+pub fn is_document(request: &Value) -> bool {
+    request.get("document").is_some()
 }
 
 pub fn requests(file: &Value) -> &[Value] {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use crate::{Error, Result};
+use crate::{Error, Pointer, Result, wording::without_figures};
 
 /// Among [`Answers::free`], [`Answers::keep`] or [`Answers::omit`], stands for all that have no answer of their own.
 pub const REST: &str = "rest";
@@ -14,6 +14,8 @@ pub const REST: &str = "rest";
 const MOST_ROWS: usize = 32;
 /// How many values from other rows a question shows.
 const MAX_EXAMPLES: usize = 5;
+/// How many doubtful rows a question shows.
+const MAX_DOUBTS: usize = 12;
 /// The most characters of a value that a question shows.
 const MAX_SHOWN: usize = 90;
 
@@ -47,6 +49,16 @@ pub enum Question {
     },
     /// Whether to hold or to free a value.
     Beside(Beside),
+    /// Whether the author accepts what the finished shape does with the samples. [`REST`] doesn't answer it. Freeing it
+    /// by name accepts that, and holding it refuses the draft for as long as it is so.
+    #[serde(rename = "beside")]
+    Doubt {
+        /// The rows in question.
+        #[serde(flatten)]
+        rows: Beside,
+        /// What the shape does, and how to keep it from that.
+        text: String,
+    },
     /// Whether to keep or to omit a key, a class or the like that no second customer's page has.
     Unshared {
         /// As the template would have it.
@@ -67,6 +79,57 @@ pub struct Beside {
     pub held: Option<String>,
 }
 
+impl Beside {
+    /// A question about the `others`, which aren't plainly like the author's `own` row. Rare kinds come first.
+    pub(crate) fn of_rows(name: String, own: String, others: Vec<String>) -> Self {
+        let mut kinds: BTreeMap<String, (usize, String)> = BTreeMap::new();
+        for row in others {
+            let kind = without_figures(&row).replace(|c: char| c.is_ascii_digit(), "");
+            kinds.entry(kind).or_insert((0, row)).0 += 1;
+        }
+        let kinds = BTreeSet::from_iter(kinds.into_values());
+        let mut other_rows = Vec::from_iter(kinds.iter().take(MAX_DOUBTS).map(|(_, row)| shortened(row)));
+        other_rows.extend((kinds.len() > MAX_DOUBTS).then(|| format!("({} more)", kinds.len() - MAX_DOUBTS)));
+        let own = Some(shortened(&own));
+        Self { name, values: vec![own.clone()], other_rows, held: own }
+    }
+}
+
+/// The names under which a draft has looked for an answer, by the kind of answer.
+#[derive(Clone, Default)]
+pub struct Applied {
+    /// For [`Answers::hold`] and [`Answers::free`].
+    values: BTreeSet<String>,
+    /// For [`Answers::keep`] and [`Answers::omit`].
+    texts: BTreeSet<String>,
+    settings: BTreeSet<String>,
+}
+
+impl Applied {
+    pub fn extend(&mut self, other: Self) {
+        self.values.extend(other.values);
+        self.texts.extend(other.texts);
+        self.settings.extend(other.settings);
+    }
+
+    /// Fails if one of `answers` had no effect.
+    pub fn check(&self, Answers { hold, free, keep, omit, set }: &Answers) -> Result<()> {
+        let is_named = |name: &&String| *name != REST;
+        let values = hold.keys().chain(free.iter().filter(is_named)).filter(|it| !self.values.contains(*it));
+        let texts = keep.iter().chain(omit).filter(is_named).filter(|it| !self.texts.contains(*it));
+        let settings = set.keys().filter(|it| !self.settings.contains(*it));
+        if let Some(name) = values.chain(texts).chain(settings).next() {
+            return Err(Error(format!(
+                "nothing is called {name}. Without your answers, the draft lists the names"
+            )));
+        }
+        match keep.intersection(omit).next() {
+            Some(text) => Err(Error(format!("{text} can't be both kept and omitted"))),
+            None => Ok(()),
+        }
+    }
+}
+
 /// What becomes of a [`Beside`].
 pub enum Decision {
     Free,
@@ -81,6 +144,12 @@ pub struct Interview<'a> {
     answers: &'a Answers,
     /// Tells the names of a later request's values from the first's.
     prefix: String,
+    /// The request's index.
+    pub request: usize,
+    /// The fields that an earlier request has without the author's word, each with that request's index.
+    pub earlier: Vec<(Pointer, usize)>,
+    /// The id with which the request asks for its next page.
+    pub cursor: Option<String>,
     /// Whether no later request could have a field that this one lacks.
     pub is_last: bool,
     /// The ids that several rows share, and that so can't tell rows apart.
@@ -88,8 +157,11 @@ pub struct Interview<'a> {
     /// The template's `fields`.
     pub fields: Map<String, Value>,
     pub questions: Vec<Question>,
-    /// The names in the answers that have meant something.
-    pub used: BTreeSet<String>,
+    pub applied: Applied,
+    /// The texts that were kept out of the template.
+    pub omitted: Vec<String>,
+    /// The free values that could be held, and in which some rows differ.
+    telling: Vec<String>,
     pub notes: Vec<String>,
 }
 
@@ -99,11 +171,16 @@ impl<'a> Interview<'a> {
         Self {
             answers,
             prefix,
+            request,
+            earlier: Vec::new(),
+            cursor: None,
             is_last: false,
             repeated: BTreeSet::new(),
             fields,
             questions: Vec::new(),
-            used: BTreeSet::new(),
+            applied: Applied::default(),
+            omitted: Vec::new(),
+            telling: Vec::new(),
             notes: Vec::new(),
         }
     }
@@ -116,7 +193,7 @@ impl<'a> Interview<'a> {
 
     /// The answer called `name`, for which nobody is asked.
     pub fn setting(&mut self, name: &str) -> Option<&'a str> {
-        self.used.insert(name.to_owned());
+        self.applied.settings.insert(name.to_owned());
         self.answers.set.get(name).map(String::as_str)
     }
 
@@ -157,16 +234,98 @@ impl<'a> Interview<'a> {
         self.answers.free.contains(&self.full_name(name))
     }
 
-    /// Notes that the value `name` is held whatever the author says.
-    pub fn overrule(&mut self, name: &str, cause: &str) {
+    /// Notes that the value `name` is held without a question. It fails if the author has said otherwise.
+    pub fn must_hold(&mut self, name: &str, cause: &str) -> Result<()> {
         let name = self.full_name(name);
+        if self.answers.free.contains(&name) || matches!(self.answers.hold.get(&name), Some(Some(_))) {
+            return Err(Error(format!("the value {name:?} must be held as it is, since {cause}")));
+        }
         self.notes.push(format!("The value {name:?} is held and can't be free, since {cause}."));
-        self.used.insert(name);
+        self.applied.values.insert(name);
+        Ok(())
     }
 
+    /// Puts a `problem` of the finished shape to the author, who must accept it by name.
+    pub fn doubt(&mut self, rows: Beside, problem: &str, remedy: &str) -> Result<()> {
+        let name = self.full_name(&rows.name);
+        self.applied.values.insert(name.clone());
+        let example = rows.other_rows.first().map(|row| format!(", such as {row:?}")).unwrap_or_default();
+        if self.answers.hold.contains_key(&name) {
+            return Err(Error(format!("with these answers, {problem}{example}. To prevent that, {remedy}")));
+        }
+        if self.answers.free.contains(&name) {
+            self.notes.push(format!("You have accepted that {problem}{example}."));
+        } else {
+            let text = format!("With these answers, {problem}. To prevent that, {remedy}.");
+            self.ask(Question::Doubt { rows: Beside { name, ..rows }, text });
+        }
+        Ok(())
+    }
+
+    /// Asks whether `field` may be taken from the `rivals` of the author's `own` row, if there are any.
+    pub fn doubt_place(&mut self, field: &str, own: String, rivals: Vec<String>, remedy: &str) -> Result<()> {
+        let name = format!("{field}.place");
+        if rivals.is_empty() {
+            // An author who insists on the place has got it.
+            self.applied.values.extend(self.is_held(&name).then(|| self.full_name(&name)));
+            return Ok(());
+        }
+        let remedy = match self.telling.is_empty() {
+            true => remedy.to_owned(),
+            false => format!("{remedy}. Rows differ in {}", self.telling.join(", ")),
+        };
+        self.doubt(
+            Beside::of_rows(name, own, rivals),
+            &format!("{field} could be taken from other places"),
+            &remedy,
+        )
+    }
+
+    /// Asks whether `field` may come from another row than `amount`. [`REST`] answers that unless it `is_likely` to.
+    pub fn doubt_tie(&mut self, field: &Pointer, amount: &Pointer, is_likely: bool) -> Result<()> {
+        let rows = Beside::of_rows(format!("{}.apart", field.name), field.text.clone(), Vec::new());
+        let problem = format!(
+            "{} shares no row with {}, so on a page with several it may be another account's or payment's",
+            field.name, amount.name
+        );
+        let is_named = self.is_held(&rows.name) || self.is_freed(&rows.name);
+        if !is_likely && !is_named && self.answers.free.contains(REST) {
+            self.notes.push(format!("warning: {problem}."));
+            return Ok(());
+        }
+        self.doubt(Beside { held: None, ..rows }, &problem, "choose a row that has both")
+    }
+
+    /// What becomes of a value. What it is held to passes [`Interview::may_write`], unless the author has typed it.
     pub fn decide(&mut self, beside: Beside) -> Result<Decision> {
+        let text = beside.held.clone().filter(|_| beside.values[0].is_some());
+        let customers = beside.values.iter().flatten().count();
+        let decision = self.answer_about(beside)?;
+        if let (Decision::Shared, Some(text)) = (&decision, text) {
+            self.must_write(&text, customers)?;
+        }
+        Ok(decision)
+    }
+
+    /// Whether the author holds something that is no text, such as the presence of a class.
+    pub fn holds(&mut self, beside: Beside) -> Result<bool> {
+        let (name, held) = (self.full_name(&beside.name), beside.held.clone().unwrap_or_default());
+        match self.answer_about(beside)? {
+            Decision::Given(text) if text != held => {
+                Err(Error(format!("{name} can only be held as your own row has it: {held}")))
+            }
+            decision => Ok(!matches!(decision, Decision::Free)),
+        }
+    }
+
+    fn answer_about(&mut self, beside: Beside) -> Result<Decision> {
         let name = self.full_name(&beside.name);
-        self.used.insert(name.clone());
+        self.applied.values.insert(name.clone());
+        let is_new = |text: &&String| !beside.values.iter().flatten().any(|it| it == *text);
+        let others = BTreeSet::from_iter(beside.other_rows.iter().filter(is_new));
+        if beside.held.is_some() && !others.is_empty() && !self.answers.hold.contains_key(&name) {
+            self.telling.push(name.clone());
+        }
         let is_freed = self.answers.free.contains(&name);
         match self.answers.hold.get(&name) {
             Some(_) if is_freed => Err(Error(format!("{name} can't be both held and free"))),
@@ -177,8 +336,6 @@ impl<'a> Interview<'a> {
             ))),
             None if is_freed || self.answers.free.contains(REST) => Ok(Decision::Free),
             None => {
-                let is_new = |text: &&String| !beside.values.iter().flatten().any(|it| it == *text);
-                let others = BTreeSet::from_iter(beside.other_rows.iter().filter(is_new));
                 let other_rows = others.into_iter().take(MAX_EXAMPLES).map(|it| shortened(it)).collect();
                 let values = beside.values.iter().map(|it| it.as_deref().map(shortened)).collect();
                 self.ask(Question::Beside(Beside { name, values, other_rows, held: beside.held }));
@@ -200,20 +357,24 @@ impl<'a> Interview<'a> {
         Some(format!("{{{field}}}"))
     }
 
-    /// Whether a page's `text` may enter the template, given how many customers' pages have it.
+    /// Whether a page's `text` may enter the template, given how many customers' pages have it. Every text passes here.
     pub fn may_write(&mut self, text: &str, customers: usize) -> bool {
         let Answers { keep, omit, .. } = self.answers;
-        self.used.insert(text.to_owned());
-        if omit.contains(text) {
-            return false;
-        }
-        if customers > 1 || keep.contains(text) {
-            return true;
-        }
-        if !keep.contains(REST) && !omit.contains(REST) {
+        self.applied.texts.insert(text.to_owned());
+        let is_chosen = customers > 1 || keep.contains(text) || self.is_only_holes(text);
+        let is_omitted = omit.contains(text) || !is_chosen && omit.contains(REST);
+        if is_omitted {
+            self.omitted.push(text.to_owned());
+        } else if !is_chosen && !keep.contains(REST) {
             self.ask(Question::Unshared { text: text.to_owned() });
         }
-        !omit.contains(REST)
+        !is_omitted
+    }
+
+    /// Whether a shape's `text` has nothing of a page.
+    fn is_only_holes(&self, text: &str) -> bool {
+        let names = self.fields.keys().map(String::as_str).chain(["any"]);
+        names.fold(text.to_owned(), |text, name| text.replace(&format!("{{{name}}}"), "")).trim().is_empty()
     }
 
     /// Like [`Interview::may_write`], for a text that the template can't do without.
@@ -251,14 +412,33 @@ impl<'a> Interview<'a> {
             list["take"] = "all".into();
             list["most"] = most.into();
             list["end"] = self.end(capped);
+            if fields.iter().any(|field| self.needs_row(field)) {
+                list["least"] = 1.into();
+            }
         }
         Ok(list)
+    }
+
+    /// Whether `field` has a lower bound that a page without rows must not meet.
+    pub fn needs_row(&self, field: &str) -> bool {
+        let bounds = ["at_least", "sum_at_least"].into_iter().filter_map(|key| self.fields[field].get(key));
+        bounds
+            .map(|bound| bound.to_string().trim_matches('"').parse::<f64>())
+            .any(|it| !it.is_ok_and(|it| it <= 0.0))
+    }
+
+    /// Whether the author says that the value at this JSON pointer shows a list's end.
+    pub fn is_end_flag(&self, pointer: &str) -> bool {
+        self.answers
+            .set
+            .iter()
+            .any(|(name, it)| name.ends_with(".end") && it.strip_prefix("flag:") == Some(pointer))
     }
 
     fn end(&mut self, field: &str) -> Value {
         let choices = [
             ("fewer_than:50", "the bank puts 50 rows on a page, and this page has fewer"),
-            ("flag:/has_more", "in JSON, a value that you hold"),
+            ("flag:/has_more", "in JSON, a value that you hold to what the last page has"),
             ("count:/total", "in JSON, a free value that counts the rows"),
             ("cursor", "in JSON, the last page has no cursor"),
         ];

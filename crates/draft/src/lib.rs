@@ -2,7 +2,8 @@
 //!
 //! The author points at values on the first customer's page. A [`Draft`] finds each value's row, compares it with the
 //! other customers' rows, and asks [`Question`]s about what it can't know. It neither holds nor frees a value by
-//! itself, and the template gets only text that the author chose or two customers share. The crate does no I/O.
+//! itself, and the template gets only text that the author chose or two customers share. Its last step checks the shape
+//! against the samples, with the interpreter that defines what a shape means. The crate does no I/O.
 //!
 //! ```
 //! use blindnotary_draft::{Answers, Draft, Kind, Pointer, Step};
@@ -22,6 +23,8 @@
 //! # Ok::<(), blindnotary_draft::Error>(())
 //! ```
 
+mod amend;
+mod check;
 mod csv;
 mod draft;
 mod file;
@@ -35,8 +38,9 @@ mod upgrade;
 mod wording;
 
 pub use self::{
+    amend::check_amendment,
     draft::{Draft, Reading, Shaped, Step},
-    file::{add_requests, is_unfinished},
+    file::{add_requests, is_unfinished, without_bounds},
     interview::{Answers, Beside, Question, REST},
     pointer::{Kind, Pointer},
     upgrade::{Upgraded, upgrade},

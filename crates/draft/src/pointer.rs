@@ -22,6 +22,13 @@ pub enum Kind {
     Amount,
 }
 
+impl Kind {
+    /// Whether a lender takes such a field to say something about the amount beside it.
+    pub(crate) fn describes_amount(self) -> bool {
+        matches!(self, Self::Text | Self::Word | Self::Date)
+    }
+}
+
 /// A field, and its value on the first customer's page.
 #[derive(Clone, Debug)]
 pub struct Pointer {
@@ -88,6 +95,14 @@ pub fn locate<'p, T>(
     pointers: &[&'p Pointer],
     search: impl Fn(&Pointer) -> Vec<Occurrence<T>>,
 ) -> Result<Option<Vec<Located<'p, T>>>> {
+    for (Pointer { name, text, .. }, request) in
+        interview.earlier.clone().iter().filter(|it| !search(&it.0).is_empty())
+    {
+        let choices = [(request, "an earlier page"), (&interview.request, "this page")];
+        let choices = choices.map(|(request, meaning)| ((request + 1).to_string(), meaning.to_owned()));
+        let question = format!("Several requests' pages have {text:?}. Which gives {name}?");
+        interview.answer(format!("{name}.request"), question, choices.into());
+    }
     let mut found = Vec::from_iter(pointers.iter().map(|&it| (it, search(it))).filter(|it| !it.1.is_empty()));
     if found.is_empty() {
         let problem = "the first customer's page has none of the values that you point at. Copy each as the \

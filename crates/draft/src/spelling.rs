@@ -1,9 +1,10 @@
 //! Finding a field's `like` from the values that the pages have. Where they leave a doubt, the author is asked.
 
 use blindnotary_shape::{Page, Shape};
+use iso_currency::{Currency, IntoEnumIterator};
 use serde_json::json;
 
-use crate::{Kind, Pointer, interview::Interview};
+use crate::{Error, Kind, Pointer, Result, interview::Interview};
 
 /// The months as newspapers shorten them, and as Django does by default.
 const PRESS_MONTHS: [&str; 12] =
@@ -25,30 +26,117 @@ pub enum Written {
 }
 
 /// Tells the field of `pointer` how it is spelled. The first of `values` is the one that was pointed at.
-pub fn describe(interview: &mut Interview, pointer: &Pointer, values: &[String], written: Written) {
+pub fn describe(
+    interview: &mut Interview,
+    pointer: &Pointer,
+    values: &[String],
+    written: Written,
+) -> Result<()> {
     let field = &mut interview.fields[&pointer.name];
     let longest = 2 * values[0].len();
     if pointer.kind == Kind::Id && values[0].len() > USUAL_ID - 8 && field.get("longest").is_none() {
         field["longest"] = longest.min(LONGEST_ID).into();
     }
     let (likes, question) = match pointer.kind {
-        _ if field.get("like").is_some() => return,
+        _ if field.get("like").is_some() => return Ok(()),
         Kind::Amount => {
             (amounts(values, written), "1234.56? If it counts cents, say 1234 and give bounds in cents")
         }
         Kind::Date => (dates(values), "31 December 2026? Write * for a time or a weekday"),
-        _ => return,
+        _ => return Ok(()),
     };
-    if let [like] = &likes[..] {
-        field["like"] = like.as_str().into();
-        if like.contains("Dec.") && field.get("months").is_none() {
-            field["months"] = json!(PRESS_MONTHS);
+    let mut text = format!("How would {} spell {question}.", pointer.name);
+    let signs = parts(&values[0]).map(|(prefix, _, suffix)| possible_signs(&format!("{prefix} {suffix}")));
+    let signs = signs.filter(|_| pointer.kind == Kind::Amount).unwrap_or_default();
+    let mut choices = Vec::from_iter(likes.iter().map(|like| (like.clone(), String::new())));
+    match &likes[..] {
+        [like] if signs.is_empty() => {
+            field["like"] = like.as_str().into();
+            if like.contains("Dec.") && field.get("months").is_none() {
+                field["months"] = json!(PRESS_MONTHS);
+            }
+            return Ok(());
         }
-        return;
+        [like] => return settle_sign(interview, pointer, (like, &signs), values),
+        _ if signs.is_empty() => {}
+        _ => {
+            let meaning = format!("if {} is above zero", values[0]);
+            choices.iter_mut().for_each(|choice| choice.1.clone_from(&meaning));
+            text += &format!(" Set {}.negative to how it spells that below zero.", pointer.name);
+        }
     }
-    let choices = likes.into_iter().map(|like| (like, String::new())).collect();
-    let text = format!("How would {} spell {question}.", pointer.name);
     interview.answer(format!("{}.like", pointer.name), text, choices);
+    Ok(())
+}
+
+fn is_dash(c: char) -> bool {
+    matches!(c, '-' | '\u{2010}'..='\u{2015}' | '−' | '﹣' | '－')
+}
+
+/// The pieces of the text around a number that aren't a currency, and so may say that it is below zero.
+fn possible_signs(affixes: &str) -> Vec<String> {
+    let is_symbol = |c: char| matches!(c, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}');
+    let is_currency = |word: &str| {
+        let word = word.trim_end_matches('.');
+        let is_its = |it: Currency| it.code() == word || it.symbol().symbol.trim_end_matches('.') == word;
+        // A single letter, or `Db`, is as likely to mark a debit.
+        word.is_empty()
+            || word.contains(is_symbol)
+            || word.len() > 1 && word != "Db" && Currency::iter().any(is_its)
+    };
+    let is_mark = |c: char| !c.is_alphabetic() && !is_symbol(c) && c != '.';
+    let pieces = affixes.split(is_mark).chain(affixes.matches(is_mark).map(str::trim));
+    pieces.filter(|piece| !is_currency(piece)).map(str::to_owned).collect()
+}
+
+/// Whether the value that was pointed at is below zero, once the author has said so.
+fn is_below_zero(interview: &mut Interview, pointer: &Pointer, spelling: &str) -> Result<Option<bool>> {
+    let text = format!("For the bounds on {}, is {spelling:?} above or below zero?", pointer.name);
+    let options = vec!["above zero".to_owned(), "below zero".to_owned()];
+    Ok(interview.choose(format!("{}.sign", pointer.name), text, options)?.map(|index| index == 1))
+}
+
+/// Makes `like`, which has these possible `signs`, the field's spelling either above or below zero.
+fn settle_sign(
+    interview: &mut Interview,
+    pointer: &Pointer,
+    (like, signs): (&str, &[String]),
+    values: &[String],
+) -> Result<()> {
+    let Some(is_negative) = is_below_zero(interview, pointer, &values[0])? else { return Ok(()) };
+    let field = &mut interview.fields[&pointer.name];
+    field["like"] = like.into();
+    if let Some((prefix, number, suffix)) = parts(like).filter(|_| is_negative) {
+        let other = values.iter().filter_map(|it| parts(it)).find(|it| (&it.0, it.2) != (&prefix, suffix));
+        let bare =
+            || signs.iter().fold(like.to_owned(), |like, sign| without_last(&like, sign)).trim().to_owned();
+        field["like"] =
+            other.map_or_else(bare, |(prefix, _, suffix)| format!("{prefix}{number}{suffix}")).into();
+        field["negative"] = field.get("negative").cloned().unwrap_or(like.into());
+    }
+    Ok(())
+}
+
+fn without_last(text: &str, piece: &str) -> String {
+    text.rsplit_once(piece).map_or_else(|| text.to_owned(), |(before, after)| [before, after].concat())
+}
+
+/// Fails if the author has left an amount's sign out of its value, so that it stands in the text `before` or `after`.
+pub fn check_beside(interview: &mut Interview, pointer: &Pointer, before: &str, after: &str) -> Result<()> {
+    let before = before.rsplit(char::is_whitespace).next().unwrap_or_default();
+    let after = after.split(char::is_whitespace).next().unwrap_or_default();
+    let has_sign =
+        before.contains(is_dash) || after.contains(is_dash) || before.contains('(') && after.contains(')');
+    let whole = format!("{before}{}{after}", pointer.text);
+    if pointer.kind == Kind::Amount && has_sign && is_below_zero(interview, pointer, &whole)? == Some(true) {
+        return Err(Error(format!("point at {} with its sign, as in {whole:?}", pointer.name)));
+    }
+    Ok(())
+}
+
+/// What an amount shares with others of its spelling: the texts around its number, and its decimals.
+pub fn outline_of_amount(text: &str) -> Option<String> {
+    parts(text).map(|(prefix, number, suffix)| format!("{prefix}{:?}{suffix}", fraction(number)))
 }
 
 /// An amount's prefix without its sign, its number and its suffix.
@@ -103,6 +191,10 @@ fn amounts(values: &[String], written: Written) -> Vec<String> {
 fn dates(values: &[String]) -> Vec<String> {
     let mut likes = Vec::from(["1798675200", "1798675200000", "20261231"].map(str::to_owned));
     likes.retain(|like| like.len() == values[0].len());
+    // OFX runs the time on after the day.
+    if values[0].bytes().take_while(u8::is_ascii_digit).count() == "20261231235959".len() {
+        likes.push("20261231*".to_owned());
+    }
     for month in ["12", "Dec", "December", "DEC", "Dec."] {
         for year in ["2026", "26"] {
             let orders = [[year, month, "31"], ["31", month, year], [month, "31", year]];

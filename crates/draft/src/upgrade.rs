@@ -1,11 +1,15 @@
 //! From a template of version 1 or 2 to a draft of version 3.
 //!
-//! Requests, pins, inputs and tests carry over. A selector doesn't say what else its page has, so shapes don't.
+//! Requests, pins, inputs and tests carry over. A selector doesn't say what else its page has, so shapes don't. What
+//! can't carry over is written into the field as `undecided`, which no template may have, and a draft asks about it.
 
-use blindnotary_template::{Template, hole_name};
+use blindnotary_template::{Field, Template, Test, hole_name};
 use serde_json::{Map, Value, json};
 
 use crate::{Error, Result, file};
+
+/// The key of a field that says what its author must still decide.
+pub const UNDECIDED: &str = "undecided";
 
 /// A draft that lacks its shapes.
 #[derive(Debug)]
@@ -27,20 +31,31 @@ pub fn upgrade(text: &str) -> Result<Upgraded> {
     let mut file = file::parse(text)?;
     let mut upgraded = Upgraded { text: String::new(), fields: Vec::new(), notes: Vec::new() };
     let mut fields = Map::new();
-    for request in file::requests_mut(&mut file) {
+    let inputs = file["inputs"].clone();
+    for (request, parsed) in file::requests_mut(&mut file).zip(template.requests()) {
         let neighbours = file::remove(request, "neighbours");
         let held = neighbours.as_object().into_iter().flatten().filter(|it| it.1 != "any");
-        upgraded
-            .notes
-            .extend(held.map(|(place, values)| format!("{place} was held to {values}. Hold it again.")));
+        let mut lost = Vec::from_iter(held.map(|(place, values)| format!("{place} was held to {values}.")));
         file::retain(Some(request), |key| key != "attachment" && key != "fragment");
-        for (name, old) in file::remove(request, "fields").as_object().into_iter().flatten() {
-            let name = old["equals"].as_str().and_then(hole_name).unwrap_or(name);
-            let field = field(name, old, &mut upgraded.notes);
-            let described = [&field["type"], &json!(name), &old["select"]]
-                .map(|it| it.as_str().unwrap_or_default().to_owned());
-            if fields.insert(name.to_owned(), field).is_none() {
-                upgraded.fields.push(described);
+        let written = file::remove(request, "fields");
+        for old in parsed.fields() {
+            let name = old.hole().unwrap_or(&old.name);
+            let written = &written[&old.name];
+            let new = field(old, written, &inputs, &mut upgraded.notes);
+            lost.extend(losses(&template, old, written));
+            if !fields.contains_key(name) {
+                let described = [&new["type"], &json!(name), &written["select"]];
+                upgraded.fields.push(described.map(|it| it.as_str().unwrap_or_default().to_owned()));
+            } else if fields[name]["type"] != "id" || new["type"] != "id" {
+                return Err(Error(format!(
+                    "two fields would be called {name}, so rename one in a copy of the file"
+                )));
+            }
+            let field = fields.entry(name).or_insert(new);
+            if !lost.is_empty() {
+                upgraded.notes.push(format!("The draft will ask about {name}: {}", lost.join(" ")));
+                lost.extend(field[UNDECIDED].as_str().map(str::to_owned));
+                field[UNDECIDED] = std::mem::take(&mut lost).join(" ").into();
             }
         }
     }
@@ -53,8 +68,7 @@ pub fn upgrade(text: &str) -> Result<Upgraded> {
         }
         None => {}
     }
-    let is_sent = |name: &str| template.requests().iter().any(|it| it.holes().any(|(hole, _)| hole == name));
-    file::retain(file.get_mut("holes"), is_sent);
+    file::retain(file.get_mut("holes"), |name| is_sent(&template, name));
     for hole in file.get_mut("holes").and_then(Value::as_object_mut).into_iter().flat_map(Map::values_mut) {
         file::remove(hole, "unique");
         if file::remove(hole, "guessable") == true {
@@ -67,11 +81,57 @@ pub fn upgrade(text: &str) -> Result<Upgraded> {
     Ok(Upgraded { text: file::write(&file), ..upgraded })
 }
 
-fn field(name: &str, old: &Value, notes: &mut Vec<String>) -> Value {
+fn is_sent(template: &Template, name: &str) -> bool {
+    template.requests().iter().any(|it| it.holes().any(|(hole, _)| hole == name))
+}
+
+/// Whether a word of version 3 can be exactly this text. There, `*` makes a prefix.
+fn is_word(text: &str) -> bool {
+    !text.is_empty() && !text.contains('*')
+}
+
+/// Whether the constant that an `old` field equals has an input in it.
+fn has_input(old: &Value) -> bool {
+    old["equals"].as_str().is_some_and(|text| text.contains("{{"))
+}
+
+/// A sentence for each thing that the `old` field, which is `written` so, established and the new one doesn't.
+fn losses(template: &Template, old: &Field, written: &Value) -> Vec<String> {
+    let selector = written["select"].as_str().unwrap_or_default();
+    let of_test = match &old.test {
+        Test::Equals(text) if !is_word(text) => Some(format!("It had to equal {text:?}, which no word can.")),
+        Test::Equals(_) if has_input(written) && written["equals"].as_str().and_then(hole_name).is_none() => {
+            Some(format!("It had to equal {}, and no word can have an input.", written["equals"]))
+        }
+        Test::EqualsHole(hole) if !is_sent(template, hole) && template.link() != Some(hole) => {
+            Some(format!("It had to equal {{{{{hole}}}}}, which is neither sent nor the link."))
+        }
+        Test::Show | Test::Within(_) | Test::Equals(_) | Test::EqualsHole(_) => None,
+    };
+    let of_rows = (old.all && !old.has_upper_bound()).then(|| {
+        "It was about all rows, and now the borrower picks them, unless you edit `take`.".to_owned()
+    });
+    let of_filter = selector.contains("[?").then(|| format!("Its rows were filtered by {selector}."));
+    [of_test, of_rows, of_filter].into_iter().flatten().collect()
+}
+
+/// The field for the `parsed` one, whose text is `old`. Only that text still names the `inputs`.
+fn field(parsed: &Field, old: &Value, inputs: &Value, notes: &mut Vec<String>) -> Value {
+    let name = &parsed.name;
     let bounds = Vec::from_iter(["at_least", "at_most"].into_iter().filter(|key| old.get(key).is_some()));
-    let mut field = match (old["equals"].as_str(), old["form"].as_str()) {
-        (Some(text), _) if hole_name(text).is_some() => json!({"type": "id"}),
-        (Some(text), _) => json!({"type": "word", "take": [text]}),
+    let equals = &old["equals"];
+    let input = equals.as_str().and_then(hole_name).and_then(|name| inputs[name]["type"].as_str());
+    let mut field = match (&parsed.test, old["form"].as_str()) {
+        (Test::EqualsHole(_), _) => json!({"type": "id"}),
+        (Test::Equals(_), _) if input == Some("date") => {
+            json!({"type": "date", "from": equals, "to": equals})
+        }
+        (Test::Equals(_), _) if input.is_some() => {
+            json!({"type": "amount", "like": "1234", "at_least": equals, "at_most": equals})
+        }
+        (Test::Equals(text), _) if is_word(text) && !has_input(old) => {
+            json!({"type": "word", "take": [text]})
+        }
         _ if !bounds.is_empty() => json!({"type": "amount"}),
         (_, Some(form @ ("name" | "date"))) => json!({"type": form, "show": true}),
         (_, form) if form == Some("number") || old.get("amount").is_some() => {
@@ -97,10 +157,5 @@ fn field(name: &str, old: &Value, notes: &mut Vec<String>) -> Value {
             .for_each(|value| field[to] = value.clone());
     }
     notes.extend((old["optional"] == true).then(|| format!("{name} was optional, and is now required.")));
-    let was_of_all = old["all"] == true && old.get("at_most").is_none();
-    notes.extend(
-        was_of_all
-            .then(|| format!("{name} was about all rows. A draft takes one, unless you edit its `take`.")),
-    );
     field
 }

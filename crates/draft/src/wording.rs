@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::{
     Beside, Kind, Pointer, Result,
+    check::SPOILED,
     interview::{Decision, Interview},
     spelling::{self, Written},
 };
@@ -43,6 +44,60 @@ pub fn likeness(one: &str, other: &str) -> usize {
     words.filter(|word| pieces(other).any(|it| it == *word)).count()
 }
 
+/// Whether a word is a number such as an amount, a date or an account's, and not a short code.
+pub fn is_figure(word: &str) -> bool {
+    word.bytes().filter(u8::is_ascii_digit).count() >= 3
+}
+
+/// `text` without the digits of its figures, so that texts which differ only in those are equal.
+pub fn without_figures(text: &str) -> String {
+    let bare = |word: &str| match is_figure(word) {
+        true => word.replace(|c: char| c.is_ascii_digit() || ",.".contains(c), ""),
+        false => word.to_owned(),
+    };
+    Vec::from_iter(text.split_whitespace().map(bare)).join(" ")
+}
+
+/// A text that has the same `values`, which are in order, and something else wherever it had more.
+pub fn spoiled(text: &str, values: &[Range<usize>]) -> String {
+    let mut spoiled = String::new();
+    let mut at = 0;
+    for value in values {
+        spoiled.extend([if at < value.start { SPOILED } else { "" }, &text[value.clone()]]);
+        at = value.end;
+    }
+    if at < text.len() || spoiled == text { spoiled + SPOILED } else { spoiled }
+}
+
+/// `text` with `{any}` for each run of bytes that aren't UTF-8, since no shape can hold those.
+pub fn decodable(text: &str) -> String {
+    let customers = vec![text.to_owned()];
+    Texts {
+        name: String::new(),
+        customers,
+        other_rows: Vec::new(),
+        fields: Vec::new(),
+        escape: str::to_owned,
+    }
+    .shared()
+}
+
+/// The author's `text` for a place with fields. Where alternatives differ, it gets a field that takes each one's words.
+fn with_alternatives(interview: &mut Interview, name: &str, text: &str) -> String {
+    let all = Vec::from_iter(text.split('|').map(|it| Vec::from_iter(pieces(it))));
+    let shortest = all.iter().map(Vec::len).min().unwrap_or(0);
+    let start = (0..shortest).take_while(|&at| all.iter().all(|it| it[at] == all[0][at])).count();
+    let ends_alike = |&len: &usize| all.iter().all(|it| it[it.len() - len] == all[0][all[0].len() - len]);
+    let end = (1..=shortest - start).take_while(ends_alike).count();
+    let words = Vec::from_iter(all.iter().map(|it| it[start..it.len() - end].concat())).join("|");
+    // Otherwise the bar is the page's own.
+    let field = if words.contains(['{', '}']) { None } else { interview.words(name, &words) };
+    match field {
+        Some(field) => [all[0][..start].concat(), field, all[0][all[0].len() - end..].concat()].concat(),
+        None => text.to_owned(),
+    }
+}
+
 impl Texts<'_> {
     /// The shape's text, as the author decides.
     pub fn decide(mut self, interview: &mut Interview) -> Result<String> {
@@ -52,7 +107,7 @@ impl Texts<'_> {
         {
             return Err(crate::Error(format!("{} and {} point at one value", one.name, other.name)));
         }
-        self.describe_fields(interview);
+        self.describe_fields(interview)?;
         let held = self.shared();
         if held.contains("}{") {
             return Err(crate::Error(format!("point at the whole value in {:?}", self.customers[0])));
@@ -68,8 +123,9 @@ impl Texts<'_> {
             true => ANY.to_owned(),
             false => self.outline(|piece, at| (at < label || !is_word(piece)) && self.is_shared(piece)),
         };
+        let customers = self.customers.len();
         if held == freed && !self.fields.is_empty() && !held.contains(ANY) && !interview.is_held(&self.name) {
-            return Ok(held);
+            return interview.must_write(&held, customers).map(|()| held);
         }
         let beside = Beside {
             name: self.name.clone(),
@@ -78,12 +134,12 @@ impl Texts<'_> {
             held: Some(held.clone()).filter(|held| held != ANY),
         };
         Ok(match interview.decide(beside)? {
-            Decision::Free => freed,
+            Decision::Free => interview.must_write(&freed, customers).map(|()| freed)?,
             Decision::Shared => held,
             Decision::Given(text) if self.fields.is_empty() => {
                 interview.words(&self.name, &text).unwrap_or(text)
             }
-            Decision::Given(text) => text,
+            Decision::Given(text) => with_alternatives(interview, &self.name, &text),
         })
     }
 
@@ -97,12 +153,12 @@ impl Texts<'_> {
         }
     }
 
-    /// In texts that differ, numbers are equal only by chance.
+    /// In texts that differ, numbers are equal only by chance. What wasn't UTF-8 can't be compared at all.
     fn is_shared(&self, piece: &str) -> bool {
         let is_number = piece.contains(|c: char| c.is_ascii_digit());
         let has =
             |text: &String| *text == self.customers[0] || !is_number && pieces(text).any(|it| it == piece);
-        self.customers.iter().all(has)
+        !piece.contains(char::REPLACEMENT_CHARACTER) && self.customers.iter().all(has)
     }
 
     /// The first customer's text with its fields' marks, and `{any}` for each run of pieces that aren't kept.
@@ -135,18 +191,20 @@ impl Texts<'_> {
         text + &between(at..own.len())
     }
 
-    fn describe_fields(&self, interview: &mut Interview) {
+    fn describe_fields(&self, interview: &mut Interview) -> Result<()> {
         let own = &self.customers[0];
         for (range, pointer) in &self.fields {
             let texts = self.customers.iter().chain(&self.other_rows);
             let values =
                 texts.filter_map(|it| it.strip_prefix(&own[..range.start])?.strip_suffix(&own[range.end..]));
+            spelling::check_beside(interview, pointer, &own[..range.start], &own[range.end..])?;
             spelling::describe(
                 interview,
                 pointer,
                 &Vec::from_iter(values.map(str::to_owned)),
                 Written::ForPeople,
-            );
+            )?;
         }
+        Ok(())
     }
 }

@@ -59,7 +59,7 @@ pub use self::document::Document;
 pub use self::error::{Fault, NewName, ShapeError, Spot, Unmet};
 pub use self::escapes::Escapes;
 pub use self::head::{Header, public_headers};
-pub use self::interpret::{Fields, Found, Peek, Value};
+pub use self::interpret::{Fields, Found, Offer, Peek, Value};
 pub use self::language::Shape;
 pub use self::layout::Confirmed;
 pub use self::like::tells_letters_apart;

@@ -219,3 +219,29 @@ fn a_text_planted_in_one_request_never_reaches_the_file_unasked() {
         assert_eq!(shared.expect(&ran.stdout).contains(&planted), !is_in_login, "{own}");
     }
 }
+
+#[test]
+fn making_holes_of_a_whole_part_keeps_no_name_that_is_more_than_a_word() {
+    let holes = "--omit headers --hole query-string,request-body,cookies";
+    for (rest, name) in [
+        ("/ -d <Pw>hunter22</Pw><View␣id='1'/>", "Pw_hunter22__Pw__View_id"),
+        (r#"/?{"pw":"hush","filter":"kind=all"} -g"#, "pw___hush___filter___kind"),
+        (&format!(r#"/ {JSON} {{"accounts":{{"48151623":{{"from":"today"}}}}}}"#), "from"),
+        ("/ -b Auth.ann.token=0123456789abcdef", "Auth_ann_token"),
+    ] {
+        assert_eq!(undecided(&format!("{rest} {holes}")), [name], "{rest}");
+    }
+    assert_eq!(
+        drafted(&format!(r#"/ {JSON} {{"ids":[{{"pin":"7"}}]}} {holes}"#))["body"],
+        r#"{"ids":[{"pin":"{{pin}}"}]}"#
+    );
+    for rest in ["--hole S1", "--hole cookies --next https://bank.example/ -b S1=b"] {
+        assert_eq!(drafted(&format!("/ -b S1=a {rest}"))["headers"]["Cookie"], "S1={{S1}}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "token_annlee")]
+fn known_issue_a_whole_parts_holes_keep_a_name_of_only_letters() {
+    undecided("/ -b token_annlee=0123456789abcdef --hole cookies");
+}

@@ -148,14 +148,75 @@ fn an_upgraded_template_keeps_its_requests_its_link_and_its_tests() {
         ))
     };
     draft("").refused(1, "--amount balance=VALUE");
-    assert_eq!(draft("--amount balance=$6,000.00").json(2)["questions"][0]["name"], "customer.pattern");
-    assert!(
-        draft("--amount balance=$6,000.00 --set customer.pattern=c-[0-9]{5}[A-Za-z]+").ok()["key"].is_null()
-    );
+    assert_eq!(draft("--amount balance=$6,000.00").json(2)["questions"][0]["name"], "balance.undecided");
+    let balance = "--amount balance=$6,000.00 --set balance.undecided=done";
+    assert_eq!(draft(balance).json(2)["questions"][0]["name"], "customer.pattern");
+    assert!(draft(&format!("{balance} --set customer.pattern=c-[0-9]{{5}}[A-Za-z]+")).ok()["key"].is_null());
     desk.run(&format!("try t.json {}", pages("Cy"))).ok();
     assert_eq!(desk.run(&format!("try t.json {}", pages("Bob"))).json(1)["customers"][0]["reason"], "unmet");
     assert_eq!(
         desk.run("try t.json --response Bob --response Cy2").json(1)["customers"][0]["reason"],
         "link"
     );
+}
+
+#[test]
+fn a_draft_judges_its_samples_with_their_own_framing_and_heads() {
+    let desk = Desk::new();
+    let drafted = |head: &str, body: &str| {
+        for (name, sum) in [("ann", "6000.00"), ("bob", "70.00")] {
+            let body = body.replace('#', sum);
+            let chunks = format!("{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
+            desk.write(
+                name,
+                &format!("HTTP/1.1 200 OK\r\n{head}\r\nTransfer-Encoding: chunked\r\n\r\n{chunks}"),
+            );
+        }
+        let funds = "--amount funds=6000.00 --set funds.at_least=5000 --free rest";
+        desk.run(&format!("draft request.json -o t.json {funds} --response ann --next --response bob"))
+    };
+    let xml = "<doc><sum>#</sum></doc>";
+    drafted("Content-Type: text/csv", "Id,Sum\n1,#\n").refused(1, "would refuse this sample");
+    drafted("Content-Type: text/xml\r\nX-Cache: HIT", xml).refused(1, "cache");
+    assert_eq!(desk.read("t.json"), None);
+    drafted("Content-Type: text/xml\r\nX-Cache: MISS", xml).ok();
+}
+
+#[test]
+fn a_trial_refuses_a_page_that_a_cache_says_it_held() {
+    let desk = Desk::drafted();
+    let head = format!("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: {}", ANN.len());
+    desk.tried(&format!("{head}\r\nX-Cache: MISS\r\n\r\n{ANN}"), 0);
+    assert_eq!(desk.tried(&format!("{head}\r\nX-Cache: HIT\r\n\r\n{ANN}"), 1)["reason"], "age");
+}
+
+#[test]
+fn a_check_and_a_trial_name_the_documents_that_a_proof_shows() {
+    let desk = Desk::new();
+    let mut template: Value = desk.read("request.json").unwrap().parse().unwrap();
+    template["requests"][0]["content_type"] = "application/pdf".into();
+    template["requests"][0]["document"] = "Statement".into();
+    template["fields"] = json!({});
+    desk.write("t.json", &template.to_string());
+    assert_eq!(desk.run("check t.json").ok()["documents"], json!(["Statement"]));
+    assert_eq!(desk.tried("%PDF-1.4\n%%EOF\n", 0)["documents"][0][0], "Statement");
+}
+
+#[test]
+fn an_amendment_is_checked_against_a_page() {
+    let desk = Desk::drafted();
+    desk.run("sign t.json --key key").ok();
+    let amend = |page: String, flags: &str| {
+        desk.write("page", &page);
+        desk.run(&format!(
+            "amend t.json --key key -o a.json --response page --ignore /requests/0/json/accounts/0={flags}"
+        ))
+    };
+    let tiered = || ANN.replace("\"no\"", "\"tier\"").replace("6000", "60");
+    let closed = || ANN.replace("}]", r#"}, {"kind": "CHECKING", "sum": "9000.00", "closed": true}]"#);
+    amend(tiered(), "teir").refused(1, "the pages lack");
+    amend(closed(), "closed").refused(1, "only some rows have");
+    assert_eq!(desk.read("a.json"), None);
+    amend(tiered(), "tier").ok();
+    amend(closed(), "closed --free closed").ok();
 }

@@ -30,7 +30,7 @@ pub use self::{
     secrets::{LoginPart, login_parts},
     sending::{ALLOW_BODIES, ALLOW_READS, check_sending},
     sessions::Share,
-    trial::{Needs, TriedRequest, try_template},
+    trial::{Needs, Sampled, TriedRequest, try_template},
     vetting::vet_template,
 };
 use self::{

@@ -43,6 +43,9 @@ pub struct Needs {
     pub needless: Vec<String>,
 }
 
+/// A response that a draft was made from. It is kept so that its request needn't be sent again.
+pub struct Sampled(Plaintext);
+
 /// Sends a template's requests over ordinary connections.
 struct Sender<'a, P> {
     platform: &'a P,
@@ -94,20 +97,32 @@ impl<'a, P: Platform> Sender<'a, P> {
         Effects { delivered: self.delivered.get().cloned(), ..Effects::default() }.advise(error)
     }
 
-    /// Fetches every page that a prover would, and stops at one that doesn't fit.
+    /// Fetches every page that a prover would, and stops at one that doesn't fit. With `sampled` responses to the
+    /// declared requests, it sends only those for later pages.
     async fn try_all(
         &self,
         mut pages: Pages<'a>,
         mut values: Values,
+        sampled: &[Sampled],
     ) -> Result<(Trial, Vec<TriedRequest>), Error> {
         let template = self.template;
         let mut tried: Vec<TriedRequest> = Vec::new();
+        let began_ms = self.platform.wall_clock().as_millis() as u64;
         let mut stopped = None;
+        for (index, Sampled(response)) in sampled.iter().enumerate() {
+            let added = pages.add_unattested(index, &template.fill(index, &values)?, response);
+            stopped = added.and_then(|()| pages.learn(&[index], &mut values)).err();
+            if stopped.is_some() {
+                break;
+            }
+        }
         while stopped.is_none() {
             let is_due = |&index: &usize| {
                 tried.iter().all(|it| it.index != index) && template.is_ready(index, &values)
             };
-            let Some(index) = (0..template.requests().len()).find(is_due).or_else(|| pages.wanted()) else {
+            let Some(index) =
+                (sampled.len()..template.requests().len()).find(is_due).or_else(|| pages.wanted())
+            else {
                 break;
             };
             let request = template.request(index);
@@ -137,8 +152,10 @@ impl<'a, P: Platform> Sender<'a, P> {
             };
             tried.push(TriedRequest { index, server, needs });
         }
-        let mut trial = pages.trial(stopped);
-        for TriedRequest { index, server, .. } in tried.iter().take(template.requests().len()) {
+        let mut trial = pages.trial_at(stopped, Some(began_ms));
+        for TriedRequest { index, server, .. } in
+            tried.iter().filter(|it| it.index < template.requests().len())
+        {
             trial.problems.extend(objections(template.request(*index), server));
             trial.problems.extend(template.request(*index).check_key_pin(&server.names).err());
         }
@@ -161,7 +178,7 @@ pub async fn try_template<P: Platform>(
     template.check_usable_at(platform.wall_clock().as_millis() as u64).map_err(Error::usage)?;
     values::check(template, &values, choices)?;
     let sender = Sender::new(platform, roots, template);
-    sender.try_all(no_pages(template)?, values).await.map_err(|error| sender.advise(error))
+    sender.try_all(no_pages(template)?, values, &[]).await.map_err(|error| sender.advise(error))
 }
 
 impl TriedRequest {
@@ -172,7 +189,7 @@ impl TriedRequest {
         (template, index): (&'t Template, usize),
         (login, found): (&Values, &BTreeMap<String, String>),
         choices: &Choices,
-    ) -> Result<Pages<'t>, Error> {
+    ) -> Result<(Pages<'t>, Sampled), Error> {
         values::check(template, login, choices)?;
         let mut pages = no_pages(template)?;
         let mut values = login.clone();
@@ -183,7 +200,19 @@ impl TriedRequest {
         let sender = Sender::new(platform, roots, template);
         let (response, _) = sender.send(index, &sent).await.map_err(|error| sender.advise(error))?;
         pages.add_unattested(index, &sent, &response).map_err(|error| sender.advise(error.into()))?;
-        Ok(pages)
+        Ok((pages, Sampled(response)))
+    }
+
+    /// Judges the responses that a `template` was drafted from, one for each of its requests, with their later pages.
+    pub async fn judge_samples<P: Platform>(
+        platform: &P,
+        roots: &Roots,
+        template: &Template,
+        (login, sampled): (&Values, &[Sampled]),
+    ) -> Result<Trial, Error> {
+        let sender = Sender::new(platform, roots, template);
+        let tried = sender.try_all(no_pages(template)?, login.clone(), sampled).await;
+        tried.map(|(trial, _)| trial).map_err(|error| sender.advise(error))
     }
 }
 

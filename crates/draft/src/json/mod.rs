@@ -1,13 +1,17 @@
 //! Drafting the skeleton of JSON: every key of each field's object, and of the objects above it.
 
+pub mod meant;
 pub mod tree;
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
 use blindnotary_shape::json::pointer;
 use serde_json::{Map, Value, json};
 
-use self::tree::{Embedded, Node, dotted};
+use self::{
+    meant::{Doubt, Held, List, Skeleton},
+    tree::{Embedded, Node, dotted},
+};
 use crate::{
     Beside, Error, Pointer, Result,
     draft::Body,
@@ -34,17 +38,18 @@ pub fn draft<'p>(
     let pages = pages.collect::<Result<Vec<_>>>()?;
     let Some(located) = locate(interview, pointers, |it| pages[0].root.search(it))? else { return Ok(None) };
     let marks = Vec::from_iter(located.iter().map(|(pointer, it)| (*pointer, &it.path[..])));
-    let mut keys = skeleton(interview, &Vec::from_iter(pages.iter().map(|it| &it.root)), &marks)?;
+    let roots = Vec::from_iter(pages.iter().map(|it| &it.root));
+    let (mut keys, meant) = skeleton(interview, (&roots, pages[0].span.clone()), &marks)?;
     let guards = Vec::from_iter(pages.iter().map(|it| format!("{}{{json}}{}", it.before, it.after)));
     if guards[0] != "{json}" {
         interview.must_write(&guards[0], guards.iter().filter(|it| **it == guards[0]).count())?;
         keys["guard"] = json!(guards[0]);
     }
-    Ok(Some(Body { keys, placed: located.iter().map(|it| it.0).collect() }))
+    Ok(Some(Body { keys, placed: located.iter().map(|it| it.0).collect(), meant: Box::new(meant) }))
 }
 
 fn parse(page: &[u8]) -> Result<Embedded, String> {
-    let text = str::from_utf8(page).map_err(|error| error.to_string())?.trim_start_matches('\u{feff}');
+    let text = str::from_utf8(page).map_err(|error| error.to_string())?;
     // Otherwise a part of a broken page would pass for all of it.
     let is_whole = |it: &Embedded| !it.before.replace("{}", "").contains(['{', '[']);
     Embedded::find(text).filter(is_whole).ok_or_else(|| match serde_json::from_str::<Value>(text) {
@@ -53,23 +58,37 @@ fn parse(page: &[u8]) -> Result<Embedded, String> {
     })
 }
 
-/// The keys `json` and `lists`, from each customer's JSON.
-pub fn skeleton(interview: &mut Interview, roots: &[&Node], marks: &[Mark]) -> Result<Value> {
+/// The keys `json` and `lists`, from each customer's JSON. `span` is where the first customer's page has theirs.
+pub fn skeleton(
+    interview: &mut Interview,
+    (roots, span): (&[&Node], Range<usize>),
+    marks: &[Mark],
+) -> Result<(Value, Skeleton)> {
     let nodes = roots.iter().map(|&root| vec![root]).collect();
-    let mut drafter = Drafter { interview, lists: Map::new(), loose: Vec::new() };
-    let json = drafter.value(&Place { name: String::new(), pointer: String::new(), nodes }, marks)?;
-    Ok(if drafter.lists.is_empty() {
-        json!({"json": json})
-    } else {
-        json!({"json": json, "lists": drafter.lists})
-    })
+    let fields = marks.iter().filter(|(pointer, _)| interview.cursor.as_ref() != Some(&pointer.name));
+    let fields = Vec::from_iter(fields.map(|&(pointer, path)| (pointer.clone(), path.to_vec())));
+    if fields.is_empty() {
+        return Err(Error("point at a value of the JSON that has the cursor".to_owned()));
+    }
+    let meant = Skeleton { root: (roots[0].clone(), span), fields, lists: Vec::new(), held: Vec::new() };
+    let mut drafter = Drafter { interview, lists: Map::new(), loose: Vec::new(), meant };
+    let mut keys = json!({"json": drafter.value(&Place { nodes, ..Place::default() }, marks)?});
+    if !drafter.lists.is_empty() {
+        keys["lists"] = drafter.lists.into();
+    }
+    Ok((keys, drafter.meant))
 }
 
 /// A place in the skeleton.
+#[derive(Default)]
 struct Place<'n> {
     /// Its keys, with dots between them.
     name: String,
     pointer: String,
+    /// The steps to it in the first customer's page, or to the object there that lacks it.
+    path: Vec<usize>,
+    /// How many objects with this name lie around it. A row has its list's name.
+    namesakes: usize,
     /// For each customer, what each row has there. The row that was pointed at is first, and so is each other
     /// customer's row that is most like it.
     nodes: Vec<Vec<&'n Node>>,
@@ -83,11 +102,17 @@ impl<'n> Place<'n> {
     fn step<I: IntoIterator<Item = &'n Node>>(
         &self,
         name: &str,
-        key: &str,
+        (key, position): (&str, Option<usize>),
         inside: impl Fn(&'n Node) -> I,
     ) -> Self {
         let nodes = self.nodes.iter().map(|rows| rows.iter().flat_map(|row| inside(row)).collect()).collect();
-        Self { name: dotted(&self.name, name), pointer: pointer(&self.pointer, key), nodes }
+        Self {
+            name: dotted(&self.name, name),
+            pointer: pointer(&self.pointer, key),
+            path: self.path.iter().copied().chain(position).collect(),
+            namesakes: if name.is_empty() { self.namesakes + usize::from(key == ANY) } else { 0 },
+            nodes,
+        }
     }
 
     fn of_others(&self) -> impl Iterator<Item = &'n Node> {
@@ -105,11 +130,43 @@ fn list_name((field, path): Mark) -> String {
     format!("{}.list{}", field.name, path.len())
 }
 
+/// The name of the question whether an object's keys are free.
+fn keys_name(place: &Place) -> String {
+    match place.namesakes {
+        0 => dotted(&place.name, "keys"),
+        outer => dotted(&place.name, &format!("keys{}", outer + 1)),
+    }
+}
+
+/// The question whether a list's items are rows, and its options.
+fn about_rows(place: &Place, position: usize, (field, _): Mark) -> (String, Vec<String>) {
+    let text = format!("Which items of {} may give {}?", shortened(&place.own().to_string()), field.name);
+    let options = vec![
+        format!("only item {}, since each has its own meaning", position + 1),
+        "any, since they are rows of one kind".to_owned(),
+    ];
+    (text, options)
+}
+
+/// Why the items at `place` may not all be like the one at `position`, if a prover can choose among them.
+fn doubt(place: &Place, position: usize, mark: Mark, take: &str) -> Option<Doubt> {
+    let Some((own, _)) = place.own().members().get(position) else {
+        let (text, options) = about_rows(place, position, mark);
+        return (take == "one").then(|| Doubt::Cells(list_name(mark), text, options));
+    };
+    let letters = |key: &str| key.replace(|c: char| c.is_ascii_digit(), "");
+    let keys = place.nodes.iter().flatten().flat_map(|it| it.members()).map(|it| it.0.clone());
+    let unlike = Vec::from_iter(keys.filter(|key| letters(key) != letters(own)));
+    (take != "all" && !unlike.is_empty())
+        .then(|| Doubt::Keys(Beside::of_rows(keys_name(place), own.clone(), unlike)))
+}
+
 struct Drafter<'i, 'a> {
     interview: &'i mut Interview<'a>,
     lists: Map<String, Value>,
     /// The fields so far that no finished list has.
     loose: Vec<String>,
+    meant: Skeleton,
 }
 
 impl Drafter<'_, '_> {
@@ -119,14 +176,10 @@ impl Drafter<'_, '_> {
         match (place.own(), only) {
             (Node::Text(_) | Node::Bare(_), _) => self.field(place, marks),
             (Node::Quoted(_), _) => Ok(
-                json!({"{json}": self.value(&place.step("", "{json}", Node::children), &under(marks, 0))?}),
+                json!({"{json}": self.value(&place.step("", ("{json}", Some(0)), Node::children), &under(marks, 0))?}),
             ),
             (Node::List(_), Some(position)) if self.may_be_any_item(place, position, marks[0])? => {
-                let row = self.rows(place, "0", position, marks)?;
-                if self.leaves_a_choice(place, &row) {
-                    self.ask_for_rows(place, position, marks[0])?;
-                }
-                Ok(json!([row]))
+                Ok(json!([self.rows(place, "0", position, marks)?]))
             }
             (Node::List(_), _) => self.items(place, marks, only.is_some()),
             (Node::Object(_), Some(position)) if self.has_rows(place, position)? => {
@@ -142,7 +195,7 @@ impl Drafter<'_, '_> {
             Vec::from_iter(place.nodes.iter().flatten().filter_map(|it| it.text()).map(str::to_owned));
         let written =
             if matches!(place.own(), Node::Bare(_)) { Written::AsNumber } else { Written::ForPrograms };
-        spelling::describe(self.interview, pointer, &values, written);
+        spelling::describe(self.interview, pointer, &values, written)?;
         self.loose.push(pointer.name.clone());
         Ok(format!("{{{}}}", pointer.name).into())
     }
@@ -150,7 +203,7 @@ impl Drafter<'_, '_> {
     /// Whether an object lists rows by their identifiers. The author is asked if no other customer has the field's key.
     fn has_rows(&mut self, place: &Place, position: usize) -> Result<bool> {
         let key = &place.own().members()[position].0;
-        let name = dotted(&place.name, "keys");
+        let name = keys_name(place);
         let others = Vec::from_iter(place.of_others().filter_map(|it| Some(it.members().first()?.0.clone())));
         let is_own = !others.is_empty() && place.of_others().all(|it| it.get(key).is_none());
         if !is_own && !self.interview.is_freed(&name) {
@@ -158,7 +211,7 @@ impl Drafter<'_, '_> {
         }
         let values = [key.clone()].into_iter().chain(others).take(place.nodes.len()).map(Some).collect();
         let beside = Beside { name, values, other_rows: Vec::new(), held: None };
-        Ok(matches!(self.interview.decide(beside)?, Decision::Free))
+        Ok(!self.interview.holds(beside)?)
     }
 
     /// Whether a list's items are rows. The author is asked unless the one at `position` has several keys, or has one and
@@ -169,52 +222,13 @@ impl Drafter<'_, '_> {
         if has_keys && self.interview.setting(&list_name(mark)).is_none() {
             return Ok(true);
         }
-        self.ask_for_rows(place, position, mark)
-    }
-
-    /// Whether the borrower picks one item, and some sample has two that nothing held in `row` tells apart. They may be
-    /// cells. What is held is known only once all else is answered.
-    fn leaves_a_choice(&self, place: &Place, row: &Value) -> bool {
-        let fitting = |list: &Node| list.children().iter().filter(|item| self.may_fit(row, item)).count();
-        self.interview.questions.is_empty()
-            && self.lists[&place.pointer]["take"] == "one"
-            && place.nodes.iter().flatten().any(|list| fitting(list) > 1)
-    }
-
-    /// Whether `node` has the keys, constants and words that `skeleton` holds.
-    fn may_fit(&self, skeleton: &Value, node: &Node) -> bool {
-        let name = skeleton.as_str().and_then(|it| it.strip_prefix('{')?.strip_suffix('}'));
-        let is_word = |word: &Value| {
-            let Some((word, text)) = word.as_str().zip(node.text()) else { return false };
-            word.strip_suffix('*').map_or(word == text, |start| text.starts_with(start))
-        };
-        match (skeleton, name) {
-            (_, Some(name)) => {
-                let words = self.interview.fields.get(name).and_then(|field| field["take"].as_array());
-                words.is_none_or(|words| words.iter().any(is_word))
-            }
-            (Value::Object(members), _) => members.iter().all(|(key, value)| {
-                key.starts_with('{')
-                    || value == ANY
-                    || node.get(key).is_some_and(|it| self.may_fit(value, it))
-            }),
-            (Value::Array(_), _) => matches!(node, Node::List(_)),
-            _ => node.to_string().parse::<Value>().is_ok_and(|it| it == *skeleton),
-        }
-    }
-
-    fn ask_for_rows(&mut self, place: &Place, position: usize, mark @ (field, _): Mark) -> Result<bool> {
-        let text = format!("Which items of {} may give {}?", shortened(&place.own().to_string()), field.name);
-        let options = vec![
-            format!("only item {}, since each has its own meaning", position + 1),
-            "any, since they are rows of one kind".to_owned(),
-        ];
+        let (text, options) = about_rows(place, position, mark);
         Ok(self.interview.choose(list_name(mark), text, options)? != Some(0))
     }
 
     /// The row that stands for all of a list's, under `key`.
     fn rows(&mut self, place: &Place, key: &str, position: usize, marks: &[Mark]) -> Result<Value> {
-        let mut rows = place.step("", key, Node::children);
+        let mut rows = place.step("", (key, Some(position)), Node::children);
         rows.nodes[0].swap(0, position);
         let own = rows.own();
         let nearness =
@@ -227,6 +241,9 @@ impl Drafter<'_, '_> {
         if list["take"] != "one" {
             self.loose.truncate(outside);
         }
+        let take = list["take"].as_str().unwrap_or_default().to_owned();
+        let doubt = doubt(place, position, marks[0], &take);
+        self.meant.lists.push(List { path: place.path.clone(), take, doubt });
         self.lists.insert(place.pointer.clone(), list);
         Ok(row)
     }
@@ -251,13 +268,14 @@ impl Drafter<'_, '_> {
         let indices = self.indices(place, marks);
         let item = |position: usize| {
             let key = position.to_string();
-            let item = place.step(&key, &key, |list| list.children().get(position).copied());
+            let item =
+                place.step(&key, (&key, Some(position)), |list| list.children().get(position).copied());
             let inner = under(marks, position);
             let twins = item.nodes.iter().map(|rows| rows.first().copied()).collect();
             if indices.contains(&position) {
                 self.held_indices(&item)
             } else if inner.is_empty() {
-                Ok(self.beside(&item, twins)?.unwrap_or_default())
+                Ok(self.beside(&item, &key, twins)?.unwrap_or_default())
             } else {
                 self.value(&item, &inner)
             }
@@ -293,7 +311,7 @@ impl Drafter<'_, '_> {
             )));
         }
         self.interview.must_write(&text, place.nodes.iter().filter(|rows| !rows.is_empty()).count())?;
-        self.interview.overrule(name, "it names values by their index");
+        self.interview.must_hold(name, "it names values by their index")?;
         text.parse().map_err(|error| Error(format!("item {name} can't be held: {error}")))
     }
 
@@ -305,16 +323,16 @@ impl Drafter<'_, '_> {
         }
         let mut object = Map::new();
         for key in keys {
-            let member = place.step(key, key, |it| it.get(key));
-            let customers = member.nodes.iter().filter(|rows| !rows.is_empty()).count();
             let position = place.own().members().iter().position(|it| it.0 == *key);
+            let member = place.step(key, (key, position), |it| it.get(key));
+            let customers = member.nodes.iter().filter(|rows| !rows.is_empty()).count();
             let inner = position.map(|position| under(marks, position)).unwrap_or_default();
             if !inner.is_empty() || position.is_some() && self.holds_inside(&member.name, member.own()) {
                 self.interview.must_write(key, customers)?;
                 object.insert(key.clone(), self.value(&member, &inner)?);
             } else if self.interview.may_write(key, customers) {
                 let twins = place.nodes.iter().map(|rows| rows.first()?.get(key)).collect();
-                object.extend(self.beside(&member, twins)?.map(|value| (key.clone(), value)));
+                object.extend(self.beside(&member, key, twins)?.map(|value| (key.clone(), value)));
             }
         }
         Ok(object.into())
@@ -329,10 +347,21 @@ impl Drafter<'_, '_> {
     }
 
     /// A value that has no field, or nothing if it is held to be missing. `twins` has each customer's.
-    fn beside(&mut self, place: &Place, twins: Vec<Option<&Node>>) -> Result<Option<Value>> {
-        let own = twins[0];
-        let is_shared =
-            |own: &Node| place.of_others().next().is_none() || place.of_others().any(|it| it == own);
+    fn beside(&mut self, place: &Place, key: &str, twins: Vec<Option<&Node>>) -> Result<Option<Value>> {
+        let is_flag = self.interview.is_end_flag(&place.pointer);
+        // A skeleton has the last page's flag, and the page with the cursor that was pointed at isn't the last.
+        let flag = twins[0].and_then(|own| own.to_string().parse::<bool>().ok()).filter(|_| is_flag);
+        let last =
+            flag.filter(|_| self.interview.cursor.is_some()).map(|flag| Node::Bare((!flag).to_string()));
+        let own = last.as_ref().or(twins[0]);
+        let name = self.interview.full_name(&place.name);
+        if self.interview.is_held(&place.name) {
+            let missing = own.is_none().then(|| key.to_owned());
+            self.meant.held.push(Held { name: name.clone(), path: place.path.clone(), missing });
+        }
+        let is_shared = |own: &Node| {
+            last.is_some() || place.of_others().next().is_none() || place.of_others().any(|it| it == own)
+        };
         let beside = Beside {
             name: place.name.clone(),
             values: twins.iter().map(|it| it.map(Node::to_string)).collect(),
@@ -342,6 +371,12 @@ impl Drafter<'_, '_> {
         let parsed = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
         Ok(match self.interview.decide(beside)? {
             Decision::Free => Some(ANY.into()),
+            Decision::Shared if flag == Some(true) && last.is_none() => {
+                return Err(Error(format!(
+                    "{name} is true, so this list may go on. Say what a whole list has: --hold {name}=false or \
+                     --hold {name}=true"
+                )));
+            }
             Decision::Shared => own.map(|own| parsed(&own.to_string())),
             Decision::Given(text) => Some(match self.interview.words(&place.name, &text) {
                 Some(field) => field.into(),

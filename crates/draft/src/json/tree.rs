@@ -1,6 +1,6 @@
 //! A page's JSON, with its keys in order and its numbers as they are spelled.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use blindnotary_shape::{
     MAX_DEPTH,
@@ -14,7 +14,7 @@ use crate::{Kind, Pointer, interview::shortened, pointer::Occurrence};
 /// How many brackets of a script are tried as the start of its JSON.
 const MAX_STARTS: usize = 16;
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Node {
     Text(String),
     /// A number, `true`, `false` or `null`.
@@ -29,6 +29,8 @@ pub enum Node {
 pub struct Embedded {
     pub before: String,
     pub root: Node,
+    /// Where the text has the root.
+    pub span: Range<usize>,
     pub after: String,
 }
 
@@ -42,9 +44,10 @@ impl Embedded {
         let span = spans.max_by_key(|span| span.len())?;
         let root = Node::of(&Json::parse(text[span.clone()].as_bytes(), MAX_DEPTH).ok()?, true);
         Some(Self {
-            before: text[..span.start].trim().to_owned(),
+            before: text[..span.start].trim_start_matches('\u{feff}').trim().to_owned(),
             root,
             after: text[span.end..].trim().to_owned(),
+            span,
         })
     }
 }
@@ -82,6 +85,16 @@ impl Node {
             Self::Quoted(inner) => vec![inner],
             _ => self.members().iter().map(|it| &it.1).collect(),
         }
+    }
+
+    /// The value to which these positions among [`Node::children`] lead.
+    pub fn at_mut(&mut self, path: &[usize]) -> &mut Self {
+        path.iter().fold(self, |node, &position| match node {
+            Self::List(items) => &mut items[position],
+            Self::Object(members) => &mut members[position].1,
+            Self::Quoted(inner) => inner,
+            Self::Text(_) | Self::Bare(_) => node,
+        })
     }
 
     /// A string's text, or a bare value's.

@@ -1,17 +1,21 @@
 //! Drafting the units of HTML and XML.
 
+mod meant;
 mod place;
 mod rows;
+mod sections;
+mod spoil;
 mod tree;
 mod unit;
 
 use std::ops::Range;
 
-use blindnotary_shape::markup::{Dialect, Spelled, tokens};
+use blindnotary_shape::markup::Dialect;
 use serde_json::{Value, json};
 
 use self::{
-    rows::{Alike, Part, Row, Spot, customers},
+    meant::{Drafted, Units},
+    rows::{Alike, Part, Row, Spot},
     tree::Tree,
     unit::{Unit, escape},
 };
@@ -19,9 +23,8 @@ use crate::{
     Error, Kind, Pointer, Result,
     draft::Body,
     interview::{Interview, shortened},
-    json,
+    json::{self, meant::Skeleton},
     pointer::locate,
-    wording::{ANY, is_word, pieces},
 };
 
 pub fn draft<'p>(
@@ -44,20 +47,54 @@ pub fn draft<'p>(
         fields: fields.iter().filter(|(_, spot)| span.contains(&spot.token)).cloned().collect(),
         alike: Alike::new(&trees, &span),
         span,
+        held: Default::default(),
     };
     let units = Vec::from_iter(spans.into_iter().map(unit));
-    let mut entries = units.iter().map(|unit| entry(interview, unit)).collect::<Result<Vec<_>>>()?;
+    let entries = units.iter().map(|unit| entry(interview, unit)).collect::<Result<Vec<_>>>()?;
+    let (mut entries, skeletons): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
     place::add(interview, &units, &mut entries)?;
-    if interview.questions.is_empty() {
-        units.iter().zip(&entries).try_for_each(|(unit, entry)| check_told_apart(unit, entry))?;
-    }
+    let written = units.into_iter().zip(&entries).zip(skeletons);
+    let units =
+        Vec::from_iter(written.map(|((unit, entry), skeleton)| drafted(unit, entry, skeleton, trees.len())));
 
     let mut keys = json!({"markup": entries});
     let has_end = |tree: &Tree| tree.tokens.iter().any(|it| it.tag.is_end && it.tag.name == "html");
     if dialect == Dialect::Html && !trees.iter().all(has_end) {
         keys["last_tag"] = Value::Null;
     }
-    Ok(Some(Body { keys, placed: fields.iter().map(|it| it.0).collect() }))
+    if dialect == Dialect::Xml
+        && let Some(root) = trees[0].root().filter(|_| units.iter().all(|unit| unit.span.start > 0))
+        && trees.iter().all(|tree| tree.root() == Some(root))
+        && interview.may_write(root, trees.len())
+    {
+        keys["last_tag"] = format!("</{root}>").into();
+    }
+    let placed = fields.iter().map(|it| it.0).collect();
+    Ok(Some(Body { keys, placed, meant: Box::new(Units { trees, units }) }))
+}
+
+/// An attribute, with the space before it.
+fn attribute(name: &str, value: &str) -> String {
+    let quote = if value.contains('\'') { '"' } else { '\'' };
+    format!(" {name}={quote}{value}{quote}")
+}
+
+/// What the last step needs to know of a `unit`, which is written as `entry`.
+fn drafted(unit: Unit, entry: &Value, skeleton: Option<Skeleton>, customers: usize) -> Drafted {
+    let mut alike = vec![Vec::new(); customers];
+    for row in unit.alike.twins.iter().chain(&unit.alike.all) {
+        if alike[row.customer].first() != Some(&row.start) {
+            alike[row.customer].push(row.start);
+        }
+    }
+    Drafted {
+        span: unit.span,
+        fields: unit.fields.into_iter().map(|(pointer, spot)| (pointer.clone(), spot)).collect(),
+        take: entry["take"].as_str().unwrap_or("one").to_owned(),
+        alike,
+        held: unit.held.into_inner(),
+        skeleton,
+    }
 }
 
 /// The rows that together have all `fields`, unless the author must still choose one.
@@ -82,77 +119,17 @@ fn spans(
     Ok(Some(spans))
 }
 
-/// A unit as the template has it, but for its place.
-fn entry(interview: &mut Interview, unit: &Unit) -> Result<Value> {
+/// A unit as the template has it, but for its place. A script comes with what was decided about its JSON.
+fn entry(interview: &mut Interview, unit: &Unit) -> Result<(Value, Option<Skeleton>)> {
     if matches!(unit.fields[0].1.part, Part::Json(_)) {
-        return script(interview, unit);
+        return script(interview, unit).map(|(entry, skeleton)| (entry, Some(skeleton)));
     }
     let mut entry = interview.taking(&Vec::from_iter(unit.fields.iter().map(|it| it.0.name.as_str())))?;
     entry["row"] = unit.row(interview)?.into();
     if unit.has_amount() {
         interview.notes.extend(unit.alike.twins.iter().find_map(|twin| unlike(unit, twin)));
     }
-    Ok(entry)
-}
-
-/// Fails if nothing is held that tells a row without an amount from another, which a borrower could pick instead.
-fn check_told_apart(unit: &Unit, entry: &Value) -> Result<()> {
-    let own = &unit.alike.twins[0];
-    let written =
-        tokens(entry["row"].as_str().unwrap_or_default().as_bytes(), own.tree.dialect).unwrap_or_default();
-    let has_word = |text: &Spelled| text.written().split(['{', '}']).step_by(2).flat_map(pieces).any(is_word);
-    let has_place =
-        ["heading", "inside", "caption", "columns", "json"].iter().any(|key| entry.get(key).is_some());
-    if unit.has_amount() || has_place {
-        return Ok(());
-    }
-    // Each written tag, with its offset in the page's row. That may have more tags, in its free cells.
-    let mut next = 0;
-    let written = Vec::from_iter(written.iter().filter_map(|token| {
-        let offset = (next..unit.span.len()).find(|offset| {
-            let tag = own.tree.tag(own.start + offset);
-            (&tag.name, tag.is_end) == (&token.tag.name, token.tag.is_end)
-        })?;
-        next = offset + 1;
-        Some((offset, token))
-    }));
-    let has_attributes = |row: &Row| {
-        written.iter().all(|(offset, token)| {
-            token.tag.attributes.iter().all(|(name, held)| match held.written() {
-                held if name == "class" => has_classes(&held, &row.classes(*offset)),
-                held => {
-                    held == ANY
-                        || row.tree.attribute(row.start + offset, name)
-                            == own.tree.attribute(own.start + offset, name)
-                }
-            })
-        })
-    };
-    // A text that only some customers have there may be one that a customer writes, and so may spell any label.
-    let may_spell = |row: &Row, offset: usize| {
-        let text = |it: &Row| it.tree.text(it.start + offset);
-        customers(unit.alike.all.iter().filter(|it| text(it) == text(row))) < unit.alike.twins.len()
-    };
-    let read = |row: &Row| row.tree.read(&(row.start..row.start + unit.span.len()));
-    let is_rival = |row: &&Row| {
-        unit.alike.twins.iter().any(|twin| twin.customer == row.customer && read(row) != read(twin))
-            && has_attributes(row)
-            && written.iter().all(|(offset, token)| !has_word(&token.text) || may_spell(row, *offset))
-    };
-    let Some(rival) = unit.alike.all.iter().find(is_rival) else { return Ok(()) };
-    let name = &unit.fields[0].0.name;
-    Err(Error(format!(
-        "with these answers, {name} could be taken from {:?}. Hold a label beside it, or add --hold {name}.heading, \
-         --hold {name}.inside or --set {name}.row=2",
-        shortened(&read(rival))
-    )))
-}
-
-/// Whether a tag with these `classes` fits what a row has `written` for them.
-fn has_classes(written: &str, classes: &[String]) -> bool {
-    let words = || written.split_whitespace();
-    words().all(|word| word == ANY || word.ends_with('?') || classes.iter().any(|class| class == word))
-        && classes.iter().all(|class| words().any(|word| word == ANY || word.trim_end_matches('?') == class))
+    Ok((entry, None))
 }
 
 /// A note about a row of the same list as `twin` that has other tags.
@@ -179,12 +156,12 @@ fn unlike(unit: &Unit, twin: &Row) -> Option<String> {
     ))
 }
 
-fn script(interview: &mut Interview, unit: &Unit) -> Result<Value> {
+fn script(interview: &mut Interview, unit: &Unit) -> Result<(Value, Skeleton)> {
     let scripts = unit.alike.all.iter().filter_map(|row| {
         let (_, script) = row.tree.scripts.iter().find(|it| it.0 == row.start)?;
         let id = row.tree.attribute(row.start, "id").map(|id| format!(" id='{}'", escape(&id)));
         let text = format!("<script{}>{}{{json}}{{any}}</script>", id.unwrap_or_default(), script.before);
-        Some((row, text, &script.root))
+        Some((row, text, script))
     });
     let mut scripts = Vec::from_iter(scripts);
     scripts.retain(|(row, ..)| row.customer > 0 || row.start == unit.span.start);
@@ -192,6 +169,8 @@ fn script(interview: &mut Interview, unit: &Unit) -> Result<Value> {
         .first()
         .ok_or_else(|| Error("a script with a field can't lie in another field's row".to_owned()))?;
     let row = own.1.clone();
+    let start = own.0.tree.tokens[own.0.start].span.start;
+    let span = start + own.2.span.start..start + own.2.span.end;
     scripts.retain(|(_, text, _)| *text == row);
     scripts.dedup_by_key(|(row, ..)| row.customer);
     interview.must_write(&row, scripts.len())?;
@@ -199,8 +178,8 @@ fn script(interview: &mut Interview, unit: &Unit) -> Result<Value> {
         Part::Json(path) => Some((*pointer, &path[..])),
         Part::Text(..) => None,
     });
-    let mut entry =
-        json::skeleton(interview, &Vec::from_iter(scripts.iter().map(|it| it.2)), &Vec::from_iter(marks))?;
+    let roots = Vec::from_iter(scripts.iter().map(|it| &it.2.root));
+    let (mut entry, skeleton) = json::skeleton(interview, (&roots, span), &Vec::from_iter(marks))?;
     entry["row"] = row.into();
-    Ok(entry)
+    Ok((entry, skeleton))
 }

@@ -1,12 +1,14 @@
 //! Where a unit's row must stand: under which heading, in which table, and inside which element.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use blindnotary_shape::markup::{Dialect, HEADINGS, Tag};
 use serde_json::{Value, json};
 
 use super::{
     rows::{Row, is_marked, sole_place},
+    spoil::Aspect,
+    tree::Tree,
     unit::{Unit, escape},
 };
 use crate::{
@@ -31,20 +33,33 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
             |interview: &Interview, part: &str| needs_place || interview.is_held(&unit.name(part));
         let [wants_heading, wants_caption, wants_columns] =
             ["heading", "caption", "columns"].map(|it| is_wanted(interview, it));
+        let note = |interview: &Interview, part: &str, token: usize, aspect: Aspect| {
+            unit.note(interview, &unit.name(part), token, aspect);
+        };
         let table = own.tree.titles(own.start).map(|it| it.0);
         if wants_heading && has_own_heading(unit, units) {
             let heading = decide(interview, unit, "heading", |row| Some(vec![row.heading()?]))?;
+            own.tree
+                .heading(own.start)
+                .into_iter()
+                .for_each(|it| note(interview, "heading", it, Aspect::Words));
             heading.into_iter().for_each(|texts| entry["heading"] = json!(texts.join("|")));
         }
         if let Some(table) = table.filter(|table| wants_columns && !tables.contains_key(table)) {
             let titles = |row: &Row| Some(row.tree.titles(row.start)?.1);
             tables.insert(table, decide(interview, unit, "columns", titles)?);
+            own.tree
+                .title_row(own.start)
+                .into_iter()
+                .for_each(|it| note(interview, "columns", it.1, Aspect::Words));
         }
         if let Some((table, _)) =
             own.tree.caption(own.start).filter(|it| wants_caption && !captions.contains_key(&it.0))
         {
             let caption = |row: &Row| Some(vec![row.tree.caption(row.start)?.1]);
             captions.insert(table, decide(interview, unit, "caption", caption)?);
+            let element = (table..own.start).find(|&it| own.tree.starts(it, "caption"));
+            element.into_iter().for_each(|it| note(interview, "caption", it, Aspect::Words));
         }
         for level in 0..own.tree.legends(own.start).count() {
             if is_wanted(interview, &numbered("legend", level)) {
@@ -56,20 +71,35 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
                 row.tree.lineage(row.start).any(|it| row.tree.start_tag(it).as_ref() == Some(&tag))
             };
             interview.must_write(&tag, unit.alike.twins.iter().filter(has_it).count())?;
-            if !is_wanted(interview, "inside") {
+            if !interview.is_held(&unit.name("inside")) {
                 interview
                     .notes
                     .push(format!("Only {tag} tells where {} is, so it is held.", unit.fields[0].0.name));
             }
             ancestors.insert(element, tag);
         }
+        if entry.get("json").is_none() {
+            ancestors.extend(guarding_ancestor(interview, unit)?);
+        }
+        for (level, element, key, mark) in telling_marks(unit) {
+            let part = format!("{}.{key}", numbered("around", level));
+            let value = |row: &Row| {
+                let marks = marks(row.tree, row.tree.lineage(row.start).nth(level + 1)?, key);
+                Some(if marks.contains(&mark) { mark.clone() } else { marks.join(" ") })
+            };
+            if let Some(value) = decide_whole(interview, unit, &part, value)? {
+                note(interview, &part, element, Aspect::Text(Some(key.clone())));
+                attributes.insert((element, key), value);
+            }
+        }
         for (level, element) in named_ancestors(&own).enumerate() {
             let part = numbered("inside", level);
             let tag = |row: &Row| row.tree.start_tag(ancestor(unit, row, level)?);
             if is_wanted(interview, &part) {
                 ancestors.extend(decide_whole(interview, unit, &part, tag)?.map(|tag| (element, tag)));
+                note(interview, &part, element, Aspect::Ancestor);
             }
-            let Tag { name, attributes: listed, .. } = own.tree.tag(element);
+            let Tag { attributes: listed, .. } = own.tree.tag(element);
             for (key, _) in listed.iter().filter(|_| own.tree.dialect == Dialect::Xml) {
                 let part = format!("{part}.{key}");
                 let value = |row: &Row| {
@@ -79,7 +109,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
                 if is_wanted(interview, &part)
                     && let Some(value) = decide_whole(interview, unit, &part, value)?
                 {
-                    ancestors.entry(element).or_insert_with(|| format!("<{name}>"));
+                    note(interview, &part, element, Aspect::Text(Some(key.clone())));
                     attributes.insert((element, key), value);
                 }
             }
@@ -95,10 +125,10 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         }
     }
     for ((element, key), value) in attributes {
-        let quote = if value.contains('\'') { '"' } else { '\'' };
-        ancestors.entry(element).and_modify(|tag| {
-            *tag = format!("{} {key}={quote}{value}{quote}>", tag.trim_end_matches('>'));
-        });
+        let tree = units[0].alike.twins[0].tree;
+        interview.must_write(key, units.iter().map(|unit| unit.alike.twins.len()).min().unwrap_or(0))?;
+        let tag = ancestors.entry(element).or_insert_with(|| format!("<{}>", tree.tag(element).name));
+        *tag = format!("{}{}>", tag.trim_end_matches('>'), super::attribute(key, &value));
     }
     // A unit that lies in what another names must name it too.
     for (unit, entry) in units.iter().zip(entries) {
@@ -132,6 +162,73 @@ fn needed_ancestor(unit: &Unit) -> Option<(usize, String)> {
     let tree = unit.alike.twins[0].tree;
     let element = sole_place(tree, &unit.span).filter(|_| !is_marked(tree, &unit.span, unit.fields[0].0))?;
     Some((element, tree.start_tag(element)?))
+}
+
+/// The element that is held around a name or an id whose row has no class or id, and its start tag. Elsewhere a memo
+/// could spell the row's label, or a payer have the same element of XML, though no sample shows that.
+fn guarding_ancestor(interview: &mut Interview, unit: &Unit) -> Result<Option<(usize, String)>> {
+    let Row { tree, start, .. } = unit.alike.twins[0];
+    let has_mark = |token: usize| ["class", "id"].iter().any(|name| tree.attribute(token, name).is_some());
+    let is_personal = unit.fields.iter().all(|(it, _)| matches!(it.kind, Kind::Name | Kind::Id));
+    if !is_personal || unit.span.clone().any(has_mark) || needed_ancestor(unit).is_some() {
+        return Ok(None);
+    }
+    let tag_of = |tree: &Tree, element: usize| {
+        let name = &tree.tag(element).name;
+        let count = |tokens: Range<usize>| tokens.filter(|&it| tree.starts(it, name)).count();
+        let is_nested =
+            count(tree.span(element)) > 1 || tree.lineage(element).skip(1).any(|it| tree.starts(it, name));
+        let is_landmark =
+            || !["div", "table", "tbody"].contains(&&**name) && count(0..tree.tokens.len()) == 1;
+        let tag = tree.start_tag(element).or_else(|| is_landmark().then(|| format!("<{name}>")));
+        tag.filter(|_| !(["html", "body"].contains(&&**name) || tree.dialect == Dialect::Xml && is_nested))
+    };
+    let is_shared = |(_, tag): &(usize, String)| {
+        let has_it =
+            |row: &Row| row.tree.lineage(row.start).any(|it| tag_of(row.tree, it).as_ref() == Some(tag));
+        unit.alike.twins.iter().all(has_it)
+    };
+    let mut around = tree.lineage(start).skip(1).filter_map(|it| Some((it, tag_of(tree, it)?)));
+    let Some((element, tag)) = around.find(is_shared) else { return Ok(None) };
+    let name = unit.name("anywhere");
+    match interview.setting(&name) {
+        Some("true") => return Ok(None),
+        Some(_) => return Err(Error(format!("{name} can only be `true`"))),
+        None => interview.must_write(&tag, unit.alike.twins.len())?,
+    }
+    let field = &unit.fields[0].0.name;
+    interview.notes.push(format!("{field} is read only inside {tag}, unless you add --set {name}=true."));
+    Ok(Some((element, tag)))
+}
+
+/// An element's classes, or the value of its other attribute `key`.
+fn marks(tree: &Tree, element: usize, key: &str) -> Vec<String> {
+    match key {
+        "class" => tree.classes(element),
+        _ => tree.tag(element).attributes.iter().filter(|it| it.0 == key).map(|it| it.1.written()).collect(),
+    }
+}
+
+/// The classes and attributes around an amount's row in HTML that every customer has, and that some like row lacks.
+/// Each comes after its element's level, that element, and the attribute's name.
+fn telling_marks<'t>(unit: &Unit<'t, '_>) -> Vec<(usize, usize, &'t String, String)> {
+    let Row { tree, start, .. } = unit.alike.twins[0];
+    let mut telling = Vec::new();
+    let around = tree.lineage(start).skip(1).filter(|_| unit.has_amount() && tree.dialect == Dialect::Html);
+    for (level, element) in around.enumerate() {
+        for (key, _) in tree.tag(element).attributes.iter().filter(|it| it.0 != "id") {
+            let tells_apart = |mark: &String| {
+                let has = |row: &Row| {
+                    let element = row.tree.lineage(row.start).nth(level + 1);
+                    element.is_some_and(|it| marks(row.tree, it, key).contains(mark))
+                };
+                unit.alike.twins.iter().all(has) && !unit.alike.peers.iter().all(has)
+            };
+            let mark = marks(tree, element, key).into_iter().find(tells_apart);
+            telling.extend(mark.map(|mark| (level, element, key, mark)));
+        }
+    }
+    telling
 }
 
 /// The start tag of the row's parent, and how many customers have it. It keeps a mark only if all do.
@@ -174,32 +271,18 @@ fn numbered(part: &str, level: usize) -> String {
     if level == 0 { part.to_owned() } else { format!("{part}{}", level + 1) }
 }
 
-/// Asks about a legend, which no shape can hold. If it tells a sample's rows apart, `rest` doesn't free it.
+/// Asks about a legend, which no shape can hold.
 fn free_legend(interview: &mut Interview, unit: &Unit, level: usize) -> Result<()> {
     let part = numbered("legend", level);
-    let name = unit.name(&part);
-    let legend = |row: &Row| row.tree.legends(row.start).nth(level);
-    let differs = |row: &Row| {
-        unit.alike.twins.iter().any(|twin| twin.customer == row.customer && legend(twin) != legend(row))
-    };
-    let is_held = decide(interview, unit, &part, |row| Some(vec![legend(row)?]))?.is_some();
-    let is_freed_by_rest = interview.questions.is_empty() && !interview.is_freed(&name);
-    let tells_apart = unit.alike.all.iter().any(differs);
-    let name = interview.full_name(&name);
-    if is_held || is_freed_by_rest && tells_apart {
-        return Err(Error(format!(
+    let legend = |row: &Row| Some(vec![row.tree.legends(row.start).nth(level)?]);
+    match decide(interview, unit, &part, legend)? {
+        None => Ok(()),
+        Some(_) => Err(Error(format!(
             "no template can hold a legend, summary or figcaption outside its row, so a row under another would \
-             count. Free {name} by name only if a heading, an id, the columns or a cell that you hold say the same"
-        )));
+             count. Free {} only if a heading, an id, the columns or a cell that you hold say the same",
+            interview.full_name(&unit.name(&part))
+        ))),
     }
-    // At a terminal, one word frees all that is listed, each by its name.
-    if tells_apart {
-        interview.notes.push(format!(
-            "warning: {name} is free, though it tells a sample's rows apart. A row under another legend counts \
-             too, unless a heading, an id, the columns or a cell that you hold say the same."
-        ));
-    }
-    Ok(())
 }
 
 /// An ancestor's tag or attribute, unless the author frees it. It can have no hole, so customers must share all of it.
@@ -214,10 +297,7 @@ fn decide_whole(
     let other_rows = unit.alike.all.iter().filter_map(&of).collect();
     Ok(match interview.decide(Beside { name: unit.name(part), values, other_rows, held: held.clone() })? {
         Decision::Free => None,
-        Decision::Shared => {
-            held.iter().try_for_each(|text| interview.must_write(text, unit.alike.twins.len()))?;
-            held
-        }
+        Decision::Shared => held,
         Decision::Given(text) => Some(text),
     })
 }
@@ -243,10 +323,7 @@ fn decide(
     };
     Ok(match interview.decide(beside)? {
         Decision::Free => None,
-        Decision::Shared => {
-            interview.must_write(&held.join("|"), unit.alike.twins.len())?;
-            Some(held)
-        }
+        Decision::Shared => Some(held),
         Decision::Given(text) => Some(text.split('|').map(str::to_owned).collect()),
     })
 }

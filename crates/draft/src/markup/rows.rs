@@ -7,7 +7,7 @@ use blindnotary_shape::markup::{Dialect, HEADINGS, INLINE};
 use super::tree::Tree;
 use crate::{
     Beside, Error, Kind, Pointer, Result,
-    interview::{Decision, Interview, shortened},
+    interview::{Interview, shortened},
     pointer::Occurrence,
     wording::likeness,
 };
@@ -129,6 +129,10 @@ pub fn around(
     for outer in tree.lineage(element) {
         let span = tree.span(outer);
         if tree.tag(outer).name == "tr" && span.len() <= MAX_TAGS {
+            // A shape's row ends with its end tag, or at a tag that follows it.
+            if span.end == tree.tokens.len() && tree.texts_of(&span) == span {
+                return Err(Error(format!("the element around {} has no end", pointer.name)));
+            }
             return Ok(Some(span));
         }
         rows.push(span.clone());
@@ -139,6 +143,9 @@ pub fn around(
         rows.extend(
             labelled.filter(|it| parent.as_ref().is_none_or(|parent| tree.read(parent) != tree.read(it))),
         );
+    }
+    if pointer.kind == Kind::Amount && tree.dialect == Dialect::Html {
+        rows.iter_mut().for_each(|row| take_in_blanks(tree, row));
     }
     rows.retain(|row| row.len() <= MAX_TAGS && row.contains(&spot.token));
     if rows.is_empty() {
@@ -168,6 +175,17 @@ pub fn around(
     let text = format!("Which is the smallest part of the page that says all that {} means?", pointer.name);
     let chosen = interview.choose(name, text, rows.iter().map(|row| shortened(&tree.read(row))).collect())?;
     Ok(chosen.map(|index| rows[index].clone()))
+}
+
+/// Extends a row over the blank inline elements after it, in which another customer's may have a sign.
+fn take_in_blanks(tree: &Tree, row: &mut Range<usize>) {
+    while tree.tokens.get(row.end).is_some_and(|it| !it.tag.is_end && INLINE.contains(&&*it.tag.name))
+        && tree.lineage(row.end).nth(1) == tree.lineage(row.start).nth(1)
+        && tree.span(row.end).len() == 2
+        && tree.text(row.end).trim().is_empty()
+    {
+        row.end += 2;
+    }
 }
 
 /// Whether no words run on beside a row. Those may change what it means, as in `paying to <a><b id=name>`.
@@ -203,7 +221,7 @@ fn placed_or_labelled(
     let other_rows = vec![format!("(if this is free, {label:?} is held instead)")];
     let beside =
         Beside { name: format!("{}.inside", pointer.name), values: vec![held.clone()], other_rows, held };
-    Ok(if let Decision::Free = interview.decide(beside)? { labelled } else { alone })
+    Ok(if interview.holds(beside)? { alone } else { labelled })
 }
 
 /// The nearest element around `row` that has a name, if it holds no other row with those tags.
@@ -269,8 +287,7 @@ impl<'t> Row<'t> {
 
     /// The classes of its tag at `offset`, in the page's order.
     pub fn classes(&self, offset: usize) -> Vec<String> {
-        let values = self.tree.tag(self.start + offset).attributes.iter().filter(|it| it.0 == "class");
-        values.flat_map(|it| Vec::from_iter(it.1.written().split_whitespace().map(str::to_owned))).collect()
+        self.tree.classes(self.start + offset)
     }
 
     /// The text of the last heading, if that ends before the row.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use blindnotary_shape::markup::{Dialect, HEADINGS, Tag, Token, tokens};
 
-use crate::json::tree::Embedded;
+use crate::{json::tree::Embedded, wording::is_figure};
 
 /// How deep elements may nest.
 const MAX_DEPTH: usize = 512;
@@ -61,11 +61,11 @@ impl Tree {
                 heading = Some(index);
             }
             if spelled == "script" && dialect == Dialect::Html {
-                scripts.extend(
-                    Embedded::find(&String::from_utf8_lossy(&page[span.clone()])).map(|it| (index, it)),
-                );
+                let text = page[span.clone()].utf8_chunks().next().map_or("", |chunk| chunk.valid());
+                scripts.extend(Embedded::find(text).map(|it| (index, it)));
             }
         }
+        open.into_iter().for_each(|element| links[element].end = tokens.len());
         Ok(Self { dialect, tokens, scripts, links })
     }
 
@@ -75,6 +75,31 @@ impl Tree {
 
     pub fn attribute(&self, index: usize, name: &str) -> Option<String> {
         self.tag(index).attributes.iter().find(|it| it.0 == name).map(|it| it.1.decoded())
+    }
+
+    /// Whether this token starts an element with that `name`.
+    pub fn starts(&self, index: usize, name: &str) -> bool {
+        self.tag(index).name == name && !self.tag(index).is_end
+    }
+
+    /// A tag's classes, as the page spells and orders them.
+    pub fn classes(&self, index: usize) -> Vec<String> {
+        let values = self.tag(index).attributes.iter().filter(|it| it.0 == "class");
+        values.flat_map(|it| Vec::from_iter(it.1.written().split_whitespace().map(str::to_owned))).collect()
+    }
+
+    /// An element's start tag, with all its attributes.
+    pub fn spelled(&self, element: usize) -> String {
+        let Tag { name, attributes, .. } = self.tag(element);
+        let attributes = attributes.iter().map(|(name, value)| super::attribute(name, &value.written()));
+        format!("<{name}{}>", String::from_iter(attributes))
+    }
+
+    /// The name of the element that has the whole page, if no other has that name.
+    pub fn root(&self) -> Option<&str> {
+        let name = &self.tokens.first()?.tag.name;
+        let named = Vec::from_iter((0..self.tokens.len()).filter(|&it| self.tag(it).name == *name));
+        (named == [0, self.tokens.len() - 1]).then_some(name)
     }
 
     /// The start tag by which a shape can name an element: with its id, or else its first class. In XML it needs neither.
@@ -114,6 +139,11 @@ impl Tree {
     /// The element and those around it, the innermost first.
     pub fn lineage(&self, element: usize) -> impl Iterator<Item = usize> {
         std::iter::successors(Some(element), |&it| self.links[it].parent)
+    }
+
+    /// The element that has a row and its siblings. A table may give each row a `tbody` of its own.
+    pub fn list(&self, row: usize) -> Option<usize> {
+        self.lineage(row).skip(1).find(|&it| self.tag(it).name != "tbody")
     }
 
     /// The element that ends where this one starts.
@@ -166,15 +196,32 @@ impl Tree {
 
     /// The table around an element, and its columns' titles, if it has some above that element.
     pub fn titles(&self, element: usize) -> Option<(usize, Vec<String>)> {
-        let starts = |index: usize, name: &str| self.tag(index).name == name && !self.tag(index).is_end;
-        let table = self.lineage(element).find(|&it| starts(it, "table"))?;
+        let (table, row) = self.title_row(element)?;
+        Some((table, self.cells(row).into_iter().map(|cell| self.read(&self.span(cell))).collect()))
+    }
+
+    /// The table around an element, and the row with its titles.
+    pub fn title_row(&self, element: usize) -> Option<(usize, usize)> {
+        let table = self.lineage(element).find(|&it| self.starts(it, "table"))?;
         let first =
-            (table..element).find(|&it| starts(it, "tr")).filter(|&it| self.span(it).end <= element)?;
-        let cells = Vec::from_iter(self.span(first).filter(|&it| starts(it, "th") || starts(it, "td")));
+            (table..element).find(|&it| self.starts(it, "tr")).filter(|&it| self.span(it).end <= element)?;
+        let cells = self.cells(first);
         // A table of labels and values has one label in each row.
-        let has_label = cells.first().is_some_and(|&it| starts(it, "th"))
-            && cells.last().is_some_and(|&it| starts(it, "td"))
-            && !self.lineage(first).any(|it| starts(it, "thead"));
-        (!has_label).then(|| (table, cells.iter().map(|&cell| self.read(&self.span(cell))).collect()))
+        let has_label = cells.first().is_some_and(|&it| self.starts(it, "th"));
+        let is_value = |&cell: &usize| {
+            let text = self.read(&self.span(cell));
+            is_figure(&text) && text.matches(char::is_alphabetic).count() <= "USD".len()
+        };
+        (self.is_head(first) || !has_label && !cells.iter().any(is_value)).then_some((table, first))
+    }
+
+    /// Whether the markup itself says that a table's `row` has titles.
+    pub fn is_head(&self, row: usize) -> bool {
+        self.lineage(row).any(|it| self.starts(it, "thead"))
+            || self.cells(row).last().is_some_and(|&it| self.starts(it, "th"))
+    }
+
+    fn cells(&self, row: usize) -> Vec<usize> {
+        self.span(row).filter(|&it| self.starts(it, "th") || self.starts(it, "td")).collect()
     }
 }

@@ -1,13 +1,16 @@
 //! Writing a unit's row: its tags and classes, and what its author decides about each text and attribute.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{cell::RefCell, collections::BTreeSet, ops::Range};
 
 use blindnotary_shape::markup::{ANY_TAGS, Dialect, INLINE};
 
-use super::rows::{Alike, Part, Row, Spot, customers};
+use super::{
+    rows::{Alike, Part, Row, Spot, customers},
+    spoil::{Aspect, Held},
+};
 use crate::{
     Beside, Error, Kind, Pointer, Result,
-    interview::{Decision, Interview},
+    interview::Interview,
     wording::{ANY, Texts},
 };
 
@@ -17,6 +20,8 @@ pub struct Unit<'t, 'p> {
     /// The first gives the unit its name.
     pub fields: Vec<(&'p Pointer, Spot)>,
     pub alike: Alike<'t>,
+    /// What the author holds so far.
+    pub held: RefCell<Vec<Held>>,
 }
 
 /// A constant, as markup in a shape spells it.
@@ -29,6 +34,13 @@ impl<'t> Unit<'t, '_> {
     /// What an answer calls this `part` of the unit.
     pub fn name(&self, part: &str) -> String {
         format!("{}.{part}", self.fields[0].0.name)
+    }
+
+    /// Notes where the first customer's page has the value `name`, if the author holds that.
+    pub fn note(&self, interview: &Interview, name: &str, token: usize, aspect: Aspect) {
+        if interview.is_held(name) {
+            self.held.borrow_mut().push(Held { name: interview.full_name(name), token, aspect });
+        }
     }
 
     /// Whether its row is likely to be one of several, such as an account's.
@@ -71,7 +83,9 @@ impl<'t> Unit<'t, '_> {
                 text += ANY;
             } else if is_cell || has_text {
                 texts += 1;
-                text = self.texts(self.name(&format!("text{texts}")), offset, None).decide(interview)?;
+                let name = self.name(&format!("text{texts}"));
+                self.note(interview, &name, token, Aspect::Text(None));
+                text = self.texts(name, offset, None).decide(interview)?;
             }
             if is_cell && tag.is_empty {
                 text += &format!("</{}>", tag.name);
@@ -99,7 +113,11 @@ impl<'t> Unit<'t, '_> {
             }
             let inner = span.clone().skip(1).take_while(|&it| INLINE.contains(&&*tree.tag(it).name)).count();
             let parts = &mut parts[cell - self.span.start..][..=inner];
-            if span.skip(1 + inner).all(|it| tree.tag(it).name == tag.name)
+            let is_inside = |held: &Held| {
+                span.contains(&held.token) && (held.token > cell || matches!(held.aspect, Aspect::Text(None)))
+            };
+            if !self.held.borrow().iter().any(is_inside)
+                && span.skip(1 + inner).all(|it| tree.tag(it).name == tag.name)
                 && parts.iter().all(|[_, text]| is_free(text))
                 && parts[1..].iter().all(|[tag, _]| holds_nothing(tag))
             {
@@ -113,6 +131,7 @@ impl<'t> Unit<'t, '_> {
     fn label(&self, interview: &mut Interview) -> Result<String> {
         let texts = self.texts(self.name("text1"), 0, None);
         if interview.is_held(&texts.name) {
+            self.note(interview, &texts.name, self.span.start, Aspect::Text(None));
             return texts.decide(interview);
         }
         let label = texts.shared();
@@ -146,12 +165,12 @@ impl<'t> Unit<'t, '_> {
             let listed = Some(Vec::from_iter(shared.iter().map(|it| &*it.1)).join(" "));
             let values = vec![listed.clone(); self.alike.twins.len()];
             let beside = Beside { name: self.name("classes"), values, other_rows: Vec::new(), held: listed };
-            match interview.decide(beside)? {
-                Decision::Free => {}
-                Decision::Shared => needed.extend(shared),
-                Decision::Given(_) => {
-                    return Err(Error(format!("hold one class as in --hold {}", self.name("class.NAME"))));
+            if interview.holds(beside)? {
+                for (offset, class) in &shared {
+                    let token = self.span.start + offset;
+                    self.note(interview, &self.name("classes"), token, Aspect::Class(class.clone()));
                 }
+                needed.extend(shared);
             }
         }
         Ok(needed)
@@ -200,16 +219,7 @@ impl<'t> Unit<'t, '_> {
             let is_equal = !own.is_empty() && texts.customers.iter().all(|it| *it == own);
             let is_checked = matches!(name, "style" | "hidden");
             let sharing = customers(self.peers().iter().filter(has));
-            let may_matter = is_checked
-                || name == "alt"
-                || interview.is_held(&texts.name)
-                || !texts.fields.is_empty()
-                || tree.dialect == Dialect::Xml
-                || sharing > 1
-                || is_equal;
-            if !may_matter || !interview.may_write(name, sharing) {
-                continue;
-            }
+            self.note(interview, &texts.name, token, Aspect::Text(Some(name.to_owned())));
             // Like a class, an id names the element. One with a number may count rows instead.
             let is_name = name == "id"
                 && is_equal
@@ -225,6 +235,9 @@ impl<'t> Unit<'t, '_> {
                     return Err(Error(format!("no template can hold the attribute {name} to be missing")));
                 }
             } else if value != ANY || is_checked {
+                if !is_checked {
+                    interview.must_write(name, sharing)?;
+                }
                 written += &format!(" {name}='{}'", value.replace('\'', "&#39;"));
             }
         }
@@ -241,7 +254,11 @@ impl<'t> Unit<'t, '_> {
         let of = |row: &Row| row.classes(offset);
         let own = &self.alike.twins[0];
         let (mut classes, mut forbids) = (Vec::new(), false);
-        let mut is_open = interview.setting(&self.name("new_classes")) == Some("any");
+        let mut is_open = match interview.setting(&self.name("new_classes")) {
+            None => false,
+            Some("any") => true,
+            Some(_) => return Err(Error(format!("{} can only be `any`", self.name("new_classes")))),
+        };
         for class in BTreeSet::from_iter(self.peers().iter().flat_map(of)) {
             let has = |row: &&Row| of(row).contains(&class);
             let shown = |row: &Row| if has(&row) { "present" } else { "absent" }.to_owned();
@@ -254,9 +271,10 @@ impl<'t> Unit<'t, '_> {
             let is_asked = !is_shared || interview.is_freed(&name) || interview.is_held(&name);
             let values = self.alike.twins.iter().map(|row| Some(shown(row))).collect();
             let other_rows = self.peers().iter().map(shown).collect();
+            self.note(interview, &name, self.span.start + offset, Aspect::Class(class.clone()));
             let beside = Beside { name, values, other_rows, held: Some(shown(own)) };
             let is_optional = match is_asked {
-                true => matches!(interview.decide(beside)?, Decision::Free),
+                true => !interview.holds(beside)?,
                 false => !needed.contains(&(offset, class.clone())),
             };
             if is_optional {

@@ -57,6 +57,7 @@ fn drafted_carelessly(random: &mut StdRng, content_type: &str, pages: &[&str]) -
             }
             Question::Beside(it) if it.held.is_some() && random.random() => format!("; hold {}", it.name),
             Question::Beside(it) => format!("; free {}", it.name),
+            Question::Doubt { rows, .. } => format!("; free {}", rows.name),
             Question::Unshared { .. } => "; omit rest".to_owned(),
         };
     }
@@ -84,5 +85,27 @@ fn a_text_planted_in_one_sample_never_reaches_the_template_unasked() {
             written > 3 * places && shared > 0,
             "{content_type}: {written} drafts, {shared} with a shared text"
         );
+    }
+}
+
+#[test]
+fn nothing_is_shared_with_a_customer_who_has_no_such_row() {
+    let secret = "ID 123-45-6789";
+    let funds = "amount funds=60.50; set funds.at_least=5";
+    for (content_type, layout, row, said) in [
+        ("text/csv", "Memo,Sum\n#", "@: Ann,60.50\n", "name holder=Ann"),
+        ("text/csv", "Memo,Sum\n#", "@,60.50\n", "hold column1"),
+        (
+            HTML,
+            "<table>#</table>",
+            "<tr><td>@: Ann</td><td>60.50</td></tr>",
+            "name holder=Ann; keep tr; keep td",
+        ),
+        (JSON, "[#]", r#"{"memo":"@","sum":"60.50"}"#, "hold memo; keep memo; keep sum"),
+    ] {
+        let pages = [&*layout.replace('#', &row.replace('@', secret)), &layout.replace('#', "")];
+        let said = format!("{funds}; {said}; free rest");
+        assert!(draft(content_type, &pages, &said).asked().concat().contains(secret), "{pages:?}");
+        draft(content_type, &pages, &format!("{said}; omit rest")).fails("can't do without");
     }
 }

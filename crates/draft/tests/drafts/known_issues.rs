@@ -1,4 +1,4 @@
-//! Honest customers whom a draft is known to refuse.
+//! Pages that a draft is known to judge wrongly.
 
 use crate::{HTML, draft};
 
@@ -19,4 +19,24 @@ fn known_issue_a_draft_from_the_morning_refuses_the_evenings_greeting() {
     let of = |time: &str, name: &str| format!("<p class=hi>Good {time}, {name}!</p>");
     draft(HTML, &[&of("morning", "Ann Lee"), &of("morning", "Bob")], "name holder=Ann Lee; free rest")
         .judge(&[&of("morning", "Cy"), &of("evening", "Cy")], &[]);
+}
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_a_section_that_no_sample_has_is_not_told_apart() {
+    let section =
+        |kind: &str, sum: &str| format!("<div><p>{kind}</p><table><tr><td>{sum}</td></tr></table></div>");
+    draft(HTML, &[&section("Savings", "$6,000.50"), &section("Savings", "$1.25")], FUNDS)
+        .judge(&[], &[&section("Loans", "$9,000.00")]);
+}
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_samples_with_one_account_each_do_not_tie_two_rows() {
+    let account =
+        |unit: &str, sum: &str| format!("<acct><unit>{unit}</unit><bal><sum>{sum}</sum></bal></acct>");
+    let said = format!("{FUNDS}; word unit=USD; set funds.row=1; set unit.row=1; free rest");
+    let page = |accounts: String| format!("<all>{accounts}</all>");
+    draft("text/xml", &[&page(account("USD", "$6,000.50")), &page(account("USD", "$1.25"))], &said)
+        .judge(&[], &[&page(account("USD", "$1.00") + &account("MXN", "$9,000.00"))]);
 }

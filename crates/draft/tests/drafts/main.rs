@@ -1,13 +1,17 @@
 //! Drafts from two customers' pages, against other customers' pages and misleading ones.
 
+mod answers;
 mod clean;
 mod json;
 mod known_issues;
 mod markup;
 mod misleading;
+mod ordinary;
+mod picks;
 mod repeated;
 mod spellings;
 mod surroundings;
+mod upgrades;
 
 use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Step};
 use blindnotary_shape::{Page, Unmet};
@@ -15,6 +19,7 @@ use blindnotary_template::Template;
 
 const JSON: &str = "application/json";
 const HTML: &str = "text/html";
+const ONE_REQUEST: &str = r#"{"version": 3, "requests": [{"url": "https://bank.example/"}]}"#;
 
 #[derive(Debug)]
 enum Outcome {
@@ -29,6 +34,12 @@ fn head(content_type: &str) -> Vec<u8> {
 
 /// Drafts from `bodies`. `said` has the author's flags without their dashes, with `; ` between them.
 fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
+    let bodies = Vec::from_iter(bodies.iter().map(|it| it.as_bytes()));
+    draft_file(ONE_REQUEST, content_type, &[&bodies], said)
+}
+
+/// Like [`draft`], for a `file` that may have several requests. Each has its own `bodies`.
+fn draft_file(file: &str, content_type: &str, bodies: &[&[&[u8]]], said: &str) -> Outcome {
     let mut answers = Answers::default();
     let (mut pointers, mut link) = (Vec::new(), None);
     for (flag, rest) in said.split("; ").filter_map(|it| it.split_once(' ')) {
@@ -49,15 +60,16 @@ fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
         }
     }
     let head = head(content_type);
-    let pages =
-        Vec::from_iter(bodies.iter().map(|it| Page { head: &head[..], body: it.as_bytes(), cursor: b"" }));
-    let file = r#"{"version": 3, "requests": [{"url": "https://bank.example/"}]}"#;
     let mut draft = Draft::new(file, pointers, link.as_deref()).unwrap();
-    let outcome = draft.shape(0, &pages, &answers).and_then(|step| match step {
-        Step::Asks(questions) => Ok(Outcome::Asks(questions)),
-        Step::Done(_) => draft.finish(&answers).map(Outcome::Wrote),
-    });
-    outcome.unwrap_or_else(|error| Outcome::Fails(error.to_string()))
+    for (request, bodies) in bodies.iter().enumerate() {
+        let pages = Vec::from_iter(bodies.iter().map(|&body| Page { head: &head[..], body, cursor: b"" }));
+        match draft.shape(request, &pages, &answers) {
+            Ok(Step::Done(_)) => {}
+            Ok(Step::Asks(questions)) => return Outcome::Asks(questions),
+            Err(error) => return Outcome::Fails(error.to_string()),
+        }
+    }
+    draft.finish(&answers).map_or_else(|error| Outcome::Fails(error.to_string()), Outcome::Wrote)
 }
 
 impl Outcome {
@@ -97,9 +109,16 @@ impl Outcome {
         let Self::Asks(questions) = self else { panic!("{self:#?}") };
         let names = questions.iter().map(|question| match question {
             Question::Choice { name, .. } | Question::Unshared { text: name } => name.as_str(),
-            Question::Beside(beside) => &beside.name,
+            Question::Beside(beside) | Question::Doubt { rows: beside, .. } => &beside.name,
         });
         names.collect()
+    }
+
+    /// Checks that the draft's last step asks about `name`, and shows a row with these `words`.
+    #[track_caller]
+    fn doubts(&self, name: &str, words: &str) {
+        let is_it = |question: &Question| matches!(question, Question::Doubt { rows, .. } if rows.name == name && rows.other_rows.concat().contains(words));
+        assert!(matches!(self, Self::Asks(questions) if questions.iter().any(is_it)), "{self:#?}");
     }
 
     #[track_caller]

@@ -8,7 +8,7 @@ fn page(name: &str, rows: &[(&str, &str, &str)]) -> String {
     let row = |(index, (kind, nickname, sum)): (usize, &(&str, &str, &str))| {
         let stripe = ["odd", "even"][index % 2];
         format!(
-            "<tr class='row {stripe}' id=r{index}>\n<td><a href=/a/{name}>{kind} ••{}</a><td>{nickname}<td>{sum}\n",
+            "<tr class='row {stripe}' id=r{index}>\n<td><a href='/a/{name}'>{kind} ••{}</a><td>{nickname}<td>{sum}\n",
             name.len() * 1111
         )
     };
@@ -98,7 +98,7 @@ fn a_row_that_a_borrower_could_swap_for_another_is_no_draft() {
         )
     };
     let pages = [&*of("Ann"), &of("Bobby")];
-    draft(HTML, &pages, "name holder=Ann; free rest").fails("could be taken from \"Payee");
+    draft(HTML, &pages, "name holder=Ann; free rest").doubts("holder.place", "Payee");
     draft(HTML, &pages, "name holder=Ann; hold holder.text1").judge(&[&of("Cy")], &[&of("")]);
 }
 
@@ -245,7 +245,7 @@ fn a_label_that_a_memo_could_spell_finds_no_name() {
         page(name, &[]).replace("</body>", &format!("<div class=sent>{memo} <b>Rich Payee</b></div></body>"))
     };
     let pages = [&*of("Ann", "Rent to"), &of("Bob", "Gift for")];
-    draft(HTML, &pages, "name holder=Ann; free rest").fails("could be taken from");
+    draft(HTML, &pages, "name holder=Ann; free rest").doubts("holder.place", "Rich Payee");
     let forged = of("Cy", "Hello,").replace("<b>Cy</b>", "");
     draft(HTML, &pages, "name holder=Ann; hold holder.inside; free rest").judge(&pages, &[&forged]);
     let labelled = [&*of("Ann", "Your adviser:"), &of("Bob", "Your adviser:")];
@@ -260,7 +260,7 @@ fn free_classes_let_no_payee_pass_for_the_holder() {
     let pages = [&*of("Ann"), &of("Bob")];
     draft(HTML, &pages, "name holder=Ann; free rest").judge(&pages, &[&of("")]);
     draft(HTML, &pages, "name holder=Ann; set holder.new_classes=any; free rest")
-        .fails("could be taken from");
+        .doubts("holder.place", "Rich Payee");
 }
 
 #[test]

@@ -120,8 +120,9 @@ fn a_limit_at_the_index_of_the_authors_balance_is_no_balance() {
 
 #[test]
 fn a_limit_is_no_balance_though_the_author_frees_the_indices() {
-    assert_takes_no_limit(&by_index("free"));
+    by_index("free").fails("must be held");
     let said = format!("{FUNDS}; set funds.list1=1; free rest");
+    assert_takes_no_limit(&draft(HTML, &[&usual_payload("Ann", 6000.5), &usual_payload("Bob", 7.5)], &said));
     let moved = payload([4, 2, 3], json!(["Bob", 7.5, 9000, 20]));
     draft(HTML, &[&usual_payload("Ann", 6000.5), &moved], &said).fails("differs between customers");
 
@@ -142,9 +143,9 @@ fn items_that_nothing_held_tells_apart_are_rows_only_on_the_authors_word() {
     for unit in ["free unit", "hold unit", "hold unit=EUR|US*"] {
         let drafted = |answer: &str| draft(JSON, &pages, &format!("{FUNDS}; {unit}; free rest{answer}"));
         assert_eq!(drafted("").asked(), ["funds.list2"]);
-        drafted("; set funds.list2=1").judge(&[&first], &[&second]);
         drafted("; set funds.list2=2").judge(&[&first, &second], &[pages[1]]);
     }
+    draft(JSON, &pages, &format!("{FUNDS}; free rest; set funds.list2=1")).judge(&[&first], &[&second]);
 }
 
 /// Equal values are stored once, which moves the later ones.

@@ -133,7 +133,7 @@ fn an_outer_element_of_xml_is_asked_about_though_no_sample_has_loans() {
 }
 
 #[test]
-fn a_legend_that_tells_a_samples_rows_apart_is_freed_only_by_name() {
+fn a_legend_that_tells_a_samples_rows_apart_is_no_loss_if_an_id_does_too() {
     for (name, table) in [
         ("funds.legend", "<table>{rows}</table>"),
         ("funds.legend2", "<details><summary>More</summary><table>{rows}</table></details>"),
@@ -144,7 +144,7 @@ fn a_legend_that_tells_a_samples_rows_apart_is_freed_only_by_name() {
             draft(HTML, &pages, &format!("{FUNDS}; {said}"))
         };
         assert!(drafted(&layout, "").asked().contains(&name));
-        drafted(&layout, "free rest").fails(&format!("Free {name} by name"));
+        drafted(&layout.replace(" id={kind}", ""), "free rest").doubts("funds.place", "loans");
         let same = layout.replace("<legend>{kind}", "<legend>Account");
         for (layout, freed) in [(&layout, name), (&same, "rest")] {
             drafted(layout, &format!("hold funds.inside; free {freed}; free rest"))
@@ -154,17 +154,16 @@ fn a_legend_that_tells_a_samples_rows_apart_is_freed_only_by_name() {
 }
 
 #[test]
-#[should_panic(expected = "left: [false, false]")]
-fn known_issue_an_outer_class_or_heading_is_asked_about() {
-    let layouts = [
-        "<section class={kind}><table>{rows}</table></section>",
-        "<h2>{kind}</h2><h3>Dollars</h3><table>{rows}</table>",
-    ];
-    let shows_kind = |layout| {
-        let pages = [&*two_tables(layout, "6000.5", "20.5"), &two_tables(layout, "7.5", "30.5")];
-        format!("{:?}", draft(HTML, &pages, FUNDS)).contains("savings")
-    };
-    assert_eq!(layouts.map(shows_kind), [true; 2]);
+fn an_outer_class_or_attribute_is_asked_about_and_held() {
+    for (mark, name) in [("class='box {kind}'", "class"), ("data-kind={kind}", "data-kind")] {
+        let layout = format!("<section {mark}><table>{{rows}}</table></section>");
+        let page = |saved, owed| two_tables(&layout, saved, owed);
+        let pages = [&*page("6000.5", "20.5"), &page("7.5", "30.5")];
+        let name = format!("funds.around2.{name}");
+        assert!(draft(HTML, &pages, FUNDS).asked().contains(&&*name));
+        draft(HTML, &pages, &format!("{FUNDS}; hold {name}; free rest"))
+            .judge(&[&page("9000", "0")], &[&page("0", "9000")]);
+    }
 }
 
 #[test]
@@ -220,22 +219,21 @@ fn a_place_that_only_one_customer_has_is_written_only_if_kept() {
         };
         assert_eq!(drafted("").asked(), [text]);
         drafted("omit rest").fails("can't do without");
-        drafted("keep rest").judge(&[page], &[]);
+        drafted("keep rest").fails("customer 2's page is refused");
     }
 }
 
 #[test]
-#[should_panic(expected = "Ok([Pick")]
-fn known_issue_a_loan_in_a_further_element_inside_a_held_one_is_refused() {
+fn a_loan_in_a_further_element_inside_a_held_one_is_asked_about() {
     let page =
         |saved, owed| format!("<accounts><sum>{saved}</sum><loans><sum>{owed}</sum></loans></accounts>");
     let pages = [&*page("6000.5", "20.5"), &page("7.5", "30.5")];
     draft("text/xml", &pages, &format!("{FUNDS}; set funds.row=1; hold funds.inside"))
-        .judge(&[&page("9000", "0")], &[&page("0", "9000")]);
+        .doubts("funds.place", "<loans>");
 }
 
 #[test]
-fn a_later_requests_legend_is_called_by_its_full_name_and_freed_with_a_warning() {
+fn a_later_requests_doubt_is_called_by_its_full_name_and_accepted_with_a_note() {
     let layout = "<fieldset><legend>{kind}</legend><table>{rows}</table></fieldset>";
     let bodies = [("6000.5", 88120), ("7.5", 77450)]
         .map(|(sum, owner)| two_tables(layout, sum, "20.5") + &format!("<p class=owner>{owner}</p>"));
@@ -254,7 +252,7 @@ fn a_later_requests_legend_is_called_by_its_full_name_and_freed_with_a_warning()
             &Answers { free, set, ..Answers::default() },
         )
     };
-    assert!(freeing("rest").is_err_and(|it| it.to_string().contains("Free 2:funds.legend by name")));
-    let Ok(Step::Done(shaped)) = freeing("2:funds.legend") else { panic!("no shape") };
-    assert!(shaped.notes.iter().any(|it| it.starts_with("warning: 2:funds.legend is free")));
+    assert!(format!("{:?}", freeing("rest")).contains("2:funds.place"));
+    let Ok(Step::Done(shaped)) = freeing("2:funds.place") else { panic!("no shape") };
+    assert!(shaped.notes.iter().any(|it| it.starts_with("You have accepted that funds")));
 }

@@ -22,7 +22,7 @@ pub use server::HandshakeRules;
 use server::check_certificate;
 pub(crate) use template::{check_link_across_relations, check_sessions};
 pub use time::WINDOW_MS;
-pub(crate) use time::{Stamps, states_an_age};
+pub(crate) use time::{Stamps, check_stamps, states_an_age};
 
 use crate::{
     Selector, Threshold, Verified, View, check_reference,

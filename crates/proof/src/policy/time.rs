@@ -156,8 +156,11 @@ pub(super) fn shown_values<'a>(headers: &'a [HeaderReport], name: &str) -> Resul
 
 /// Fails unless the session, and the page that it got, are at most `limit` old.
 pub(super) fn check_age(view: &View, limit: Duration, now_ms: u64) -> Result<()> {
-    let began_ms = view.session().time_ms();
-    let stamps = Stamps::of(view)?;
+    check_stamps(Stamps::of(view)?, limit, (view.session().time_ms(), now_ms))
+}
+
+/// [`check_age`] for a page with these `stamps`, whose session began at `began_ms`.
+pub(crate) fn check_stamps(stamps: Stamps, limit: Duration, (began_ms, now_ms): (u64, u64)) -> Result<()> {
     let age_ms = now_ms.saturating_sub(began_ms);
     for (subject, stale_ms) in [
         ("the proof is", 0),

@@ -49,6 +49,8 @@ pub struct Pages<'t> {
     pub(super) pages: BTreeMap<usize, Page<Text>>,
     /// The files that a proof shows whole, by their requests' indexes. Their pages have no body.
     pub(super) documents: BTreeMap<usize, Arc<Text>>,
+    /// The requests for unattested pages that a cache says it held.
+    pub(super) cached: BTreeSet<usize>,
     /// The requests for pages that their servers have said not to exist.
     ended: BTreeSet<usize>,
     /// Those whose pages can't be used, though their lists may go on, each with whether it was too long.
@@ -77,6 +79,7 @@ impl<'t> Pages<'t> {
             owner: None,
             pages: BTreeMap::new(),
             documents: BTreeMap::new(),
+            cached: BTreeSet::new(),
             ended: BTreeSet::new(),
             stopped: BTreeMap::new(),
         })
@@ -116,7 +119,9 @@ impl<'t> Pages<'t> {
 
     /// Adds the page that came over an ordinary connection, when request `index` was `sent` with these bytes.
     pub fn add_unattested(&mut self, index: usize, sent: &[u8], response: &Plaintext) -> Result<()> {
-        self.add(&[index], sent, (&response.data, response.close_notify())).map(drop)
+        let (_, mut layout) = self.add(&[index], sent, (&response.data, response.close_notify()))?;
+        self.note_cache(index, &mut layout.responses[0], &response.data);
+        Ok(())
     }
 
     /// Adds the responses to a record of requests, and returns where everything lies in both.

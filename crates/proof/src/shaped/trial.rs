@@ -4,22 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindnotary_template::{
     MaxAge,
-    shape::{Fields, NewName, Page, Unmet},
+    shape::{Document, Fields, NewName, Page, Unmet},
 };
 use serde::Serialize;
 
 use super::{
     Pages,
     consent::{self, Told},
+    documents::summary,
     findings::text_of,
-    framing::{Head, Stream, status_of},
+    framing::{Head, Response, Stream, status_of},
     pages::Met,
     sharing, unmet,
 };
 use crate::{
     HeaderReport, Piece,
     error::{Error, Result},
-    policy::Stamps,
+    policy::{Stamps, check_stamps},
 };
 
 /// How many bytes of a page are quoted on each side of a fault.
@@ -30,6 +31,8 @@ const NEAR: usize = 60;
 pub struct Trial {
     /// The values of each field, shown or not.
     pub fields: BTreeMap<String, Vec<String>>,
+    /// The kind and size of each document that the lender would see whole, after its label.
+    pub documents: Vec<(String, String)>,
     /// The names that the template doesn't know. With any, the verdict is `changed`.
     pub new_names: BTreeSet<NewName>,
     /// Why there would be no valid proof, even with an amendment.
@@ -56,26 +59,42 @@ impl Pages<'_> {
         let request = self.template.request(index);
         status_of(data).map_or(Ok(()), |status| unmet::check_status(request, status))?;
         let asked = sharing::asked(self.template, &self.shape, &[index]);
-        let layout = Stream { data, is_closed: true, has_marker: false }
+        let mut layout = Stream { data, is_closed: true, has_marker: false }
             .walk(&asked, |_, at| Head::of(&data[at..]))?;
         let mut values = blindnotary_template::Values::default();
         self.set_cursor(index, &mut values);
         let cursor = request.cursor().and_then(|name| values.get(name)).unwrap_or_default();
         layout.heads(data).for_each(|head| self.secrets.add_head(head));
         self.veil_secrets();
+        self.note_cache(index, &mut layout.responses[0], data);
         self.keep(index, (&layout.responses[0], data), cursor.as_bytes());
         Ok(())
     }
 
-    /// Judges the pages as a prover and a lender would. `stopped` is the error that ended their fetching, if any.
+    /// Notes whether a proof would have to admit that a cache held this `response` to request `index`.
+    pub(super) fn note_cache(&mut self, index: usize, response: &mut Response, stream: &[u8]) {
+        response.admit_reports(stream);
+        self.cached.extend(response.stated.may_be_cached.then_some(index));
+    }
+
+    /// Judges saved pages as a prover and a lender would. `stopped` is the error that ended their reading, if any.
     pub fn trial(&self, stopped: Option<Error>) -> Trial {
+        self.trial_at(stopped, None)
+    }
+
+    /// Like [`Pages::trial`]. If the pages were fetched at a known time, their `Date` counts too.
+    pub fn trial_at(&self, stopped: Option<Error>, fetched_ms: Option<u64>) -> Trial {
         let near = stopped.as_ref().map_or_else(|| self.near_unmet(), |_| self.near_unread());
         let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
-        match met.and_then(|met| self.check_secrets(&met).and_then(|()| self.check_ages()).map(|()| met)) {
+        match met
+            .and_then(|met| self.check_secrets(&met).and_then(|()| self.check_ages(fetched_ms)).map(|()| met))
+        {
             Ok(met) => {
                 let fields =
                     met.fields.into_iter().map(|(name, found)| (name, found.iter().map(text_of).collect()));
-                Trial { fields: fields.collect(), new_names: met.ignored, ..Trial::default() }
+                let documents =
+                    self.documents().map(|(it, bytes)| (it.label.clone(), summary(it, bytes))).collect();
+                Trial { fields: fields.collect(), documents, new_names: met.ignored, ..Trial::default() }
             }
             Err(error) => {
                 Trial { problems: vec![error.to_string()], reason: error.reason, near, ..Trial::default() }
@@ -83,17 +102,20 @@ impl Pages<'_> {
         }
     }
 
+    fn documents(&self) -> impl Iterator<Item = (&Document, &[u8])> {
+        self.documents.iter().filter_map(|(&index, file)| {
+            Some((self.shape.document(self.template.request(index).origin())?, &file[..]))
+        })
+    }
+
     /// Fails if a proof would show or test a secret.
     fn check_secrets(&self, met: &Met) -> Result<()> {
         let heads = self.pages.values().flat_map(|page| Head::of(&page.head));
-        let documents = self.documents.iter().filter_map(|(&index, file)| {
-            Some((self.shape.document(self.template.request(index).origin())?, &file[..]))
-        });
         let told = Told {
             fields: std::slice::from_ref(&met.fields),
             ignored: &Vec::from_iter(met.ignored.iter().cloned()),
             holes: self.shown_holes.clone(),
-            documents: documents.collect(),
+            documents: self.documents().collect(),
             headers: heads.flat_map(|head| head.headers).map(|header| header.value).collect(),
         };
         consent::items(self.template, told, &self.secrets, &[]).map(drop)
@@ -114,24 +136,26 @@ impl Pages<'_> {
         })
     }
 
-    /// Fails if a page lets caches keep it for too long. A saved page's `Date` says nothing, so none is compared.
-    fn check_ages(&self) -> Result<()> {
+    /// Fails if a page may be too old. A saved page has no `fetched_ms`, and its `Date` says nothing.
+    fn check_ages(&self, fetched_ms: Option<u64>) -> Result<()> {
         let has_several = self.template.all_requests().count() > 1;
         for (&index, page) in &self.pages {
             let head = Head::of(&page.head)?;
             let headers = head.stated().filter(|(_, value)| !value.is_empty());
             let headers = headers
                 .map(|(name, it)| HeaderReport { name: name.into(), value: vec![Piece::Text(it.into())] });
-            let stamps = Stamps::read(&Vec::from_iter(headers), false, None)?;
-            match self.template.max_age() {
-                MaxAge::Limit(limit) => stamps.check_cached(limit)?,
-                MaxAge::Any if has_several => {}
-                MaxAge::Any => continue,
-            }
+            let stamps = Stamps::read(&Vec::from_iter(headers), self.cached.contains(&index), fetched_ms)?;
             if has_several {
                 stamps.check_among_pages()?;
             }
-            stamps.check_readable(self.template.request(index).allows_unreadable_date())?;
+            let max_age = self.template.max_age();
+            if has_several || matches!(max_age, MaxAge::Limit(_)) {
+                stamps.check_readable(self.template.request(index).allows_unreadable_date())?;
+            }
+            if let MaxAge::Limit(limit) = max_age {
+                let time_ms = fetched_ms.unwrap_or(0);
+                check_stamps(stamps, limit, (time_ms, time_ms))?;
+            }
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The plain interpreter, which defines what a shape means. It shares no parser with the compiled readers.
 
 mod departure;
+mod offers;
 mod picks;
 mod rows;
 mod value;
@@ -8,6 +9,7 @@ pub mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use self::offers::Offer;
 use self::rows::Taken;
 pub use self::value::{Found, Value};
 use crate::changed::are_within_limits;

@@ -93,16 +93,20 @@ impl Customer {
         if self.response.is_empty() {
             return super::values(template, pasted, &self.request, &self.var, sources).map(Sample::Login);
         }
-        let (least, most) = (template.requests().len(), template.all_requests().count());
-        if !(least..=most).contains(&self.response.len()) {
-            return Err(Failure::usage(format!(
-                "give --response once for each of the template's requests ({least}), and for at most {most} pages"
-            )));
-        }
-        let saved = self.response.iter().zip(template.all_requests());
-        let saved = saved.map(|(path, request)| Ok((path.clone(), read_response(path, request)?)));
-        saved.collect::<Result<_, _>>().map(Sample::Saved)
+        read_saved(&self.response, template).map(Sample::Saved)
     }
+}
+
+/// One customer's saved responses, each after its path.
+pub fn read_saved(paths: &[PathBuf], template: &Template) -> Result<Vec<(PathBuf, Vec<u8>)>, Failure> {
+    let (least, most) = (template.requests().len(), template.all_requests().count());
+    if !(least..=most).contains(&paths.len()) {
+        return Err(Failure::usage(format!(
+            "give --response once for each of the template's requests ({least}), and for at most {most} pages"
+        )));
+    }
+    let saved = paths.iter().zip(template.all_requests());
+    saved.map(|(path, request)| Ok((path.clone(), read_response(path, request)?))).collect()
 }
 
 /// A saved response. A bare body gets the head that `request` expects.

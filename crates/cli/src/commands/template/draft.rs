@@ -6,9 +6,9 @@ use std::{
     path::PathBuf,
 };
 
-use blindnotary_client::TriedRequest;
-use blindnotary_draft::{Answers, Draft, Kind, Pointer, Shaped, Step};
-use blindnotary_proof::{Pages, Template, template::shape::Page};
+use blindnotary_client::{Sampled, TriedRequest};
+use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Shaped, Step, without_bounds};
+use blindnotary_proof::{Pages, Template, Trial};
 use serde_json::json;
 
 use super::{
@@ -71,8 +71,16 @@ pub struct Args {
     customers: Customers,
 }
 
-/// The values that one customer's earlier pages had, by their fields' names.
-type Found = BTreeMap<String, String>;
+/// What has been fetched for one customer.
+#[derive(Default)]
+struct Fetched<'t> {
+    /// The first page of each request so far.
+    pages: Vec<Pages<'t>>,
+    /// Their responses, unless those were saved.
+    responses: Vec<Sampled>,
+    /// The values that they have, by their fields' names.
+    found: BTreeMap<String, String>,
+}
 
 impl From<blindnotary_draft::Error> for Failure {
     fn from(error: blindnotary_draft::Error) -> Self {
@@ -82,39 +90,49 @@ impl From<blindnotary_draft::Error> for Failure {
 
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     files::check_outputs([&args.file], [&args.template])?;
-    let mut draft =
-        Draft::new(&files::read_text(&args.file, files::SMALL)?, args.pointers(), args.link.as_deref())?;
+    let file = files::read_text(&args.file, files::SMALL)?;
+    let start = || Draft::new(&file, args.pointers(), args.link.as_deref());
+    let mut draft = start()?;
     let requests = draft.requests()?;
     requests.check_request_rules().map_err(|mistakes| super::mistaken(&args.file, &mistakes))?;
     let samples = args.customers.samples(&requests, Some(&args.template))?;
     let mut answers = args.answers();
-    let mut found = vec![Found::new(); samples.len()];
-    for (index, request) in requests.requests().iter().enumerate() {
-        output.note(escape(&format!("{} {}", request.method(), request.url())));
-        let fetched = (1..).zip(samples.iter().zip(&found)).map(|(number, (sample, found))| {
-            let fetched = fetch(&args.customers, (&requests, index), sample, found);
-            fetched.map_err(|mut failure| {
-                failure.message.insert_str(0, &format!("customer {number}: "));
-                failure
-            })
-        });
-        let fetched = fetched.collect::<Result<Vec<_>, _>>()?;
-        let pages = Vec::from_iter(fetched.iter().filter_map(|it| it.get(index)));
-        let Shaped { readings, notes } = interview(&mut draft, (index, &pages), &mut answers, output)?;
-        for ((number, reading), found) in (1..).zip(readings).zip(&mut found) {
-            let line = match &reading {
-                Ok(fields) => {
-                    Vec::from_iter(fields.iter().map(|(name, it)| format!("{name} = {it}"))).join("; ")
-                }
-                Err(cause) => format!("warning: the template refuses this page {cause}"),
-            };
-            output.note(format_args!("  Customer {number}: {}", escape(&line)));
-            found.extend(reading.unwrap_or_default());
+    let mut fetched = Vec::from_iter(samples.iter().map(|_| Fetched::default()));
+    let mut index = 0;
+    let mut reported = 0;
+    while let Some(request) = requests.requests().get(index) {
+        if fetched[0].pages.len() == index {
+            output.note(escape(&format!("{} {}", request.method(), request.url())));
+            for (number, (sample, fetched)) in (1..).zip(samples.iter().zip(&mut fetched)) {
+                fetched.add(&args.customers, &requests, sample).map_err(|it| of_customer(number, it))?;
+            }
         }
-        notes.iter().for_each(|note| output.note(format_args!("  {}", escape(note))));
+        let pages = Vec::from_iter(fetched.iter().filter_map(|it| it.pages[index].get(index)));
+        match draft.shape(index, &pages, &answers)? {
+            Step::Asks(asked) => {
+                interview(&asked, &mut answers, output)?;
+                // An answer may take a field away from an earlier request.
+                (draft, index) = (start()?, 0);
+            }
+            Step::Done(shaped) => {
+                index += 1;
+                if index > reported {
+                    report(&shaped, output);
+                    reported = index;
+                }
+                let readings = shaped.readings.into_iter().zip(&mut fetched);
+                readings.for_each(|(reading, fetched)| fetched.found.extend(reading.unwrap_or_default()));
+            }
+        }
     }
-    let text = draft.finish(&answers)?;
+    // What was typed at a terminal answered a question, though a later answer may have replaced that question.
+    let text = draft.finish(&args.answers())?;
     let template = super::parse_checked(&args.template, &text)?;
+    let unbounded = without_bounds(&text)?;
+    for (number, (sample, fetched)) in (1..).zip(samples.iter().zip(&fetched)) {
+        let trial = fetched.judge(&args.customers, &unbounded, sample);
+        trial.and_then(|trial| check_fit(&unbounded, &trial)).map_err(|it| of_customer(number, it))?;
+    }
     samples.iter().for_each(|sample| sample.warn_of_values_in(&template, &text, output));
     files::write(&args.template, text.as_bytes())?;
     let headline = format!(
@@ -152,58 +170,87 @@ impl Args {
     }
 }
 
-/// One customer's first page for the request with this index.
-fn fetch<'t>(
-    customers: &Customers,
-    (template, index): (&'t Template, usize),
-    sample: &Sample,
-    found: &Found,
-) -> Result<Pages<'t>, Failure> {
-    match sample {
-        Sample::Saved(saved) => {
-            let (path, response) = &saved[index];
-            let mut pages = Pages::new(template).expect("a draft has stand-ins for its shapes");
-            let added = pages.add_saved(index, response);
-            added
-                .map(|()| pages)
-                .map_err(|error| Failure::local("template", format!("{}: {error}", path.display())))
-        }
-        Sample::Login(login) => {
-            let roots = customers.server.roots()?;
-            crate::block_on(async {
-                let platform = customers.server.platform();
-                Ok(TriedRequest::sample(
-                    &platform,
-                    &roots,
-                    (template, index),
-                    (login, found),
-                    &customers.choices(),
-                )
-                .await?)
-            })
+impl<'t> Fetched<'t> {
+    /// Gets the first page of the next request.
+    fn add(&mut self, customers: &Customers, template: &'t Template, sample: &Sample) -> Result<(), Failure> {
+        let index = self.pages.len();
+        let pages = match sample {
+            Sample::Saved(saved) => {
+                let (path, response) = &saved[index];
+                let mut pages = Pages::new(template).expect("a draft has stand-ins for its shapes");
+                let added = pages.add_saved(index, response);
+                added.map_err(|error| Failure::local("template", format!("{}: {error}", path.display())))?;
+                pages
+            }
+            Sample::Login(login) => {
+                let (roots, choices) = (customers.server.roots()?, customers.choices());
+                let (pages, response) = crate::block_on(async {
+                    let platform = customers.server.platform();
+                    let values = (login, &self.found);
+                    Ok(TriedRequest::sample(&platform, &roots, (template, index), values, &choices).await?)
+                })?;
+                self.responses.push(response);
+                pages
+            }
+        };
+        self.pages.push(pages);
+        Ok(())
+    }
+
+    /// What `template try` would say of these responses, and of the pages after them.
+    fn judge(&self, customers: &Customers, template: &Template, sample: &Sample) -> Result<Trial, Failure> {
+        match sample {
+            Sample::Saved(saved) => Ok(super::trial::of_saved(template, saved)),
+            Sample::Login(login) => {
+                let roots = customers.server.roots()?;
+                crate::block_on(async {
+                    let platform = customers.server.platform();
+                    Ok(TriedRequest::judge_samples(&platform, &roots, template, (login, &self.responses))
+                        .await?)
+                })
+            }
         }
     }
 }
 
-/// Drafts one request's shape. At a terminal it asks each question, and elsewhere it fails with all of them.
-fn interview(
-    draft: &mut Draft,
-    (index, pages): (usize, &[Page<&[u8]>]),
-    answers: &mut Answers,
-    output: &Output,
-) -> Result<Shaped, Failure> {
-    loop {
-        let asked = match draft.shape(index, pages, answers)? {
-            Step::Done(shaped) => return Ok(shaped),
-            Step::Asks(asked) => asked,
-        };
-        if stdin().is_terminal() && !output.is_json() {
-            questions::ask(&asked, answers, &mut stdin().lock(), output)?;
-            continue;
-        }
-        output.note(questions::for_script(&asked));
-        let problem =
-            "nothing is written while a question is open. Run this again with your answers, before --next";
-        return Err(Failure::usage(problem).with("questions", json!(asked)));
+/// Fails unless a sample fits the `template`, which has no bounds. It may still lack a word or a held value.
+fn check_fit(template: &Template, trial: &Trial) -> Result<(), Failure> {
+    let needs_end =
+        template.shape().is_some_and(|shape| shape.fields().any(|it| it.in_list && !it.is_picked));
+    match (trial.problems.first(), trial.reason) {
+        (None, _) | (_, Some("unmet")) => Ok(()),
+        (_, Some("next_page")) if !needs_end => Ok(()),
+        (Some(problem), _) => Err(Failure::local(
+            "template",
+            format!("nothing is written, since the template would refuse this sample: {problem}"),
+        )),
     }
+}
+
+fn of_customer(number: usize, mut failure: Failure) -> Failure {
+    failure.message.insert_str(0, &format!("customer {number}: "));
+    failure
+}
+
+/// Prints what a request's shape reads in each customer's page.
+fn report(Shaped { readings, notes }: &Shaped, output: &Output) {
+    for (number, reading) in (1..).zip(readings) {
+        let line = match reading {
+            Ok(fields) => Vec::from_iter(fields.iter().map(|(name, it)| format!("{name} = {it}"))).join("; "),
+            Err(cause) => format!("warning: this page fails a test {cause}"),
+        };
+        output.note(format_args!("  Customer {number}: {}", escape(&line)));
+    }
+    notes.iter().for_each(|note| output.note(format_args!("  {}", escape(note))));
+}
+
+/// At a terminal this asks the questions, and elsewhere it fails with all of them.
+fn interview(asked: &[Question], answers: &mut Answers, output: &Output) -> Result<(), Failure> {
+    if stdin().is_terminal() && !output.is_json() {
+        return questions::ask(asked, answers, &mut stdin().lock(), output);
+    }
+    output.note(questions::for_script(asked));
+    let problem =
+        "nothing is written while a question is open. Run this again with your answers, before --next";
+    Err(Failure::usage(problem).with("questions", json!(asked)))
 }

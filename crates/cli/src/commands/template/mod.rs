@@ -197,6 +197,8 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
     let given = template.missing(&Default::default());
     let declared = Vec::from_iter(template.shape().into_iter().flat_map(|shape| shape.fields()));
     let held = template.shape().map(|shape| shape.constants()).unwrap_or_default();
+    let documents = (0..template.requests().len()).filter_map(|index| template.shape()?.document(index));
+    let documents = Vec::from_iter(documents.map(|document| &document.label));
     let fields =
         Vec::from_iter(template.fields().map(|it| &it.name).chain(declared.iter().map(|it| &it.name)));
     let signer = template.signer().filter(|&key| template.check_signature(&[key]).is_ok());
@@ -211,6 +213,7 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
         lines.extend(request.fields().iter().map(|field| format!("  {}: {}", field.name, field.selector)));
     }
     lines.extend(declared.iter().filter(|it| it.show).map(|it| format!("A proof shows: {}", it.name)));
+    lines.extend(documents.iter().map(|label| format!("A proof shows: all of {label}")));
     let tested = declared.iter().filter(|it| it.is_tested() || !it.show);
     lines.extend(tested.map(|it| format!("A proof says: {}", it.sentence)));
     lines.extend(held.iter().map(|(place, value)| format!("Every page must have: {value} at {place}")));
@@ -233,6 +236,8 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
         "holes": given,
         "chosen": template.chosen(),
         "fields": fields,
+        "documents": documents,
+        "held": held,
         "only_genuine": template.obstacles(),
         "key": signer.map(|key| key.to_string()),
     });

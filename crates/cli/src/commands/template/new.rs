@@ -30,7 +30,8 @@ pub struct Args {
     /// Write this value into the template, for every borrower to send and to read
     ///
     /// Each of these three flags takes several names with commas between them. The names path, query-string,
-    /// request-body, headers and cookies stand for all the values there that you don't name one by one.
+    /// request-body, headers and cookies stand for all the values there that you don't name one by one. A hole's
+    /// name is written too, so name it one by one if it has more than letters, as an account's number does.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     constant: Vec<String>,
     /// Let the borrower choose this value. NAME=OTHER gives the hole another name
@@ -74,7 +75,8 @@ struct Next {
 const HOW_TO_DECIDE: &str = "Run this again with --constant NAME if every borrower must send your value and it is no \
     secret, --hole NAME if a borrower may send any, or --omit NAME if the bank doesn't need that cookie or header. \
     --constant path keeps the rest of the path. Make your login a hole. A hole for a date, a setting or an account \
-    lets the borrower choose what the page says.";
+    lets the borrower choose what the page says. Every borrower gets the names of holes too, so take a value out of \
+    the request if its name is your own.";
 
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let mut sources = Sources::default();

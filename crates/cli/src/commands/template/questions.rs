@@ -31,6 +31,13 @@ pub fn for_script(questions: &[Question]) -> String {
         if let Question::Choice { name, text, choices } = question {
             paragraphs.push(format!("{}\nAnswer with --set {}=ANSWER.", choice(text, choices), escape(name)));
         }
+        if let Question::Doubt { rows, text } = question {
+            paragraphs.push(format!(
+                "{}\nIf that is what you mean, add --free {}.",
+                doubt(rows, text),
+                escape(&rows.name)
+            ));
+        }
     }
     let (values, texts) = (values(questions), texts(questions));
     if !values.is_empty() {
@@ -63,6 +70,16 @@ pub fn ask(
     {
         let answer = prompt(&format!("\n{}", choice(text, choices)))?;
         answers.set.extend((!answer.is_empty()).then(|| (name.clone(), answer)));
+        return Ok(());
+    }
+    if let Some(Question::Doubt { rows, text }) = questions.first() {
+        let how = "Type `accept` if that is what you mean. Or type what to hold, as NAME,NAME or NAME=TEXT.";
+        match prompt(&format!("\n{}\n{how}", doubt(rows, text)))?.as_str() {
+            "" => {}
+            "accept" => _ = answers.free.insert(rows.name.clone()),
+            answer => answers.hold.extend(held(answer)),
+        }
+        answers.free.retain(|name| !answers.hold.contains_key(name));
         return Ok(());
     }
     let (values, texts) = (values(questions), texts(questions));
@@ -115,6 +132,12 @@ fn texts(questions: &[Question]) -> Vec<&str> {
         .collect()
 }
 
+fn doubt(rows: &Beside, text: &str) -> String {
+    let own = rows.values.iter().flatten().map(|row| format!("\n  You point at: {}", escape(row)));
+    let others = rows.other_rows.iter().map(|row| format!("\n  The samples also have: {}", escape(row)));
+    escape(text) + &String::from_iter(own.chain(others))
+}
+
 fn choice(text: &str, choices: &[(String, String)]) -> String {
     let lines = choices
         .iter()
@@ -153,6 +176,21 @@ mod tests {
         };
         assert!(listed("row ic…", "row icon is-open").ends_with("if held: row icon is-open"));
         assert!(!listed("row", "row").contains("if held"));
+    }
+
+    #[test]
+    fn at_a_terminal_a_doubt_is_accepted_only_by_its_own_word() {
+        let rows =
+            Beside { name: "funds.place".into(), values: vec![None], other_rows: Vec::new(), held: None };
+        let questions = [Question::Doubt { rows, text: String::new() }];
+        let freed = |typed: &str| {
+            let mut answers = Answers { free: ["funds.heading".into()].into(), ..Answers::default() };
+            assert!(ask(&questions, &mut answers, &mut typed.as_bytes(), &Output::new(false)).is_ok());
+            Vec::from_iter(answers.free)
+        };
+        assert_eq!(freed("\n"), ["funds.heading"]);
+        assert_eq!(freed("accept\n"), ["funds.heading", "funds.place"]);
+        assert!(freed("funds.heading\n").is_empty());
     }
 
     #[test]

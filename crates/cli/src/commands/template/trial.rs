@@ -83,16 +83,18 @@ pub fn try_each(
                     .await?)
                 })?
             }
-            Sample::Saved(saved) => {
-                let mut pages = Pages::new(template).expect("the template has a shape");
-                let added =
-                    saved.iter().enumerate().try_for_each(|(index, it)| pages.add_saved(index, &it.1));
-                (pages.trial(added.err()), Vec::new())
-            }
+            Sample::Saved(saved) => (of_saved(template, &saved), Vec::new()),
         };
         Ok(Tried { trial, requests })
     };
     customers.samples(template, written)?.into_iter().map(attempt).collect()
+}
+
+/// Judges a customer's saved responses, each of which comes after its file's path.
+pub fn of_saved(template: &Template, saved: &[(PathBuf, Vec<u8>)]) -> Trial {
+    let mut pages = Pages::new(template).expect("the template has a shape");
+    let added = saved.iter().enumerate().try_for_each(|(index, it)| pages.add_saved(index, &it.1));
+    pages.trial(added.err())
 }
 
 fn describe(template: &Template, number: usize, Tried { trial, requests }: &Tried) -> Vec<String> {
@@ -116,6 +118,8 @@ fn describe(template: &Template, number: usize, Tried { trial, requests }: &Trie
             _ => format!("  Hidden: {} = {values}", field.name),
         });
     }
+    lines
+        .extend(trial.documents.iter().map(|(label, it)| format!("  The lender sees: all of {label}, {it}")));
     for tried in requests {
         let Some(needs) = &tried.needs else { continue };
         let lists = [

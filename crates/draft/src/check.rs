@@ -1,0 +1,236 @@
+//! The last step of drafting a request: the interpreter that defines a shape's meaning reads the samples with it.
+//!
+//! Nothing here trusts how the shape was made. Every sample must fit, every value that a prover could take must be one
+//! that the author meant, and every spoiled copy of a sample must be refused.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use blindnotary_shape::{Found, Offer, Page, Shape, decimal};
+use serde_json::{Map, Value, json};
+
+use crate::{
+    Error, Kind, Pointer, Reading, Result,
+    draft::{Body, ONE_CUSTOMER},
+    file,
+    interview::Interview,
+};
+
+/// What stands in a spoiled sample for a value that is held.
+pub const SPOILED: &str = "Qzx";
+
+/// Parts of a page, each with what replaces it. They are in order, and don't overlap.
+pub type Edits = Vec<(Range<usize>, Vec<u8>)>;
+
+/// What the author meant by pointing, in the terms of the pages' format.
+pub trait Meant {
+    /// Puts to the author each pick that the samples offer, and that isn't plainly meant.
+    fn review(&self, interview: &mut Interview, samples: &Samples) -> Result<()>;
+
+    /// The changes to the first customer's page that the shape must not let pass.
+    fn spoils(&self, samples: &Samples) -> Vec<Spoil>;
+}
+
+/// A change to the first customer's page.
+pub struct Spoil {
+    /// A field of the rows that it concerns.
+    pub field: String,
+    pub change: Change,
+    pub edits: Edits,
+}
+
+/// What a [`Spoil`] does.
+pub enum Change {
+    /// It takes away the value that was pointed at.
+    Pointed,
+    /// It changes the value that is held under this name.
+    Held(String),
+    /// It puts a row where a list of all has its titles.
+    RowForTitles,
+    /// It takes every row out of a list of all.
+    NoRows,
+}
+
+/// The customers' pages, as a shape without bounds reads them.
+pub struct Samples<'a> {
+    shape: &'a Shape,
+    pub pages: &'a [Page<&'a [u8]>],
+    /// The keys that the author has left out, and for which a sample's verdict may be `changed`.
+    omitted: Vec<String>,
+    /// For each customer.
+    offers: Vec<Vec<Offer>>,
+}
+
+impl Samples<'_> {
+    /// What a customer's page offers for `field`.
+    pub fn offered<'s>(&'s self, customer: usize, field: &'s str) -> impl Iterator<Item = &'s Offer> {
+        self.offers[customer].iter().filter(move |offer| offer.field == field)
+    }
+
+    /// What a customer's page would offer if it had this `body`.
+    pub fn offers_of(&self, customer: usize, body: &[u8]) -> Vec<Offer> {
+        let mut offers = self.shape.offers(0, &Page { body, ..self.pages[customer] });
+        offers.retain(|offer| offer.new_names.iter().all(|new| self.omitted.contains(&new.name)));
+        offers
+    }
+
+    /// What a customer's page would offer if any word were taken.
+    pub fn untested_offers(&self, customer: usize) -> Vec<Offer> {
+        self.shape.without_tests().offers(0, &self.pages[customer])
+    }
+
+    /// A customer's page after some `edits`.
+    pub fn edited(&self, customer: usize, edits: &Edits) -> Vec<u8> {
+        let body = self.pages[customer].body;
+        let mut edited = Vec::new();
+        let mut at = 0;
+        for (range, text) in edits {
+            edited.extend(&body[at..range.start]);
+            edited.extend(text);
+            at = range.end;
+        }
+        edited.extend(&body[at..]);
+        edited
+    }
+
+    fn check_refused(&self, interview: &Interview, Spoil { field, change, edits }: &Spoil) -> Result<()> {
+        let body = self.edited(0, edits);
+        let before = self.offered(0, field).count();
+        let after = self.offers_of(0, &body).iter().filter(|offer| offer.field == *field).count();
+        let is_met = || self.shape.pick(&[vec![Page { body: &body[..], ..self.pages[0] }]]).is_ok();
+        Err(match change {
+            Change::Pointed if after >= before => unread(field),
+            Change::Held(name) if after >= before => Error(format!(
+                "holding {name} has no effect: {field} is still read if the page has something else there. Say what \
+                 it must be, or free it"
+            )),
+            Change::RowForTitles if after == before => Error(format!(
+                "a limit on {field} needs every row, but a first row would pass for the titles, and go unread. The \
+                 list needs titles that every customer has"
+            )),
+            Change::NoRows if interview.needs_row(field) && is_met() => {
+                Error(format!("a page without rows would meet the lower bound on {field}"))
+            }
+            _ => return Ok(()),
+        })
+    }
+}
+
+/// The error for a shape that doesn't take the very value that was pointed at.
+pub fn unread(field: &str) -> Error {
+    Error(format!("with these answers, the template refuses the row in which you point at {field}"))
+}
+
+/// Checks the `body` that was drafted for `request`, and gives each page's reading. It may add questions.
+pub fn run(
+    interview: &mut Interview,
+    (request, link): (&Value, &Value),
+    (body, fields): (&Body, Map<String, Value>),
+    pages: &[Page<&[u8]>],
+) -> Result<Vec<Reading>> {
+    let shape = shape_of((request, link), &body.keys, fields)?;
+    let readings = Vec::from_iter(pages.iter().map(|page| reading(&shape, page)));
+    check_fit(&shape, pages, &readings)?;
+    let has_cursor = body.placed.iter().any(|it| request["pages"]["cursor"] == it.name);
+    if has_cursor && shape.peek(0, &pages[0]).is_ok_and(|peek| peek.cursor.is_none()) {
+        let problem = "with these answers, the list ends on a page that has a cursor. Hold its flag to what the last \
+                       page has";
+        return Err(Error(problem.to_owned()));
+    }
+
+    let mut samples =
+        Samples { shape: &shape, pages, omitted: interview.omitted.clone(), offers: Vec::new() };
+    samples.offers =
+        (0..pages.len()).map(|customer| samples.offers_of(customer, pages[customer].body)).collect();
+    body.meant.review(interview, &samples)?;
+    if interview.questions.is_empty() {
+        body.meant.spoils(&samples).iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
+        check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
+    }
+    Ok(readings)
+}
+
+/// The shape that has these `keys` for `request`, and no bounds.
+fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<String, Value>) -> Result<Shape> {
+    let mut shape = json!({"requests": [keys], "fields": fields});
+    file::remove_bounds(&mut shape);
+    let pages = &request["pages"];
+    let most = pages.get("most").unwrap_or(pages);
+    for (key, value) in [("status", &request["status"]), ("cursor", &pages["cursor"]), ("pages", most)] {
+        if !value.is_null() {
+            shape["requests"][0][key] = value.clone();
+        }
+    }
+    if !most.is_null() {
+        shape["link"] = link.clone();
+    }
+    Shape::parse(&shape.to_string()).map_err(|error| Error(format!("no template can say this: {error}")))
+}
+
+fn reading(shape: &Shape, page: &Page<&[u8]>) -> Reading {
+    let peek = shape.peek(0, page).map_err(|unmet| shape.cause(&[vec![*page]], unmet).to_string())?;
+    let read = shape.fields().filter_map(|field| {
+        let found = peek.fields.get(&field.name)?.first()?;
+        Some((field.name, meaning(found, field.decimals)))
+    });
+    Ok(read.collect())
+}
+
+/// A value as the text, day or number that it is read as.
+fn meaning(found: &Found, decimals: u8) -> String {
+    match &found.value {
+        blindnotary_shape::Value::Text(text) => text.clone(),
+        blindnotary_shape::Value::Date(day) => day.to_string(),
+        blindnotary_shape::Value::Amount(units) => decimal(*units, decimals),
+    }
+}
+
+/// Fails unless the first customer's page is read, and the others' fail at most a test.
+fn check_fit(shape: &Shape, pages: &[Page<&[u8]>], readings: &[Reading]) -> Result<()> {
+    if let Err(cause) = &readings[0] {
+        return Err(Error(format!("with these answers, the first customer's page is refused {cause}")));
+    }
+    for (number, (page, reading)) in (1..).zip(pages.iter().zip(readings)) {
+        if let Some(cause) = shape.departure_of(0, page).filter(|_| reading.is_err()) {
+            return Err(Error(format!(
+                "with these answers, customer {number}'s page is refused {cause}. Free what differs, or take a \
+                 customer who has such a row"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// The fields that say who the customer is.
+fn personal<'p>(placed: &[&'p Pointer], fields: &Map<String, Value>, link: &Value) -> Vec<&'p Pointer> {
+    let is_personal =
+        |it: &&Pointer| *link == it.name || it.kind == Kind::Name && fields[&it.name]["show"] == true;
+    placed.iter().copied().filter(is_personal).collect()
+}
+
+/// Fails unless the shape finds in the first page the customer who was pointed at, and other customers in the others.
+fn check_persons(samples: &Samples, readings: &[Reading], personal: &[&Pointer], link: &Value) -> Result<()> {
+    for Pointer { name, text, .. } in personal {
+        let offered = Vec::from_iter(samples.offered(0, name).map(|offer| meaning(&offer.found, 0)));
+        let is_whole = offered.iter().any(|it| it.split_whitespace().eq(text.split_whitespace()));
+        if let Some(found) = offered.first().filter(|_| !is_whole) {
+            return Err(Error(format!(
+                "with these answers, {name} could be {found:?}. Hold the text beside it"
+            )));
+        }
+    }
+    let read = Vec::from_iter(readings.iter().flatten());
+    let is_same = |other: &&BTreeMap<String, String>| {
+        personal.iter().all(|it| other.get(&it.name) == read[0].get(&it.name))
+    };
+    if !personal.is_empty() && read[1..].iter().any(is_same) {
+        return Err(Error(ONE_CUSTOMER.to_owned()));
+    }
+    let links = Vec::from_iter(read.iter().filter_map(|it| it.get(link.as_str()?)));
+    match (1..links.len()).find(|&later| links[..later].contains(&links[later])) {
+        Some(shared) => Err(Error(format!(
+            "two customers have {:?}, so it may be a mask or a placeholder; link by something else",
+            links[shared]
+        ))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,180 @@
+//! Every answer has the effect that its author meant, or is an error.
+
+use serde_json::{Value, json};
+
+use crate::{HTML, JSON, Outcome, draft, draft_file};
+
+const FUNDS: &str = "amount funds=6000.50; set funds.at_least=5000";
+
+#[test]
+fn a_key_or_a_title_is_not_the_name_of_an_answer() {
+    let json = |sum: &str| json!({"accounts": [{"type": "checking", "sum": sum}]}).to_string();
+    let csv = |sum: &str| format!("Type,Sum\nchecking,{sum}\n");
+    for (content_type, page, bare, listed) in [
+        (JSON, &json as &dyn Fn(&str) -> String, "type", "accounts.type"),
+        ("text/csv", &csv, "Type", "column1"),
+    ] {
+        let drafted = |said: String| {
+            draft(content_type, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}; {said}; free rest"))
+        };
+        for said in [
+            format!("hold {bare}"),
+            format!("free {bare}"),
+            format!("set {bare}=x"),
+            format!("omit {listed}"),
+        ] {
+            drafted(said).fails("nothing is called");
+        }
+        drafted("hold funds.at_least".to_owned()).fails("nothing is called");
+        drafted(format!("hold {listed}"))
+            .judge(&[&page("9000")], &[&page("9000").replace("checking", "loan")]);
+    }
+}
+
+#[test]
+fn a_cell_that_is_held_to_be_empty_stays_empty() {
+    for (good, bad, name) in [
+        ("", "DR", "funds.text2"),
+        ("<i class=icon></i>", "<i class='icon minus'></i>", "funds.class.minus"),
+        ("<i></i>", "<i>DR</i>", "funds.text2"),
+        ("<i></i>", "<i style=color:red></i>", "funds.style4"),
+    ] {
+        let row = |sum: &str, mark: &str| format!("<tr><td>{sum}</td><td>{mark}</td></tr>");
+        let page = |sum| row(sum, good) + &row("30.50", bad);
+        draft(HTML, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}; hold {name}; free rest"))
+            .judge(&[&row("9000", good)], &[&row("9000", bad)]);
+    }
+}
+
+#[test]
+fn a_hold_that_lets_a_spoiled_sample_pass_is_an_error() {
+    for (content_type, layout, name) in [
+        (JSON, r#"{"kind":"Checking","sum":"@"}"#, "kind"),
+        ("text/csv", "Kind,Sum\nChecking,@\n", "column1"),
+        (HTML, "<tr><td>Checking</td><td>@</td></tr>", "funds.text1"),
+        (HTML, "<tr title=Checking><td>@</td></tr>", "funds.title1"),
+        (HTML, "<h2>Checking</h2><tr><td>@</td></tr>", "funds.heading"),
+    ] {
+        let pages = [&*layout.replace('@', "6000.50"), &layout.replace('@', "7.50")];
+        let holding = |text: &str| draft(content_type, &pages, &format!("{FUNDS}; hold {name}={text}"));
+        holding("{any}").fails(&format!("holding {name} has no effect"));
+        holding("Checking").judge(&[pages[0]], &[&pages[0].replace("Checking", "Loan")]);
+    }
+}
+
+#[test]
+fn answers_that_refuse_the_row_pointed_at_are_an_error() {
+    for (content_type, layout, said) in [
+        (JSON, r#"[{"kind":"Checking","sum":"@"},{"kind":"Loan","sum":"1.00"}]"#, "kind=Loan"),
+        ("text/csv", "Kind,Sum\nChecking,@\nLoan,1.00\n", "column1=Loan"),
+        (HTML, "<tr><td>Checking</td><td>@</td></tr><tr><td>Loan</td><td>1.00</td></tr>", "funds.text1=Loan"),
+    ] {
+        let pages = [&*layout.replace('@', "6000.50"), &layout.replace('@', "7.50")];
+        draft(content_type, &pages, &format!("{FUNDS}; hold {said}; free rest"))
+            .fails("in which you point at funds");
+    }
+    let page = |sum: &str| format!("<tr class=closed><td>{sum}</td></tr><tr><td>1.00</td></tr>");
+    draft(HTML, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}; hold funds.class.closed=absent"))
+        .fails("as your own row has it");
+}
+
+#[test]
+fn an_attribute_that_marks_one_customers_overdraft_is_asked_about() {
+    let row = |mark: &str, sum: &str| format!("<tr><td><b {mark}>{sum}</b></td></tr>");
+    let pages = [&*row("", "6000.50"), &(row("", "7.50") + &row("data-negative=true", "30.50"))];
+    assert_eq!(draft(HTML, &pages, FUNDS).asked(), ["funds.data-negative3"]);
+}
+
+#[test]
+fn freeing_the_keys_of_rows_frees_no_key_inside_them() {
+    let page = |id: &str, sum: &str, limit: &str| {
+        json!({"accounts": {id: {"sum": sum, "limit": limit}}}).to_string()
+    };
+    let pages = [&*page("1001", "6000.50", "1.00"), &page("2002", "7.50", "1.00")];
+    draft(JSON, &pages, &format!("{FUNDS}; free accounts.keys; free accounts.limit"))
+        .judge(&[&page("3003", "9000", "0")], &[&page("3003", "0", "9000")]);
+}
+
+#[test]
+fn a_lists_flag_is_held_as_the_last_page_has_it() {
+    let page = |owner: &str| {
+        json!({"owner": owner, "loans": [{"id": 1, "owed": "10.50"}], "more": true, "next": "n2"}).to_string()
+    };
+    let pages = [page("c-11"), page("c-22")];
+    let paging = json!({"most": 6, "cursor": "next", "url": "https://bank.example/?after={{next}}"});
+    let request = json!({"url": "https://bank.example/", "pages": paging, "no_uploads": true});
+    let file = json!({"version": 3, "requests": [request]}).to_string();
+    let debt = "amount debt=10.50; set debt.sum_at_most=99; set debt.end=flag:/more; free rest";
+    let holding = |flag: &str| {
+        let said =
+            format!("id owner=c-11; link owner; set owner.pattern=c-[0-9]+; id next=n2; {debt}; hold {flag}");
+        draft_file(&file, JSON, &[&pages.each_ref().map(String::as_bytes)], &said)
+    };
+    for flag in ["more", "more=false"] {
+        let outcome = holding(flag);
+        let Outcome::Wrote(text) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(text.parse::<Value>().unwrap()["requests"][0]["json"]["more"], false);
+    }
+    holding("more=true").fails("ends on a page that has a cursor");
+    draft(JSON, &[&pages[0], &pages[1]], &format!("{debt}; hold more")).fails("may go on");
+}
+
+#[test]
+fn a_value_in_two_requests_pages_is_asked_about() {
+    let file = r#"{"version": 3, "requests": [{"url": "https://bank.example/me"}, {"url": "https://bank.example/a"}]}"#;
+    let pages = |key: &str| {
+        [("c-12", "6000.50"), ("c-34", "7.50")].map(|it| json!({"id": it.0, key: it.1}).to_string())
+    };
+    let [me, accounts] = [pages("assets"), pages("checking")];
+    let bodies = [&me, &accounts].map(|pages| pages.each_ref().map(String::as_bytes));
+    let drafted = |answer: &str| {
+        let said = format!("{FUNDS}; id owner=c-12; link owner; set owner.pattern=c-[0-9]+{answer}");
+        draft_file(file, JSON, &[&bodies[0], &bodies[1]], &format!("{said}; free rest"))
+    };
+    assert_eq!(drafted("").asked(), ["funds.request"]);
+    for (request, key) in [(1, "assets"), (2, "checking")] {
+        let Outcome::Wrote(text) = drafted(&format!("; set funds.request={request}")) else {
+            panic!("no draft")
+        };
+        assert!(text.contains(&format!(r#""{key}": "{{funds}}""#)), "{text}");
+    }
+}
+
+#[test]
+fn text_around_a_number_is_a_currency_or_is_asked_about() {
+    let page = |form: &str, number: &str| json!({"sum": form.replace('#', number)}).to_string();
+    let drafted = |form: &str, answer: &str| {
+        let said =
+            format!("amount funds={}; set funds.at_least=-2000{answer}", form.replace('#', "1,120.50"));
+        draft(JSON, &[&page(form, "1,120.50"), &page(form, "310.00")], &said)
+    };
+    for (debit, credit) in
+        [("#-", "#"), ("–#", "#"), ("# DR", "#"), ("($#)", "$#"), ("USD # D", "USD #"), ("# DBT", "#")]
+    {
+        assert_eq!(drafted(debit, "").asked(), ["funds.sign"], "{debit}");
+        drafted(debit, "; set funds.sign=2")
+            .judge(&[&page(debit, "2,000.00"), &page(credit, "9,000.00")], &[&page(debit, "9,000.00")]);
+    }
+    for form in ["US$#", "# kr", "# zł", "MXN #", "₹#"] {
+        drafted(form, "").judge(&[&page(form, "9,000.00")], &[&page(form, "-9,000.00")]);
+    }
+}
+
+#[test]
+fn a_sign_that_the_author_left_out_of_the_value_is_asked_about() {
+    for form in ["#-", "-$#", "(#)"] {
+        let page = |number: &str| format!("<tr><td>{}</td></tr>", form.replace('#', number));
+        let drafted =
+            |answer: &str| draft(HTML, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}{answer}"));
+        assert_eq!(drafted("").asked(), ["funds.sign"]);
+        drafted("; set funds.sign=2").fails("with its sign");
+    }
+}
+
+#[test]
+fn a_greeting_may_be_held_to_alternatives() {
+    let of = |time: &str, name: &str| format!("<p class=hi>Good {time}, {name}!</p>");
+    let said = "name holder=Ann; hold holder.text1=Good morning, {holder}!|Good evening, {holder}!";
+    draft(HTML, &[&of("morning", "Ann"), &of("evening", "Bob")], said)
+        .judge(&[&of("morning", "Cy"), &of("evening", "Cy")], &[&of("riddance", "Cy")]);
+}

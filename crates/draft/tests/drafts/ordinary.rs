@@ -1,0 +1,50 @@
+//! Ordinary files that must be drafted, or get a clear error.
+
+use crate::{HTML, JSON, ONE_REQUEST, Outcome, draft, draft_file};
+
+const FUNDS: &str = "amount funds=6000.50; set funds.at_least=5000; free rest";
+
+#[test]
+fn a_row_that_nothing_closes_is_an_error() {
+    let page = |sum: &str| format!("<tr><td>Checking</td><td>{sum}</td>");
+    draft(HTML, &[&page("6000.50"), &page("7.50")], FUNDS).fails("has no end");
+}
+
+#[test]
+fn xml_shows_its_own_end() {
+    let page = |sum: &str| format!("<?xml version='1.0'?><Doc><Bal>{sum}</Bal><More/></Doc>\n");
+    draft("text/xml", &[&page("6000.50"), &page("7.50")], FUNDS)
+        .judge(&[&page("9000")], &[&page("9000").replace("</Doc>", "")]);
+}
+
+#[test]
+fn a_download_is_drafted_whatever_its_type() {
+    let page = |sum: &str| format!("Id,Sum\n1,{sum}\n");
+    for content_type in ["application/vnd.ms-excel", "application/octet-stream", "text/plain"] {
+        draft(content_type, &[&page("6000.50"), &page("7.50")], FUNDS).judge(&[&page("9000")], &[&page("1")]);
+    }
+    draft("text/plain", &["You have 6000.50", "You have 7.50"], FUNDS).fails("only JSON, HTML, XML and CSV");
+}
+
+#[test]
+fn a_title_that_is_not_utf_8_is_held_as_far_as_it_can_be() {
+    let page = |sum: &str| [b"Empf\xe4nger;Betrag (\x80)\nx;", sum.as_bytes(), b"\n"].concat();
+    let outcome = draft_file(
+        ONE_REQUEST,
+        "text/csv; charset=windows-1252",
+        &[&[&page("6000.50"), &page("7.50")]],
+        FUNDS,
+    );
+    let Outcome::Wrote(text) = outcome else { panic!("{outcome:?}") };
+    assert!(text.contains(r#"["Empf{any}nger", "Betrag ({any})"]"#), "{text}");
+}
+
+#[test]
+fn a_documents_request_is_kept_as_it_is() {
+    let file = r#"{"version": 3, "requests": [{"url": "https://bank.example/me"}, {"url": "https://bank.example/a.pdf",
+        "content_type": "application/pdf", "document": "Statement", "head": {"X-Customer": "{owner}"}}]}"#;
+    let said = "id owner=c-12; link owner; set owner.pattern=c-[0-9]+";
+    let outcome =
+        draft_file(file, JSON, &[&[br#"{"id":"c-12"}"#, br#"{"id":"c-34"}"#], &[b"%PDF-1", b"%PDF-2"]], said);
+    assert!(matches!(&outcome, Outcome::Wrote(text) if text.contains("X-Customer")), "{outcome:?}");
+}
