@@ -18,7 +18,10 @@ export class Shelf {
   /** Every key that this tab has written or looked at, on any shelf. */
   readonly #seen = new Set<string>();
 
-  constructor(readonly name: string) {}
+  constructor(
+    readonly name: string,
+    readonly isFormerName: (shelf: string) => boolean = () => false,
+  ) {}
 
   /** The files that are new to this tab. */
   async recall(): Promise<File[]> {
@@ -26,7 +29,7 @@ export class Shelf {
     for (const key of (await keys<string>(store)).filter((it) => !this.#seen.has(it))) {
       const kept = await get<Kept>(key, store);
       this.#seen.add(key);
-      if (kept?.shelf !== this.name) continue;
+      if (!kept || (kept.shelf !== this.name && !this.isFormerName(kept.shelf))) continue;
       const file = new File([kept.bytes], kept.name);
       this.#keys.set(file, key);
       found.push(file);

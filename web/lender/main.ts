@@ -30,8 +30,8 @@ const verifier = startVerifier();
 const fleets = builtIn?.fleets ?? [];
 const lists = new Shelf("crl");
 const unused = new Shelf("unused");
-/** A page that is built anew has the latest trust files, and starts without the added ones. */
-const trustFiles = new Shelf(JSON.stringify(fleets.map(({ root, issuedMs }) => [root, issuedMs])));
+/** Every build of the page shares these. Earlier releases named the shelf by a JSON list of their fleets. */
+const trustFiles = new Shelf("trust", (shelf) => shelf.startsWith("["));
 let files: Files;
 let unread: File[];
 /** No verdict comes before the files of other visits and tabs are here, or before this one's are stored. */

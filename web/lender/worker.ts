@@ -1,6 +1,6 @@
 // Verifies off the page's thread, since a large proof takes seconds.
 
-import { init, namedServer, readTemplate, readTrust, verify } from "blindnotary";
+import { init, mergeTrust, namedServer, readTemplate, readTrust, verify } from "blindnotary";
 import { expose } from "comlink";
 
 import { attempt } from "../ui/outcome.js";
@@ -10,7 +10,7 @@ import type { Files } from "./files.js";
 import type { BuiltIn, Fleet } from "./fleets.js";
 
 let loaded: Promise<void> | undefined;
-/** Every trust file that was ever added, by its text and under its file's name. No revocation is forgotten. */
+/** Every trust file that was ever added, by its text. Each is merged with its fleet's built-in one. */
 const added = new Map<string, Fleet>();
 let adding: Promise<unknown> = Promise.resolve();
 
@@ -26,7 +26,8 @@ async function add(file: File, fleets: Fleet[]): Promise<void> {
   const trust = await file.text();
   await loaded;
   const read = await readTrust(trust);
-  if (fleets.some(({ root }) => root === read.root)) return void added.set(trust, { ...read, name: file.name, trust });
+  const own = fleets.find(({ root }) => root === read.root);
+  if (own) return void added.set(trust, { ...read, name: file.name, trust: await mergeTrust(own.trust, trust) });
   const names = new Intl.ListFormat("en").format(fleets.map(({ name }) => name));
   throw new Error(`the trust file ${file.name} is of another fleet, and this page accepts only ${names}`);
 }
@@ -54,7 +55,7 @@ async function read(builtIn: BuiltIn, files: Files, demands: Demands) {
   await Promise.all(files.trust.map((file) => add(file, builtIn.fleets)));
   const proof = new Uint8Array(await files.proof[0]!.arrayBuffer());
   // The verifier heeds every file's revocations, so an added one can't undo any.
-  const trust = [...builtIn.fleets.map((fleet) => fleet.trust), ...added.keys()];
+  const trust = [...builtIn.fleets, ...added.values()].map((fleet) => fleet.trust);
   const [crl, amendments] = [await textsOf(files.crl), await textsOf(files.amendments)];
   const template = files.template[0] && (await ownTemplate(files.template[0], builtIn));
   const server = demands.inspect ? (demands.server ?? (await namedServer(proof, trust))) : undefined;

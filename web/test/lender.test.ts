@@ -579,6 +579,20 @@ for (const brand of BRANDS) {
       assert.match(await checkAfterReload("Not genuine"), /no longer stands behind/);
     });
 
+    test("a page that is rebuilt with another trust file forgets no added revocation", async () => {
+      const trust = JSON.parse(demo.read("old/trust.json")) as object;
+      writeFileSync(demo.file("redated.json"), JSON.stringify({ ...trust, issued: "2020-01-01T00:00:00Z" }));
+      const page = await open("inspect", "ann", makePage("rebuilt", "Ledgerlight=old/trust.json"));
+      await choose(page, "#trust", demo.file("trust.json"));
+      await see(page, "Also heeding the revocations in trust.json");
+      makePage("rebuilt", "Ledgerlight=redated.json");
+      await reloads(page, () => page.evaluate(() => void setTimeout(() => location.reload())));
+      await see(page, /with its trust file of \w+ \d+, 20(19|20)/);
+      await type(page, "#form", "inspect");
+      await choose(page, "#proof", demo.file("ann.proof"));
+      assert.match(await verdict(page, "Not genuine"), /no longer stands behind/);
+    });
+
     test("a trust file in the box for lists holds back the verdict until it is in its own", async () => {
       const page = await open("inspect", "ann");
       await choose(page, "#crl", demo.file("trust.json"));

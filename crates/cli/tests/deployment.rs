@@ -270,5 +270,5 @@ fn an_offline_revocation_says_to_give_lenders_the_file_after_it_is_published() {
     succeed(dir, INIT);
     let said = blindnotary(dir, "revoke --dir fleet --name operator --retired --offline").stdout;
     let (_, after_publishing) = said.split_once("revoke --publish").expect(&said);
-    assert!(after_publishing.contains("then give lenders the new trust.json"), "{said}");
+    assert!(after_publishing.contains("Give lenders the file only after that"), "{said}");
 }

@@ -318,7 +318,8 @@ async fn a_notary_that_ran_on_stops_a_log_whose_disks_all_went_back_and_status_n
     for replica in REPLICAS {
         until("it has noticed", async || stage.get(replica, "/readyz").contains("were rolled back")).await;
     }
-    run(&stage, "status --dir .").refused(75, "Restore the log from the copy that has the most entries");
+    run(&stage, "status --dir .")
+        .refused(75, "Restore the log from the copy that `blindnotary replica --compare`");
 
     REPLICAS.iter().for_each(|replica| stage.cluster.kill(replica).unwrap());
     let copy = stage.cluster.path("stopped");

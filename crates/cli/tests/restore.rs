@@ -5,6 +5,7 @@ mod rig;
 use std::{fs, process::Command};
 
 use rig::{NOTARY, Ran, Stage, adopt_everywhere, on_replica, until};
+use serde_json::json;
 use testbed::{Node, copy_folder};
 
 const RELAY: &str = "relay-0";
@@ -219,4 +220,114 @@ async fn what_hosts_from_before_a_restore_log_after_it_is_recovered_from_a_proof
         assert_eq!(report["recovered_attestations"], 1, "{report}");
         assert_eq!(log(&stage, &["check", proof]).ok()["sessions"][0]["recovered"], true);
     }
+}
+
+/// Repeats a command until the log has answered it.
+async fn answered(stage: &Stage, line: &str) -> Ran {
+    let mut ran = None;
+    until("the log's answer", async || ran.insert(stage.run(&Vec::from_iter(line.split(' ')))).code != 75)
+        .await;
+    ran.unwrap()
+}
+
+fn compare(stage: &Stage, copies: &[&str]) -> Ran {
+    stage.run(&[&["replica", "--config", "nodes/replica-0/node.toml", "--compare"], copies].concat())
+}
+
+/// Makes `page.proof` and then `backup`, and starts the replicas on disks from before both.
+async fn rolled_back(notary_runs_on: bool) -> Stage {
+    let mut stage = Stage::new(1, &[]);
+    stage.proved().await;
+    stop(&mut stage);
+    copy_hosts(&stage, "", "old");
+    start(&mut stage).await;
+    for _ in 0..3 {
+        fs::write(stage.cluster.path("page.proof"), stage.proved().await.proof).unwrap();
+    }
+    answered(&stage, "log backup backup --config client.toml").await.ok();
+    if !notary_runs_on {
+        stage.cluster.kill(NOTARY).unwrap();
+    }
+    stop(&mut stage);
+    copy_hosts(&stage, "old", "");
+    replicas(&stage).iter().for_each(|node| stage.cluster.restart(&node.name).unwrap());
+    stage
+}
+
+#[tokio::test]
+async fn a_folder_that_knows_of_its_rollback_says_so_and_loses_to_the_backup() {
+    let mut stage = rolled_back(true).await;
+    let node = stage.cluster.node("replica-0").clone();
+    until("all have noticed", async || replicas(&stage).iter().all(|it| it.data_dir.join("lacked").exists()))
+        .await;
+    until("a backup names the cause", async || {
+        log(&stage, &["backup", "other"]).stdout.contains("rolled back")
+    })
+    .await;
+    stop(&mut stage);
+    let described = on_replica(&stage.cluster, &node, "--describe", "copy.json").ok();
+    assert_eq!(described["cut_short"], true);
+    let folder = node.data_dir.to_str().unwrap();
+    for copies in [[folder, "backup"], ["backup", folder]] {
+        let choice = compare(&stage, &copies).ok();
+        assert_eq!((&choice["best"], &choice["recover"]), (&json!("backup"), &json!([])));
+    }
+    assert_eq!(compare(&stage, &[folder]).ok()["cut_short"], true);
+    compare(&stage, &[folder, "mistyped"]).refused(1, "mistyped");
+
+    let signed = adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
+    assert!(
+        described["until"].as_str() < signed["until"].as_str(),
+        "it claims to reach beyond what it lacks"
+    );
+    start(&mut stage).await;
+    answered(&stage, "log check page.proof --config client.toml").await.ok();
+}
+
+#[tokio::test]
+async fn a_restore_keeps_both_sides_of_a_rollback_that_nobody_noticed() {
+    let mut stage = rolled_back(false).await;
+    stage.cluster.restart(NOTARY).unwrap();
+    stage.until_ready(NOTARY).await;
+    fs::write(stage.cluster.path("later.proof"), stage.proved().await.proof).unwrap();
+    stop(&mut stage);
+    let copies = ["aside-0", "aside-1", "aside-2", "backup"];
+    for (node, name) in replicas(&stage).iter().zip(copies) {
+        copy_folder(&node.data_dir, &stage.cluster.path(name)).unwrap();
+    }
+    let choice = compare(&stage, &copies).ok();
+    assert_eq!(choice["best"], "backup");
+    adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
+    start(&mut stage).await;
+    let rest = Vec::from_iter(choice["recover"].as_array().unwrap().iter().map(|it| it.as_str().unwrap()));
+    let since = choice["since"].as_str().unwrap();
+    answered(&stage, &format!("log recover --dir . {} --since {since}", rest.join(" "))).await.ok();
+    for proof in ["page.proof", "later.proof"] {
+        answered(&stage, &format!("log check {proof} --config client.toml")).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn a_published_revocation_outlasts_a_restore_and_an_older_trust_file() {
+    let mut stage = Stage::new(1, &[]);
+    fs::write(stage.cluster.path("page.proof"), stage.proved().await.proof).unwrap();
+    answered(&stage, "log backup backup --config client.toml").await.ok();
+    answered(&stage, "revoke --dir . --name notary-0 --compromised-since always").await.ok();
+    // First the folder's own copy is all that has it, and then the user's.
+    for (lost, flags) in [("blindnotary/signed", &[][..]), (".published.json", &["--abandon", "1"])] {
+        stop(&mut stage);
+        adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), flags);
+        start(&mut stage).await;
+        stage.write("trust.json", &stage.trust.to_json());
+        let lost = stage.cluster.path(lost);
+        fs::remove_dir_all(&lost).or_else(|_| fs::remove_file(&lost)).ok();
+        answered(&stage, "revoke --dir . --publish").await.ok();
+        stage.verify(&[]).refused(1, "compromised");
+        assert!(stage.entries().iter().any(|entry| entry["kind"] == "revocation"));
+    }
+    // A theft can't wait for the log, so lenders may be given the file even after this.
+    stop(&mut stage);
+    stage.write("trust.json", &stage.trust.to_json());
+    stage.run(&["revoke", "--dir", ".", "--publish"]).failed(75, "log");
+    stage.verify(&[]).refused(1, "compromised");
 }

@@ -193,6 +193,8 @@ fn a_certificate_that_cant_be_read_fails_a_revocation_and_holds_none_up() {
     let stage = Stage::new(1, &[]);
     stage.run(&["enroll", "--dir", ".", "--role", "ticket-issuer", "--name", "acme"]).ok();
     enroll_again(&stage, "acme", "--role ticket-issuer");
+    // This machine is not the one that enrolled the first.
+    fs::remove_dir_all(stage.cluster.path("blindnotary/signed")).unwrap();
     let first = fs::read_to_string(stage.cluster.path("acme/identity.cert")).unwrap();
     stage.write("certificates/first", &first[..first.len() / 2]);
     revoke(&stage, "--name acme --retired").refused(1, "certificates/first");
@@ -204,15 +206,29 @@ fn a_certificate_that_cant_be_read_fails_a_revocation_and_holds_none_up() {
 
 /// The log never hears of a ticket issuer or an operator.
 #[test]
-#[should_panic(expected = "revoke succeeds only if the member is shut out")]
-fn known_issue_a_restored_folder_revokes_only_the_second_issuer_of_a_name() {
+fn a_restored_folder_revokes_both_issuers_of_a_name() {
     let stage = Stage::new(1, &[]);
     stage.run(&["enroll", "--dir", ".", "--role", "ticket-issuer", "--name", "acme"]).ok();
     enroll_again(&stage, "acme", "--role ticket-issuer");
-    let first = Credentials::load(&stage.cluster.path("acme"), Role::TicketIssuer).unwrap();
-    let succeeded = revoke(&stage, "--name acme --retired").code == 0;
-    let is_out = trust(&stage).check_standing(first.certificate()).is_err();
-    assert!(is_out || !succeeded, "revoke succeeds only if the member is shut out");
+    revoke(&stage, "--name acme --retired").ok();
+    for folder in ["acme", "nodes/acme"] {
+        let issuer = Credentials::load(&stage.cluster.path(folder), Role::TicketIssuer).unwrap();
+        assert!(trust(&stage).check_standing(issuer.certificate()).is_err(), "{folder}");
+    }
+}
+
+#[tokio::test]
+async fn a_rotation_retires_the_key_of_a_frozen_notary_which_then_signs_with_another() {
+    let stage = Stage::new(1, &[]);
+    let old = stage.proved().await.capture.attestation.key.id();
+    stage.cluster.pause(NOTARY).unwrap();
+    until("its reports have ended", async || {
+        blindnotary(stage.cluster.dir(), "status --dir .").stdout.contains("Dead notaries")
+    })
+    .await;
+    until("it succeeds", async || stage.run(&["keys", "rotate", "--dir", "."]).code == 0).await;
+    stage.cluster.resume(NOTARY).unwrap();
+    assert_ne!(stage.proved().await.capture.attestation.key.id(), old);
 }
 
 #[tokio::test]

@@ -2,12 +2,16 @@
 
 mod rig;
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use blindnotary_log::LogClient;
 use blindnotary_net::{Credentials, FleetDir};
 use blindnotary_trust::{Entry, Role, SessionId};
-use rig::{PATIENCE, Ran, Stage, adopt_everywhere, until};
+use rig::{PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};
 use serde_json::json;
 use tokio::{sync::watch, time::Instant};
 
@@ -378,4 +382,132 @@ async fn emptied_replicas_find_the_added_seats_that_their_configuration_lacks() 
         stage.cluster.restart(name).unwrap();
     }
     until("they serve", async || FIRST.iter().all(|name| stage.cluster.node(name).is_ready())).await;
+}
+
+#[tokio::test]
+async fn a_log_that_does_not_answer_is_not_said_to_have_its_seats() {
+    let mut stage = Stage::new(1, &[]);
+    FIRST.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    seats(&stage, "3").failed(75, "log");
+    assert_eq!(seats(&stage, "3 --offline").ok()["complete"], false);
+}
+
+#[tokio::test]
+async fn before_the_new_keys_sign_each_answer_goes_by_the_old_ones() {
+    let mut stage = Stage::new(1, &[]);
+    let keys = async |stage: &Stage| {
+        let mut ran = None;
+        until("the keys", async || ran.insert(run(stage, "log keys --config client.toml")).code != 75).await;
+        ran.unwrap().ok()
+    };
+    let before = keys(&stage).await;
+    prepare_five(&mut stage).await;
+    assert_eq!(keys(&stage).await, before);
+
+    let may_stop = |seat: u8| run(&stage, &format!("log safe-to-stop --config client.toml --seat {seat}"));
+    until("the old key is revoked", async || {
+        run(&stage, "revoke --dir . --name replica-0 --compromised-since always").code == 1
+    })
+    .await;
+    until("its seat is missed", async || may_stop(1).stdout.contains("seat 0 has no key that signs")).await;
+    until("its own seat can be spared", async || may_stop(0).code == 0).await;
+    until("the next retirement is refused", async || {
+        let ran = run(&stage, "revoke --dir . --name replica-1 --retired");
+        assert_eq!(ran.code, 75, "{}", ran.stdout);
+        ran.stdout.contains("would stall")
+    })
+    .await;
+    complete(&stage, 5).await;
+    assert_eq!(keys(&stage).await["quorum"], 3);
+}
+
+#[tokio::test]
+async fn a_machine_that_never_saw_a_restore_begin_signs_a_change_that_completes() {
+    let mut stage = Stage::new(1, &[]);
+    FIRST.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    let copy = stage.cluster.path("copy");
+    testbed::copy_folder(&stage.cluster.node(FIRST[0]).data_dir, &copy).unwrap();
+    adopt_everywhere(&stage.cluster, &copy, &[]);
+    let vault = tempfile::tempdir().unwrap();
+    copy_fleet(stage.cluster.dir(), vault.path());
+    testbed::copy_folder(&stage.cluster.path("epochs"), &vault.path().join("epochs")).unwrap();
+    stage.cluster.restart_all().unwrap();
+    until("they serve", async || FIRST.iter().all(|name| stage.cluster.node(name).is_ready())).await;
+
+    blindnotary(&vault, "log seats 2 --dir . --offline --json").ok();
+    for part in ["rosters", "certificates"] {
+        testbed::copy_folder(&vault.path().join(part), &stage.cluster.path(part)).unwrap();
+    }
+    for (seat, name) in FIRST[..2].iter().enumerate() {
+        hand_out_key(&stage, 1, seat);
+        stage.cluster.restart(name).unwrap();
+    }
+    complete(&stage, 2).await;
+}
+
+/// Copies what the root key's commands need of an operator's folder.
+fn copy_fleet(from: &Path, to: &Path) {
+    testbed::copy_folder(&from.join("certificates"), &to.join("certificates")).unwrap();
+    for file in ["fleet.toml", "trust.json", ".published.json", "root.key"] {
+        fs::copy(from.join(file), to.join(file)).ok();
+    }
+}
+
+#[tokio::test]
+async fn a_folder_from_before_a_change_restores_the_log_into_no_rival_roster() {
+    let mut stage = Stage::new(1, &[]);
+    let old = tempfile::tempdir().unwrap();
+    copy_fleet(stage.cluster.dir(), old.path());
+    prepare_five(&mut stage).await;
+    complete(&stage, 5).await;
+    until("a backup", async || run(&stage, "log backup backup --config client.toml").code == 0).await;
+    FIRST.iter().chain(&ADDED).for_each(|name| stage.cluster.kill(name).unwrap());
+
+    // On a machine that has never heard of the change, only the copy can tell.
+    let there = |line: &str| blindnotary(&old, &format!("{line} --json"));
+    let describe = |name: &str| {
+        there(&format!("enroll --dir . --role replica --seat 0 --name {name}")).ok();
+        testbed::copy_folder(&stage.cluster.path("backup"), &old.path().join(format!("nodes/{name}/data")))
+            .unwrap();
+        there(&format!("replica --config nodes/{name}/node.toml --describe copy.json"))
+    };
+    let stale = stage.cluster.path("stale");
+    copy_fleet(old.path(), &stale);
+    assert_eq!(there("log seats 1 --dir . --offline").ok()["roster"], 1);
+    describe("rival").refused(1, "--after 1");
+    for _ in 0..2 {
+        assert_eq!(there("log seats 1 --dir . --offline --after 1").ok()["roster"], 2);
+    }
+    describe("heir").ok();
+
+    // The machine that published the change remembers it, whatever the folder and the copy are from.
+    let described = old.path().join("copy.json");
+    stage.run(&["restore", "--dir", "stale", described.to_str().unwrap()]).refused(1, "lenders would refuse");
+    assert_eq!(run(&stage, "log seats 5 --dir stale --offline").ok()["roster"], 2);
+}
+
+#[tokio::test]
+async fn a_log_of_one_seat_grows_though_the_added_replica_restarts_just_before_it_would_vote() {
+    let options = testbed::Options { notaries: 1, replicas: 1, ..Default::default() };
+    let mut cluster = testbed::Cluster::start(rig::BINARY, &options).unwrap();
+    let dir = cluster.dir().to_owned();
+    blindnotary(&dir, "log seats 2 --dir . --offline --json").ok();
+    for file in fs::read_dir(dir.join("rosters/1/seat-0")).unwrap().flatten() {
+        fs::copy(file.path(), dir.join("nodes/replica-0").join(file.file_name())).unwrap();
+    }
+    cluster.restart(FIRST[0]).unwrap();
+    cluster.add_replica(FIRST[1], 1).unwrap();
+    let change = std::thread::spawn(move || blindnotary(&dir, "log seats 2 --dir . --wait 100 --json"));
+    // The second step notes that the roster has begun, and the third needs the added replica's answer.
+    let lines = cluster.node(FIRST[0]).log.clone();
+    until("the second step", async || {
+        fs::read_to_string(&lines).unwrap().matches("changing the log's seats").count() > 1
+    })
+    .await;
+    cluster.kill(FIRST[1]).unwrap();
+    until("the log stalls", async || !cluster.node(FIRST[0]).is_ready() || change.is_finished()).await;
+    cluster.restart(FIRST[1]).unwrap();
+    until("both serve", async || FIRST[..2].iter().all(|name| cluster.node(name).is_ready())).await;
+    change.join().unwrap();
+    until("it is complete", async || blindnotary(cluster.dir(), "log seats 2 --dir .").code == 0).await;
 }

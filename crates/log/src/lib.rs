@@ -50,12 +50,13 @@ pub use keyring::roster_key_file;
 pub use protocol::{
     load::{Load, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled},
     needs::Needs,
-    status::{Seat, Signed, State, Status},
+    status::{Holder, Seat, Signed, State, Status},
 };
 pub use replica::{Replica, clock::WallClock};
 pub use store::{
     adopt::{Description, adopt, describe},
     backup::{Backup, BackupError, back_up},
+    compare::{Comparison, compare},
     folder::create,
     ledger::losses::LostInterval,
     lost::read_lost,

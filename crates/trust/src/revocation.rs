@@ -50,8 +50,13 @@ impl Revocation {
 impl Root {
     /// Revokes a member.
     pub fn revoke(&self, member: &Certificate, scope: Scope) -> Revocation {
-        let signature = self.secret.sign(&message(member.name(), member.key(), scope));
-        Revocation { name: member.name().to_owned(), key: member.key(), scope, signature }
+        self.revoke_key(member.name(), member.key(), scope)
+    }
+
+    /// Revokes the member that has this name and key, whose certificate need not be at hand.
+    pub fn revoke_key(&self, name: &str, key: PublicKey, scope: Scope) -> Revocation {
+        let signature = self.secret.sign(&message(name, key, scope));
+        Revocation { name: name.to_owned(), key, scope, signature }
     }
 }
 

@@ -198,21 +198,38 @@ impl Trust {
             .shut_out
             .iter_mut()
             .filter(|(key, date)| had_left(**date, session) && may_have_signed(**key));
-        early.map(|(_, date)| *date = Rfc3339(session.time_ms())).count() > 0
+        let has_moved = early.map(|(_, date)| *date = Rfc3339(session.time_ms())).count() > 0;
+        if has_moved {
+            self.note_session(session);
+        }
+        has_moved
     }
 
-    /// Takes the dates that another of the fleet's files has, for keys that are revoked here. Of two dates the later
-    /// stays, since a restore may have let the key sign in between.
-    pub fn regain_dates(&mut self, other: &Self) {
-        for key in self.revocations.iter().map(|revocation| revocation.key) {
-            if let Some(&theirs) = other.shut_out.get(&key) {
-                self.shut_out.entry(key).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
-            }
+    /// Adds everything in another of the fleet's files that can refuse a proof. Neither file needs to be the newer.
+    ///
+    /// Of two dates for one replica the earlier counts, unless the file with the later one knows of a proof in between.
+    /// A restore may have let that replica sign it, so the date moves up to that proof, and no further.
+    pub fn merge(&mut self, other: &Self) -> Result<(), Error> {
+        // Every field is named, so that a new one can't be left out.
+        let Self { root, issued_ms, revocations, shut_out, latest_session, rosters } = other;
+        if *root != self.root {
+            return Err(Error::ForeignRoot);
         }
-        for (&roster, &theirs) in &other.rosters {
-            self.rosters.entry(roster).or_insert(theirs);
+        let known: HashSet<_> = self.revocations.iter().cloned().collect();
+        self.revocations.extend(revocations.iter().filter(|it| !known.contains(it)).cloned());
+        for (&key, &theirs) in shut_out {
+            let ours = self.shut_out.entry(key).or_insert(theirs);
+            let (later, proof) = (*ours, self.latest_session).max((theirs, *latest_session));
+            let earlier = theirs.min(*ours);
+            *ours = proof.map_or(earlier, |proof| proof.clamp(earlier, later));
         }
-        self.latest_session = self.latest_session.max(other.latest_session);
+        for (&roster, &theirs) in rosters {
+            let ours = self.rosters.entry(roster).or_insert(theirs);
+            *ours = theirs.min(*ours);
+        }
+        self.latest_session = self.latest_session.max(*latest_session);
+        self.issued_ms = self.issued_ms.max(*issued_ms);
+        Ok(())
     }
 
     /// Forgets the dates of all replicas but these. A log that was restored from a backup lets the others sign again.

@@ -208,15 +208,32 @@ fn a_session_that_was_noted_outlasts_the_dates_and_bounds_later_ones() {
 }
 
 #[test]
-fn a_file_regains_the_later_dates_of_the_keys_that_it_revokes() {
+fn a_merge_keeps_every_field_in_either_order_and_takes_no_other_fleets_file() {
     let fleet = Fleet::new();
-    let mut other = shut_out(&fleet, &[5, 5, 5]);
-    other.note_session(fleet.session(4));
-    let mut trust = shut_out(&fleet, &[3, 7]);
-    trust.regain_dates(&other);
-    let mut expected = shut_out(&fleet, &[5, 7]);
-    expected.note_session(fleet.session(4));
-    assert_eq!(trust, expected);
+    let mut newer = shut_out(&fleet, &[5, 5, 5]).issued_at(9000);
+    newer.note_session(fleet.session(4));
+    newer.note_roster(blindnotary_trust::Roster::draw(1), 7);
+    let older = fleet.trust().issued_at(1000);
+    for (mut merged, other) in [(older.clone(), &newer), (newer.clone(), &older)] {
+        merged.merge(other).unwrap();
+        assert_eq!(merged, newer);
+    }
+    assert_eq!(newer.merge(&Fleet::new().trust()), Err(Error::ForeignRoot));
+}
+
+#[test]
+fn a_merge_moves_a_replicas_date_no_further_than_a_proof_needs() {
+    let fleet = Fleet::new();
+    let with_proof = |times_ms: &[u64]| {
+        let mut trust = shut_out(&fleet, times_ms);
+        trust.note_session(fleet.session(40));
+        trust
+    };
+    let (one, other) = (shut_out(&fleet, &[10, 10, 70]), with_proof(&[30, 50, 60]));
+    for (mut merged, other) in [(one.clone(), &other), (other.clone(), &one)] {
+        merged.merge(other).unwrap();
+        assert_eq!(merged, with_proof(&[30, 40, 60]));
+    }
 }
 
 #[test]

@@ -82,7 +82,7 @@ fn a_newer_trust_file_refuses_earlier_rosters_for_later_sessions() {
         trust.note_roster(noted.0.roster(), since + HOUR);
         assert!(trust.to_json().contains(r#""version": 4"#));
         let mut regained = fleet.trust();
-        regained.regain_dates(&Trust::from_json(&trust.to_json()).unwrap());
+        regained.merge(&Trust::from_json(&trust.to_json()).unwrap()).unwrap();
         assert_eq!(regained.roster(), noted.0.roster());
         [&fleet.replicas, &first.1, &dropped.1, &noted.1, &next.1]
             .map(|replicas| signed_by(&fleet, &replicas[..2]).verify(&regained).err())

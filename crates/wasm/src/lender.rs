@@ -33,3 +33,11 @@ pub fn read_trust(text: &str) -> Result<String, Failure> {
     let trust = Trust::from_json(text).map_err(usage)?;
     Ok(json!(shapes::TrustFile { root: trust.root().to_string(), issued_ms: trust.issued_ms() }).to_string())
 }
+
+/// One `trust.json` with everything that can refuse a proof in either of two files of one fleet.
+#[wasm_bindgen]
+pub fn merge_trust(one: &str, other: &str) -> Result<String, Failure> {
+    let mut trust = Trust::from_json(one).map_err(usage)?;
+    trust.merge(&Trust::from_json(other).map_err(usage)?).map_err(usage)?;
+    Ok(trust.to_json())
+}

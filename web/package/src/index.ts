@@ -62,6 +62,11 @@ export function readTrust(trust: string): Promise<TrustFile> {
   return call(() => JSON.parse(rust.read_trust(text(trust, "the trust file"))) as TrustFile);
 }
 
+/** Joins two trust files of one fleet, so that the older undoes no revocation of the newer. */
+export function mergeTrust(one: string, other: string): Promise<string> {
+  return call(() => rust.merge_trust(text(one, "the trust file"), text(other, "the trust file")));
+}
+
 /** Makes another proof from a capture, offline. A template's capture takes only `Choices`. */
 export function disclose(capture: Uint8Array, options: Disclosure | Choices): Promise<Disclosed> {
   return call(async () => {

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use blindnotary_log::{LogClient, LogError};
 use blindnotary_net::control::ControlError;
 use blindnotary_notary::status::LiveNotary;
-use blindnotary_trust::{KeyId, Role};
-use futures::{StreamExt, stream};
+use blindnotary_trust::{Entry, KeyId, Role};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::failure::Failure;
-use crate::operator::{Desk, FleetArgs, command_failed};
+use crate::operator::{Desk, FleetArgs, command_failed, log_failure};
 use crate::output::{Output, escape};
 
 /// How many notaries are asked at once.
@@ -29,7 +30,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Give every live notary a new signing key, and retire the old ones
+    /// Give every live notary a new signing key, and retire every earlier key
     ///
     /// Sessions carry on, and lenders need no new trust.json.
     Rotate(FleetArgs),
@@ -38,14 +39,43 @@ enum Command {
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let Command::Rotate(fleet) = args.command;
     crate::block_on(async {
-        let (rotated, silent) = rotate_all(&fleet.open()?).await?;
+        let desk = fleet.open()?;
+        // If the log is stopped, this says why.
+        desk.survey().await?;
+        let (_, size) =
+            desk.log.unretired_keys(u64::MAX, Instant::now() + PATIENCE).await.map_err(log_failure)?;
+        let (rotated, silent) = rotate_all(&desk).await?;
+        let retired = retire_rest(&desk.log, size).await.map_err(log_failure)?;
+        if !retired.is_empty() {
+            output.note(format_args!("Keys retired for notaries that didn't answer: {}.", retired.len()));
+        }
         for addr in &silent {
-            output.note(format_args!("The notary at {} is not live, and was left out.", escape(addr)));
+            output.note(format_args!(
+                "The notary at {} is not live, and gets a new key when it returns.",
+                escape(addr)
+            ));
         }
         let lines: String = rotated.iter().map(|(name, key)| format!("{name} signs with {key}\n")).collect();
         let text = format_args!("{lines}Notaries with a new key: {}.", rotated.len());
-        output.result(&serde_json::json!({ "rotated": rotated, "silent": silent }), text)
+        output.result(&serde_json::json!({ "rotated": rotated, "silent": silent, "retired": retired }), text)
     })
+}
+
+/// Retires each key in the log's first `size` entries that its own notary hasn't. That may be dead, or only frozen or
+/// cut off, and then registers another when the log refuses this one.
+async fn retire_rest(log: &LogClient, size: u64) -> Result<Vec<KeyId>, LogError> {
+    let retire = async |&key_id: &KeyId| {
+        log.append(&Entry::KeyRetired { key_id }, Instant::now() + PATIENCE).await.map(drop)
+    };
+    let mut retired = Vec::new();
+    loop {
+        let (keys, _) = log.unretired_keys(size, Instant::now() + PATIENCE).await?;
+        if keys.is_empty() {
+            return Ok(retired);
+        }
+        stream::iter(keys.iter().map(retire)).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        retired.extend(keys);
+    }
 }
 
 /// The new keys by notary, and the enrolled addresses that are silent.

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use blindnotary_log::{Description, Replica, ReplicaConfig, ReplicaError, WallClock, read_epoch};
+use blindnotary_log::{Comparison, Description, Replica, ReplicaConfig, ReplicaError, WallClock, read_epoch};
 use serde_json::json;
 
 use crate::{failure::Failure, files, output::Output, service, utc};
@@ -18,6 +18,9 @@ pub struct Args {
     /// Found a new log in the empty data folder, and exit. Needed once, on each of a fleet's first replicas
     #[arg(long)]
     create: bool,
+    /// Check these copies of the log, say which one to restore it from, and exit. Name every data folder and backup
+    #[arg(long, value_name = "COPY", num_args = 1.., conflicts_with_all = ["create", "describe", "adopt"])]
+    compare: Vec<PathBuf>,
     /// Check the copy of the log in the data folder, write how far it goes to FILE, and exit. `restore` signs that
     #[arg(long, value_name = "FILE", conflicts_with = "create")]
     describe: Option<PathBuf>,
@@ -34,6 +37,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         blindnotary_log::create(&config).map_err(failure)?;
         output
             .result(&json!({ "data_dir": folder }), format_args!("{folder} is ready. Now start the replica."))
+    } else if !args.compare.is_empty() {
+        let compared = async { blindnotary_log::compare(&config, &args.compare).await.map_err(failure) };
+        report_choice(&crate::block_on(compared)?, output)
     } else if let Some(file) = args.describe {
         let copy = crate::block_on(async { blindnotary_log::describe(&config).await.map_err(failure) })?;
         files::write(&file, format!("{:#}\n", json!(copy)).as_bytes())?;
@@ -68,11 +74,38 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     }
 }
 
+fn report_choice(choice: &Comparison, output: &Output) -> Result<(), Failure> {
+    let Comparison { best, description, with_more, since_ms, damaged } = choice;
+    let (best, entries) = (best.display().to_string(), description.checkpoint.size);
+    let mut text = format!("Restore the log from {best}, which holds {entries} entries.");
+    if description.is_cut_short {
+        text += " It has lost entries of its own, so look for more copies, and for lenders' proofs.";
+    }
+    for (path, why) in damaged {
+        text += &format!("\n{} is damaged: {why}", path.display());
+    }
+    let rest = with_more.iter().chain(damaged.iter().map(|(path, _)| path));
+    let rest = Vec::from_iter(rest.map(|path| path.display().to_string()));
+    let since = since_ms.map(utc::spell);
+    if !rest.is_empty() {
+        let flag = since.as_ref().map(|time| format!(" --since {time}")).unwrap_or_default();
+        text += &format!(
+            "\nOther copies may hold entries that it lacks. Afterwards give `blindnotary log recover` {}{flag}",
+            rest.join(" ")
+        );
+    }
+    let cut_short = description.is_cut_short;
+    output.result(
+        &json!({ "best": best, "entries": entries, "cut_short": cut_short, "recover": rest, "since": since }),
+        text,
+    )
+}
+
 fn report(folder: &str, copy: &Description, next: &str, output: &Output) -> Result<(), Failure> {
     let (entries, until, epoch, term) =
         (copy.checkpoint.size, utc::spell(copy.ends_ms), copy.epoch, copy.term);
     let cut = if copy.is_cut_short {
-        " It has lost its own newest entries, so another copy may go further."
+        " It has lost its own newest entries, so another copy may go further: choose with --compare."
     } else {
         ""
     };

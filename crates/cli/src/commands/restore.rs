@@ -46,6 +46,15 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     if copy.root != fleet.root {
         return Err(Failure::local("description", "that is a copy of another fleet's log"));
     }
+    let (published, own) = (authority.trust()?.roster(), authority.root().roster());
+    if published.supersedes(own) {
+        let why = format!(
+            "this folder is from before the log passed to {published}, so lenders would refuse what its keys sign. \
+             Copy that roster's certificates from the hosts into DIR/certificates, or make the next roster with \
+             `blindnotary log seats COUNT --offline`"
+        );
+        return Err(Failure::local("description", why));
+    }
     // The folder may be from a backup, so the root key's own folder and the user's keep count too.
     let others = [disk::parent(&args.location.root_key()).to_owned()].into_iter().chain(memory::user_state());
     let others: Vec<_> = others.filter(|place| place != fleet.path()).collect();
@@ -88,7 +97,7 @@ fn read_descriptions(paths: &[PathBuf]) -> Result<(Description, Vec<FolderNonce>
     for (path, other) in paths.iter().zip(&copies) {
         if (other.root, other.epoch, other.to_restore(0)) != (copy.root, copy.epoch, copy.to_restore(0)) {
             let why = format!(
-                "{} and {} describe different copies; put the one that goes furthest on every seat",
+                "{} and {} describe different copies; put the one that `replica --compare` chooses on every seat",
                 paths[0].display(),
                 path.display()
             );
@@ -113,7 +122,7 @@ async fn check_stopped(replicas: &[String], seen: &EpochMemory) -> Result<(), Fa
     let Some((address, _)) = serving else { return Ok(()) };
     let why = format!(
         "the log still serves at {address}, and a restore would lose what it confirms; stop every replica, and \
-         describe the copy that goes furthest"
+         choose a copy with `replica --compare`"
     );
     Err(Failure::new("log_serves", Party::Log, why))
 }

@@ -3,18 +3,18 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError, Reader, Seat, Status};
+use blindnotary_log::{LogClient, LogError, Seat, Status};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Role, Scope, Trust, registrar_in};
 use clap::ArgGroup;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tokio::time::Instant;
 
 use crate::deploy::authority::{
-    Authority, Location, TRUST_FILE, read_published, read_trust, recover_record, write_published,
+    Authority, Location, TRUST_FILE, load_trust, mend_trust, read_trust, recover_record, write_trust,
 };
-use crate::deploy::rosters;
+use crate::deploy::{register::Register, rosters, unfinished};
 use crate::failure::{Failure, Party};
 use crate::{deploy, operator::log_failure, output::Output};
 
@@ -58,16 +58,25 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         crate::block_on(consult(&fleet, name, scope))?;
     }
     if let Some(name) = &args.name {
-        Authority::open(&args.location)?.revoke(name, scope)?;
+        let is_new = Authority::open(&args.location)?.revoke(name, scope)?;
+        // The file that is carried back would show nothing of this revocation.
+        if args.offline && !is_new && registrar_in(name).is_some() {
+            let message = format!(
+                "each key of {name} that is known here was revoked before. {}",
+                unfinished::FETCH_KEYS
+            );
+            return Err(Failure::local("unknown_node", message));
+        }
     }
     let next = if args.offline {
         format!(
-            "Next, run revoke --publish where the log is reachable, and then give lenders the new {TRUST_FILE}. \
-             If a key may be stolen, give it to them now as well."
+            "Next, put {TRUST_FILE} into the folder from which you publish, and run revoke --publish there. Give \
+             lenders the file only after that, since this one may lack what they have. If a key may be stolen, give it \
+             to them even if that command can't reach the log."
         )
     } else {
         let _lock = args.location.lock()?;
-        crate::block_on(publish(&fleet))?;
+        crate::block_on(publish_to(&fleet, &Register::open(&args.location, &fleet)))?;
         format!(
             "The log holds every revocation. Give lenders the new {TRUST_FILE}, at once if a key may be stolen."
         )
@@ -137,7 +146,9 @@ async fn consult(fleet: &FleetDir, name: &str, scope: Scope) -> Result<(), Failu
         let leaving =
             fleet.certificates(|member| member.name() == name).iter().map(Certificate::key).collect();
         let needed = needed_replicas(fleet, &log, &trust, leaving).await.map_err(log_failure)?;
-        needed.first().map_or(Ok(()), |replica| Err(not_safe(replica, "so nothing was signed")))?;
+        if !needed.is_empty() {
+            return Err(not_safe(name, "so nothing was signed"));
+        }
     }
     Ok(())
 }
@@ -149,59 +160,52 @@ async fn needed_replicas(
     log: &LogClient,
     trust: &Trust,
     mut leaving: HashSet<PublicKey>,
-) -> Result<Vec<Certificate>, LogError> {
+) -> Result<Vec<PublicKey>, LogError> {
     let thefts = trust.revocations().iter().filter(|it| it.scope != Scope::Retired);
     let thefts: HashSet<_> = thefts.map(|it| it.key).collect();
-    let is_stolen = |member: &Certificate| thefts.contains(&member.key());
-    let members = fleet.certificates(|member| leaving.contains(&member.key()));
-    let (mut replicas, others): (Vec<_>, Vec<_>) = members.into_iter().partition(|it| it.seat().is_some());
     // A key that the folder doesn't know may be a replica's.
+    let (replicas, others): (Vec<_>, Vec<_>) =
+        fleet.certificates(|_| true).into_iter().partition(|it| it.seat().is_some());
     let others: HashSet<_> = others.iter().map(Certificate::key).collect();
     leaving.retain(|key| !thefts.contains(key) && !others.contains(key));
     if leaving.is_empty() {
         return Ok(Vec::new());
     }
     let mut status = log.census(deadline()).await?;
-    let holder = async |seat: &Seat| Reader::new(&seat.address, fleet.root).certificate().await.ok();
-    let holders = join_all(status.members.iter().map(holder)).await;
-    let stolen = fleet.certificates(is_stolen);
-    for ((number, seat), holder) in (0..).zip(&mut status.members).zip(&holders) {
-        seat.alive &= match holder {
-            Some(holder) => !is_stolen(holder),
-            None => stolen.iter().all(|member| member.seat() != Some(number)),
-        };
+    // A seat that hasn't named its keys may use any that was certified for it.
+    let needs = |number: u8, seat: &Seat, key: PublicKey| match &seat.holder {
+        Some(holder) => holder.needs(key),
+        None => replicas.iter().any(|it| it.key() == key && it.seat() == Some(number)),
+    };
+    for (number, seat) in (0..).zip(&mut status.members) {
+        seat.alive &= !thefts.iter().any(|key| needs(number, seat, *key));
     }
-    replicas.extend(holders.iter().flatten().cloned());
     let mut needed = Vec::new();
-    for replica in replicas.into_iter().filter(|replica| leaving.remove(&replica.key())) {
-        let Some(seat) = replica.seat() else { continue };
-        // The seat may have a new key already.
-        if holders.get(usize::from(seat)).is_none_or(|held| held.as_ref().is_some_and(|it| *it != replica)) {
-            continue;
-        }
-        if status.can_spare(seat) {
-            status.members[usize::from(seat)].alive = false;
-        } else {
-            needed.push(replica);
+    for (number, seat) in (0..).zip(status.members.clone()) {
+        let own = Vec::from_iter(leaving.iter().copied().filter(|key| needs(number, &seat, *key)));
+        if !status.can_spare(number) {
+            needed.extend(own);
+        } else if !own.is_empty() {
+            status.members[usize::from(number)].alive = false;
         }
     }
     Ok(needed)
 }
 
-fn not_safe(replica: &Certificate, outcome: &str) -> Failure {
+fn not_safe(name: &str, outcome: &str) -> Failure {
     let why = format!(
-        "without {} the log would stall, {outcome}. First bring the other replicas back, or run its data folder \
-         under a new key",
-        replica.name()
+        "without {name} the log would stall, {outcome}. First bring the other replicas back, or run its data folder \
+         under a new key"
     );
     Failure::new("not_safe", Party::Log, why).retry_after(PATIENCE)
 }
 
 /// The members that the log knows as `name`. The folder gets any of their certificates that it lacks.
 async fn recover_members(fleet: &FleetDir, log: &LogClient, name: &str) -> Result<Vec<Certificate>, Failure> {
-    let found = log.namesakes(name, deadline()).await.map_err(|error| {
-        unfinished(error, &format!("the log holds every revocation, but can't say who else is called {name}"))
-    })?;
+    let found = log
+        .namesakes(name, deadline())
+        .await
+        .map_err(|error| unfinished(error, &format!("the log can't say who else is called {name}")))?;
     for certificate in &found {
         certificate.verify_issuer(&fleet.root).map_err(invalid)?;
         recover_record(fleet, certificate)?;
@@ -209,11 +213,21 @@ async fn recover_members(fleet: &FleetDir, log: &LogClient, name: &str) -> Resul
     Ok(found)
 }
 
-/// Either side may be from a backup, so each gets what only the other has.
+/// Gives the log and `trust.json` each other's revocations, since either may be from a backup.
 pub(super) async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
+    publish_to(fleet, &Register::of_user(fleet)).await
+}
+
+/// Like [`publish`], with the places in which a copy is kept. Lenders may be given the file even after a failure.
+pub(super) async fn publish_to(fleet: &FleetDir, register: &Register) -> Result<(), Failure> {
+    let outcome = exchange(fleet, mend_trust(fleet, register)?).await;
+    register.keep_trust(&load_trust(&fleet.path().join(TRUST_FILE))?);
+    outcome
+}
+
+async fn exchange(fleet: &FleetDir, mut trust: Trust) -> Result<(), Failure> {
     let unpublished =
         |error| unfinished(error, &format!("{TRUST_FILE} has the revocations, but the log may not"));
-    let mut trust = read_trust(fleet)?;
     let log = deploy::operator_log(fleet)?;
     // A stolen replica that claims to lead mustn't keep its own revocation out. A lone one has no other to go through.
     if fleet.replicas.len() > 1 {
@@ -228,15 +242,15 @@ pub(super) async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
     };
     let leaving = &retired(trust.revocations()) - &retired(&logged);
     trust.add_revocations(logged).map_err(invalid)?;
-    if let Some(published) = read_published(fleet) {
-        trust.regain_dates(&published);
-    }
     trust.retain_shut_out(&shut_out);
-    write_published(fleet, &trust)?;
+    write_trust(fleet, &trust)?;
     let needed = needed_replicas(fleet, &log, &trust, leaving).await.map_err(unpublished)?;
     let mut due = trust.revocations().to_vec();
-    due.retain(|it| it.scope != Scope::Retired || needed.iter().all(|replica| replica.key() != it.key));
+    due.retain(|it| it.scope != Scope::Retired || !needed.contains(&it.key));
+    // Asked first: a revoked process exits, and another may rightly start under its name.
+    let leased = list_leased(fleet, &log).await;
     append_all(&log, &due).await.map_err(unpublished)?;
+    let leased = leased.and_then(|listed| check_leased(fleet, &trust, listed));
     let Status { size, time_ms, .. } = log.status(deadline()).await.map_err(unpublished)?;
     let former = former_quorum(fleet, due, size);
     if !former.is_empty() {
@@ -248,10 +262,13 @@ pub(super) async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
         }
         // A session's time follows the log's, but that is one replica's word.
         trust.date_shut_out(&former, time_ms.max(crate::now().as_millis() as u64));
-        write_published(fleet, &trust)?;
+        write_trust(fleet, &trust)?;
     }
+    leased?;
     let outcome = "so the log hasn't retired it, though it holds every other revocation";
-    needed.first().map_or(Ok(()), |replica| Err(not_safe(replica, outcome)))?;
+    if let Some(held_back) = trust.revocations().iter().find(|it| needed.contains(&it.key)) {
+        return Err(not_safe(&held_back.name, outcome));
+    }
 
     let barred = barred(trust.revocations(), size);
     // Its index was signed unchecked, or the log was restored from a shorter copy.
@@ -265,6 +282,38 @@ pub(super) async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
         return Err(Failure::local("revocation_ahead", message));
     }
     check_names(fleet, &log, trust.revocations(), &barred).await
+}
+
+/// A leased name whose revocation is [unfinished](mod@unfinished), its scope, and the members that the log knows by it.
+type Listed = (String, Scope, Vec<Certificate>);
+
+async fn list_leased(fleet: &FleetDir, log: &LogClient) -> Result<Vec<Listed>, Failure> {
+    let list = async |(name, scope): (String, Scope)| {
+        let members = recover_members(fleet, log, &name).await?;
+        Ok((name, scope, members))
+    };
+    stream::iter(unfinished::read(fleet)?.into_iter().map(list)).buffered(LOOKUPS).try_collect().await
+}
+
+/// Finishes each name whose keys are all revoked in its scope, and fails if another is left.
+fn check_leased(fleet: &FleetDir, trust: &Trust, listed: Vec<Listed>) -> Result<(), Failure> {
+    let mut outcome = Ok(());
+    for (name, scope, members) in listed {
+        let named = || trust.revocations().iter().filter(|it| it.name == name);
+        let is_revoked =
+            |key| named().any(|it| it.key == key && (it.scope == scope || scope == Scope::Retired));
+        if members.iter().map(Certificate::key).chain(named().map(|it| it.key)).all(is_revoked) {
+            unfinished::finish(fleet, &name)?;
+        } else {
+            let message = format!(
+                "{name} isn't {scope} yet: another key has that name too. Run revoke --name {name} again with this \
+                 folder, which now knows each. If you meant only its earlier keys, take the name out of DIR/{}",
+                unfinished::FILE
+            );
+            outcome = Err(Failure::local("name_shared", message));
+        }
+    }
+    outcome
 }
 
 /// The keys that a log of `size` entries refuses, if it holds these revocations.

@@ -3,7 +3,8 @@
 //! ```text
 //! root.key                the root's private key, unless it is kept elsewhere
 //! fleet.toml  trust.json  public
-//! .published.json         trust.json as it was last published
+//! .published.json         trust.json as it was last written here
+//! unfinished.json         revoked names whose keys the log has yet to list
 //! operator/  issuer/      credentials
 //! certificates/NAME.cert  every certificate issued; a second key of that name is NAME+ID.cert
 //! epochs/NUMBER.toml      every restore of the log that was signed
@@ -11,6 +12,7 @@
 //! nodes/NAME/             credentials and node.toml, to be moved to the node's host
 //! ```
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU32;
@@ -22,9 +24,11 @@ use blindnotary_net::web::WebSettings;
 use blindnotary_net::{Credentials, Endpoint, FileError, FleetDir, disk};
 use blindnotary_notary::NotaryConfig;
 use blindnotary_relay::RelayConfig;
-use blindnotary_trust::{Certificate, Identity, Role, Root, Scope, SecretKey, Trust};
+use blindnotary_trust::{
+    Certificate, Identity, Revocation, Role, Root, Scope, SecretKey, Trust, registrar_in,
+};
 
-use super::AllowArgs;
+use super::{AllowArgs, register::Register, unfinished};
 use crate::{failure::Failure, files};
 
 pub const TRUST_FILE: &str = "trust.json";
@@ -97,6 +101,7 @@ pub enum Member {
 /// A fleet with its root key loaded, locked against other commands.
 pub struct Authority {
     pub fleet: FleetDir,
+    pub register: Register,
     root: Root,
     _lock: File,
 }
@@ -118,11 +123,11 @@ impl Authority {
         let _lock = location.lock()?;
         location.check_new()?;
         disk::write_key(&key_path, &SecretKey::from_pem(&pem).map_err(FileError::at(&key_path))?)?;
-        let authority =
-            Self { fleet: FleetDir::new(dir, name.to_owned(), root.key(), replicas), root, _lock };
+        let fleet = FleetDir::new(dir, name.to_owned(), root.key(), replicas);
+        let authority = Self { register: Register::open(location, &fleet), fleet, root, _lock };
         authority.issue(FleetDir::OPERATOR, Role::Operator, None, &dir.join(FleetDir::OPERATOR))?;
         authority.issue(FleetDir::ISSUER, Role::TicketIssuer, None, &dir.join(FleetDir::ISSUER))?;
-        write_trust(&authority.fleet, Trust::new(authority.root.key()))?;
+        write_trust(&authority.fleet, &Trust::new(authority.root.key()))?;
         authority.fleet.save()?;
         Ok(authority)
     }
@@ -150,11 +155,18 @@ impl Authority {
             let reason = "the fleet's name can't change after init, and only `log seats` changes its number of replicas";
             return Err(FileError::at(&location.dir.join(FleetDir::FILE))(reason).into());
         };
-        Ok(Self { fleet, root, _lock })
+        Ok(Self { register: Register::open(location, &fleet), fleet, root, _lock })
     }
 
     pub fn root(&self) -> &Root {
         &self.root
+    }
+
+    /// The fleet's `trust.json`, merged with every copy, that beside the root key included.
+    pub fn trust(&self) -> Result<Trust, Failure> {
+        let mut trust = read_trust(&self.fleet)?;
+        self.register.merge_into(&mut trust);
+        Ok(trust)
     }
 
     /// Makes a member's credentials, and a node's configuration, in `DIR/nodes/NAME`, which it returns.
@@ -241,20 +253,30 @@ impl Authority {
         Ok(out)
     }
 
-    /// Signs a revocation of every key called `name`, and adds them to `trust.json`.
-    pub fn revoke(&self, name: &str, scope: Scope) -> Result<(), Failure> {
+    /// Signs a revocation of every key called `name`, and adds them to `trust.json`. Says whether any was new.
+    pub fn revoke(&self, name: &str, scope: Scope) -> Result<bool, Failure> {
+        self.register.regain(&self.fleet, name)?;
+        let mut trust = self.trust()?;
         let members = self.fleet.certificates(|member| member.name() == name);
-        if members.is_empty() {
-            let message = format!(
-                "no node called {name} was enrolled here; if one was, copy its identity.cert into DIR/certificates"
-            );
+        // A key that was retired may turn out to be stolen, and the log no longer lists its certificate.
+        let revoked = trust.revocations().iter().filter(|it| it.name == name).map(|it| it.key);
+        let keys = Vec::from_iter(members.iter().map(Certificate::key).chain(revoked));
+        if keys.is_empty() {
+            let message = match registrar_in(name) {
+                Some(_) => format!("no key of {name} is known here. {}", unfinished::FETCH_KEYS),
+                None => format!(
+                    "no node called {name} was enrolled here; if one was, copy its identity.cert into DIR/certificates"
+                ),
+            };
             return Err(Failure::local("unknown_node", message));
         }
-        let mut trust = read_trust(&self.fleet)?;
+        let known = trust.revocations().len();
         trust
-            .add_revocations(members.iter().map(|member| self.root.revoke(member, scope)))
+            .add_revocations(keys.into_iter().map(|key| self.root.revoke_key(name, key, scope)))
             .map_err(FileError::at(&self.fleet.path().join(TRUST_FILE)))?;
-        Ok(write_trust(&self.fleet, trust)?)
+        unfinished::note(&self.fleet, [(name.to_owned(), scope)])?;
+        write_trust(&self.fleet, &trust)?;
+        Ok(trust.revocations().len() > known)
     }
 
     /// The certificate and the address of the registrar called `name`.
@@ -303,9 +325,28 @@ pub fn node_dir(dir: &Path, name: &str) -> PathBuf {
     dir.join("nodes").join(name)
 }
 
-/// Reads the fleet's `trust.json`.
+/// Reads the fleet's `trust.json`, merged with the copies that were kept. The file itself may be from a backup, or from
+/// the root key's machine, and so lack what lenders have been given.
 pub fn read_trust(fleet: &FleetDir) -> Result<Trust, Failure> {
-    load_trust(&fleet.path().join(TRUST_FILE))
+    let mut trust = load_trust(&fleet.path().join(TRUST_FILE))?;
+    merge_copy(&mut trust, &fleet.path().join(PUBLISHED_FILE));
+    Register::of_user(fleet).merge_into(&mut trust);
+    Ok(trust)
+}
+
+/// A copy that can't be read mustn't hold up a revocation.
+pub(super) fn merge_copy(trust: &mut Trust, path: &Path) {
+    if let Ok(copy) = load_trust(path) {
+        trust.merge(&copy).ok();
+    }
+}
+
+/// Gives `trust.json` whatever only its copies have. That needs no log, and so doesn't date it anew.
+pub fn mend_trust(fleet: &FleetDir, register: &Register) -> Result<Trust, Failure> {
+    let mut trust = read_trust(fleet)?;
+    register.merge_into(&mut trust);
+    store_trust(fleet, &trust)?;
+    Ok(trust)
 }
 
 /// Reads a trust file.
@@ -313,26 +354,25 @@ pub fn load_trust(path: &Path) -> Result<Trust, Failure> {
     Ok(Trust::from_json(&files::read_text(path, Trust::MAX_LEN)?).map_err(FileError::at(path))?)
 }
 
-/// Writes the fleet's `trust.json`, dated now.
-pub fn write_trust(fleet: &FleetDir, trust: Trust) -> Result<(), FileError> {
-    let path = fleet.path().join(TRUST_FILE);
-    let text = trust.issued_at(crate::now().as_millis() as u64).to_json();
+/// Writes the fleet's `trust.json`, dated now. `trust` must have grown from [`read_trust`], under the folder's lock.
+pub fn write_trust(fleet: &FleetDir, trust: &Trust) -> Result<(), Failure> {
+    store_trust(fleet, &trust.clone().issued_at(crate::now().as_millis() as u64))
+}
+
+/// The copy comes first, so after a crash it has all that a lender can have been given.
+fn store_trust(fleet: &FleetDir, trust: &Trust) -> Result<(), Failure> {
+    let [path, copy] = [TRUST_FILE, PUBLISHED_FILE].map(|name| fleet.path().join(name));
+    let text = trust.to_json();
     if text.len() > Trust::MAX_LEN {
-        return Err(FileError::at(&path)("it has no room for more revocations"));
+        return Err(FileError::at(&path)("it has no room for more revocations").into());
     }
-    disk::write_text(&path, &text)
-}
-
-/// Writes `trust.json` and a copy. Only this folder has the dates of former replicas, and a `trust.json` that is carried
-/// over from the root key's machine lacks them.
-pub fn write_published(fleet: &FleetDir, trust: &Trust) -> Result<(), FileError> {
-    write_trust(fleet, trust.clone())?;
-    disk::write_text(&fleet.path().join(PUBLISHED_FILE), &trust.to_json())
-}
-
-/// The copy that [`write_published`] made. One that can't be read mustn't hold up a revocation.
-pub fn read_published(fleet: &FleetDir) -> Option<Trust> {
-    load_trust(&fleet.path().join(PUBLISHED_FILE)).ok().filter(|trust| trust.root() == fleet.root)
+    // What the file has and the copy lacks was signed on another machine.
+    let revocations = |path: &Path| load_trust(path).map(|it| it.revocations().to_vec()).unwrap_or_default();
+    let known: HashSet<Revocation> = revocations(&copy).into_iter().collect();
+    let carried = revocations(&path).into_iter().filter(|it| !known.contains(it));
+    unfinished::note(fleet, carried.map(|it| (it.name, it.scope)))?;
+    disk::write_text(&copy, &text)?;
+    Ok(disk::write_text(&path, &text)?)
 }
 
 /// Parses an argument that others will dial.

@@ -2,7 +2,9 @@
 
 pub mod authority;
 pub mod local;
+pub mod register;
 pub mod rosters;
+pub mod unfinished;
 
 use std::fs::File;
 use std::net::IpAddr;

@@ -7,9 +7,9 @@
 
 use std::{fs, io, path::PathBuf, time::Duration};
 
-use blindnotary_log::{Reader, roster_key_file};
+use blindnotary_log::{EpochMemory, Reader, roster_key_file};
 use blindnotary_net::{Credentials, FileError, FleetDir, disk};
-use blindnotary_trust::{Certificate, EpochId, Reseat, Revocation, Role, Root, Roster, Scope};
+use blindnotary_trust::{Certificate, Epoch, EpochId, Reseat, Revocation, Role, Root, Roster, Scope};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -25,6 +25,9 @@ pub const PATIENCE: Duration = Duration::from_secs(3);
 #[serde(deny_unknown_fields)]
 pub struct SignedChange {
     pub record: Reseat,
+    /// The same for each epoch that was signed and not seen to begin. An unconnected machine never sees that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    in_later_epochs: Vec<Reseat>,
     /// For the keys of earlier rosters. They mustn't be published until the change is complete.
     pub retirements: Vec<Revocation>,
 }
@@ -91,7 +94,7 @@ impl SignedChange {
     }
 
     /// Gives each seat that stays a key in the roster of `root`, unless it has one, and signs the change to that roster.
-    pub fn sign(fleet: &FleetDir, root: &Root, parent: Option<EpochId>) -> Result<Self, Failure> {
+    pub fn sign(fleet: &FleetDir, root: &Root, epochs: &EpochMemory) -> Result<Self, Failure> {
         let (own, former): (Vec<_>, Vec<_>) = fleet
             .certificates(|member| member.seat().is_some())
             .into_iter()
@@ -99,12 +102,19 @@ impl SignedChange {
         for seat in (0..root.seats()).take(fleet.replicas.len()) {
             give_key(fleet, root, seat, &own)?;
         }
+        let sign = |epoch: Option<&Epoch>| root.sign_reseat(epoch.map(Epoch::id)).map_err(Failure::usage);
         let change = Self {
-            record: root.sign_reseat(parent).map_err(Failure::usage)?,
+            record: sign(epochs.latest().as_ref())?,
+            in_later_epochs: epochs.signed_since().iter().map(Some).map(sign).collect::<Result<_, _>>()?,
             retirements: former.iter().map(|replica| root.revoke(replica, Scope::Retired)).collect(),
         };
         disk::write_text(&Self::path(fleet, root.roster()), &format!("{:#}\n", serde_json::json!(change)))?;
         Ok(change)
+    }
+
+    /// The record that was signed for `epoch`, or else the first.
+    pub fn record_for(&self, epoch: Option<EpochId>) -> &Reseat {
+        self.in_later_epochs.iter().find(|record| record.parent == epoch).unwrap_or(&self.record)
     }
 
     /// Deletes the folder's copies of the retired keys, and of the new ones, which their hosts have shown by now.

@@ -33,7 +33,7 @@ pub struct Policies {
     expected: Expected,
     folder: Option<PathBuf>,
     trust: Watched<Vec<Trust>>,
-    /// The latest of each fleet that has ever been loaded, for its revocations.
+    /// For each fleet, the merge of all its files that have ever been loaded.
     seen: Mutex<Vec<Trust>>,
     /// By the template's file, without fleets, roots or a reference. One that is broken doesn't hold up the others.
     held: Mutex<HashMap<Option<PathBuf>, Arc<Watched<Policy>>>>,
@@ -75,10 +75,9 @@ impl Policies {
         let mut fleet = load_trust(path)?;
         let mut seen = self.seen.lock();
         let own = fleet.revocations().len();
-        let earlier = seen.iter().filter(|it| it.root() == fleet.root()).flat_map(Trust::revocations);
-        fleet
-            .add_revocations(Vec::from_iter(earlier.cloned()))
-            .map_err(|error| files::failure("use", path, error))?;
+        if let Some(earlier) = seen.iter().find(|it| it.root() == fleet.root()) {
+            fleet.merge(earlier).map_err(|error| files::failure("use", path, error))?;
+        }
         if fleet.revocations().len() > own {
             tracing::warn!(file = ?path, "this trust file lacks revocations that another had; they still count");
         }

@@ -162,6 +162,27 @@ fn a_revocation_counts_at_once_and_no_later_file_drops_it() {
 }
 
 #[test]
+fn an_older_file_brings_back_no_former_replicas_and_no_former_roster() {
+    let desk = Desk::new("");
+    assert_eq!(desk.disclose("--reveal body").code, 0);
+    let (old, fleet) = (&desk.world.trust, &desk.world.fleet);
+    let mut retired = old.clone();
+    let replicas = || fleet.replicas.iter().map(|replica| replica.certificate());
+    retired.add_revocations(replicas().map(|it| fleet.root.revoke(it, Scope::Retired))).unwrap();
+    retired.date_shut_out(&replicas().map(|it| it.key()).collect(), 0);
+    let mut reseated = old.clone();
+    reseated.note_roster(blindnotary_trust::Roster::draw(1), 0);
+    for new in [&retired, &reseated] {
+        let service = serve(&desk.dir, &format!("--trust trust.json --cacert ca.pem --url {}", desk.url));
+        let statuses = [old, new, old].map(|trust| {
+            fs::write(desk.dir.path().join("trust.json"), trust.to_json()).unwrap();
+            post(&service, "bind=loan-7", &read(&desk.dir, "proof")).0
+        });
+        assert_eq!(statuses, [200, 422, 422]);
+    }
+}
+
+#[test]
 fn templates_come_change_and_go_and_a_broken_one_holds_up_no_other() {
     let dir = stored();
     let service = serve(&dir, &format!("{STORED} --templates templates"));

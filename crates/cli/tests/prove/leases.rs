@@ -323,3 +323,57 @@ async fn commands_tell_apart_two_leased_notaries_of_one_name() {
     until("the name is unique", async || stage.line("drain --dir . pod@east").code == 0).await;
     assert!(first.exits_well().await && second.exits_well().await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leased_name_is_not_called_revoked_until_the_log_has_listed_its_keys() {
+    let mut stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    let first = stage.pod_at("notary", "pod", free_address());
+    first.until_it_says("ready").await;
+    let answered = async |stage: &Stage, line: &str| {
+        let mut ran = None;
+        until("the log's answer", async || ran.insert(stage.line(line)).code != 75).await;
+        ran.unwrap()
+    };
+    answered(&stage, "revoke --dir . --name pod@east --retired").await.ok();
+    let second = stage.pod_at("notary", "pod", free_address());
+    second.until_it_says("ready").await;
+    answered(&stage, "revoke --dir . --publish").await.ok();
+    stage.config.notaries = vec![second.addr.to_string()];
+    stage.cluster.kill(NOTARY).unwrap();
+    fs::write(stage.cluster.path("page.proof"), stage.proved().await.proof).unwrap();
+
+    // The root key's machine knows only the first key, and only its trust.json is carried back.
+    let vault = tempfile::tempdir().unwrap();
+    testbed::copy_folder(&stage.cluster.path("certificates"), &vault.path().join("certificates")).unwrap();
+    for file in ["fleet.toml", "trust.json", "root.key"] {
+        fs::copy(stage.cluster.path(file), vault.path().join(file)).unwrap();
+    }
+    let theft = "revoke --dir . --name pod@east --compromised-since always";
+    blindnotary(&vault, "revoke --dir . --name pod@east --retired --offline --json")
+        .refused(1, "revoked before");
+    blindnotary(&vault, &format!("{theft} --offline --json")).ok();
+    fs::copy(vault.path().join("trust.json"), stage.cluster.path("trust.json")).unwrap();
+    for _ in 0..2 {
+        answered(&stage, "revoke --dir . --publish").await.refused(1, "another key has that name");
+    }
+    answered(&stage, theft).await.ok();
+    stage.verify(&[]).refused(1, "compromised");
+
+    let third = stage.pod_at("notary", "pod", free_address());
+    third.until_it_says("ready").await;
+    answered(&stage, "revoke --dir . --publish").await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_retires_the_key_of_a_leased_notary_that_does_not_answer() {
+    let stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    let pod = stage.pod_at("notary", "pod", free_address());
+    pod.until_it_says("ready").await;
+    drop(pod);
+    until("it succeeds", async || stage.line("keys rotate --dir .").code == 0).await;
+    let entries = stage.entries();
+    let key = &entries.iter().find(|entry| entry["notary"] == "pod@east").unwrap()["key_id"];
+    assert!(entries.iter().any(|entry| entry["kind"] == "key_retired" && entry["key_id"] == *key));
+}

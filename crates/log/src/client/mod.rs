@@ -11,10 +11,12 @@ use std::{sync::Arc, time::Duration};
 
 use blindnotary_net::{Connector, Credentials};
 use blindnotary_trust::{
-    Attestation, Certificate, Digest, Entry, KeyId, LoggedCommitment, Receipt, ReceiptVerifier, Revocation,
-    Role, SessionId,
+    Attestation, Certificate, Checkpoint, Cosignatures, Digest, Entry, KeyId, LoggedCommitment, Receipt,
+    ReceiptVerifier, Revocation, Role, SessionId,
 };
+use futures::future::join_all;
 use parking_lot::Mutex;
+use reader::Reader;
 use route::Route;
 use tokio::{
     sync::Semaphore,
@@ -30,7 +32,7 @@ use crate::{
     protocol::{
         load::{Load, NotaryLoad, Pool, Sampled, Sender},
         message::{Obstacle, Reply, Request},
-        status::{State, Status},
+        status::{Holder, Seat, State, Status},
     },
     rpc::anonymous,
 };
@@ -225,7 +227,39 @@ impl LogClient {
     /// The leader's status, in which a seat is alive only if it has answered since this call. That takes a second
     /// if a replica is silent.
     pub async fn census(&self, deadline: Instant) -> Result<Status, LogError> {
-        self.ask(Request::Census, deadline, |reply| self.leaders_status(reply)).await
+        let with_holders = |reply| {
+            let Reply::Holders(mut status, holders) = reply else { return None };
+            for (seat, holder) in status.members.iter_mut().zip(holders) {
+                seat.holder = holder;
+            }
+            self.leaders_status(Reply::Status(status))
+        };
+        match self.ask(Request::Holders, deadline, with_holders).await {
+            Err(LogError::Refused(Refusal::Outdated)) => {
+                let mut status =
+                    self.ask(Request::Census, deadline, |reply| self.leaders_status(reply)).await?;
+                let epochs = &self.0.tracker.epochs;
+                let ask = |seat: &Seat| {
+                    let reader = Reader::new(&seat.address, epochs);
+                    async move { timeout(REACHABLE, reader.certificate()).await.ok()?.ok() }
+                };
+                let shown = join_all(Vec::from_iter(status.members.iter().map(ask))).await;
+                for (seat, certificate) in status.members.iter_mut().zip(shown) {
+                    seat.holder = certificate.map(Holder::showing);
+                }
+                Ok(status)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Up to 4,096 of the signing keys that were registered before the index `end` and aren't retired, and the log's size
+    /// if that is less than `end`. The caller must be an operator.
+    pub async fn unretired_keys(&self, end: u64, deadline: Instant) -> Result<(Vec<KeyId>, u64), LogError> {
+        self.ask(Request::UnretiredKeys(end), deadline, |reply| {
+            if let Reply::UnretiredKeys(size, keys) = reply { Some((keys, size)) } else { None }
+        })
+        .await
     }
 
     fn leaders_status(&self, reply: Reply) -> Option<Status> {
@@ -297,8 +331,12 @@ impl LogClient {
     /// A stolen key could greet in the latest epoch, and fetch its receipts from hosts of an earlier one. And hosts
     /// whose disks have all gone back would sign with the keys of a roster that has ended.
     fn is_current(&self, receipt: &Receipt) -> bool {
-        let (epochs, signers) = (&self.0.tracker.epochs, &receipt.cosignatures);
-        epochs.rosters().note(&receipt.checkpoint, signers);
+        self.signs_now(&receipt.checkpoint, &receipt.cosignatures)
+    }
+
+    fn signs_now(&self, checkpoint: &Checkpoint, signers: &Cosignatures) -> bool {
+        let epochs = &self.0.tracker.epochs;
+        epochs.rosters().note(checkpoint, signers);
         signers.origin.epoch() >= epochs.latest_number() && signers.roster().number >= epochs.seats().roster
     }
 

@@ -148,13 +148,33 @@ impl Reader {
         self.remote.certificate().await.map_err(|error| self.failed(error))
     }
 
+    /// The certificate with which the replica signs checkpoints now, if it has one that counts.
+    pub async fn signer(&self) -> Result<Option<Certificate>, LogError> {
+        let shown = self.certificate().await?;
+        if self.status().await?.level < Request::Holder.level() {
+            return Ok(Some(shown));
+        }
+        let is_own = |signer: &Certificate| {
+            signer.seat() == shown.seat() && signer.verify_issuer(&shown.cluster().root).is_ok()
+        };
+        match self.ask(Request::Holder).await? {
+            Reply::Holder(holder) if holder.signer.as_ref().is_none_or(is_own) => Ok(holder.signer),
+            _ => Err(self.failed(unexpected())),
+        }
+    }
+
     /// The origin of the replica's tree, once a quorum has signed all the entries that it has now.
     pub async fn origin(&self) -> Result<Origin, LogError> {
+        Ok(self.signed().await?.cosignatures.origin)
+    }
+
+    /// A checkpoint of all the entries that the replica has now. It is not verified.
+    pub async fn signed(&self) -> Result<Signed, LogError> {
         let deadline = Instant::now() + PATIENCE;
         let (head, _) = self.heads().await?;
         loop {
             if let Some(signed) = self.heads().await?.1.filter(|signed| signed.checkpoint.size >= head.size) {
-                return Ok(signed.cosignatures.origin);
+                return Ok(signed);
             }
             if Instant::now() > deadline {
                 return Err(LogError::Unavailable(format!(

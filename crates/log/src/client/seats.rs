@@ -6,7 +6,10 @@ use tokio::time::Instant;
 use super::LogClient;
 use crate::{
     error::LogError,
-    protocol::message::{Reply, Request},
+    protocol::{
+        message::{Reply, Request},
+        status::Signed,
+    },
 };
 
 impl LogClient {
@@ -22,13 +25,22 @@ impl LogClient {
             return Ok(waits_for);
         }
         // The earlier keys are retired next, so the leader's word isn't enough.
-        let epochs = &self.0.tracker.epochs;
         self.ask(Request::Heads, deadline, |reply| {
-            let Reply::Heads(_, Some(signed)) = reply else { return None };
-            epochs.rosters().note(&signed.checkpoint, &signed.cosignatures);
-            let is_genuine = signed.checkpoint.verify(&epochs.root(), &signed.cosignatures).is_ok();
-            (is_genuine && signed.cosignatures.roster() == record.roster).then_some(None)
+            (self.signed_head(reply)?.cosignatures.roster() == record.roster).then_some(None)
         })
         .await
+    }
+
+    /// The leader's latest checkpoint, verified. Its signers show which roster holds the log.
+    pub async fn checkpoint(&self, deadline: Instant) -> Result<Signed, LogError> {
+        self.ready(deadline).await?;
+        self.ask(Request::Heads, deadline, |reply| self.signed_head(reply)).await
+    }
+
+    fn signed_head(&self, reply: Reply) -> Option<Signed> {
+        let Reply::Heads(_, Some(signed)) = reply else { return None };
+        let is_genuine =
+            signed.checkpoint.verify(&self.0.tracker.epochs.root(), &signed.cosignatures).is_ok();
+        (is_genuine && self.signs_now(&signed.checkpoint, &signed.cosignatures)).then_some(signed)
     }
 }

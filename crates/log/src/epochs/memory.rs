@@ -94,6 +94,17 @@ impl EpochMemory {
         *self.0.highest.lock()
     }
 
+    /// The records in its places that are numbered after the latest epoch. Any of them may have begun unseen.
+    pub fn signed_since(&self) -> Vec<Epoch> {
+        let records = self.0.places.iter().flat_map(|place| files::list(place)).map(|record| record.epoch);
+        let is_later =
+            |epoch: &Epoch| epoch.number > self.latest_number() && epoch.verify(&self.0.root).is_ok();
+        let mut later: Vec<Epoch> = records.filter(is_later).collect();
+        later.sort_by_key(|epoch| (epoch.number, epoch.id()));
+        later.dedup();
+        later
+    }
+
     /// Writes down a record that was signed or adopted, so that its number counts as used. It ends no epoch.
     pub fn keep_signed(&self, epoch: &Epoch) {
         self.keep(&PledgedEpoch::new(epoch.clone(), Vec::new()));

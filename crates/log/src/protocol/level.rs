@@ -17,5 +17,9 @@ pub(crate) const POLLS: u8 = 5;
 pub(crate) const CONFIRMED: u8 = 5;
 /// From this level on, a replica can take part in a change of seats.
 pub(crate) const ROSTERS: u8 = 5;
+/// From this level on, a replica says which key it signs with and whom it reaches.
+pub(crate) const HOLDERS: u8 = 6;
+/// From this level on, a leader lists the signing keys that aren't retired.
+pub(crate) const UNRETIRED_KEYS: u8 = 6;
 /// This release's level.
-pub(crate) const CURRENT: u8 = 5;
+pub(crate) const CURRENT: u8 = 6;

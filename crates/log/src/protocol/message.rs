@@ -17,7 +17,7 @@ use super::{
     needs::Needs,
     peer::{PeerReply, PeerRequest},
     poll::Poll,
-    status::{self, Signed, Status},
+    status::{self, Holder, Signed, Status},
 };
 use crate::{
     consensus::{lineage::Lineage, reach::Reach, starts::Starts},
@@ -104,6 +104,12 @@ pub(crate) enum Request {
     Reseat(Box<Reseat>),
     /// Whether the replica's disk is rid of the keys of former rosters: 1 or 0.
     HasErased,
+    /// The replica's keys, and the seats that have answered it since this request came.
+    Holder,
+    /// [`Self::Census`], with the answer of each seat to [`Self::Holder`].
+    Holders,
+    /// Some of the signing keys that were registered before this index, and aren't retired.
+    UnretiredKeys(u64),
 }
 
 impl Request {
@@ -126,6 +132,8 @@ impl Request {
             Self::Poll(_) => level::POLLS,
             Self::Confirmed(_) => level::CONFIRMED,
             Self::Reseated(..) | Self::Roster(_) | Self::Reseat(_) | Self::HasErased => level::ROSTERS,
+            Self::Holder | Self::Holders => level::HOLDERS,
+            Self::UnretiredKeys(_) => level::UNRETIRED_KEYS,
             _ => level::OLDEST,
         }
     }
@@ -161,6 +169,10 @@ pub(crate) enum Reply {
     Greeting(Arc<Greeting>),
     Lost(LostReply),
     RestorePoint(Box<RestorePoint>),
+    Holder(Box<Holder>),
+    Holders(#[serde(with = "status::wire")] Status, Vec<Option<Holder>>),
+    /// The number of entries that were searched, and the keys. There are none only if all of those are retired.
+    UnretiredKeys(u64, Vec<KeyId>),
 }
 
 /// Why a replica can't serve a request at the moment.

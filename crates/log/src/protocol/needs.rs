@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 
 /// What the operator is told of a log that lacks entries which a quorum has signed for.
 pub(crate) const ROLLED_BACK: &str = "the log has stopped, because it lacks entries that it had confirmed: the disks \
-    that held them were rolled back. Restore the log from the copy that has the most entries, and then take back the \
-    rest with `blindnotary log recover --since TIME`, giving the time that the disks went back to";
+    that held them were rolled back. Restore the log from the copy that `blindnotary replica --compare` chooses, \
+    backups included, and then take back the rest with `blindnotary log recover --since TIME`, giving the time that the \
+    disks went back to";
 
 /// What one replica waits for, and what it keeps for the operator to look at.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! What a replica says about itself and the log.
 
-use blindnotary_trust::{Checkpoint, Cosignatures, Revocation};
+use blindnotary_trust::{Certificate, Checkpoint, Cosignatures, MAX_REPLICAS, PublicKey, Revocation};
 use serde::{Deserialize, Serialize};
 
 use super::peer::Health;
@@ -44,6 +44,29 @@ impl State {
     }
 }
 
+/// What the holder of a seat says of itself in a census.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The key that it shows on connections. During a change of seats that may not sign yet.
+    pub shown: PublicKey,
+    /// The certificate with which it signs checkpoints now, unless it has none that counts.
+    pub signer: Option<Certificate>,
+    /// The other seats that answer it.
+    pub reaches: Vec<u8>,
+}
+
+impl Holder {
+    /// What has to be assumed of a replica of an earlier release, which only shows its `certificate`.
+    pub(crate) fn showing(certificate: Certificate) -> Self {
+        Self { shown: certificate.key(), signer: Some(certificate), reaches: (0..MAX_REPLICAS).collect() }
+    }
+
+    /// Whether it would stop serving without `key`.
+    pub fn needs(&self, key: PublicKey) -> bool {
+        self.shown == key || self.signer.as_ref().is_some_and(|signer| signer.key() == key)
+    }
+}
+
 /// One seat of the log, as a replica sees it. The optional parts are unknown for a silent holder.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seat {
@@ -57,6 +80,9 @@ pub struct Seat {
     pub version: Option<String>,
     /// For how long it has known of a commit that it has not applied.
     pub lag_ms: Option<u64>,
+    /// Its keys and links, which only a census has.
+    #[serde(skip)]
+    pub holder: Option<Holder>,
 }
 
 impl Seat {
@@ -68,12 +94,19 @@ impl Seat {
             state: health.map(|health| health.state),
             version: health.map(|health| health.version.clone()),
             lag_ms: health.map(|health| health.lag_ms),
+            holder: None,
         }
     }
 
     /// Whether the log can rely on the holder for its next receipt.
     pub fn serves(&self) -> bool {
-        self.alive && self.state.is_none_or(State::serves)
+        self.alive && self.state.is_none_or(State::serves) && !self.lacks_key()
+    }
+
+    /// Whether the holder has caught up, and has said that it has no key whose signature counts.
+    pub fn lacks_key(&self) -> bool {
+        self.state.is_some_and(State::is_current)
+            && self.holder.as_ref().is_some_and(|holder| holder.signer.is_none())
     }
 }
 
@@ -105,15 +138,56 @@ pub struct Status {
 }
 
 impl Status {
-    /// How many more replicas the log can lose and still issue. It is negative if too few serve already.
+    /// How many more replicas the log can lose and still issue, whichever they are. It is negative if too few serve already.
     pub fn margin(&self) -> i32 {
-        let serving = self.members.iter().filter(|seat| seat.serves()).count();
-        serving as i32 - (self.members.len() / 2 + 1) as i32
+        let (seats, teams) = (self.members.len().min(MAX_REPLICAS.into()), self.teams());
+        let left = |lost: u32| {
+            teams.iter().filter(|team| *team & lost == 0).map(|team| team.count_ones()).max().unwrap_or(0)
+        };
+        if left(0) < self.quorum() {
+            return left(0) as i32 - self.quorum() as i32;
+        }
+        let fatal = (0..1u32 << seats).filter(|lost| left(*lost) < self.quorum());
+        fatal.map(|lost| lost.count_ones() as i32 - 1).min().unwrap_or(0)
     }
 
     /// Whether the other seats would carry on without this one.
     pub fn can_spare(&self, seat: u8) -> bool {
-        self.members.get(usize::from(seat)).is_some_and(|seat| self.margin() >= seat.serves().into())
+        usize::from(seat) < self.members.len().min(MAX_REPLICAS.into())
+            && self.teams().iter().any(|team| team & (1 << seat) == 0 && team.count_ones() >= self.quorum())
+    }
+
+    /// Each serving seat that doesn't reach another such, and that other. Only a census shows any.
+    pub fn cut_links(&self) -> Vec<(u8, u8)> {
+        let links =
+            self.serving().flat_map(|(from, seat)| self.serving().map(move |(to, _)| (from, seat, to)));
+        let is_cut = |(from, seat, to): &(u8, &Seat, u8)| {
+            from != to && seat.holder.as_ref().is_some_and(|holder| !holder.reaches.contains(to))
+        };
+        links.filter(is_cut).map(|(from, _, to)| (from, to)).collect()
+    }
+
+    fn quorum(&self) -> u32 {
+        (self.members.len() / 2 + 1) as u32
+    }
+
+    fn serving(&self) -> impl Iterator<Item = (u8, &Seat)> {
+        (0..MAX_REPLICAS).zip(&self.members).filter(|(_, seat)| seat.serves())
+    }
+
+    /// Each set of serving seats that could work by itself, with a bit for a seat. A leader needs only its own links.
+    /// Without it all must reach each other, since any of them may be the only one whose log can win an election.
+    fn teams(&self) -> Vec<u32> {
+        let serving: u32 = self.serving().map(|(number, _)| 1 << number).sum();
+        let leader =
+            self.serving().find(|(_, seat)| seat.state == Some(State::Leader)).map(|(number, _)| number);
+        let cuts = self.cut_links();
+        let works = |team: &u32| {
+            let has = |seat: u8| team & (1 << seat) != 0;
+            let leader = leader.filter(|leader| has(*leader));
+            !cuts.iter().any(|&(from, to)| has(from) && has(to) && leader.is_none_or(|leader| leader == from))
+        };
+        (0..=serving).filter(|team| team & !serving == 0).filter(works).collect()
     }
 }
 
@@ -184,6 +258,7 @@ pub(super) mod wire {
                 state,
                 version,
                 lag_ms,
+                holder: None,
             })
             .collect();
         Ok(Status {

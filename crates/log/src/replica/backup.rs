@@ -12,6 +12,10 @@ use crate::{
 
 /// Its present state, once a quorum has signed all its entries.
 pub(super) async fn restore_point(core: &Core) -> Result<RestorePoint, Obstacle> {
+    // A backup of it would pass for a copy that lacks nothing up to now.
+    if core.rollback.is_noticed() {
+        return Err(Obstacle::NoQuorum);
+    }
     let Progress { applied, head, .. } = core.progress.borrow().clone();
     let members = core.testimony().await.ok_or(Obstacle::Stopping)?.members;
     if *members.log_id() > applied {

@@ -35,6 +35,7 @@ use crate::{
     },
     epochs::EpochMemory,
     error::ReplicaError,
+    judge::History,
     keyring::Keyring,
     protocol::{
         level,
@@ -217,7 +218,8 @@ impl Core {
     /// Whether it leads, and a quorum has answered something that it sent less than `age` ago.
     pub fn is_heeded(&self, age: Duration) -> bool {
         let answered = self.inspect(|raft| raft.last_quorum_acked).flatten();
-        self.quorum() == 1 || answered.is_some_and(|sent| sent.into_inner().elapsed() < age)
+        // Raft goes by its latest members, committed or not.
+        self.other_voters().is_empty() || answered.is_some_and(|sent| sent.into_inner().elapsed() < age)
     }
 
     pub fn other_voters(&self) -> Vec<RaftId> {
@@ -234,6 +236,20 @@ impl Core {
     /// The number of the roster that signs what it has applied.
     pub fn signing_roster(&self) -> u32 {
         Plan::of(&self.progress.borrow().members).seats.roster
+    }
+
+    /// The key with which it signs checkpoints now, unless it has none, or that is revoked. The key that it shows on
+    /// connections may be of a roster that has yet to begin.
+    pub fn signing_key(&self) -> Option<Credentials> {
+        self.key_in_roster().filter(|key| !self.ledger.is_revoked(key.certificate().key()))
+    }
+
+    pub fn is_signing_key_revoked(&self) -> bool {
+        self.key_in_roster().is_some() && self.signing_key().is_none()
+    }
+
+    fn key_in_roster(&self) -> Option<Credentials> {
+        self.keyring.key(self.signing_roster().max(self.peers.epochs.seats().roster))
     }
 
     /// A majority of the seats. Raft counts its votes by itself.
@@ -281,8 +297,7 @@ impl Core {
         };
         let halting = self.fitness.lock().unsigned
             || at.is_some_and(|at| at.elapsed() > self.tempo.stretch(LEADER_FRESH));
-        let can_sign =
-            self.keyring.key(self.signing_roster().max(self.peers.epochs.seats().roster)).is_some();
+        let can_sign = self.signing_key().is_some();
         let state = self.inspect(|raft| match raft.state {
             _ if !fresh => State::Stalled,
             _ if self.is_leaving.load(SeqCst) => State::Lagging,

@@ -15,9 +15,10 @@ use crate::{
     judge::Refusal,
     platform,
     protocol::{
+        level,
         message::{Reply, Request},
         peer::Hello,
-        status::{Seat, Status},
+        status::{Holder, Seat, Status},
     },
     raft::plan,
     revoked::Revoked,
@@ -95,18 +96,50 @@ fn hear(core: &Core, claims: &Claims, hello: Hello) {
     }
 }
 
-/// This replica's status, with only those other seats alive that answer a greeting sent after the call. The usual
-/// status remembers a replica for a second after its exit.
+async fn greet_now(peer: &Peer) -> Option<Hello> {
+    timeout(ALIVE, peer.greet(PATIENCE)).await.ok()?.ok()
+}
+
+/// This replica's keys, and the seats that answer a greeting sent after the call.
+pub(super) async fn holder(core: &Core) -> Holder {
+    let hellos = join_all(core.peers.others().iter().map(|peer| greet_now(peer))).await;
+    own_holder(core, hellos.iter().flatten())
+}
+
+fn own_holder<'a>(core: &Core, hellos: impl Iterator<Item = &'a Hello>) -> Holder {
+    Holder {
+        shown: core.credentials.certificate().key(),
+        signer: core.signing_key().map(|key| key.certificate().clone()),
+        reaches: hellos.map(|hello| hello.id.seat()).collect(),
+    }
+}
+
+/// What another replica says in a census. One that stops answering halfway counts as silent.
+async fn interview(peer: Arc<Peer>) -> Option<(Hello, Holder)> {
+    let hello = greet_now(&peer).await?;
+    if hello.health.level < level::HOLDERS {
+        return Some((hello, Holder::showing(peer.certificate()?)));
+    }
+    let Reply::Holder(holder) = peer.ask(Request::Holder, PATIENCE).await.ok()? else { return None };
+    Some((hello, *holder))
+}
+
+/// This replica's status, with only those other seats alive that answer a greeting sent after the call, and with what each
+/// holder says of itself. The usual status remembers a replica for a second after its exit.
 pub(super) async fn census(core: &Core) -> Status {
-    let ask = |peer: Arc<Peer>| async move { timeout(ALIVE, peer.greet(PATIENCE)).await.ok()?.ok() };
-    let hellos: Vec<_> =
-        join_all(core.peers.others().into_iter().map(ask)).await.into_iter().flatten().collect();
+    core.peers.learn_members(&core.members());
+    let answers =
+        Vec::from_iter(join_all(core.peers.others().into_iter().map(interview)).await.into_iter().flatten());
     let members = core.peers.members();
     let mut status = core.status();
-    for (number, seat) in (0..).zip(&mut status.members).filter(|(number, _)| *number != core.id.seat()) {
-        let holder = plan::holder(&members, number);
-        let health = hellos.iter().find(|hello| Some(hello.id) == holder).map(|hello| &hello.health);
-        *seat = Seat::new(std::mem::take(&mut seat.address), health);
+    for (number, seat) in (0..).zip(&mut status.members) {
+        if number == core.id.seat() {
+            seat.holder = Some(own_holder(core, answers.iter().map(|(hello, _)| hello)));
+            continue;
+        }
+        let answer = answers.iter().find(|(hello, _)| Some(hello.id) == plan::holder(&members, number));
+        *seat = Seat::new(std::mem::take(&mut seat.address), answer.map(|(hello, _)| &hello.health));
+        seat.holder = answer.map(|(_, holder)| holder.clone());
     }
     status
 }

@@ -205,6 +205,7 @@ impl Desk {
                 Ok(Reply::Reminded)
             }
             Request::HasErased => Ok(Reply::Count(Box::pin(rosters::has_erased(core)).await.into())),
+            Request::Holder => Ok(Reply::Holder(Box::pin(gossip::holder(core)).await.into())),
             Request::Gone(word) => Ok(Reply::Taken(word::hear(core, *word))),
             // A new leader's snapshot may be all that tells a follower that its own tree differs.
             Request::Root(size)
@@ -266,6 +267,16 @@ impl Desk {
                 Box::pin(self.look_up(session, true)).await
             }
             Request::Census => Ok(self.with_revocations(Box::pin(gossip::census(core)).await, None)),
+            Request::Holders => {
+                let mut status = Box::pin(gossip::census(core)).await;
+                status.revocations = core.progress.borrow().head.revocations.to_vec();
+                let holders = status.members.iter_mut().map(|seat| seat.holder.take()).collect();
+                Ok(Reply::Holders(status, holders))
+            }
+            Request::UnretiredKeys(end) => {
+                self.in_role(caller, &[Role::Operator])?;
+                Box::pin(self.unretired_keys(end)).await
+            }
             Request::Namesakes(_) if caller.is_none() => Err(Refusal::NotYours.into()),
             Request::Namesakes(name) => Ok(Reply::Namesakes(Box::pin(self.namesakes(name)).await?)),
             Request::KeyDigests => Ok(self.check_key_digests().map(|()| Reply::Reminded)?),
@@ -336,6 +347,22 @@ impl Desk {
         Ok(found)
     }
 
+    /// Searches in many small jobs, since a long one would pass for a hung disk.
+    async fn unretired_keys(&self, end: u64) -> Result<Reply, No> {
+        // Only a leader that can still commit knows every key.
+        self.issuer.submit(None).await?;
+        let size = self.core.ledger.size().min(end);
+        let mut keys = Vec::new();
+        for first in 0..=u8::MAX {
+            keys.extend(self.core.read(move |ledger| ledger.unretired_keys(size, first)).await?);
+            if keys.len() >= MAX_READ as usize {
+                break;
+            }
+        }
+        keys.truncate(MAX_READ as usize);
+        Ok(Reply::UnretiredKeys(size, keys))
+    }
+
     /// A new leader's ledger may be behind. A session's entry is judged only at its place in the log, so it needn't
     /// wait for that, which would cost a round trip to a quorum.
     fn serves(&self, request: &Request) -> bool {
@@ -344,12 +371,24 @@ impl Desk {
         of_session && self.core.is_taking_over() || self.core.state() == State::Leader
     }
 
-    /// Fails while a live replica couldn't read a key digest. A silent seat holds up no session: if it returns with
-    /// an older release, it stays behind until it is upgraded.
+    /// Fails while a live replica couldn't read a key digest. A notary asks this before its first key.
     fn check_key_digests(&self) -> Result<(), Refusal> {
+        if self.outdated_seats() == 0 { Ok(()) } else { Err(Refusal::Outdated) }
+    }
+
+    /// How many live replicas couldn't read a key digest.
+    fn outdated_seats(&self) -> usize {
         let peers = &self.core.peers;
-        let mut live = peers.others().into_iter().filter_map(|peer| peers.health(peer.id));
-        live.all(|health| health.level >= level::KEY_DIGESTS).then_some(()).ok_or(Refusal::Outdated)
+        let live = peers.others().into_iter().filter_map(|peer| peers.health(peer.id));
+        live.filter(|health| health.level < level::KEY_DIGESTS).count()
+    }
+
+    /// Fails if the log would stall without the replicas that couldn't read a key digest. A session that gets here has
+    /// had its page, so one that returns with an older release refuses none, and stays behind until it is upgraded.
+    fn check_outdated_are_spare(&self) -> Result<(), Refusal> {
+        let (outdated, core) = (self.outdated_seats(), &self.core);
+        let is_spare = outdated == 0 || core.peers.others().len() + 1 >= core.quorum() + outdated;
+        if is_spare { Ok(()) } else { Err(Refusal::Outdated) }
     }
 
     async fn append(&self, caller: Option<&Certificate>, entry: Entry) -> Result<Reply, No> {
@@ -383,7 +422,7 @@ impl Desk {
         if is_leased
             || matches!(entry, Entry::Attestation { signature, .. } if signature.key_digest.is_some())
         {
-            self.check_key_digests()?;
+            self.check_outdated_are_spare()?;
         }
         let commits = matches!(entry, Entry::Commitment { .. });
         let (_, verdict) = self.issuer.submit(Some(entry)).await?;

@@ -48,13 +48,13 @@ pub struct Description {
     pub epoch: u32,
     /// The highest epoch that the copy or its host knows the root to have signed.
     pub highest_epoch: u32,
-    /// The Raft term at its end. Within one history, a copy with a lower term may lack confirmed entries however long it is.
+    /// The Raft term at its end. It doesn't tell which of two copies holds more: [`compare`](crate::compare) does.
     pub term: u64,
     /// A hash of where its Raft log ends.
     pub copy: u64,
-    /// Log time at its end, in milliseconds since the Unix epoch.
+    /// Log time at its end, in milliseconds since the Unix epoch. If it was rolled back, the time of its latest proof.
     pub ends_ms: u64,
-    /// Whether it once went further, or can't tell: it has lost its newest batches, or the file that marks them.
+    /// Whether it once went further, or can't tell: it was rolled back, or has lost its newest batches or their mark.
     pub is_cut_short: bool,
     /// Its tree.
     pub checkpoint: Checkpoint,
@@ -70,7 +70,7 @@ impl Description {
 /// Checks every file of a data folder, and says how far it goes. The folder stays in its history.
 pub async fn describe(config: &ReplicaConfig) -> Result<Description, ReplicaError> {
     let (credentials, _) = config.identify()?;
-    let copy = Checked::open(config, credentials.certificate()).await;
+    let copy = Checked::open_own(config, credentials.certificate()).await;
     copy.map(|copy| copy.description).map_err(|error| folder::refusal(&config.data_dir, error))
 }
 
@@ -92,7 +92,7 @@ pub async fn adopt(config: &ReplicaConfig, epoch: &Epoch) -> Result<Description,
         )));
     }
     let refusal = |error| folder::refusal(&config.data_dir, error);
-    let copy = Checked::open(config, credentials.certificate()).await.map_err(refusal)?;
+    let copy = Checked::open_own(config, credentials.certificate()).await.map_err(refusal)?;
     let description = copy.description;
     copy.check_fits(epoch).map_err(ReplicaError::Epoch)?;
     copy.claim(config, seat, epoch).await.map_err(refusal)?;
@@ -100,9 +100,15 @@ pub async fn adopt(config: &ReplicaConfig, epoch: &Epoch) -> Result<Description,
 }
 
 /// An open copy whose files are whole.
-struct Checked {
-    folder: Folder,
-    description: Description,
+pub(super) struct Checked {
+    pub folder: Folder,
+    pub description: Description,
+    /// Whether it keeps a checkpoint that a quorum has signed, and lacks that checkpoint's entries.
+    pub is_rolled_back: bool,
+    /// The tree of its snapshot, all of which was committed.
+    pub saved: Checkpoint,
+    /// The number of the roster that signs at its end.
+    roster: u32,
     members: Members,
     /// The end of its snapshot.
     applied: Option<LogId>,
@@ -110,9 +116,27 @@ struct Checked {
 }
 
 impl Checked {
-    async fn open(config: &ReplicaConfig, replica: &Certificate) -> io::Result<Self> {
+    /// Opens the copy in the data folder, unless lenders may refuse whatever `replica` would sign after it.
+    async fn open_own(config: &ReplicaConfig, replica: &Certificate) -> io::Result<Self> {
+        let copy = Self::open(&config.data_dir, config, replica).await?;
+        let (own, number) = (replica.roster(), copy.roster);
+        let mut named = copy.folder.ledger.rosters()?;
+        named.extend(
+            copy.folder.epoch().filter(|_| copy.folder.lineage.has_begun()).map(|epoch| epoch.roster),
+        );
+        let has_rival = !named.contains(&own) && named.iter().any(|roster| roster.number == own.number);
+        if number > own.number || number == own.number && has_rival {
+            return Err(io::Error::other(format!(
+                "its log is in roster {number}, and this host's key is of an earlier one, or of another with that \
+                 number. If that roster's keys are lost, make the next with `blindnotary log seats COUNT --offline \
+                 --after {number}`"
+            )));
+        }
+        Ok(copy)
+    }
+
+    pub async fn open(path: &Path, config: &ReplicaConfig, replica: &Certificate) -> io::Result<Self> {
         let root = replica.cluster().root;
-        let path: &Path = &config.data_dir;
         let jobs = folder::lock(path)?;
         let label = Label::read(path, root)?.ok_or_else(|| io::Error::other("it holds no log"))?;
         files::sync_copy(path)?;
@@ -135,13 +159,18 @@ impl Checked {
             log_id: LogId::new(end.leader_id, end.index + 1),
             payload: EntryPayload::Membership(membership),
         });
-        if roster > replica.roster().number {
-            return Err(io::Error::other(format!(
-                "its log is in roster {roster}, and this host's key is of an earlier one"
-            )));
-        }
+        let saved = folder.ledger.head().checkpoint;
         folder.apply_rest().await?;
         let head = folder.ledger.head();
+        let lacked =
+            folder.lacked.as_ref().filter(|it| it.checkpoint.verify(&root, &it.cosignatures).is_ok());
+        let is_rolled_back =
+            lacked.map(|it| folder.ledger.begins_with(&it.checkpoint)).transpose()? == Some(false);
+        // Log time went on after the rollback, so it lies beyond the entries that are missing.
+        let ends_ms = match is_rolled_back {
+            true => folder.ledger.latest_attested()?.time_ms().min(head.time_ms),
+            false => head.time_ms,
+        };
 
         let end = closing.as_ref().map(|entry| entry.log_id).or(last);
         let end = end.map(|id| (id.leader_id.term, id.leader_id.node_id, id.index));
@@ -154,11 +183,12 @@ impl Checked {
             term: end.map_or(0, |(term, ..)| term),
             // It has 63 bits, to fit a TOML integer.
             copy: xxh3_64(&canonical::encode(&(end, &head))) >> 1,
-            ends_ms: head.time_ms,
-            is_cut_short: Mark::open(&path.join(MARK), false).map_or(true, |mark| mark.last() > last),
+            ends_ms,
+            is_cut_short: is_rolled_back
+                || Mark::open(&path.join(MARK), false).map_or(true, |mark| mark.last() > last),
             checkpoint: head.checkpoint,
         };
-        Ok(Self { folder, description, members, applied, closing })
+        Ok(Self { folder, description, is_rolled_back, saved, roster, members, applied, closing })
     }
 
     fn check_fits(&self, epoch: &Epoch) -> Result<(), String> {

@@ -3,9 +3,11 @@
 //! It has a ledger and no batches. New entries are staged as in a catch-up, and count only once the snapshot has been
 //! replaced, in one rename. So a crash leaves the last backup, and the next run keeps the segments that were sealed.
 
-use std::{io, path::Path, sync::Arc};
+use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 
 use blindnotary_trust::{Checkpoint, RootKey};
+use futures::{StreamExt, stream::FuturesUnordered};
+use openraft::LogIdOptionExt;
 
 use super::{
     files::damage,
@@ -25,6 +27,10 @@ use crate::{
 
 /// The seat in a backup's label. No replica has it, so none starts on a backup without a restore.
 pub(super) const NO_SEAT: u8 = u8::MAX;
+
+/// How far apart two sound replicas that are asked in turn may be.
+const MAX_GAP_MS: u64 = 60_000;
+const MAX_GAP_BATCHES: u64 = 1 << 24;
 
 /// What a backup holds after a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,10 +78,47 @@ pub enum BackupError {
 
 /// Makes `path` a backup of the log, or adds to the one there what `replica` has logged since.
 ///
-/// A quorum's signatures vouch for the entries. Log time, and Raft's position and members, are that replica's word.
-pub async fn back_up(path: &Path, root: RootKey, replica: &Reader) -> Result<Backup, BackupError> {
-    let point = replica.restore_point().await?;
-    extend_to(point, path, root, replica).await
+/// A quorum's signatures vouch for the entries. Log time, and Raft's position and members, aren't signed, so `replica` and
+/// enough of the `others` to make a quorum must agree on them. With no others they are that replica's word.
+pub async fn back_up(
+    path: &Path,
+    root: RootKey,
+    replica: &Reader,
+    others: &[Reader],
+) -> Result<Backup, BackupError> {
+    // The members may change between two questions.
+    for _ in 0..3 {
+        let point = replica.restore_point().await?;
+        check_signatures(&point, &root)?;
+        if others.is_empty() || is_borne_out(&point, replica, others).await? {
+            return extend_to(point, path, root, replica).await;
+        }
+    }
+    let why = format!("too few replicas agree with {} on log time and the log's members", replica.address());
+    Err(LogError::Unavailable(why).into())
+}
+
+/// Whether a quorum of seats, that of `replica` among them, is about where `point` says that the log is.
+async fn is_borne_out(point: &RestorePoint, replica: &Reader, others: &[Reader]) -> Result<bool, LogError> {
+    let own = &point.saved;
+    let ask = async |other: &Reader| {
+        let theirs = other.restore_point().await.ok()?.saved;
+        let term = other.status().await.ok()?.term;
+        let witness = other.certificate().await.ok()?;
+        let agrees = own.members == theirs.members
+            && own.head.time_ms.abs_diff(theirs.head.time_ms) <= MAX_GAP_MS
+            && own.applied.next_index().abs_diff(theirs.applied.next_index()) <= MAX_GAP_BATCHES
+            && own.applied.is_none_or(|batch| batch.leader_id.term <= term)
+            && !bars(&own.head.revocations, witness.key(), own.head.checkpoint.size);
+        witness.seat().filter(|_| agrees)
+    };
+    let mut seats = BTreeSet::from_iter(replica.certificate().await?.seat());
+    let mut answers: FuturesUnordered<_> = others.iter().map(ask).collect();
+    while seats.len() < point.signed.cosignatures.len() {
+        let Some(seat) = answers.next().await else { return Ok(false) };
+        seats.extend(seat);
+    }
+    Ok(true)
 }
 
 async fn extend_to(
@@ -177,27 +220,73 @@ mod tests {
     use super::*;
     use crate::{LogClient, Replica, ReplicaConfig};
 
-    #[tokio::test]
-    async fn nothing_is_saved_that_the_signatures_do_not_bear_out() {
-        let dir = tempfile::tempdir().unwrap();
-        let root = Root::new(SecretKey::generate(), "test", 1).unwrap();
-        let own = Credentials::from(root.enroll("replica", Role::Replica, Some(0)).unwrap());
-        own.save(dir.path()).unwrap();
+    /// A running log of this many seats, which holds one revocation.
+    async fn start(dir: &Path, seats: u8) -> (Root, Vec<Credentials>, Vec<Reader>) {
+        let root = Root::new(SecretKey::generate(), "test", seats).unwrap();
         // A socket that is bound and doesn't listen keeps the port for the replica.
-        let hold = tokio::net::TcpSocket::new_v4().unwrap();
-        hold.set_reuseaddr(true).unwrap();
-        hold.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let listen = hold.local_addr().unwrap();
-        let config =
-            ReplicaConfig::new(dir.path().into(), dir.path().join("data"), listen, vec![listen.to_string()]);
-        crate::create(&config).unwrap();
-        tokio::spawn(Replica::open(&config, Default::default()).await.unwrap().run(std::future::pending()));
+        let holds = Vec::from_iter((0..seats).map(|_| tokio::net::TcpSocket::new_v4().unwrap()));
+        for hold in &holds {
+            hold.set_reuseaddr(true).unwrap();
+            hold.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        }
+        let addresses = Vec::from_iter(holds.iter().map(|hold| hold.local_addr().unwrap().to_string()));
+        let mut keys = Vec::new();
+        for (seat, hold) in (0..).zip(&holds) {
+            let own = Credentials::from(root.enroll("replica", Role::Replica, Some(seat)).unwrap());
+            let host = dir.join(seat.to_string());
+            own.save(&host).unwrap();
+            let config = ReplicaConfig::new(
+                host.clone(),
+                host.join("data"),
+                hold.local_addr().unwrap(),
+                addresses.clone(),
+            );
+            crate::create(&config).unwrap();
+            tokio::spawn(
+                Replica::open(&config, Default::default()).await.unwrap().run(std::future::pending()),
+            );
+            keys.push(own);
+        }
         let other = root.enroll("other", Role::Operator, None).unwrap();
         let entry = Entry::Revocation(root.revoke(other.certificate(), Scope::Retired).into());
         let deadline = Instant::now() + Duration::from_secs(90);
-        LogClient::connect(&config.replicas, &own).append(&entry, deadline).await.unwrap();
+        LogClient::connect(&addresses, &keys[0]).append(&entry, deadline).await.unwrap();
+        let readers = addresses.iter().map(|address| Reader::new(address, root.key())).collect();
+        (root, keys, readers)
+    }
 
-        let (path, reader) = (dir.path().join("backup"), Reader::new(&config.replicas[0], root.key()));
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_quorum_must_agree_on_what_no_signature_covers() {
+        let dir = tempfile::tempdir().unwrap();
+        let (_, _, readers) = start(dir.path(), 3).await;
+        let agree =
+            async |point: &RestorePoint| is_borne_out(point, &readers[0], &readers[1..]).await == Ok(true);
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let honest = loop {
+            match readers[0].restore_point().await {
+                Ok(point) if agree(&point).await => break point,
+                _ => assert!(Instant::now() < deadline, "no quorum agrees with a sound replica"),
+            }
+        };
+        let lies: [fn(&mut RestorePoint); 5] = [
+            |it| it.saved.head.time_ms += 86_400_000,
+            |it| it.saved.head.time_ms = 0,
+            |it| it.saved.members = Default::default(),
+            |it| it.saved.applied.as_mut().unwrap().leader_id.term = u64::MAX,
+            |it| it.saved.applied.as_mut().unwrap().index = u64::MAX / 2,
+        ];
+        for (number, lie) in lies.into_iter().enumerate() {
+            let mut point = honest.clone();
+            lie(&mut point);
+            assert!(!agree(&point).await, "lie {number} passed");
+        }
+    }
+
+    #[tokio::test]
+    async fn nothing_is_saved_that_the_signatures_do_not_bear_out() {
+        let dir = tempfile::tempdir().unwrap();
+        let (root, mut keys, mut readers) = start(dir.path(), 1).await;
+        let (path, own, reader) = (dir.path().join("backup"), keys.remove(0), readers.remove(0));
         let honest = reader.restore_point().await.unwrap();
         type Lie<'a> = &'a dyn Fn(&mut RestorePoint);
         let lies: [(&str, Lie<'_>); 6] = [

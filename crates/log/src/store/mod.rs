@@ -7,6 +7,7 @@ mod active_keys;
 pub(crate) mod adopt;
 pub(crate) mod archive;
 pub(crate) mod backup;
+pub(crate) mod compare;
 pub(crate) mod files;
 #[cfg(feature = "testing")]
 pub(crate) mod fill;

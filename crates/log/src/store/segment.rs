@@ -60,7 +60,11 @@ pub(super) const NAME: usize = 9;
 pub(super) const TIME_RESET: u8 = 3;
 /// The kind of the term that has a loss's index and its end. Its value is the loss's start.
 pub(super) const LOSS_TIMES: u8 = 7;
-const RESEAT: u8 = 8;
+/// The kind of the term of a change of seats.
+pub(super) const RESEAT: u8 = 8;
+/// The kinds of the terms that have the id of a signing key.
+pub(super) const REGISTRATION: u8 = 0;
+pub(super) const RETIREMENT: u8 = 1;
 
 fn numbers_term(kind: u8, numbers: [u64; 2]) -> KeyTerm {
     key_term(kind, numbers.map(u64::to_be_bytes).as_flattened())
@@ -76,8 +80,8 @@ impl From<Subject> for Term {
         match subject {
             Subject::Commitment(session) => Self::Session(session_term(session, false)),
             Subject::Attestation(session) => Self::Session(session_term(session, true)),
-            Subject::Registration(key) => Self::Key(key_term(0, &key.to_bytes())),
-            Subject::Retirement(key) => Self::Key(key_term(1, &key.to_bytes())),
+            Subject::Registration(key) => Self::Key(key_term(REGISTRATION, &key.to_bytes())),
+            Subject::Retirement(key) => Self::Key(key_term(RETIREMENT, &key.to_bytes())),
             Subject::Revocation(node, scope) => {
                 Self::Key(key_term(2, &record_hash(&canonical::encode(&(node, scope))).0))
             }

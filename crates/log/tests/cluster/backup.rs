@@ -14,7 +14,7 @@ use crate::{
 
 /// Brings the folder up to date from which [`restore`] takes seat 0's copy.
 async fn take(cluster: &Cluster, seat: usize) -> Result<Backup, BackupError> {
-    back_up(&cluster.path("backup-0"), cluster.root.key(), &cluster.reader(seat)).await
+    back_up(&cluster.path("backup-0"), cluster.root.key(), &cluster.reader(seat), &[]).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -92,7 +92,7 @@ async fn a_backup_outlasts_a_rollback_and_is_never_mixed_up_with_a_replicas_fold
     cluster.boot(0);
     cluster.notary().await.issue(1).await;
     take(&cluster, 0).await.unwrap();
-    let refusal = back_up(&early, cluster.root.key(), &cluster.reader(0)).await.unwrap_err();
+    let refusal = back_up(&early, cluster.root.key(), &cluster.reader(0), &[]).await.unwrap_err();
     assert!(refusal.to_string().contains("a replica's data folder"), "{refusal}");
 
     let snapshot = cluster.path("backup-0/entries/snapshot");

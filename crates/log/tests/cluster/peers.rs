@@ -117,6 +117,26 @@ async fn a_peers_word_that_a_replica_is_revoked_ends_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_returns_with_an_older_release_fails_no_session() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    cluster.crash(2);
+    // The greeting of a replica that recovers, with level 4.
+    let none = 0u8;
+    let health = (4u8, "0.4.0", none, none, 0u64, true, none);
+    let now_ms = blindnotary_log::WallClock::default().now_ms();
+    let _stand_in = stand_in(&cluster, 2, (9u8, 2u8, (2u64, 0u64, now_ms, [none; 3], none, true, health)));
+    until("it is heard", async || {
+        let outcome = notary.log.check_key_digests(deadline()).await;
+        (outcome == Err(blindnotary_log::Refusal::Outdated.into())).then_some(())
+    })
+    .await;
+    let session = notary.session(0);
+    notary.log.commit(session, [1; 32], deadline()).await.unwrap();
+    notary.log.append(&notary.key.attest_with(session, [1; 32], Some([2; 32])), deadline()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_from_before_the_last_release_is_not_read() {
     let cluster = Cluster::enroll(1).await;
     // A leader's status, with level 3.
@@ -142,6 +162,28 @@ async fn a_seat_that_has_just_stopped_makes_no_other_safe_to_stop() {
         let status = notary.log.census(deadline()).await.unwrap();
         assert!(!status.can_spare(second as u8));
         status.can_spare(first as u8).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_is_not_safe_to_stop_while_its_followers_cannot_reach_each_other() {
+    let cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let [leader, first, second] = cluster.seats().await[..] else { unreachable!() };
+    cluster.cut(first, second);
+    cluster.cut(second, first);
+    let status = notary.log.census(deadline()).await.unwrap();
+    assert!(!status.can_spare(leader as u8) && status.margin() <= 0);
+    assert_eq!(cluster.get(leader, "/safe-to-stop").0, 503);
+    until("a follower may stop", async || {
+        let status = notary.log.census(deadline()).await.ok()?;
+        (status.can_spare(first as u8) || status.can_spare(second as u8)).then_some(())
+    })
+    .await;
+    cluster.heal();
+    until("it may stop", async || {
+        notary.log.census(deadline()).await.ok()?.can_spare(leader as u8).then_some(())
     })
     .await;
 }

@@ -82,8 +82,14 @@ impl Overview {
                 "" => format!(
                     "Seat {number} has no replica yet. Start one, with an empty data folder if need be."
                 ),
+                address if seat.lacks_key() => {
+                    format!("The replica in seat {number}, at {address}, has no key that signs.")
+                }
                 address => format!("The replica in seat {number}, at {address}, is {}.", seat_state(seat)),
             });
+        }
+        for (from, to) in self.log.cut_links() {
+            problems.push(format!("The replica in seat {from} can't reach the one in seat {to}."));
         }
         for (what, nodes) in [
             ("Dead notaries", &self.dead),

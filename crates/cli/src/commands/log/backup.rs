@@ -1,8 +1,8 @@
 //! `blindnotary log backup`
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
-use blindnotary_log::{Backup, BackupError, LogError};
+use blindnotary_log::{Backup, BackupError, EpochMemory, Located, LogError, Reader, Survey};
 use serde_json::json;
 
 use crate::{
@@ -12,6 +12,9 @@ use crate::{
     utc,
 };
 
+/// How long each replica has to say why the log is stopped.
+const PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A new folder, or an earlier backup to bring up to date
@@ -20,16 +23,30 @@ pub struct Args {
     /// The fleet's client.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// The replica to read [default: one that a quorum shows to be up to date]
+    /// The only replica to ask [default: one that a quorum shows to be up to date, and agrees with]
     #[arg(long, value_name = "HOST:PORT")]
     replica: Option<String>,
 }
 
 pub async fn run(args: Args, output: &Output) -> Result<(), Failure> {
-    let (epochs, _) = super::locate(&args.config, args.replica.iter().cloned().collect())?;
+    let (epochs, Located { mut seats, revoked }) =
+        super::locate_now(&args.config, Vec::from_iter(args.replica.clone())).await?;
+    seats.retain(|address| !revoked.contains(address));
+    match back_up(args, &epochs, &seats, output).await {
+        Err(failure) if failure.kind == "log_unavailable" => {
+            let advice = Survey::take(&seats, &epochs, PATIENCE).await.waiting_advice();
+            Err(advice.map_or(failure, Failure::log_unavailable))
+        }
+        outcome => outcome,
+    }
+}
+
+async fn back_up(args: Args, epochs: &EpochMemory, seats: &[String], output: &Output) -> Result<(), Failure> {
     let (reader, _) = super::open_reader(&args.config, args.replica, output).await?;
+    let others = seats.iter().filter(|address| *address != reader.address());
+    let others = Vec::from_iter(others.map(|address| Reader::new(address, epochs)));
     let folder = args.folder.display().to_string();
-    let backup = blindnotary_log::back_up(&args.folder, epochs.root(), &reader).await;
+    let backup = blindnotary_log::back_up(&args.folder, epochs.root(), &reader, &others).await;
     let Backup { checkpoint, ends_ms, epoch, copied } = backup.map_err(|error| match error {
         BackupError::Log(error) => log_failure(error),
         BackupError::Unsigned(_) => {

@@ -15,7 +15,7 @@ use std::{
 };
 
 use blindnotary_client::Config;
-use blindnotary_log::{AuditError, EpochMemory, Located, LogClient, LogError, Reader};
+use blindnotary_log::{AuditError, EpochMemory, Located, LogClient, LogError, Reader, Signed};
 use blindnotary_trust::{Entry, RootKey, SessionId, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -280,7 +280,7 @@ fn describe(index: u64, entry: &Entry) -> Value {
 async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Result<(), Failure> {
     let ask = async |address: &String| {
         let reader = Reader::new(address, epochs);
-        Ok((reader.certificate().await?, reader.status().await?, reader))
+        Ok((reader.signer().await?, reader.status().await?, reader))
     };
     let answers = try_join_all(replicas.iter().map(ask)).await.map_err(|error: LogError| {
         Failure::log_unavailable(format_args!("{error}; to leave it out, name the others with --replica"))
@@ -293,16 +293,28 @@ async fn keys(epochs: &EpochMemory, replicas: &[String], output: &Output) -> Res
     // A replica that has missed a loss will sign for the new tree once it has caught up.
     let furthest = answers.iter().max_by_key(|(_, status, _)| (status.term, status.size));
     let (.., reader) = furthest.ok_or_else(|| Failure::usage("no replica is named"))?;
-    let tree = reader.origin().await.map_err(Failure::log_unavailable)?;
+    let Signed { checkpoint, cosignatures } = reader.signed().await.map_err(Failure::log_unavailable)?;
+    checkpoint.verify(&epochs.root(), &cosignatures).map_err(invalid)?;
+    let (tree, roster, cluster) =
+        (cosignatures.origin, cosignatures.roster(), cosignatures[0].replica.cluster());
     let mut lines = Vec::new();
     let mut keys = Vec::new();
-    for (address, (replica, ..)) in replicas.iter().zip(&answers) {
+    for (address, (signer, status, _)) in replicas.iter().zip(&answers) {
+        // A change of seats is adding it, or has taken it away.
+        if status.seat >= cluster.replicas {
+            continue;
+        }
+        let replica = signer.as_ref().filter(|signer| signer.roster() == roster).ok_or_else(|| {
+            Failure::log_unavailable(format_args!(
+                "{address} has no key that signs for {roster}. Complete any change of seats, or name the others with \
+                 --replica"
+            ))
+        })?;
         trust.check_standing(replica).map_err(invalid)?;
         let key = replica.note_verifier_key(tree);
         keys.push(json!({ "addr": address, "name": replica.name(), "seat": replica.seat(), "key": key }));
         lines.push(key);
     }
-    let cluster = answers[0].0.cluster();
     let (origin, prefix) = (tree.line(cluster), tree.prefix());
     let quorum = cluster.quorum();
     if !output.is_json() {

@@ -18,22 +18,26 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub async fn safe_to_stop(log: &LogClient, seat: u8, output: &Output) -> Result<(), Failure> {
-    let status = log.census(Instant::now() + PATIENCE).await.map_err(Failure::log_unavailable)?;
+    let mut status = log.census(Instant::now() + PATIENCE).await.map_err(Failure::log_unavailable)?;
     if usize::from(seat) >= status.members.len() {
         return Err(Failure::usage(format!("the log's seats are 0 to {}", status.members.len() - 1)));
     }
     if !status.can_spare(seat) {
         let weak = status.members.iter().enumerate().filter(|(_, seat)| !seat.serves());
         let weak = weak.map(|(number, seat)| match seat.state {
+            _ if seat.lacks_key() => format!("; seat {number} has no key that signs"),
             Some(state) => format!("; seat {number} is {}", format!("{state:?}").to_lowercase()),
             None => format!("; seat {number} is silent"),
         });
-        let why = format!("without seat {seat} the log would stall{}", weak.collect::<String>());
+        let cuts =
+            status.cut_links().into_iter().map(|(from, to)| format!("; seat {from} can't reach seat {to}"));
+        let why = format!("without seat {seat} the log would stall{}", weak.chain(cuts).collect::<String>());
         return Err(Failure::new("not_safe", Party::Log, why)
             .with("safe", false)
             .retry_after(Duration::from_secs(1)));
     }
-    let margin = status.margin() - i32::from(status.members[usize::from(seat)].serves());
+    status.members[usize::from(seat)].alive = false;
+    let margin = status.margin();
     let text = format!("Seat {seat} is safe to stop. The log could then lose {margin} more.");
     output.result(&json!({ "safe": true, "seat": seat, "margin": margin }), text)
 }

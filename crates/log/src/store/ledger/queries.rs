@@ -1,16 +1,19 @@
-//! What the ledger can tell about one notary, or about all. No answer takes longer as the log grows old.
+//! What the ledger can tell about one notary, or about all. Only the list of unretired keys takes longer as the log grows old.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
 };
 
-use blindnotary_trust::{Certificate, Entry, KeyId, NodeId, PublicKey, SessionId};
+use blindnotary_trust::{Certificate, Checkpoint, Entry, KeyId, NodeId, PublicKey, Roster, SessionId};
 
 use super::Ledger;
 use crate::{
     judge::History,
-    store::segment::{NAME, SessionTerm, count_term, name_term, notary_in, session_of, session_term},
+    store::segment::{
+        KeyTerm, NAME, REGISTRATION, RESEAT, RETIREMENT, SessionTerm, count_term, name_term, notary_in,
+        session_of, session_term,
+    },
 };
 
 /// How many attestations one call gives at most.
@@ -184,15 +187,50 @@ impl Ledger {
 
     /// The notaries that have registered a key under `name`.
     fn named(&self, name: &str) -> io::Result<BTreeSet<NodeId>> {
-        let [lowest, highest] = [0, u8::MAX].map(|byte| name_term(name, NodeId::from_bytes([byte; 8])));
-        let (archived, mut terms) = {
+        let rows = self.key_rows(&name_term(name, NodeId::from_bytes([0; 8]))[..NAME])?;
+        Ok(rows
+            .iter()
+            .map(|(term, _)| NodeId::from_bytes(std::array::from_fn(|at| term[NAME + at])))
+            .collect())
+    }
+
+    /// The signing keys that the first `size` entries register, that aren't retired, and whose id begins with `first`.
+    pub fn unretired_keys(&self, size: u64, first: u8) -> io::Result<Vec<KeyId>> {
+        let id = |(term, _): &(KeyTerm, u64)| KeyId::from_bytes(std::array::from_fn(|at| term[1 + at]));
+        let retired: BTreeSet<KeyId> = self.key_rows(&[RETIREMENT, first])?.iter().map(id).collect();
+        let registered = self.key_rows(&[REGISTRATION, first])?;
+        let earlier = registered.iter().filter(|(_, index)| *index < size).map(id);
+        Ok(earlier.filter(|key| !retired.contains(key)).collect())
+    }
+
+    /// The roster of each change of seats that is logged.
+    pub fn rosters(&self) -> io::Result<Vec<Roster>> {
+        let mut rosters = Vec::new();
+        for (_, index) in self.key_rows(&[RESEAT])? {
+            if let Entry::Reseat(reseat) = self.leaves(index..index + 1)?.entry(0)? {
+                rosters.push(reseat.roster);
+            }
+        }
+        Ok(rosters)
+    }
+
+    /// Whether its first entries are those of `tree`.
+    pub fn begins_with(&self, tree: &Checkpoint) -> io::Result<bool> {
+        Ok(tree.size <= self.size() && self.root_at(tree.size)? == tree.root)
+    }
+
+    /// The rows of the index of keys whose terms begin with `prefix`.
+    fn key_rows(&self, prefix: &[u8]) -> io::Result<Vec<(KeyTerm, u64)>> {
+        let [lowest, highest]: [KeyTerm; 2] =
+            [0, u8::MAX].map(|rest| std::array::from_fn(|at| prefix.get(at).copied().unwrap_or(rest)));
+        let (archived, mut rows) = {
             let tip = self.tip.read();
             let rows = tip.segments().flat_map(|segment| segment.keys.range(lowest..=highest));
-            (tip.archived(), rows.map(|(term, _)| *term).collect::<Vec<_>>())
+            (tip.archived(), rows.map(|(term, value)| (*term, *value)).collect::<Vec<_>>())
         };
-        for row in self.archive.key_values(archived, &lowest[..NAME]) {
-            terms.push(row?.0);
+        for row in self.archive.key_values(archived, prefix) {
+            rows.push(row?);
         }
-        Ok(terms.iter().map(|term| NodeId::from_bytes(std::array::from_fn(|at| term[NAME + at]))).collect())
+        Ok(rows)
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     commands::revoke::{deadline, invalid, publish},
     deploy::{
         self,
-        authority::{Authority, Location, read_published, read_trust, write_published},
+        authority::{Authority, Location, read_trust, write_trust},
     },
     failure::{Failure, Party},
     files,
@@ -57,7 +57,6 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     let status = log.status(deadline()).await.map_err(log_failure)?;
     let mut trust = read_trust(fleet)?;
     trust.add_revocations(status.revocations.clone()).map_err(invalid)?;
-    read_published(fleet).inspect(|published| trust.regain_dates(published));
 
     // A revocation in any source holds for all of them, so each is opened before any entry is logged.
     let mut sources = Vec::new();
@@ -99,7 +98,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     let published = if trust.revocations().is_empty() {
         Ok(())
     } else {
-        write_published(fleet, &trust)?;
+        write_trust(fleet, &trust)?;
         publish(fleet).await
     };
     failures.extend(published.err());

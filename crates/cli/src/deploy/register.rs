@@ -1,0 +1,73 @@
+//! Copies of what the root has signed, outside the operator's folder, which may be put back from a backup.
+//!
+//! They lie beside the root key and in the user's state folder. All are public.
+//!
+//! ```text
+//! signed/ROOT_KEY/NAME+ID.cert   each certificate that `enroll` issued
+//! signed/ROOT_KEY/trust.json     the file that was last published
+//! ```
+
+use std::{fs, path::PathBuf};
+
+use blindnotary_net::{Credentials, FileError, FleetDir, disk};
+use blindnotary_trust::{Certificate, Trust};
+
+use super::authority::{Location, TRUST_FILE, merge_copy, recover_record};
+use crate::memory;
+
+/// The places of one fleet's copies. One that can't be written, such as a read-only medium, fails no command.
+pub struct Register {
+    places: Vec<PathBuf>,
+}
+
+impl Register {
+    /// The user's own place.
+    pub fn of_user(fleet: &FleetDir) -> Self {
+        Self::within(memory::user_state(), fleet)
+    }
+
+    /// The user's place, and that beside the root key if the key is at hand and outside the operator's folder.
+    pub fn open(location: &Location, fleet: &FleetDir) -> Self {
+        let key = location.root_key.as_ref().filter(|key| key.is_file());
+        let vault = key.map(|key| disk::parent(key).to_owned());
+        Self::within(vault.into_iter().chain(memory::user_state()), fleet)
+    }
+
+    fn within(folders: impl IntoIterator<Item = PathBuf>, fleet: &FleetDir) -> Self {
+        Self { places: folders.into_iter().map(|it| it.join(format!("signed/{}", fleet.root))).collect() }
+    }
+
+    pub fn keep_certificate(&self, member: &Certificate) {
+        for place in &self.places {
+            let path = place.join(format!("{}+{}.cert", member.name(), member.node_id()));
+            Credentials::write_certificate(&path, member).ok();
+        }
+    }
+
+    /// Gives the operator's folder each certificate called `name` that it lacks.
+    pub fn regain(&self, fleet: &FleetDir, name: &str) -> Result<(), FileError> {
+        let prefix = format!("{name}+");
+        let files = self.places.iter().flat_map(fs::read_dir).flatten().flatten();
+        files
+            .filter(|file| file.file_name().to_string_lossy().starts_with(&prefix))
+            .flat_map(|file| Credentials::read_certificate(&file.path()))
+            .filter(|member| member.verify_issuer(&fleet.root).is_ok())
+            .try_for_each(|member| recover_record(fleet, &member))
+    }
+
+    /// Adds a file that lenders are to be given.
+    pub fn keep_trust(&self, trust: &Trust) {
+        for path in self.places.iter().map(|place| place.join(TRUST_FILE)) {
+            let mut merged = trust.clone();
+            merge_copy(&mut merged, &path);
+            disk::write_text(&path, &merged.to_json()).ok();
+        }
+    }
+
+    /// Adds all that was ever published to `trust`.
+    pub fn merge_into(&self, trust: &mut Trust) {
+        for place in &self.places {
+            merge_copy(trust, &place.join(TRUST_FILE));
+        }
+    }
+}
