@@ -153,12 +153,12 @@ async fn a_folder_brings_back_its_sessions_and_its_revocations() {
     restore(&mut stage, "backup-0").await;
     stage.write("trust.json", &first_day);
 
-    recover(&stage, "lost-0 certificates").refused(1, "certificates: it holds no log");
     let running = stage.cluster.node(REPLICAS[0]).data_dir.clone();
     recover(&stage, running.to_str().unwrap()).refused(1, "another process");
     recover(&stage, "client.toml").refused(1, "client.toml");
     assert_eq!(counts(&recover(&stage, "backup-1").ok()), [0, 0]);
-    assert_eq!(counts(&recover(&stage, "lost-0").ok()), [2, 2]);
+    let report = recover(&stage, "certificates lost-0").json(1);
+    assert!(counts(&report) == [2, 2] && report.to_string().contains("certificates: it holds no log"));
     assert_eq!(counts(&recover(&stage, "lost-1 one.proof").ok()), [0, 0]);
     ["one", "two"].iter().for_each(|name| _ = log(&stage, &format!("check {name}.proof")).ok());
     assert!(fs::read_to_string(stage.cluster.path("trust.json")).unwrap().contains(NOTARY));

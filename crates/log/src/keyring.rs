@@ -39,7 +39,12 @@ impl Keyring {
     /// Reads every key in `folder`. All must be for one seat of one fleet.
     pub fn load(folder: &Path) -> Result<Self, FileError> {
         let mut keys = Vec::new();
-        for file in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let files = match fs::read_dir(folder).and_then(Iterator::collect) {
+            // The missing key's own error says what to do.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+            files => files.map_err(FileError::at(folder))?,
+        };
+        for file in files {
             if file
                 .file_name()
                 .to_str()
@@ -106,4 +111,15 @@ impl Keyring {
         }
         Ok(())
     }
+}
+
+/// A file in the folder's place fails for every user, as a lack of permission wouldn't for root.
+#[test]
+fn a_folder_of_keys_that_cannot_be_listed_is_an_error() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let error = Keyring::load(file.path()).err().unwrap().to_string();
+    assert!(
+        !error.contains(Credentials::KEY_FILE) && error.contains(&*file.path().to_string_lossy()),
+        "{error}"
+    );
 }

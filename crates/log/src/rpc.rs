@@ -166,6 +166,8 @@ pub(crate) struct Remote {
     /// who each began anew, with little of their patience left, would never get through a handshake.
     dialling: tokio::sync::Mutex<Option<Attempt>>,
     connection: Mutex<Option<Arc<Connection>>>,
+    /// How many connections it has opened.
+    opened: AtomicU64,
     /// Where the latest connection went, and who answered there.
     reached: Mutex<Option<(String, Certificate)>>,
     /// The greeting on the connection that the latest reply came by.
@@ -215,6 +217,7 @@ impl Remote {
             greeting: Mutex::default(),
             dialling,
             connection,
+            opened: AtomicU64::new(0),
             reached,
             round_trip,
             refused,
@@ -285,6 +288,11 @@ impl Remote {
         let connection = self.connect().await?;
         let frame = encode(connection.next.fetch_add(1, Relaxed), request);
         connection.requests.send(frame).await.map_err(|_| closed())
+    }
+
+    /// Connects if need be, and gives a number that no other connection of this remote has.
+    pub async fn connection_number(&self) -> io::Result<u64> {
+        self.connect().await.map(|_| self.opened.load(Relaxed))
     }
 
     /// What the replica that gave the latest reply had said first.
@@ -378,6 +386,7 @@ impl Remote {
             self.refused.store(refused, Relaxed);
             let connection = Arc::new(outcome?);
             self.turn.store(turn, Relaxed);
+            self.opened.fetch_add(1, Relaxed);
             *self.reached.lock() = self.address(turn).zip(Some(connection.certificate.clone()));
             Ok(self.connection.lock().insert(connection).clone())
         };

@@ -80,7 +80,7 @@ pub use selector::Selector;
 pub use shaped::{DocumentReport, IgnoredName, Pages, Trial};
 pub use shell::shell_word;
 pub use verified::Verified;
-pub use verify::{attestations, named_server, verify};
+pub use verify::{FleetAttestations, attestations, fleet_attestations, named_server, verify};
 pub use view::{
     AlsoShown, CertificateReport, Finding, FindingKind, HeaderReport, Piece, Report, RequestReport,
     ResponseReport, SessionReport, Summary, TemplateReport, TlsReport, TrustReport, View, escape,

@@ -7,6 +7,7 @@ use blindnotary_trust::{Attestation, Trust};
 use crate::{
     Contents, Form, Policy, Verified, View,
     error::{Kind, Result},
+    evidence::Transcript,
     format::{Parsed, is_shaped, stored_template},
     legacy::open::open_selected,
     policy::check_link_across_relations,
@@ -95,11 +96,43 @@ pub fn named_server(proof: &[u8], trust: &[Trust]) -> Result<String> {
 
 /// The attestation of each of a proof's sessions, checked against `trust`. Nothing else in the proof is checked.
 pub fn attestations(proof: &[u8], trust: &[Trust]) -> Result<Vec<Attestation>> {
+    checked_attestations(proof, trust, |_| true).map(|all| all.own)
+}
+
+/// A proof's attestations, as one fleet sees them.
+#[derive(Debug)]
+pub struct FleetAttestations {
+    /// That fleet's, which have been checked. There is at least one.
+    pub own: Vec<Attestation>,
+    /// Those of other fleets, which haven't.
+    pub unchecked: Vec<Attestation>,
+}
+
+/// Like [`attestations`], for a fleet's own tools: a proof may have sessions of other fleets too.
+pub fn fleet_attestations(proof: &[u8], fleet: &Trust) -> Result<FleetAttestations> {
+    let is_own = |attestation: &Attestation| attestation.key.node().cluster().root == fleet.root();
+    checked_attestations(proof, std::slice::from_ref(fleet), is_own)
+}
+
+fn checked_attestations(
+    proof: &[u8],
+    trust: &[Trust],
+    is_own: impl Fn(&Attestation) -> bool,
+) -> Result<FleetAttestations> {
+    let check = |mut transcripts: Vec<&Transcript>, all: Vec<Attestation>| {
+        // With none of its own, all are checked, and that says what is wrong.
+        let has_own = all.iter().any(&is_own);
+        let counts = |attestation: &Attestation| !has_own || is_own(attestation);
+        let is_complete = transcripts.len() == all.len();
+        let mut sessions = all.iter();
+        transcripts.retain(|_| is_complete && sessions.next().is_some_and(counts));
+        let (own, unchecked): (Vec<_>, Vec<_>) = all.into_iter().partition(counts);
+        check_attestations(&transcripts, &own, trust).map(|_| FleetAttestations { own, unchecked })
+    };
     if is_shaped(proof) {
         let Parsed { claim, attestations, .. } = Parsed::shaped(proof)?;
-        return check_attestations(&claim.transcripts(), &attestations, trust).map(|_| attestations);
+        return check(claim.transcripts(), attestations);
     }
     let Parsed { claim, attestations, .. } = Parsed::new(proof)?;
-    check_attestations(&claim.transcripts(), &attestations, trust)?;
-    Ok(attestations)
+    check(claim.transcripts(), attestations)
 }

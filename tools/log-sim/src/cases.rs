@@ -72,6 +72,10 @@ pub enum Case {
     Reseats,
     /// Any disks are rolled back in an outage, during a change of seats or after it.
     ReseatRollbacks,
+    /// The log is restored into more seats before the added ones have joined.
+    RestoredGrowth,
+    /// A seat is in the middle of a catch-up when all lose power, and the other disks are rolled back.
+    CutCatchUp,
 }
 
 use Case::*;
@@ -95,7 +99,7 @@ impl Case {
         };
         lay_out(distance_percent, pick(&[0, 3, 20]));
         let mut fleet = Fleet::found(&folder, sites, pick(&[0, 2, 10]));
-        if matches!(self, Reseats | ReseatRollbacks) {
+        if matches!(self, Reseats | ReseatRollbacks | RestoredGrowth) {
             fleet.add_spare_machines();
         }
         let work = Work { gap_ms: 150, varied: false };
@@ -113,6 +117,8 @@ impl Case {
             Forward => rollbacks::go_forward(&mut run).await,
             Reseats => reseats::under_load(&mut run).await,
             ReseatRollbacks => reseats::roll_back(&mut run).await,
+            RestoredGrowth => reseats::restore_in_growth(&mut run).await,
+            CutCatchUp => rollbacks::cut_catch_up(&mut run).await,
             Damage => damage::play(&mut run).await,
             Clones => clones::play(&mut run).await,
             SlowDisks => slow_disks(&mut run).await,

@@ -14,11 +14,11 @@ use crate::{
 
 /// Copies by `write`, which the disk sees.
 fn copy(from: &Path, to: &Path) {
-    fs::create_dir(to).unwrap();
+    fs::create_dir_all(to).unwrap();
     for part in testbed::list_folder(from).unwrap() {
         match fs::read(from.join(&part)) {
             Ok(bytes) => fs::write(to.join(part), bytes).unwrap(),
-            Err(_) => fs::create_dir(to.join(part)).unwrap(),
+            Err(_) => fs::create_dir_all(to.join(part)).unwrap(),
         }
     }
 }
@@ -28,7 +28,7 @@ fn survives(take_into_use: impl AsyncFn(&ReplicaConfig, &Root)) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let root = Root::new(SecretKey::generate(), "test", 3).unwrap();
     let addresses = [0, 1, 2].map(|seat| SocketAddr::from(([192, 0, 2, seat], 7000)));
-    for seed in 0..8 {
+    for seed in 0..12 {
         let host = tempfile::tempdir().unwrap();
         let [first, moved] = ["first", "moved"].map(|name| {
             let replicas = addresses.map(|it| it.to_string()).into();
@@ -36,10 +36,15 @@ fn survives(take_into_use: impl AsyncFn(&ReplicaConfig, &Root)) {
         });
         Credentials::from(root.enroll("replica", Role::Replica, Some(0)).unwrap()).save(host.path()).unwrap();
         blindnotary_log::create(&first).unwrap();
+        // A backup of the folder itself is written into that folder's own files, and so passes for the original.
+        if seed >= 8 {
+            blindnotary_log::create(&moved).unwrap();
+            copy(&moved.data_dir, &first.data_dir);
+        }
         let disk = Rc::<RefCell<Disk>>::new(Disk::holding(&moved.data_dir).unwrap().into());
         disk::with(&disk, || {
             copy(&first.data_dir, &moved.data_dir);
-            if seed % 2 == 1 {
+            if seed % 2 == 1 && seed < 8 {
                 fs::remove_file(moved.data_dir.join("stamp")).unwrap();
             }
             runtime.block_on(take_into_use(&moved, &root));

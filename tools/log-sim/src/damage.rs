@@ -1,12 +1,13 @@
 //! Flips bits in the files of every running replica. Each segment is harmed on one seat at most.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::atomic::Ordering::Relaxed};
 
 use blindnotary_log::State;
 
 use crate::{
     faults::change,
     fleet::Seat,
+    last_copies,
     promises::{Promise, broken},
     scenario::{RESUME_MS, Run},
     world::{chance, draw, event, now_ms, wait_ms},
@@ -45,11 +46,23 @@ pub async fn play(run: &mut Run) -> Option<()> {
     Some(())
 }
 
+/// Flips bits in some files of a stopped replica.
+pub fn harm(seat: &Seat) {
+    change(seat, |machine| machine.is_harmed = true);
+    for part in testbed::list_folder(&seat.data_dir()).unwrap_or_default() {
+        if chance(if part.starts_with("batches") { 30 } else { 8 }) {
+            flip(seat, &part);
+        }
+    }
+}
+
 /// Does nothing to a folder, or to an empty file.
 fn flip(seat: &Seat, part: &Path) -> Option<()> {
     let file = File::options().read(true).write(true).open(seat.data_dir().join(part)).ok()?;
     let at = draw(0..=file.metadata().ok()?.len().checked_sub(1)?);
     event(format_args!("a bit flips at {at} in {} of replica {}", part.display(), seat.number));
+    seat.is_damaged.store(true, Relaxed);
+    last_copies::note_fault(seat.machine, seat.data_dir());
     let mut byte = [0];
     file.read_exact_at(&mut byte, at).ok()?;
     file.write_all_at(&[byte[0] ^ 1 << draw(0..8)], at).ok()

@@ -43,6 +43,19 @@ struct Undo {
     old_len: u64,
 }
 
+impl Undo {
+    /// Takes back any of a write's sectors. The file keeps its new length, and so has zeros where it had nothing.
+    fn scatter(&self, file: &File, rng: &mut impl Rng) -> io::Result<()> {
+        let mut old = self.old_bytes.clone();
+        old.resize((self.end - self.at) as usize, 0);
+        for sector in (self.at / SECTOR..self.end.div_ceil(SECTOR)).filter(|_| rng.random()) {
+            let [from, to] = [sector, sector + 1].map(|it| (it * SECTOR).clamp(self.at, self.end));
+            file.write_all_at(&old[(from - self.at) as usize..(to - self.at) as usize], from)?;
+        }
+        Ok(())
+    }
+}
+
 struct Tracked {
     file: File,
     unsynced: Vec<Undo>,
@@ -178,7 +191,7 @@ impl Disk {
         Ok(())
     }
 
-    /// Each file keeps some of its unsynced calls, in order, and perhaps the first sectors of the next.
+    /// Each file keeps some of its unsynced calls, in order, and perhaps some sectors of the next: its first, or any.
     /// Each folder in `root` keeps all of its unsynced changes or none. Returns how many calls and names were lost.
     pub fn lose_power(&mut self, root: &Path, rng: &mut impl Rng) -> io::Result<usize> {
         let mut lost = 0;
@@ -189,6 +202,10 @@ impl Disk {
             let kept = if rng.random() { 0 } else { rng.random_range(0..=unsynced.len()) };
             lost += unsynced.len() - kept;
             for (number, undo) in unsynced.iter().enumerate().skip(kept).rev() {
+                if number == kept && undo.at / SECTOR + 1 < undo.end.div_ceil(SECTOR) && rng.random() {
+                    undo.scatter(file, rng)?;
+                    continue;
+                }
                 let tear = rng.random_range(undo.at..=undo.end) / SECTOR * SECTOR;
                 let torn = number == kept && tear > undo.at;
                 let from = if torn { tear } else { undo.at };
@@ -244,9 +261,11 @@ mod tests {
             });
             disk.borrow_mut().lose_power(folder.path(), &mut SmallRng::seed_from_u64(seed)).unwrap();
             let bytes = fs::read(path).unwrap();
-            (bytes.len(), bytes[0])
+            (bytes.len(), bytes[0], bytes.iter().filter(|byte| **byte == 0).count())
         });
-        assert_eq!(outcomes.collect::<BTreeSet<_>>(), [(100, 1), (512, 1), (1000, 1), (1000, 3)].into());
+        let in_order = [(100, 1, 0), (512, 1, 0), (1000, 1, 0), (1000, 3, 0)];
+        let with_holes = [412, 488, 900].map(|zeros| (1000, 1, zeros));
+        assert_eq!(outcomes.collect::<BTreeSet<_>>(), in_order.into_iter().chain(with_holes).collect());
     }
 
     #[test]

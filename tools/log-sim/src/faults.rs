@@ -9,6 +9,7 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 
 use crate::{
+    damage,
     fleet::{Ending, Fleet, Seat},
     network, restores,
     world::{Machine, MachineId, chance, draw, event, now_ms, pick, wait_ms, world},
@@ -47,6 +48,8 @@ pub enum Fault {
     WrongClock,
     /// All stop, and a majority adopts the folder that goes furthest for a new epoch. So no entry may be lost.
     Restore,
+    /// A replica comes back with flipped bits in its files.
+    DamagedDisk,
 }
 
 use Fault::*;
@@ -56,7 +59,7 @@ pub struct Faults {
     notaries: Vec<MachineId>,
     /// The seats whose disks are old or empty, each from when it is made so until its replica serves again.
     forgetful: parking_lot::Mutex<BTreeSet<u8>>,
-    /// The only seat whose clock may be wrong, and the only one that may move, so that the notaries' list stays of use.
+    /// The only seat whose clock or files may go wrong, and the only one that may move, so that the notaries' list stays of use.
     unlucky: usize,
 }
 
@@ -194,6 +197,7 @@ impl Faults {
                 return self.forget(seat, an_ending(), for_ms, || seat.restore(chance(70))).await;
             }
             EmptyDisk => return self.forget(seat, an_ending(), for_ms, || seat.wipe()).await,
+            DamagedDisk => return self.forget(unlucky, an_ending(), for_ms, || damage::harm(unlucky)).await,
             Replacement => {
                 let moves = chance(70);
                 return self

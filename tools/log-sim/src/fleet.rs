@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{Reader, Replica, ReplicaConfig, ReplicaError, State, Status, WallClock};
+use blindnotary_log::{Description, Reader, Replica, ReplicaConfig, ReplicaError, State, Status, WallClock};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Certificate, Epoch, EpochId, Identity, Role, Root, SecretKey};
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use tokio::{sync::Notify, time::timeout};
 
 use crate::{
     disk::Disk,
+    last_copies,
     promises::{Promise, broken},
     rosters::{SITES, Seats},
     world::{self, MachineId, add_machine, chance, draw, event, now_ms, wait_ms, world},
@@ -63,6 +64,8 @@ pub struct Seat {
     pub is_leaving: Arc<AtomicBool>,
     /// Whether its machine is out of use, and so doesn't start.
     pub is_unused: AtomicBool,
+    /// Whether a bit has ever flipped in its files.
+    pub is_damaged: AtomicBool,
 }
 
 /// How a process ends.
@@ -122,7 +125,6 @@ impl Fleet {
     pub fn add(&self, seat: &Seat) {
         self.replace(seat, false);
         seat.backups.lock().clear();
-        world(|world| world.machines[seat.machine].votes_from_term = u64::MAX);
         *seat.has_own_folder.lock() = None;
         seat.is_unused.store(false, Relaxed);
     }
@@ -179,6 +181,7 @@ impl Fleet {
         event(format_args!("replica {} is replaced", seat.number));
         let port = seat.config.lock().listen.port() + u16::from(moves);
         *seat.config.lock() = self.enroll(seat.number, port);
+        seat.lose_vote();
         seat.insert_disk();
     }
 
@@ -188,8 +191,7 @@ impl Fleet {
         let mut copies = Vec::new();
         for seat in seats {
             copy_folder(backup, &seat.data_dir()).expect("the folder can be copied");
-            let config = seat.config.lock().clone();
-            let copy = blindnotary_log::describe(&config).await;
+            let copy = seat.describe().await;
             copies.push(copy.unwrap_or_else(|error| broken(Promise::Sound, error)));
         }
         let restore = copies[0].to_restore(world(|world| world.true_time_ms()) + ahead_ms);
@@ -258,6 +260,7 @@ impl Seat {
             has_twin,
             is_leaving: Arc::default(),
             is_unused: false.into(),
+            is_damaged: false.into(),
         };
         seat.insert_disk();
         *seat.has_own_folder.lock() = None;
@@ -297,6 +300,7 @@ impl Seat {
         if self.is_unused.load(Relaxed) {
             return;
         }
+        last_copies::check();
         event(format_args!("replica {} starts", self.number));
         let Self { number, machine, .. } = *self;
         let config = self.config.lock().clone();
@@ -339,6 +343,10 @@ impl Seat {
         }
         world::stopped(machine).await;
         *self.state.lock() = None;
+        last_copies::check();
+        if ending == Ending::PowerCut {
+            last_copies::note_fault(machine, self.data_dir());
+        }
         let lost = world(|world| {
             let disk = world.machines[machine].disk.clone();
             let lost = (ending == Ending::PowerCut)
@@ -372,12 +380,20 @@ impl Seat {
         let whole = self.data_dir().exists() && chance(60);
         event(format_args!("replica {} gets backup {number}; as a whole disk: {whole}", self.number));
         let put_back = if whole { roll_back_disk } else { copy_folder };
+        if !whole {
+            self.lose_vote();
+        }
         put_back(&backups[number], &self.data_dir()).expect("the folder can be copied");
         self.insert_disk();
     }
 
     pub fn latest_backup(&self) -> Option<PathBuf> {
         self.backups.lock().last().cloned()
+    }
+
+    pub async fn describe(&self) -> Result<Description, ReplicaError> {
+        let config = self.config.lock().clone();
+        blindnotary_log::describe(&config).await
     }
 
     /// Has a stopped replica adopt the epoch that was signed for its folder, as an operator does when most disks are lost.
@@ -415,12 +431,19 @@ impl Seat {
     pub fn wipe(&self) {
         event(format_args!("replica {} loses its disk", self.number));
         fs::remove_dir_all(self.data_dir()).ok();
+        self.lose_vote();
         self.insert_disk();
+    }
+
+    /// Notes that its replica will join as a learner, whose log no recovery counts.
+    pub fn lose_vote(&self) {
+        world(|world| world.machines[self.machine].votes_from_term = u64::MAX);
     }
 
     /// Takes the data folder, as it is now, for the durable contents of the machine's disk.
     fn insert_disk(&self) {
         *self.has_own_folder.lock() = Some(false);
+        last_copies::note_fault(self.machine, self.data_dir());
         let disk = Disk::holding(&self.data_dir()).expect("the folder can be read");
         world(|world| world.machines[self.machine].disk.replace(disk));
     }

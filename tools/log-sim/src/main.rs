@@ -9,7 +9,7 @@
 //! | `rosters`, `reseats` | change the number of seats, and check that rule across a change |
 //! | `regions`, `pause` | measure receipts across regions, and how long they stop when the leader is lost |
 //! | `early_outage` | cuts the power of a log that is just being founded |
-//! | `promises`, `late_status` | what must hold, and a check of the observer that records it |
+//! | `promises`, `last_copies`, `late_status` | what must hold, and a check of the observer that records it |
 //! | `world`, `network`, `disk`, `system_calls` | the simulated machines |
 //! | `batch` | runs many seeds, each in a process of its own |
 
@@ -25,6 +25,7 @@ mod disk;
 mod early_outage;
 mod faults;
 mod fleet;
+mod last_copies;
 mod late_status;
 mod network;
 mod notary;

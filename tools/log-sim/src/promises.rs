@@ -36,6 +36,7 @@ pub enum Promise {
     /// After an outage the log doesn't go on while a seat is missing, until the operator's word.
     Waits,
     /// A disk that the log went on without keeps the entries with receipts that the log lacks, and raises the alarm.
+    /// No replica erases the last copy of such an entry.
     Kept,
     /// Whatever any replica showed as committed, at any time, is a prefix of the final log.
     OneOrder,

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use crate::{
     faults::{change, heal, machines, partition},
     fleet::{Ending, Seat},
+    last_copies,
     notary::Work,
     promises::{Promise, broken},
     restores,
@@ -44,6 +45,34 @@ pub async fn under_load(run: &mut Run) -> Option<()> {
     event(format_args!("the longest append took {longest_ms} ms"));
     if longest_ms > PAUSE_MS {
         broken(Promise::Resumes, format_args!("an append waited {longest_ms} ms while the seats changed"));
+    }
+    Some(())
+}
+
+/// Restores the log into more seats before the added ones have joined, so that no membership has their addresses. The
+/// earlier seats' configurations lack those too. Each must find the added seats all the same, since any may lead.
+pub async fn restore_in_growth(run: &mut Run) -> Option<()> {
+    run.resume_ms = RESUME_MS;
+    let fleet = run.fleet.clone();
+    let all = Vec::from_iter(&fleet.seats.all);
+    let (old, added) = all.split_at(fleet.seats.len());
+    partition(&machines(old), &machines(added), 600_000);
+    fleet.prepare_seats(all.len()).await;
+    join_all(all.iter().map(|seat| seat.stop(Ending::Kill))).await;
+    heal(&machines(&all), &machines(&all));
+    if added[0].describe().await.is_ok() {
+        broken(Promise::Sound, "the folder of a seat that never joined passes for a copy of the log");
+    }
+    restores::from_the_furthest(&fleet, &all).await;
+    all.iter().for_each(|seat| seat.start());
+    run.await_service().await;
+    for seat in old {
+        seat.stop(Ending::Terminate).await;
+        seat.start();
+        run.await_service().await;
+        if fleet.await_status(seat, |status| status.members.iter().all(|it| it.alive)).await.is_none() {
+            broken(Promise::Resumes, format_args!("seat {} can't find the added seats", seat.number));
+        }
     }
     Some(())
 }
@@ -98,7 +127,7 @@ pub async fn roll_back(run: &mut Run) -> Option<()> {
     heal(&everyone, &everyone);
 
     let (first_spared, takes_hosts) = (pick(&[0, before, before.min(count)]), chance(60));
-    let mut held = Vec::new();
+    let (mut held, mut learned) = (Vec::new(), Vec::new());
     for (number, seat) in fleet.seats.iter().enumerate() {
         world(|world| world.network.reset(seat.machine));
         change(seat, |machine| machine.is_harmed = true);
@@ -110,9 +139,10 @@ pub async fn roll_back(run: &mut Run) -> Option<()> {
         }
         let disk = read_copy(&fleet, seat, &seat.data_dir()).await;
         // No commit has counted on a learner.
-        held.extend((number < before || disk.votes).then_some(disk));
+        if number < before || disk.votes { &mut held } else { &mut learned }.push(disk);
     }
     let due = held_by(&receipts, held.iter());
+    last_copies::watch(&receipts, &held_by(&receipts, held.iter().chain(&learned)));
 
     // The earlier seats come back first. If none of them knows of the change, nothing can keep them from going on.
     fleet.seats.iter().for_each(|seat| seat.is_left_behind.store(true, Relaxed));

@@ -1,7 +1,7 @@
 //! Restores the log, and brings back folders that have missed that: of replicas that were down, backups, and
 //! the volumes that were lost.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::atomic::Ordering::Relaxed};
 
 use blindnotary_log::holdings;
 use futures::future::join_all;
@@ -108,13 +108,15 @@ pub async fn perhaps_earlier(run: &mut Run, work: Work) {
 /// Has a majority of the stopped `seats`, or more, adopt the folder whose log goes furthest.
 pub async fn from_the_furthest(fleet: &Fleet, seats: &[&Seat]) {
     let mut folders = Vec::new();
-    for seat in seats {
+    // Only one seat's files are ever damaged, so another holder has each entry.
+    for seat in seats.iter().filter(|seat| !seat.is_damaged.load(Relaxed)) {
         let [read, kept] = ["read", "furthest"].map(|name| seat.data_dir().with_extension(name));
         [&read, &kept]
             .iter()
             .for_each(|to| copy_folder(&seat.data_dir(), to).expect("the folder can be copied"));
         match holdings(&read, fleet.root.key(), seat.number).await {
-            Ok(held) => folders.push((held.term, held.entries.len(), seat.number, kept)),
+            // A seat that has yet to join has no log, though a founder's may have neither a term nor an entry.
+            Ok(held) => folders.push((held.term, held.entries.len(), held.votes, seat.number, kept)),
             Err(error) => broken(Promise::Sound, error),
         }
     }

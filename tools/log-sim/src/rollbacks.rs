@@ -15,6 +15,7 @@ use testbed::copy_folder;
 use crate::{
     faults::{change, cut, heal, machines, partition},
     fleet::{Ending, Fleet, Seat},
+    last_copies,
     notary::Work,
     promises::{Promise, broken},
     scenario::{RESUME_MS, Run},
@@ -106,12 +107,52 @@ pub async fn go_forward(run: &mut Run) -> Option<()> {
         change(seat, |machine| machine.is_harmed = true);
         held.push(held_by(&forgotten, [&read_copy(&fleet, seat, &backup).await].into_iter()));
     }
+    held.iter().for_each(|held| drop(last_copies::watch(&forgotten, held)));
     stopped.iter().for_each(|seat| seat.start());
     run.await_service().await;
     for (seat, held) in forward.iter().zip(held) {
         check_kept(run, seat, held).await;
     }
     Some(())
+}
+
+/// Cuts the power while a seat copies the log, and rolls the other disks back. Its sealed segments are then the last copies.
+pub async fn cut_catch_up(run: &mut Run) -> Option<()> {
+    run.resume_ms = RESUME_MS;
+    let fleet = run.fleet.clone();
+    let seats = fleet.shuffled(true);
+    let (late, others) = seats.split_last()?;
+    late.stop(Ending::Kill).await;
+    others.iter().for_each(|seat| seat.back_up());
+    wait_ms(12_000).await;
+    let sealed = || std::fs::read_dir(late.data_dir().join("entries/segments")).map_or(0, Iterator::count);
+    let wanted = sealed() + 6;
+    late.start();
+    let deadline_ms = now_ms() + RESUME_MS;
+    while sealed() < wanted {
+        (now_ms() < deadline_ms).then_some(())?;
+        wait_ms(1).await;
+    }
+    world(|world| world.machines[late.machine].disk.borrow_mut().stop());
+    join_all(seats.iter().map(|seat| seat.stop(Ending::PowerCut))).await;
+    run.stop_notaries();
+    wait_ms(2500).await;
+    let receipts = run.receipts();
+    seats.iter().for_each(|seat| world(|world| world.network.reset(seat.machine)));
+    others.iter().for_each(|seat| seat.roll_back());
+    change(late, |machine| machine.is_harmed = true);
+    let disks =
+        join_all(seats.iter().map(async |seat| read_copy(&fleet, seat, &seat.data_dir()).await)).await;
+    let held = held_by(&receipts, disks.iter());
+    let watched = last_copies::watch(&receipts, &held);
+    run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
+    run.forget_lost_trees(disks.iter());
+    seats.iter().for_each(|seat| seat.start());
+    run.await_service().await;
+    wait_ms(pick(&[0, 12_000])).await;
+    let is_staged = watched.len() > held.len();
+    check_kept(run, late, watched).await;
+    is_staged.then_some(())
 }
 
 /// Takes each seat's backup at a moment of its own, while cuts and restarts leave entries with few holders.
@@ -176,6 +217,7 @@ async fn outage(run: &mut Run) {
     for seat in those(|fate| fate != Emptied) {
         held.insert(seat.number, read_copy(&fleet, seat, &seat.data_dir()).await);
     }
+    last_copies::watch(&receipts, &held_by(&receipts, held.values()));
     run.begin_history(&[0, 1], Work { gap_ms: 150, varied: false });
     let everyone: Vec<_> = (1..world(|world| world.machines.len())).collect();
     heal(&everyone, &everyone);

@@ -12,6 +12,7 @@ use crate::{
     cases::Case,
     faults::{Fault, Faults},
     fleet::{Ending, Fleet},
+    last_copies,
     notary::{Finished, Notary, Work},
     operator,
     promises::{History, Promise, broken, observe},
@@ -127,6 +128,7 @@ impl Run {
     pub async fn check(&self) {
         self.await_service().await;
         self.stop_notaries();
+        last_copies::check();
         for seat in &self.fleet.seats {
             let reader = self.fleet.reader(seat);
             let deadline_ms = now_ms() + RESUME_MS;

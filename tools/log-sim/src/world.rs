@@ -51,7 +51,7 @@ pub struct Machine {
     pub disk: Rc<RefCell<Disk>>,
     /// Whether its data folder has been harmed, or left behind by a restore, so that its replica may say so.
     pub is_harmed: bool,
-    /// For a seat that a change has added, the first term in which it was seen to vote, or the highest until then.
+    /// For a seat that has joined as a learner, the first term in which it was seen to vote, or the highest until then.
     pub votes_from_term: u64,
     /// How long a sync takes.
     pub sync_ms: u64,

@@ -106,6 +106,16 @@ fn the_seats_change_with_no_long_pause_and_no_rollback_across_that_loses_an_entr
 }
 
 #[test]
+fn seats_that_a_restore_adds_are_found_and_their_empty_folders_are_no_copies() {
+    play("restored-growth");
+}
+
+#[test]
+fn the_segments_of_an_unfinished_catch_up_are_kept_if_the_log_loses_them() {
+    play("cut-catch-up");
+}
+
+#[test]
 fn a_leader_that_hears_no_clock_logs_nothing_under_an_old_time() {
     play("stale-time");
 }

@@ -234,6 +234,16 @@ fn each_request_goes_through_different_fleets() {
     prove(&config).ok();
     stage.verify_template(&["--trust", &trust]).ok();
     assert_eq!(stage.verify_template(&[]).code, 1);
+
+    // Each fleet's tools judge its own sessions, and a source that is no proof holds up no other.
+    let count = |list: &serde_json::Value| list.as_array().unwrap().len();
+    for config in ["client.toml", &config] {
+        let checked = stage.run(&["log", "check", "page.proof", "--config", config]).ok();
+        assert!(count(&checked["sessions"]) > 0 && count(&checked["unchecked"]) > 0, "{checked}");
+    }
+    let held = stage.run(&["log", "recover", "--dir", ".", "page.proof"]).ok()["already_logged"].take();
+    let report = stage.run(&["log", "recover", "--dir", ".", "ca.pem", "gone.proof", "page.proof"]).json(1);
+    assert!(held.as_u64() > Some(0) && report["already_logged"] == held, "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

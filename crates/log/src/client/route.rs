@@ -1,6 +1,6 @@
 //! One way to the leader, the revocations that have come by it, and the checkpoint that is to go by it.
 
-use std::{borrow::Cow, io, sync::Arc, time::Duration};
+use std::{borrow::Cow, io, pin::pin, sync::Arc, time::Duration};
 
 use blindnotary_trust::{Receipt, Revocation, Signature, canonical};
 use futures::TryFutureExt;
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::{
     protocol::{
         level,
-        message::{Reply, Request},
+        message::{Obstacle, Reply, Request},
         poll::{Cursor, Poll},
         status::{Signed, State, Status},
     },
@@ -26,6 +26,8 @@ pub(super) struct Route {
     heard: Arc<Mutex<Heard>>,
     confirmed: Confirmed,
     showing: Mutex<Showing>,
+    /// The term and the connection in which the replica last said that its log has the checkpoint. Held while it is asked.
+    acknowledged: tokio::sync::Mutex<Option<(u64, u64)>>,
 }
 
 /// The checkpoint of a client's latest receipt. It outlasts a rollback of the replicas' disks, and proves it to them.
@@ -33,6 +35,11 @@ pub(super) struct Route {
 pub(super) struct Confirmed(Arc<Mutex<Option<Signed>>>);
 
 impl Confirmed {
+    /// The request that shows it, once there has been a receipt.
+    fn request(&self) -> Option<Request> {
+        self.0.lock().clone().map(|signed| Request::Confirmed(signed.into()))
+    }
+
     /// Notes a receipt that has been verified.
     pub fn note(&self, Receipt { checkpoint, cosignatures, .. }: &Receipt) {
         let mut latest = self.0.lock();
@@ -79,13 +86,61 @@ impl Route {
                 heard: heard.clone(),
                 confirmed: confirmed.clone(),
                 showing: Mutex::default(),
+                acknowledged: tokio::sync::Mutex::default(),
             })
         })
     }
 
+    /// Gives no result before the leader has acknowledged the checkpoint. That leaves just ahead of the request, so it costs
+    /// no round trip.
     pub async fn call(&self, request: &Request, patience: Duration) -> io::Result<Reply> {
-        self.show_confirmed().await?;
-        self.remote.call(&self.routed(request), patience).await.inspect_err(|_| self.forget_shown())
+        let request = self.routed(request);
+        let mut reply = pin!(self.remote.call(&request, patience).inspect_err(|_| self.forget_shown()));
+        let mut objection = Box::pin(self.objection(patience));
+        let reply = tokio::select! {
+            biased;
+            objection = &mut objection => match objection? {
+                Some(obstacle) => Reply::Retry(obstacle),
+                None => reply.await?,
+            },
+            reply = &mut reply => match reply? {
+                retry @ Reply::Retry(_) => retry,
+                reply => objection.await?.map_or(reply, Reply::Retry),
+            },
+        };
+        if self.detour || matches!(reply, Reply::Retry(_)) {
+            return Ok(reply);
+        }
+        // The request may have gone by a newer connection than the checkpoint.
+        Ok(Box::pin(self.objection(patience)).await?.map_or(reply, Reply::Retry))
+    }
+
+    /// Why the leader hasn't acknowledged the checkpoint, if it hasn't. A detour hides the leader's restarts, so there
+    /// each call asks.
+    async fn objection(&self, patience: Duration) -> io::Result<Option<Obstacle>> {
+        let Some(term) = self.judging_term() else { return Ok(None) };
+        let occasion = Some((term, self.remote.connection_number().await?));
+        let mut acknowledged = if self.detour { None } else { Some(self.acknowledged.lock().await) };
+        if acknowledged.as_deref() == Some(&occasion) {
+            return Ok(None);
+        }
+        if let Some(request) = self.confirmed.request() {
+            match self.remote.call(&self.routed(&request), patience).await? {
+                // The log takes no checkpoint from a stranger, or from a node that it has revoked.
+                Reply::Reminded | Reply::Refused(_) => {}
+                Reply::Retry(obstacle) => return Ok(Some(obstacle)),
+                _ => return Err(unexpected()),
+            }
+        }
+        self.showing.lock().shown_in = Some(term);
+        acknowledged.iter_mut().for_each(|acknowledged| **acknowledged = occasion);
+        Ok(None)
+    }
+
+    /// The term of the replica at the end, if it has ever led and can judge a checkpoint.
+    fn judging_term(&self) -> Option<u64> {
+        let is_downgraded = self.heard.lock().level < level::CONFIRMED && !self.detour;
+        self.showing.lock().term.filter(|_| !is_downgraded)
     }
 
     fn routed<'a>(&self, request: &'a Request) -> Cow<'a, Request> {
@@ -96,16 +151,14 @@ impl Route {
         }
     }
 
-    /// Sends a new leader the checkpoint, which then leaves in one write with the next request.
+    /// Sends a new leader the checkpoint with the next poll, so that a client which makes no calls shows a rollback too.
     async fn show_confirmed(&self) -> io::Result<()> {
-        let Showing { term, shown_in } = *self.showing.lock();
-        let is_downgraded = || self.heard.lock().level < level::CONFIRMED && !self.detour;
-        if term.is_none() || term == shown_in || is_downgraded() {
+        let term = self.judging_term();
+        if term.is_none() || term == self.showing.lock().shown_in {
             return Ok(());
         }
-        let confirmed = self.confirmed.0.lock().clone();
-        if let Some(signed) = confirmed {
-            self.remote.send(&self.routed(&Request::Confirmed(signed.into()))).await?;
+        if let Some(request) = self.confirmed.request() {
+            self.remote.send(&self.routed(&request)).await?;
         }
         self.showing.lock().shown_in = term;
         Ok(())
@@ -124,7 +177,8 @@ impl Route {
             (heard.known, heard.request(seeks, self.detour))
         };
         let reply = if self.detour || matches!(request, Request::Poll(Poll { seeks: Some(_), .. })) {
-            self.call(&request, PATIENCE).await
+            let request = self.routed(&request);
+            self.show_confirmed().and_then(|()| self.remote.call(&request, PATIENCE)).await
         } else {
             self.show_confirmed().and_then(|()| self.remote.probe(&request, PATIENCE)).await
         };
@@ -187,6 +241,56 @@ impl Heard {
         let was_dropped = std::mem::replace(&mut self.was_dropped, is_dropped);
         if self.level < level::POLLS || was_dropped && is_dropped {
             *self = Self::default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use blindnotary_net::{Credentials, tls::Clients};
+    use blindnotary_trust::testing::Fleet;
+
+    use super::*;
+    use crate::rpc;
+
+    /// A busy follower and a replica whose disk hangs both turn the checkpoint away, and may take the very next request.
+    #[tokio::test]
+    async fn no_reply_counts_until_the_checkpoint_is_acknowledged() {
+        let fleet = Fleet::new();
+        let confirmed = Confirmed::default();
+        confirmed.note(&fleet.attest(fleet.session(0), [1; 32]).receipt);
+        let listener = blindnotary_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let remote =
+            Remote::new(rpc::anonymous(fleet.root.key()), vec![listener.local_addr().unwrap().to_string()]);
+        let replica = Credentials::from(fleet.replicas.into_iter().next().unwrap());
+        let is_busy = Arc::new(AtomicBool::new(true));
+        let turns_away = is_busy.clone();
+        let answer = move |request| {
+            let request = if let Request::Forward(bytes) = request {
+                canonical::decode(&bytes).unwrap()
+            } else {
+                request
+            };
+            std::future::ready(match request {
+                Request::Confirmed(_) if turns_away.load(Relaxed) => Reply::Retry(Obstacle::Busy),
+                Request::Confirmed(_) => Reply::Reminded,
+                _ => Reply::Count(1),
+            })
+        };
+        tokio::spawn(async move {
+            let (stream, _) = replica.acceptor(Clients::Anyone).accept(listener.accept().await?.0).await?;
+            rpc::serve(stream, 1 << 16, 8, answer).await
+        });
+        for route in Route::both(remote.into(), &confirmed) {
+            route.heard.lock().level = level::CURRENT;
+            route.showing.lock().term = Some(1);
+            for busy in [true, true, false] {
+                is_busy.store(busy, Relaxed);
+                let reply = route.call(&Request::KeysRegistered, Duration::from_secs(90)).await.unwrap();
+                assert_eq!(matches!(reply, Reply::Count(1)), !busy, "{reply:?}");
+            }
         }
     }
 }

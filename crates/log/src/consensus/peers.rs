@@ -325,6 +325,13 @@ impl Peers {
         self.known.lock().heard.insert(hello.id, heard);
     }
 
+    /// Whether the configuration or the membership says where `id` is.
+    pub fn has_address(&self, id: RaftId) -> bool {
+        let is_listed =
+            self.known.lock().members.get_node(&id).is_some_and(|member| member.address.is_some());
+        is_listed || usize::from(id.seat()) < self.configured.len()
+    }
+
     /// Also tries `address` for a seat that answers nowhere else.
     pub fn learn_address(&self, seat: u8, address: &str) {
         let known = &mut *self.known.lock();
@@ -381,6 +388,13 @@ impl Peers {
 
     pub fn is_alive(&self, id: RaftId) -> bool {
         id == self.own || self.known.lock().heard.get(&id).is_some_and(|heard| heard.at.elapsed() < ALIVE)
+    }
+
+    /// Whether a folder that is [akin](RaftId::is_akin_to) to `id` is alive.
+    pub fn has_live_kin(&self, id: RaftId) -> bool {
+        let is_live_kin =
+            |(other, heard): (&RaftId, &Heard)| other.is_akin_to(id) && heard.at.elapsed() < ALIVE;
+        self.own.is_akin_to(id) || self.known.lock().heard.iter().any(is_live_kin)
     }
 
     /// Whether `seat` has lately said that it recovers, under any Raft id.

@@ -84,8 +84,16 @@ pub(crate) struct Register {
     term: Option<(Vote, Starts)>,
     /// The tokens of the starts for which this disk has testified, or may have before this process.
     witnessed: BTreeSet<u64>,
+    /// The tokens of the starts for which it has testified without a vote. They take no account of its log.
+    unheeded: BTreeSet<u64>,
+    /// For each start's token, the term of this disk's last batch when it first heard of that start.
+    heard_at: BTreeMap<u64, u64>,
     /// The latest term at which the log resumed without a testimony of this disk.
     passed_over: Option<u64>,
+    /// Whether the disk had no record of any outage at the start, as when that file is damaged.
+    is_blank: bool,
+    /// The last term of such a disk, which it contests only if it has to testify.
+    doubted: Option<u64>,
     /// Gives the term of this disk's last batch.
     last_term: Box<dyn Fn() -> u64 + Send>,
 }
@@ -95,10 +103,14 @@ impl Register {
         let witnessed = known.0.values().map(|claim| claim.token).collect();
         Self {
             id,
+            is_blank: known.0.is_empty(),
+            doubted: None,
             known,
             own: None,
             term: None,
             witnessed,
+            unheeded: BTreeSet::new(),
+            heard_at: BTreeMap::new(),
             passed_over: None,
             last_term: Box::new(last_term),
         }
@@ -114,15 +126,32 @@ impl Register {
             && !self.witnessed.contains(&resumed.token)
         {
             self.passed_over = Some(resumed.number);
-            let last_term = (self.last_term)();
-            if last_term > resumed.number {
-                self.learn(&Starts([(RaftId::CONTESTED, Claim { number: last_term, token: 0 })].into()));
+            // The news of a resumption may come after the first batches of the leader that followed it.
+            let term = self.heard_at.get(&resumed.token).copied().unwrap_or_else(&self.last_term);
+            if term > resumed.number && !self.unheeded.contains(&resumed.token) {
+                self.doubted = self.doubted.max(Some(term));
+            }
+            if !std::mem::take(&mut self.is_blank) {
+                self.contest();
             }
         }
         for (&id, &claim) in &starts.0 {
+            self.heard_at.entry(claim.token).or_insert_with(&self.last_term);
             let known = self.known.0.entry(id).or_insert(claim);
             *known = claim.max(*known);
         }
+    }
+
+    fn contest(&mut self) {
+        if let Some(number) = self.doubted.take() {
+            self.learn(&Starts([(RaftId::CONTESTED, Claim { number, token: 0 })].into()));
+        }
+    }
+
+    /// Records that this disk has caught up with the log, so that its terms are the log's.
+    pub fn note_caught_up(&mut self) {
+        self.is_blank = false;
+        self.doubted = None;
     }
 
     pub fn give_up(&mut self, GivenUp { seat, term, word }: GivenUp) {
@@ -134,14 +163,15 @@ impl Register {
         self.known.given_up_at(seat)
     }
 
-    /// Records that this disk testifies for the start with this token.
-    pub fn witness(&mut self, start: u64) {
-        self.witnessed.insert(start);
+    /// Records that this disk testifies for the start with this token, and whether its own log `votes`.
+    pub fn witness(&mut self, start: u64, votes: bool) {
+        if votes { &mut self.witnessed } else { &mut self.unheeded }.insert(start);
+        self.is_blank = false;
+        self.contest();
     }
 
     /// Records that the log goes on from the testimonies for `start`, under leaders of later terms than `term`.
     pub fn resume(&mut self, start: u64, term: u64) {
-        self.witness(start);
         self.learn(&Starts([(RaftId::RESUMED, Claim { number: term, token: start })].into()));
     }
 
@@ -206,7 +236,59 @@ impl Register {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    };
+
     use super::*;
+
+    /// What a replica knows before it has resumed the log at `term`, and afterwards.
+    fn outage(term: u64) -> [Starts; 2] {
+        let mut asker = Register::new(RaftId::founder(1), Starts::default(), || 0);
+        let start = asker.claim(Some(term)).token;
+        let before = asker.shown();
+        asker.resume(start, term);
+        [before, asker.shown()]
+    }
+
+    #[test]
+    fn a_disk_that_missed_an_outage_contests_no_term_of_the_leader_that_followed_it() {
+        let [claimed, resumed] = outage(119);
+        for (own_term, contested) in [(11, None), (120, Some(120))] {
+            let term = Arc::new(AtomicU64::new(own_term));
+            let (last_term, [_, known]) = (term.clone(), outage(7));
+            let mut absent = Register::new(RaftId::founder(3), known, move || last_term.load(Relaxed));
+            absent.learn(&claimed);
+            term.store(120, Relaxed);
+            absent.learn(&resumed);
+            assert!(absent.passed_over_at() >= Some(119));
+            assert_eq!(absent.known().contested_at(), contested);
+        }
+    }
+
+    #[test]
+    fn a_disk_that_has_lost_its_claims_contests_its_terms_only_if_it_has_to_testify() {
+        for (has_caught_up, contested) in [(true, None), (false, Some(9))] {
+            let mut blank = Register::new(RaftId::founder(0), Starts::default(), || 9);
+            blank.learn(&outage(7)[1]);
+            assert_eq!(blank.known().contested_at(), None);
+            has_caught_up.then(|| blank.note_caught_up());
+            blank.witness(1, true);
+            assert_eq!(blank.known().contested_at(), contested);
+        }
+    }
+
+    #[test]
+    fn a_witness_without_a_vote_is_passed_over_and_so_keeps_its_last_batches() {
+        let [_, resumed] = outage(119);
+        for (votes, passed_over) in [(true, None), (false, Some(119))] {
+            let mut witness = Register::new(RaftId::founder(0), outage(7)[1].clone(), || 9);
+            witness.witness(resumed.resumption().unwrap().token, votes);
+            witness.learn(&resumed);
+            assert_eq!(witness.passed_over_at(), passed_over);
+        }
+    }
 
     #[test]
     fn a_candidacy_that_began_before_a_claim_never_shows_it_and_nor_does_the_superseded() {

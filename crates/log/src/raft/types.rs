@@ -24,7 +24,12 @@ pub(crate) type Members = alias::StoredMembershipOf<Types>;
 /// The most log entries in one Raft entry.
 pub(crate) const MAX_BATCH: usize = 256;
 
+/// The first of the bits that a folder shares with its copies.
+const FAMILY: u32 = 39;
+
 /// One data folder's name in Raft. The low byte is the seat, and the rest is 0 for a founder or else random.
+///
+/// A copy of a folder keeps the bits from [`FAMILY`] up when it gets a name of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct RaftId(u64);
 
@@ -42,7 +47,18 @@ impl RaftId {
 
     /// 63 bits at most, to fit a TOML integer.
     pub fn fresh(seat: u8) -> Self {
-        Self(rand::random_range(1..1 << 55) << 8 | u64::from(seat))
+        Self(rand::random_range(1 << (FAMILY - 8)..1 << 55) << 8 | u64::from(seat))
+    }
+
+    /// A new id for a copy of the folder that has this one.
+    pub fn for_copy(self) -> Self {
+        let own: u64 = rand::random_range(1..1 << (FAMILY - 8));
+        Self(self.0 >> FAMILY << FAMILY | own << 8 | u64::from(self.seat()))
+    }
+
+    /// Whether the two folders are one, or go back to one by copies.
+    pub fn is_akin_to(self, other: Self) -> bool {
+        self.0 >> FAMILY == other.0 >> FAMILY && self.seat() == other.seat()
     }
 
     /// No replica's id. The claim to it records that the seat was [given up](crate::consensus::starts::GivenUp).

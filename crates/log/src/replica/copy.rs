@@ -127,7 +127,28 @@ pub(super) async fn mend(core: &Core, first: u64) -> io::Result<bool> {
         };
         tracing::warn!(seat = source.id.seat(), %error, "can't copy a segment");
     }
-    Ok(false)
+    let Some(segment) = piece_together(core, damaged).await else { return Ok(false) };
+    core.ledger.run(move |ledger| ledger.mend(&segment)).await
+}
+
+/// Fills a segment that is damaged on every replica with the sound parts of each copy, this replica's own among them.
+async fn piece_together(core: &Core, mut segment: Segment) -> Option<Segment> {
+    let sources = Vec::from_iter(core.peers.others().iter().map(|peer| core.peers.separate(peer.id)));
+    while segment.room() > 0 {
+        let (from, end) = (segment.end(), segment.end() + segment.room().min(MAX_READ));
+        let mut piece = core.ledger.run(move |ledger| ledger.sound_leaves(from..end)).await.ok();
+        let mut sources = sources.iter();
+        while piece.is_none() {
+            if let Ok(PeerReply::Leaves(leaves)) =
+                sources.next()?.call(PeerRequest::Leaves(from), PATIENCE).await
+            {
+                piece = Some(leaves).filter(|leaves| leaves.count() > 0);
+            }
+        }
+        let piece = piece?;
+        segment = blocking(move || segment.fill(piece.iter()).map(|()| segment)).await.ok()?;
+    }
+    Some(segment)
 }
 
 /// The source's `count` segments from `first` on, hashed and indexed here.

@@ -1,7 +1,9 @@
 //! The leader notes in the log that entries may be lost, and takes back those that the root has approved.
 
+use std::time::Duration;
+
 use blindnotary_trust::{Certificate, Entry, Loss, LossCause, MAX_REPLICAS, Recovered, Role};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{
     core::{Core, PATIENCE},
@@ -10,7 +12,7 @@ use super::{
     requests::{No, check_form},
 };
 use crate::{
-    judge::{History, Refusal, Subject},
+    judge::{History, ID_LEAD, Refusal, Subject},
     protocol::{
         level,
         lost::{LostReply, LostRequest},
@@ -19,6 +21,9 @@ use crate::{
     raft::types::Batch,
     store::ledger::Ledger,
 };
+
+/// No loss is noted this soon after the last entry that it takes: a seat counts as missing only after a longer wait.
+const SHORTEST_OUTAGE_MS: u64 = 1000;
 
 /// Sees to it that no batch of a leader comes between a loss and its entry.
 #[derive(Default)]
@@ -75,6 +80,19 @@ async fn record(core: &Core, cause: LossCause) -> Option<()> {
         );
     }
     Some(())
+}
+
+/// Holds back a commitment that is dated seconds ahead. If it were lost at once, it would lie beyond the loss's end, and
+/// its session could get a second.
+pub(super) async fn await_date(core: &Core, entry: &Entry) {
+    let Entry::Commitment { session, .. } = entry else { return };
+    let due_ms = session.time_ms().saturating_sub(SHORTEST_OUTAGE_MS);
+    if due_ms > core.ledger.time_ms()
+        && let Some(wait_ms) = core.batch_time().and_then(|now_ms| due_ms.checked_sub(now_ms))
+        && wait_ms + SHORTEST_OUTAGE_MS <= ID_LEAD.as_millis() as u64
+    {
+        sleep(Duration::from_millis(wait_ms)).await;
+    }
 }
 
 /// Answers as the leader. `member` is the caller, if it is in good standing.

@@ -235,7 +235,7 @@ impl Replica {
         tasks.spawn(door::accept(listener, core.credentials.clone(), greeting.clone(), Arc::new(desk)));
         tasks.spawn(polls.run());
         tasks.spawn(rollback::check_rosters(core.clone(), issuer.clone(), config.data_dir.clone()));
-        tasks.spawn(rollback::watch(core.clone(), issuer, config.data_dir.clone(), folder.lacked));
+        tasks.spawn(rollback::watch(core.clone(), issuer.clone(), config.data_dir.clone(), folder.lacked));
         tasks.spawn(gossip::run(core.clone(), claims.clone()));
         tasks.spawn(agreement::compare(core.clone(), claims));
         tasks.spawn(scrub::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone()));
@@ -243,7 +243,8 @@ impl Replica {
         tasks.spawn(repair::run(core.clone(), config.data_dir.clone(), folder.raft_log.clone(), reports));
         tasks.spawn(salvage::note_commits(core.clone(), config.data_dir.clone()));
         tasks.spawn(keeper.keep_outages());
-        tasks.spawn(salvage.check_kept());
+        tasks.spawn(salvage.check_kept(issuer.clone()));
+        tasks.spawn(salvage::check_copied(core.clone(), issuer));
         tasks.spawn(restore::watch(core.clone(), config.data_dir.clone(), greeting));
         let stamp = Stamp::of(&config, core.id.seat(), &core.peers.lineage);
         tasks.spawn(recovery::await_floor(core.clone(), folder.raft_log.clone(), stamp));

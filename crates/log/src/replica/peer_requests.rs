@@ -138,7 +138,7 @@ impl PeerDesk {
             PeerRequest::Leaves(from) => {
                 let end = self.core.ledger.size().min(from.saturating_add(MAX_READ));
                 self.core
-                    .read(move |ledger| ledger.leaves(from..end))
+                    .read(move |ledger| ledger.sound_leaves(from..end))
                     .await
                     .map(PeerReply::Leaves)
                     .map_err(text)
@@ -176,8 +176,9 @@ impl PeerDesk {
                 self.core.gate.lock().fence(rand::random());
             }
         }
-        self.core.peers.register.lock().witness(start);
-        self.core.testimony().await.ok_or_else(|| "it is stopping".into())
+        let testimony = self.core.testimony().await.ok_or("it is stopping")?;
+        self.core.peers.register.lock().witness(start, testimony.is_voter());
+        Ok(testimony)
     }
 
     /// The gate is asked before Raft sees a message, and again before the reply leaves: a fence may have come between.

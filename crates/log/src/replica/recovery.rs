@@ -164,6 +164,7 @@ pub(super) async fn await_floor(core: Arc<Core>, log: RaftLog, stamp: Stamp) {
                     return;
                 }
             }
+            core.peers.register.lock().note_caught_up();
             core.caught_up.set(progress.head.checkpoint.size).ok();
         }
     }

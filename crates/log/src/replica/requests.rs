@@ -202,7 +202,7 @@ impl Desk {
             Request::Confirmed(signed) => {
                 self.member(caller)?;
                 Box::pin(rollback::hear(core, &self.issuer, &self.folder, *signed)).await;
-                Ok(Reply::Reminded)
+                if core.rollback.is_noticed() { Err(Obstacle::NoQuorum.into()) } else { Ok(Reply::Reminded) }
             }
             Request::HasErased => Ok(Reply::Count(Box::pin(rosters::has_erased(core)).await.into())),
             Request::Holder => Ok(Reply::Holder(Box::pin(gossip::holder(core)).await.into())),
@@ -424,6 +424,7 @@ impl Desk {
         {
             self.check_outdated_are_spare()?;
         }
+        losses::await_date(core, &entry).await;
         let commits = matches!(entry, Entry::Commitment { .. });
         let (_, verdict) = self.issuer.submit(Some(entry)).await?;
         // Its revocation may have been ahead of it, and not yet applied.

@@ -163,15 +163,16 @@ async fn election(core: &Core) {
     }
 }
 
-/// Keys that have left the log count for nothing here, or whoever found enough old ones could halt it.
+/// One signer must still be in good standing, or whoever found enough old keys could halt the log. The others may have been
+/// revoked since the rollback, as when their hosts were replaced.
 fn is_genuine(core: &Core, Signed { checkpoint, cosignatures }: &Signed) -> bool {
-    !cosignatures.iter().any(|signer| core.ledger.is_revoked(signer.replica.key()))
+    cosignatures.iter().any(|signer| !core.ledger.is_revoked(signer.replica.key()))
         && cosignatures.roster().number >= core.signing_roster()
         && checkpoint.verify(&core.credentials.root(), cosignatures).is_ok()
 }
 
 /// Applies a batch that was begun after this call. The ledger must then hold all that was confirmed before the call.
-async fn catch_up(core: &Core, issuer: &Issuer) -> Option<()> {
+pub(super) async fn catch_up(core: &Core, issuer: &Issuer) -> Option<()> {
     let patience = core.tempo.stretch(PATIENCE);
     let batch = match issuer.submit(None).await {
         Ok((batch, _)) => batch,

@@ -2,9 +2,10 @@
 //!
 //! If what it knows to be committed is not in the log, its whole folder goes to `forked/`. Its last batches may have
 //! been confirmed without its knowledge. So if the log has resumed without this disk's testimony, it copies those before a
-//! leader can overwrite them, and once it has caught up keeps in `lost/` what the log lacks of them.
+//! leader can overwrite them, and once it has caught up keeps in `lost/` what the log lacks of them. It does the same for
+//! segments that an unfinished catch-up had copied.
 
-use std::{collections::HashSet, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_trust::{Checkpoint, Entry};
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, raft::AppendEntriesRequest};
@@ -13,9 +14,12 @@ use tokio::{
     time::sleep,
 };
 
-use super::core::{Core, Halt};
+use super::{
+    core::{Core, Halt},
+    issuer::Issuer,
+    rollback::catch_up,
+};
 use crate::{
-    judge::{History, Subject},
     protocol::{
         message::{Reply, Request},
         peer::RaftRequest,
@@ -26,7 +30,7 @@ use crate::{
         files::damage,
         folder::Flaw,
         ledger::{Ledger, preview::Preview},
-        lost::{self, Unchecked},
+        lost::{self, Unchecked, not_in},
         machine::Progress,
         raft_log::RaftLog,
         seen::{self, Seen},
@@ -112,8 +116,8 @@ impl Salvage {
             let first = self.core.progress.borrow().applied.next_index();
             let batches = self.log.clone().try_get_log_entries(first..).await?;
             let (folder, ledger) = (self.folder.clone(), self.core.ledger.clone());
-            let keep = move || lost::keep_unchecked(&folder, term, &accepted(&ledger, &batches));
-            self.core.ledger.jobs.run(keep).await?;
+            let keep = move || lost::keep_unchecked(&folder, term, &accepted(&ledger, &batches)?);
+            self.core.ledger.jobs.run_past_damage(keep).await?;
             self.has_kept.notify_one();
         }
         *kept_for = term.max(*kept_for);
@@ -121,9 +125,9 @@ impl Salvage {
     }
 
     /// Checks the batches that were kept, by this process or an earlier one.
-    pub async fn check_kept(self: Arc<Self>) {
+    pub async fn check_kept(self: Arc<Self>, issuer: Issuer) {
         loop {
-            if let Err(error) = self.check_all().await {
+            if let Err(error) = self.check_all(&issuer).await {
                 self.core.fail(error);
                 return;
             }
@@ -131,7 +135,7 @@ impl Salvage {
         }
     }
 
-    async fn check_all(&self) -> io::Result<()> {
+    async fn check_all(&self, issuer: &Issuer) -> io::Result<()> {
         let (jobs, folder) = (&self.core.ledger.jobs, self.folder.clone());
         for term in jobs.run(move || lost::unchecked_terms(&folder)).await? {
             // From then on the ledger has all that the log kept from before the outage. An epoch that came since, and
@@ -144,6 +148,8 @@ impl Salvage {
             while self.core.caught_up.get().is_none() || !is_current(&self.core.progress.borrow()) {
                 sleep(PAUSE).await;
             }
+            // Some of the batches may only have been on their way.
+            apply_all(&self.core, issuer).await;
             let folder = self.folder.clone();
             let batches = jobs.run(move || lost::read_unchecked(&folder, term)).await;
             let folder = self.folder.clone();
@@ -178,36 +184,57 @@ impl Salvage {
     }
 }
 
-/// What `batches` would add to the ledger. No other entry of theirs can have had a receipt. From where the ledger can't be
-/// read, all count.
-fn accepted(ledger: &Ledger, batches: &[RaftEntry]) -> Vec<Unchecked> {
-    let mut preview = Preview::of(ledger).ok();
-    let judge = |entry: &RaftEntry| {
-        let EntryPayload::Normal(batch) = &entry.payload else { return None };
-        let all = batch.entries();
-        let accepted = preview.as_mut().and_then(|preview| preview.apply(batch.time_ms, all).ok());
-        preview.take_if(|_| accepted.is_none());
-        Some(Unchecked { id: entry.log_id, entries: accepted.unwrap_or_else(|| all.to_vec()) })
-    };
-    batches.iter().filter_map(judge).filter(|batch| !batch.entries.is_empty()).collect()
+/// What `batches` would add to the ledger. No other entry of theirs can have had a receipt.
+fn accepted(ledger: &Ledger, batches: &[RaftEntry]) -> io::Result<Vec<Unchecked>> {
+    let mut preview = Preview::of(ledger)?;
+    let mut accepted = Vec::new();
+    for entry in batches {
+        if let EntryPayload::Normal(batch) = &entry.payload {
+            accepted.push(Unchecked {
+                id: entry.log_id,
+                entries: preview.apply(batch.time_ms, batch.entries())?,
+            });
+        }
+    }
+    accepted.retain(|batch| !batch.entries.is_empty());
+    Ok(accepted)
 }
 
-/// Those of `entries` that the ledger lacks. An attestation comes after its key's registration, without which it
-/// couldn't be logged again.
-fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry>> {
-    let (mut lacking, mut keys) = (Vec::new(), HashSet::new());
-    for entry in entries {
-        if ledger.find(Subject::of(entry))?.is_some_and(|(_, logged)| logged.original() == entry.original()) {
+/// Returns once the ledger has all that the log had taken before this call.
+async fn apply_all(core: &Core, issuer: &Issuer) {
+    while core.caught_up.get().is_none() || catch_up(core, issuer).await.is_none() {
+        sleep(PAUSE).await;
+    }
+}
+
+/// Keeps in `lost/` what the log lacks of the segments that were copied ahead of the ledger's head.
+pub(super) async fn check_copied(core: Arc<Core>, issuer: Issuer) {
+    let Err(error) = watch_copied(&core, &issuer).await;
+    core.fail(error);
+}
+
+async fn watch_copied(core: &Core, issuer: &Issuer) -> io::Result<Infallible> {
+    let ledger = &core.ledger;
+    let mut is_due = ledger.run(lost::has_loose_segments).await?;
+    loop {
+        sleep(PAUSE).await;
+        is_due |= ledger.take_has_dropped();
+        if !core.state().is_current() || !std::mem::take(&mut is_due) && !ledger.is_sealed_ahead() {
             continue;
         }
-        if let Entry::Attestation { key_id, .. } = *entry
-            && keys.insert(key_id)
-        {
-            lacking.extend(ledger.key(key_id)?.map(Entry::KeyRegistered));
+        let copied = ledger.sealed_size();
+        apply_all(core, issuer).await;
+        ledger.run(move |ledger| ledger.drop_unreached(copied)).await?;
+        let settle = |ledger: Arc<Ledger>| move || lost::settle_dropped(&ledger);
+        while let Some(lacks_any) = ledger.jobs.run_past_damage(settle(ledger.clone())).await? {
+            if lacks_any {
+                tracing::error!(
+                    "the log lacks confirmed entries that this replica had copied; they are kept in lost/, so log \
+                     them again with `blindnotary log recover`"
+                );
+            }
         }
-        lacking.push(entry.clone());
     }
-    Ok(lacking)
 }
 
 /// Whether `leader`, which has just committed a batch, has all that this folder has seen committed. If it says that it
@@ -313,17 +340,23 @@ mod tests {
         ledger.save(&ledger.head(), &()).unwrap();
         drop(ledger);
         let ledger = open(own);
-        if segment_is_damaged {
-            let segment = own.join("entries/segments/000000");
-            fs::write(&segment, vec![0; fs::read(&segment).unwrap().len()]).unwrap();
-        }
-
         let batch = Batch::new(0, vec![commit(new, 1), commit(new, 2), commit(logged[0], 2)]);
         let last = RaftEntry {
             log_id: LogId::new(LeaderId { term: 1, node_id: RaftId::founder(0) }, 1),
             payload: EntryPayload::Normal(batch),
         };
-        lost::keep_unchecked(own, 7, &accepted(&ledger, &[last])).unwrap();
+        let last = [last];
+        if segment_is_damaged {
+            let segment = own.join("entries/segments/000000");
+            let sound = fs::read(&segment).unwrap();
+            fs::write(&segment, vec![0; sound.len()]).unwrap();
+            assert!(
+                accepted(&ledger, &last).is_err_and(|error| damage(&error).is_some()),
+                "it waits for the mend"
+            );
+            fs::write(&segment, sound).unwrap();
+        }
+        lost::keep_unchecked(own, 7, &accepted(&ledger, &last).unwrap()).unwrap();
         let kept = lost::read_unchecked(own, 7).unwrap().remove(0).entries;
         lost::settle(own, 7, &not_in(&open(other), &kept).unwrap()).unwrap();
 
@@ -343,8 +376,7 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the sealed commitment's rival is left out")]
-    async fn known_issue_a_damaged_ledger_keeps_refused_commitments_for_recovery() {
+    async fn a_damaged_ledger_keeps_no_refused_commitment_for_recovery() {
         keeps_only_the_new_commitment(true).await;
     }
 }

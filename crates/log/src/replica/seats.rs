@@ -99,11 +99,14 @@ impl Seating {
 
     /// Gives this replica's address to each that recovers and doesn't call it. If this one moved while that one was
     /// away, and has led since, no membership says where to ask for the way back. An empty folder has no membership at all,
-    /// and its configuration may lack the seats that were added.
+    /// and its configuration may lack the seats that were added. A restore gives those no address in the membership, so
+    /// such a seat tells every replica that doesn't call it.
     async fn tell_the_lost(&self, address: &str) {
         let peers = &self.core.peers;
+        let own = peers.members().get_node(&self.core.id).cloned();
+        let is_unlisted = own.is_some_and(|own| own.address.is_none() && own.plan.seats.roster > 0);
         let is_lost = |peer: &Arc<Peer>| {
-            (peers.is_recovering(peer.id.seat()) || peer.outsider().is_some())
+            (is_unlisted || peers.is_recovering(peer.id.seat()) || peer.outsider().is_some())
                 && !peers.has_called(peer.id.seat(), UNHEARD)
         };
         let request = PeerRequest::Join { id: self.core.id, address: address.into() };
@@ -145,7 +148,7 @@ impl Seating {
             return Err("that is not the caller's seat, or not an address".into());
         }
         blindnotary_net::check_address(address)?;
-        if !self.core.is_fresh() {
+        if !self.core.is_fresh() || !self.core.peers.has_address(id) {
             self.core.peers.learn_address(seat, address);
         }
         Ok(())

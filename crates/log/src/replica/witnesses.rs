@@ -106,7 +106,10 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         // `--create` on a fresh volume gives a founder's id to what is still an empty folder.
         let counts = |(testimony, standing): &(Testimony, Standing)| {
             let is_rewound = begun.roster > 0 && testimony.last.is_none();
-            testimony.id == id
+            // A copy that has no vote yet is that seat's disk all the same, but nobody could be elected with its log.
+            let stands_in =
+                testimony.id.is_akin_to(id) && testimony.last <= longest.last && hears_voters(core);
+            (testimony.id == id || stands_in)
                 && *standing != Standing::SetAside
                 && (!is_new(testimony) || is_new(longest) || is_rewound)
         };
@@ -138,6 +141,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     // The claims carry each replica's term and the word's, so those that recover together mostly agree on one.
     let mut register = core.peers.register.lock();
     let term = register.known().highest_number().max(least?).max(own_term);
+    register.witness(start, voters().any(|it| it.id == core.id));
     register.resume(start, term);
     let vote = std::cmp::max_by_key(vote, Vote::new(term, RaftId::NOBODY), |vote| vote.leader_id);
     Some(Heard::Enough(vote, longest.last))
@@ -166,10 +170,20 @@ pub(super) fn hears_quorum(core: &Core) -> bool {
     !alive.is_empty() && members.get_joint_config().iter().all(has_majority)
 }
 
+/// Whether a majority of each set of voters answers under those very ids.
+fn hears_voters(core: &Core) -> bool {
+    let has_majority = |voters: &BTreeSet<RaftId>| {
+        voters.iter().filter(|id| core.peers.is_alive(**id)).count() > voters.len() / 2
+    };
+    core.peers.members().get_joint_config().iter().all(has_majority)
+}
+
 /// The seats in which no voter answers greetings.
 fn silent_seats(core: &Core) -> Vec<u8> {
     let members = core.peers.members();
-    let is_heard = |seat: u8| members.voter_ids().any(|id| id.seat() == seat && core.peers.is_alive(id));
+    let copies_count = hears_voters(core);
+    let answers = |id: RaftId| core.peers.is_alive(id) || copies_count && core.peers.has_live_kin(id);
+    let is_heard = |seat: u8| members.voter_ids().any(|id| id.seat() == seat && answers(id));
     let seats: BTreeSet<_> = members.voter_ids().map(RaftId::seat).collect();
     let live = core.peers.live_seats();
     let added = plan::added_seats(&members, core.peers.epochs.seats());

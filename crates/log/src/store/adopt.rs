@@ -119,6 +119,11 @@ impl Checked {
     /// Opens the copy in the data folder, unless lenders may refuse whatever `replica` would sign after it.
     async fn open_own(config: &ReplicaConfig, replica: &Certificate) -> io::Result<Self> {
         let copy = Self::open(&config.data_dir, config, replica).await?;
+        if copy.members.voter_ids().next().is_none() {
+            return Err(io::Error::other(
+                "it holds no log: its replica never joined, or its backup never finished",
+            ));
+        }
         let (own, number) = (replica.roster(), copy.roster);
         let mut named = copy.folder.ledger.rosters()?;
         named.extend(
@@ -185,7 +190,9 @@ impl Checked {
             copy: xxh3_64(&canonical::encode(&(end, &head))) >> 1,
             ends_ms,
             is_cut_short: is_rolled_back
-                || Mark::open(&path.join(MARK), false).map_or(true, |mark| mark.last() > last),
+                || Mark::open(&path.join(MARK))
+                    .and_then(|mark| folder.raft_log.check_end(Some(&mark)))
+                    .is_err(),
             checkpoint: head.checkpoint,
         };
         Ok(Self { folder, description, is_rolled_back, saved, roster, members, applied, closing })
@@ -228,6 +235,7 @@ impl Checked {
         // What the replicas of the earlier history said of each other has no bearing on the new one.
         [SEEN, STARTS, SUPERSEDED].iter().try_for_each(|name| files::remove(&path.join(name)))?;
         config.epoch_memory(root).keep_signed(epoch);
+        self.folder.accept_end(path).await?;
         if let Some(entry) = self.closing {
             self.folder.raft_log.extend(self.applied, entry).await?;
         }

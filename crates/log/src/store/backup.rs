@@ -15,6 +15,7 @@ use super::{
     label::Label,
     leaves::Leaves,
     ledger::{Head, Ledger},
+    lost,
     machine::Applied,
 };
 use crate::{
@@ -152,7 +153,7 @@ async fn extend_to(
     } else if replica.root(held.size).await? != Some(held.root) {
         return Err(BackupError::OtherHistory);
     }
-    // The first failure drops what an interrupted run had staged, which the log may have lost since.
+    // The first failure moves aside what an interrupted run had staged, which the log may have lost since.
     let copied = match stage(ledger, replica, signed.checkpoint).await? {
         None => stage(ledger, replica, signed.checkpoint).await?,
         copied => copied,
@@ -169,6 +170,13 @@ async fn extend_to(
         .run(install)
         .await?
         .ok_or(BackupError::Unsigned("a state that doesn't follow from its entries"))?;
+    while let Some(lacks_any) = ledger.run(lost::settle_dropped).await? {
+        if lacks_any {
+            tracing::warn!(
+                "an interrupted run had copied entries that the log lacks; give this backup's lost/ to `log recover`"
+            );
+        }
+    }
     Ok(Backup { checkpoint, ends_ms, epoch, copied })
 }
 

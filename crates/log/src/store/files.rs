@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const DAMAGED: &str = "damaged data: ";
 /// A record begins with its length in 4 bytes, and its checksum in 8.
 const HEADER: usize = 12;
+/// Twice the largest batch. The search for the record behind a bad one passes over longer ones, which keeps it quick.
+const LONGEST_SOUGHT: usize = 2 << 20;
 
 pub(crate) fn damaged(what: impl Display) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, format!("{DAMAGED}{what}"))
@@ -26,6 +28,20 @@ pub(crate) fn damaged(what: impl Display) -> io::Error {
 /// What is damaged, if that is what `error` says.
 pub(crate) fn damage(error: &impl Display) -> Option<String> {
     Some(error.to_string().split_once(DAMAGED)?.1.to_owned())
+}
+
+/// Turns damage into `None`, and adds what is damaged to `harms`. Any other failure is passed on.
+pub(super) fn unless_damaged<T>(
+    outcome: io::Result<T>,
+    harms: &mut BTreeSet<String>,
+) -> io::Result<Option<T>> {
+    match outcome {
+        Ok(value) => Ok(Some(value)),
+        Err(error) => {
+            harms.insert(damage(&error).ok_or(error)?);
+            Ok(None)
+        }
+    }
 }
 
 pub(super) fn check_sum(path: &Path, fits: bool) -> io::Result<()> {
@@ -138,15 +154,30 @@ pub(super) fn record(value: &impl Serialize) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat()
 }
 
+/// The record that begins at `start`, with its place, if it is sound.
+fn record_at<T: DeserializeOwned>(bytes: &[u8], start: usize) -> Option<(Range<u64>, T)> {
+    let (header, rest) = bytes.get(start..)?.split_first_chunk::<HEADER>()?;
+    let (len, sum) = header.split_first_chunk()?;
+    let body = rest.get(..u32::from_le_bytes(*len) as usize)?;
+    let value = (xxh3_64(body).to_le_bytes() == sum).then(|| decode(body))?.ok()?;
+    Some((start as u64..(start + HEADER + body.len()) as u64, value))
+}
+
 /// The records in `bytes`, each with its place, up to the first that is torn or damaged.
 pub(super) fn records<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, T)> {
     let mut start = 0;
+    std::iter::from_fn(move || record_at(bytes, start).inspect(|(place, _)| start = place.end as usize))
+}
+
+/// Every sound record in `bytes` from `start` on, each with its place, whatever lies between them.
+pub(super) fn sound_records<T: DeserializeOwned>(
+    bytes: &[u8],
+    mut start: usize,
+) -> impl Iterator<Item = (Range<u64>, T)> {
     std::iter::from_fn(move || {
-        let (header, rest) = bytes[start..].split_first_chunk::<HEADER>()?;
-        let (len, sum) = header.split_first_chunk()?;
-        let body = rest.get(..u32::from_le_bytes(*len) as usize)?;
-        let value = (xxh3_64(body).to_le_bytes() == sum).then(|| decode(body))?.ok()?;
-        let place = start as u64..(start + HEADER + body.len()) as u64;
+        let within = |at: usize| &bytes[..bytes.len().min(at + LONGEST_SOUGHT)];
+        let mut search = (start..bytes.len()).filter_map(|at| record_at(within(at), at));
+        let (place, value) = record_at(bytes, start).or_else(|| search.next())?;
         start = place.end as usize;
         Some((place, value))
     })

@@ -15,6 +15,7 @@
 //! rewinding                 the label to take again, once the above is set aside
 //! damaged/, forked/         the above, set aside
 //! unchecked/, lost/         entries that the log may have lost when it went on without this seat
+//! torn/                     what crashes left of writes to Raft's log that were never acknowledged
 //! lock                      held by the process that uses the folder
 //! ```
 
@@ -140,15 +141,14 @@ impl Folder {
 
     /// Opens the folder of the replica in `seat`, if it is whole. An empty one gets a new Raft id and no log.
     ///
-    /// A replica that is `alone` has no other's word on how far the log had come, and so syncs its mark. Any other
-    /// only reports a sealed file that is missing, since it can get that again.
+    /// A replica that isn't `alone` only reports a sealed file that is missing, since it can get that again.
     pub fn open(path: &Path, root: RootKey, seat: u8, alone: bool) -> io::Result<Self> {
         let jobs = lock(path)?;
         if let Some((_, why)) = Flaw::recorded(path) {
             return Err(damaged(why));
         }
         let Some(label) = Label::read(path, root)? else {
-            return Self::prepare(path, root, RaftId::fresh(seat), None, alone, jobs);
+            return Self::prepare(path, root, RaftId::fresh(seat), None, jobs);
         };
         if label.id.seat() == NO_SEAT && seat != NO_SEAT {
             return Err(io::Error::other(
@@ -166,7 +166,7 @@ impl Folder {
                 Err(error) if !alone && damage(&error).is_some() => _ = folder.ledger.jobs.report(&error),
                 outcome => outcome?,
             }
-            folder.raft_log.keep(Mark::open(&path.join(MARK), alone)?)
+            folder.raft_log.keep(Mark::open(&path.join(MARK))?)
         })
     }
 
@@ -187,20 +187,23 @@ impl Folder {
         Ok((Self::open(path, root, seat, false)?, Some(flaw)))
     }
 
-    /// Opens a folder of any seat only to read its entries, or gives `None` if it is no data folder.
+    /// Locks a folder of any seat only to read its entries, or gives `None` if it is no data folder.
     ///
     /// That needs no sound label, unless a database of format 1 is there: the other parts may be half a copy of it.
-    pub(super) fn open_kept(path: &Path, root: RootKey) -> io::Result<Option<Self>> {
-        let check = |folder: &Self| folder.ledger.check_complete();
+    pub(super) fn lock_kept(path: &Path, root: RootKey) -> io::Result<Option<Arc<Jobs>>> {
         let has = |part| path.join(part).exists();
         match Label::read(path, root) {
-            Ok(Some(label)) => Self::reopen(path, &label, lock(path)?, check).map(Some),
-            Err(error) if damage(&error).is_none() => Err(error),
-            label if !has(ENTRIES) || OLD_PARTS.into_iter().any(has) => label.map(|_| None),
-            _ => {
-                let folder = Self::open_parts(path, root, RaftId::NOBODY, Lineage::Founded, lock(path)?)?;
-                check(&folder).map(|()| Some(folder))
+            Ok(Some(label)) if label.needs_conversion() => {
+                let converted = Self::reopen(path, &label, lock(path)?, |_| Ok(()))?;
+                Ok(Some(converted.ledger.jobs.clone()))
             }
+            Ok(Some(_)) => lock(path).map(Some),
+            Err(error) if damage(&error).is_none() => Err(error),
+            label if OLD_PARTS.into_iter().any(has) => {
+                label.and(Err(damaged(format_args!("{LABEL} is missing"))))
+            }
+            label if !has(ENTRIES) && !has(BATCHES) => label.map(|_| None),
+            _ => lock(path).map(Some),
         }
     }
 
@@ -290,13 +293,12 @@ impl Folder {
         root: RootKey,
         id: RaftId,
         first: Option<RaftEntry>,
-        alone: bool,
         jobs: Arc<Jobs>,
     ) -> io::Result<Self> {
         let folder = Self::draft(path, root, id, first, jobs)?;
         Label::write(path, root, id, Lineage::Founded, None)?;
         end_draft(path)?;
-        folder.raft_log.keep(Mark::open(&path.join(MARK), alone)?)?;
+        folder.raft_log.keep(Mark::open(&path.join(MARK))?)?;
         Ok(folder)
     }
 
@@ -365,7 +367,12 @@ pub(crate) fn relabel(
         disk::sync_folder(path)?;
     }
     let stamp = Stamp::of(config, id.seat(), &lineage);
-    Label::write(path, root, if renames { RaftId::fresh(id.seat()) } else { id }, lineage, record)?;
+    let id = match renames {
+        true if former == lineage => id.for_copy(),
+        true => RaftId::fresh(id.seat()),
+        false => id,
+    };
+    Label::write(path, root, id, lineage, record)?;
     if renames { stamp.renew() } else { Ok(()) }
 }
 
@@ -477,7 +484,7 @@ pub fn create(config: &ReplicaConfig) -> Result<(), ReplicaError> {
             Membership::new(vec![members.keys().copied().collect()], members).map_err(io::Error::other)?;
         let log_id = LogId::new(LeaderId { term: 0, node_id: RaftId::founder(0) }, 0);
         let first = RaftEntry { log_id, payload: EntryPayload::Membership(membership) };
-        let _folder = Folder::prepare(path, cluster.root, RaftId::founder(seat), Some(first), false, jobs)?;
+        let _folder = Folder::prepare(path, cluster.root, RaftId::founder(seat), Some(first), jobs)?;
         Stamp::of(config, seat, &Lineage::Founded).renew()
     };
     found().map_err(|error| refusal(path, error))

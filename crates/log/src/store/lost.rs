@@ -2,11 +2,13 @@
 //!
 //! ```text
 //! unchecked/N   the batches that were not known to be committed when the log had resumed at term N
-//! lost/N        those of their entries that the log turned out to lack, and the keys of those
+//! lost/N        those of their entries that the log turned out to lack, and the keys of those.
+//!               Likewise for segment N, if a catch-up had copied that and the log has since lost it
+//! lost/N-HASH   that segment itself, which shows where the entries stood in the lost tree
 //! ```
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     fs, io,
     path::{Path, PathBuf},
 };
@@ -16,10 +18,17 @@ use blindnotary_trust::Entry;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    files::{self, read_record},
+    archive::loose,
+    discard::{Doomed, discard, dropped_name},
+    files::{self, read_record, unless_damaged},
     folder::Flaw,
+    ledger::Ledger,
+    tree::Node,
 };
-use crate::raft::{format, types::LogId};
+use crate::{
+    judge::{History, Subject},
+    raft::{format, types::LogId},
+};
 
 const UNCHECKED: &str = "unchecked";
 const LOST: &str = "lost";
@@ -48,13 +57,94 @@ pub(crate) fn read_unchecked(folder: &Path, term: u64) -> io::Result<Vec<Uncheck
     read_record(&folder.join(UNCHECKED).join(term.to_string()))
 }
 
-/// The entries of all batches that await their check.
-pub(super) fn all_unchecked(folder: &Path) -> io::Result<Vec<Entry>> {
-    let mut entries = Vec::new();
-    for term in unchecked_terms(folder)? {
-        entries.extend(read_unchecked(folder, term)?.into_iter().flat_map(|batch| batch.entries));
+/// What some lists of entries hold.
+#[derive(Default)]
+pub(super) struct Lists {
+    pub entries: Vec<Entry>,
+    /// The bytes of the lists that fail their checksums.
+    pub scraps: Vec<u8>,
+    /// What is damaged.
+    pub harms: BTreeSet<String>,
+}
+
+impl Lists {
+    /// The batches that await their check in a data folder.
+    pub fn unchecked(folder: &Path) -> io::Result<Self> {
+        Self::read(&folder.join(UNCHECKED), |file| {
+            Ok(read_record::<Vec<Unchecked>>(file)?.into_iter().flat_map(|batch| batch.entries).collect())
+        })
     }
-    Ok(entries)
+
+    /// The lists in a data folder's `lost/`, which is at `path`.
+    pub fn lost(path: &Path) -> io::Result<Self> {
+        Self::read(path, read_record)
+    }
+
+    fn read(path: &Path, read: impl Fn(&Path) -> io::Result<Vec<Entry>>) -> io::Result<Self> {
+        let mut all = Self::default();
+        let mut unsound = Vec::new();
+        for (_, file) in numbered(path)? {
+            match unless_damaged(read(&file), &mut all.harms)? {
+                Some(entries) => all.entries.extend(entries),
+                None => unsound.push(file),
+            }
+        }
+        for name in files::names(path).unwrap_or_default().iter().filter(|name| name.ends_with(UNREAD)) {
+            all.harms.insert(format!("{name} can't be read"));
+            unsound.push(path.join(name));
+        }
+        for file in unsound {
+            all.scraps.extend(unless_damaged(files::read(&file), &mut all.harms)?.unwrap_or_default());
+        }
+        Ok(all)
+    }
+}
+
+/// Those of `entries` that the ledger lacks. An attestation comes after its key's registration, without which it
+/// couldn't be logged again.
+pub(crate) fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry>> {
+    let (mut lacking, mut keys) = (Vec::new(), HashSet::new());
+    for entry in entries {
+        if ledger.find(Subject::of(entry))?.is_some_and(|(_, logged)| logged.original() == entry.original()) {
+            continue;
+        }
+        if let Entry::Attestation { key_id, .. } = *entry
+            && keys.insert(key_id)
+        {
+            lacking.extend(ledger.key(key_id)?.map(Entry::KeyRegistered));
+        }
+        lacking.push(entry.clone());
+    }
+    Ok(lacking)
+}
+
+/// Whether the ledger has files of segments that its catalog doesn't list, or has moved any aside.
+pub(crate) fn has_loose_segments(ledger: &Ledger) -> io::Result<bool> {
+    let archive = ledger.archive();
+    Ok(!loose::dropped(&archive.path)?.is_empty()
+        || !loose::sealed(&archive.path, archive.count())?.is_empty())
+}
+
+/// Compares the next segment that `ledger` has moved aside with the log, which `ledger` must hold all of. What that lacks
+/// goes to `lost/`. Says whether anything did, or gives `None` if no segment is left. After a crash this is done again.
+pub(crate) fn settle_dropped(ledger: &Ledger) -> io::Result<Option<bool>> {
+    let archive = ledger.archive();
+    let Some((number, file)) = loose::dropped(&archive.path)?.pop() else { return Ok(None) };
+    let own = ledger.node(Node { level: archive.height, number });
+    if !own.is_ok_and(|root| file.ends_with(dropped_name(number, &root))) {
+        let folder = disk::parent(&archive.path);
+        let Some(segment) = unless_damaged(loose::read(&file), &mut BTreeSet::new())? else {
+            return keep_unread(folder, &file, number).map(|()| Some(true));
+        };
+        let lacking = not_in(ledger, &segment.entries)?;
+        if !lacking.is_empty() {
+            keep(folder, LOST, number, &lacking)?;
+            return move_to_lost(&file, &folder.join(LOST).join(file.file_name().unwrap_or_default()))
+                .map(|()| Some(true));
+        }
+    }
+    discard(&file, Doomed::Held)?;
+    Ok(Some(false))
 }
 
 /// Ends the check of `term`'s batches, of whose entries the log lacks `lost`. After a crash the check is made again.
@@ -62,25 +152,28 @@ pub(crate) fn settle(folder: &Path, term: u64, lost: &[Entry]) -> io::Result<()>
     if !lost.is_empty() {
         keep(folder, LOST, term, lost)?;
     }
-    files::remove(&folder.join(UNCHECKED).join(term.to_string()))?;
-    disk::sync_folder(&folder.join(UNCHECKED))
+    discard(&folder.join(UNCHECKED).join(term.to_string()), Doomed::Held)
 }
 
 /// Ends the check of batches that can't be read, and leaves their file to the operator.
 pub(crate) fn settle_unread(folder: &Path, term: u64) -> io::Result<()> {
-    keep_unread(folder, UNCHECKED, term)
+    keep_unread(folder, &folder.join(UNCHECKED).join(term.to_string()), term)
 }
 
-/// Moves a damaged file of `part` to `lost/`, under a name that no other has.
-fn keep_unread(folder: &Path, part: &str, term: u64) -> io::Result<()> {
-    let (from, to) = (folder.join(part), folder.join(LOST));
+/// Moves a damaged `file` to `lost/`, under a name that no other has.
+fn keep_unread(folder: &Path, file: &Path, number: u64) -> io::Result<()> {
+    let to = folder.join(LOST);
     disk::create_folder(&to)?;
-    let mut name = format!("{term}{UNREAD}");
+    let mut name = format!("{number}{UNREAD}");
     while to.join(&name).try_exists()? {
         name += UNREAD;
     }
-    fs::rename(from.join(term.to_string()), to.join(name))?;
-    [to, from].iter().try_for_each(|folder| disk::sync_folder(folder))
+    move_to_lost(file, &to.join(name))
+}
+
+fn move_to_lost(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to)?;
+    [to, from].into_iter().try_for_each(|file| disk::sync_folder(disk::parent(file)))
 }
 
 /// The folders, inside the data folder, that may hold entries which the log has lost.
@@ -94,11 +187,8 @@ pub fn read_lost(path: &Path) -> io::Result<Vec<Entry>> {
     if !path.is_dir() {
         return read_record(path);
     }
-    if let Some(name) = files::names(path)?.iter().find(|name| name.ends_with(UNREAD)) {
-        return Err(files::damaged(format_args!("{name} can't be read; move it away to recover the rest")));
-    }
-    let lists = numbered(path)?.into_iter().map(|(_, file)| read_record::<Vec<Entry>>(&file));
-    Ok(lists.collect::<io::Result<Vec<_>>>()?.concat())
+    let Lists { entries, harms, .. } = Lists::lost(path)?;
+    harms.first().map_or(Ok(entries), |harm| Err(files::damaged(harm)))
 }
 
 /// Puts the new ones of `items` at the start of the list for `term` in `part`. A crash leaves the old list or the longer one.
@@ -113,7 +203,7 @@ fn keep<T: Serialize + DeserializeOwned>(
     let path = inner.join(term.to_string());
     let earlier: Vec<T> = match path.try_exists()?.then(|| read_record(&path)).transpose() {
         Err(error) if files::damage(&error).is_some() => {
-            keep_unread(folder, part, term).map(|()| Vec::new())?
+            keep_unread(folder, &path, term).map(|()| Vec::new())?
         }
         earlier => earlier?.unwrap_or_default(),
     };
@@ -156,7 +246,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         keep_unchecked(dir.path(), 7, &[2, 3].map(batch)).unwrap();
         keep_unchecked(dir.path(), 7, &[1, 2].map(batch)).unwrap();
-        assert_eq!(all_unchecked(dir.path()).unwrap(), [1, 2, 3].map(entry));
+        assert_eq!(Lists::unchecked(dir.path()).unwrap().entries, [1, 2, 3].map(entry));
         settle(dir.path(), 7, &[entry(2)]).unwrap();
         settle(dir.path(), 7, &[entry(1)]).unwrap();
         assert_eq!(read_lost(&dir.path().join(LOST)).unwrap(), [1, 2].map(entry));
@@ -169,7 +259,7 @@ mod tests {
         for count in 1..=2 {
             fs::write(dir.path().join("unchecked/7"), "torn").unwrap();
             keep_unchecked(dir.path(), 7, &[batch(1)]).unwrap();
-            assert_eq!(all_unchecked(dir.path()).unwrap(), [entry(1)]);
+            assert_eq!(Lists::unchecked(dir.path()).unwrap().entries, [entry(1)]);
             assert_eq!(files::names(&dir.path().join(LOST)).unwrap().len(), count);
         }
     }

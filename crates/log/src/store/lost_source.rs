@@ -1,33 +1,34 @@
 //! Reads what a replica has set aside, for the entries that the log has lost.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeSet,
     io,
+    ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use blindnotary_trust::{Entry, KeyCertificate, KeyId, LostEntry, LostSignature, Revocation, RootKey};
+use blindnotary_trust::{
+    Checkpoint, Entry, KeyCertificate, KeyId, LostEntry, LostSignature, Revocation, RootKey,
+};
 
 use super::{
-    files::damage,
+    archive::GROUP,
+    files::{damage, damaged, unless_damaged},
     folder::{self, Flaw, Folder},
     ledger::Ledger,
-    lost::{self, read_lost},
-    mark::Mark,
+    lost,
+    remains::Remains,
 };
-use crate::{
-    client::reader::Reader,
-    error::LogError,
-    judge::{History, registered},
-    protocol::message::MAX_READ,
-};
+use crate::{client::reader::Reader, error::LogError, protocol::message::MAX_READ};
+
+/// How many of a folder's harms its error names.
+const NAMED: usize = 3;
 
 /// Why a folder's entries can't be had.
 #[derive(Debug, thiserror::Error)]
 pub enum LostSourceError {
     /// The folder can't be read, or isn't this fleet's.
-    #[error("{}", damage(.0).map_or_else(|| .0.to_string(), |why| format!("it is damaged: {why}")))]
+    #[error("{}", damage(.0).map_or_else(|| .0.to_string(), |why| format!("it is damaged, so keep it, and recover what it hides from proofs or another copy: {why}")))]
     Folder(#[from] io::Error),
     /// The log that it is compared with doesn't answer.
     #[error(transparent)]
@@ -49,8 +50,8 @@ impl LostPart {
     /// Sorts out `entries`, each with its index if that is known. `key` finds the key that an attestation names.
     fn of(
         entries: impl IntoIterator<Item = (Option<u64>, Entry)>,
-        key: impl Fn(KeyId) -> io::Result<Option<Box<KeyCertificate>>>,
-    ) -> io::Result<Self> {
+        key: impl Fn(KeyId) -> Option<Box<KeyCertificate>>,
+    ) -> Self {
         let mut found = Self::default();
         for (former_index, entry) in entries {
             match entry {
@@ -58,7 +59,7 @@ impl LostPart {
                     found.entries.push(LostEntry { session, digest, signed: None });
                 }
                 Entry::Attestation { session, digest, key_id, signature } => {
-                    let Some(key) = key(key_id)? else {
+                    let Some(key) = key(key_id) else {
                         found.keyless += 1;
                         continue;
                     };
@@ -74,18 +75,27 @@ impl LostPart {
                 | Entry::Reseat(_) => {}
             }
         }
-        Ok(found)
+        found
+    }
+
+    /// Gives each attestation its commitment, which the log had accepted before it, and which damage may have taken.
+    fn add_implied_commitments(&mut self) {
+        let mut committed = BTreeSet::new();
+        for entry in std::mem::take(&mut self.entries) {
+            if committed.insert(entry.session) && entry.signed.is_some() {
+                self.entries.push(LostEntry { signed: None, ..entry });
+            }
+            self.entries.push(entry);
+        }
     }
 }
 
 /// A folder that may hold entries which the log has lost.
 pub struct LostSource {
-    /// A data folder's ledger, with the first index that hasn't been read and that the log doesn't share.
-    ledger: Option<(Arc<Ledger>, u64)>,
-    /// That folder's `unchecked/`, or else a replica's `lost/`, until it has been read.
-    list: Vec<Entry>,
-    /// Says that batches which its replica had acknowledged can't be read.
-    unread: Option<io::Error>,
+    remains: Remains,
+    /// The entries of its ledger that haven't been read, and that the log doesn't share.
+    unread: Range<u64>,
+    revocations: Vec<Revocation>,
 }
 
 impl LostSource {
@@ -99,77 +109,127 @@ impl LostSource {
         [path.to_owned()].into_iter().chain(inner.flat_map(|folder| Self::layers(&folder))).collect()
     }
 
-    /// Opens a replica's `lost/`, or a data folder on which no replica runs. That is opened as at a replica's start, and
-    /// compared with the `live` replica's log.
+    /// Opens a replica's `lost/`, or a data folder on which no replica runs, and compares it with the `live` replica's log.
     ///
     /// Batches count even if the folder doesn't know them to be committed: their receipts may have come from others.
     pub async fn open(path: &Path, root: RootKey, live: &Reader) -> Result<Self, LostSourceError> {
-        let mut source = Self::open_whole(path, root).await?;
-        if let Some((ledger, shared)) = &mut source.ledger {
-            let mut differing = ledger.size() + 1;
-            while differing - *shared > 1 {
-                let size = shared.midpoint(differing);
-                if live.root(size).await? == Some(ledger.run(move |ledger| ledger.root_at(size)).await?) {
-                    *shared = size;
-                } else {
-                    differing = size;
-                }
-            }
-        }
-        Ok(source)
+        let shares = async |tree: Checkpoint| Ok(live.root(tree.size).await? == Some(tree.root));
+        Self::open_beside(path, root, shares).await
     }
 
     /// Opens a source as if the log shared none of its entries.
-    pub(super) async fn open_whole(path: &Path, root: RootKey) -> io::Result<Self> {
-        let Some(mut folder) = Folder::open_kept(path, root)? else {
-            let entries = Some(read_lost(path)?).filter(|entries| !entries.is_empty());
-            let list = entries.ok_or_else(|| io::Error::other("it holds no log"))?;
-            return Ok(Self { ledger: None, list, unread: None });
-        };
-        folder.apply_rest().await?;
-        let unread = match Mark::open(&path.join(folder::MARK), false) {
-            // The folder may have been set aside for that alone.
-            Err(error) if damage(&error).is_some() => None,
-            mark => folder.raft_log.keep(mark?).err(),
-        };
-        Ok(Self { ledger: Some((folder.ledger, 0)), list: lost::all_unchecked(path)?, unread })
+    #[cfg(any(test, feature = "testing"))]
+    pub async fn open_whole(path: &Path, root: RootKey) -> Result<Self, LostSourceError> {
+        Self::open_beside(path, root, async |_| Ok(false)).await
     }
 
-    /// Every revocation that it holds. Call this before [`next`](Self::next).
-    pub fn revocations(&self) -> Vec<Revocation> {
-        let revocation =
-            |entry: &Entry| if let Entry::Revocation(it) = entry { Some(*it.clone()) } else { None };
-        let logged = self.ledger.iter().flat_map(|(ledger, _)| ledger.head().revocations.to_vec());
-        logged.chain(self.list.iter().filter_map(revocation)).collect()
+    /// `shares` says whether the log begins with a tree.
+    async fn open_beside(
+        path: &Path,
+        root: RootKey,
+        shares: impl AsyncFn(Checkpoint) -> Result<bool, LostSourceError>,
+    ) -> Result<Self, LostSourceError> {
+        let remains = match Folder::lock_kept(path, root)? {
+            Some(jobs) => Remains::of_folder(path, root, jobs, &shares).await?,
+            None => Remains::of_lost(path, root)?,
+        };
+        let is_bare = remains.entries.is_empty() && remains.harms.is_empty();
+        let mut source = Self { remains, unread: 0..0, revocations: Vec::new() };
+        if let Some(ledger) = source.remains.ledger.clone() {
+            source.unread = shared_size(&ledger, &shares).await?..ledger.size();
+            source.survey(&ledger)?;
+        } else if is_bare && Self::layers(path).len() == 1 {
+            return Err(io::Error::other("it holds no log").into());
+        }
+        source.revocations.extend(revocations(&source.remains.entries));
+        Ok(source)
     }
 
-    /// The next few thousand entries, or `None` after the last. If damage hides later ones, it ends with an error instead.
-    pub async fn next(&mut self) -> Result<Option<LostPart>, LostSourceError> {
-        match &mut self.ledger {
-            Some((ledger, next)) if *next < ledger.size() => {
-                let range = *next..ledger.size().min(*next + MAX_READ);
-                *next = range.end;
-                let read = move |ledger: &Ledger| {
-                    LostPart::of(range.clone().map(Some).zip(ledger.entries(range)?), |id| ledger.key(id))
-                };
-                Ok(Some(ledger.run(read).await?))
+    /// Reads the ledger once for its revocations, and for what signatures vouch for in its damaged segments.
+    fn survey(&mut self, ledger: &Ledger) -> io::Result<()> {
+        let listed = ledger.head().revocations;
+        self.revocations.extend(listed.iter().cloned());
+        let mut harmed = BTreeSet::new();
+        let mut unread = self.unread.clone();
+        while !unread.is_empty() {
+            let first = unread.start;
+            let entries = read_next(ledger, &mut unread, &mut self.remains.harms)?;
+            self.revocations.extend(revocations(&entries).filter(|it| !listed.contains(it)));
+            if entries.len() as u64 != unread.start - first {
+                let height = ledger.archive().height;
+                harmed
+                    .extend(first >> height..unread.start.div_ceil(1 << height).min(ledger.size() >> height));
             }
-            _ if self.list.is_empty() => self.unread.take().map_or(Ok(None), |error| Err(error.into())),
-            ledger => {
-                let keys = self.list.iter().cloned().filter_map(registered);
-                let keys: HashMap<_, _> = keys.map(|key| (key.id(), key)).collect();
-                let entries = std::mem::take(&mut self.list).into_iter().map(|entry| (None, entry));
-                let read = move |ledger: Option<&Ledger>| {
-                    LostPart::of(entries, |id| match (keys.get(&id), ledger) {
-                        (None, Some(ledger)) => ledger.key(id),
-                        (key, _) => Ok(key.cloned()),
-                    })
-                };
-                Ok(Some(match ledger {
-                    Some((ledger, _)) => ledger.run(move |ledger| read(Some(ledger))).await?,
-                    None => read(None)?,
-                }))
+        }
+        harmed.into_iter().try_for_each(|number| self.remains.add_unreadable(ledger, number))
+    }
+
+    /// Every revocation that it holds.
+    pub fn revocations(&self) -> Vec<Revocation> {
+        self.revocations.clone()
+    }
+
+    /// The next few thousand entries, or `None` after the last. If damage may hide any, it ends with an error instead.
+    pub async fn next(&mut self) -> Result<Option<LostPart>, LostSourceError> {
+        let remains = &mut self.remains;
+        let entries = match &remains.ledger {
+            Some(ledger) if !self.unread.is_empty() => {
+                read_next(ledger, &mut self.unread, &mut remains.harms)?
+            }
+            _ if !remains.entries.is_empty() => std::mem::take(&mut remains.entries),
+            _ if remains.harms.is_empty() => return Ok(None),
+            _ => {
+                let harms = Vec::from_iter(std::mem::take(&mut remains.harms).into_iter().take(NAMED));
+                return Err(damaged(harms.join("; ")).into());
+            }
+        };
+        let mut part = LostPart::of(entries, |id| remains.key(id));
+        if !remains.harms.is_empty() {
+            part.add_implied_commitments();
+        }
+        Ok(Some(part))
+    }
+}
+
+fn revocations(entries: &[(Option<u64>, Entry)]) -> impl Iterator<Item = Revocation> {
+    entries
+        .iter()
+        .filter_map(|(_, entry)| if let Entry::Revocation(it) = entry { Some(*it.clone()) } else { None })
+}
+
+/// How many of the ledger's first entries the log is known to share. Whole segments come first, since their hashes need
+/// no file that may be damaged.
+async fn shared_size(
+    ledger: &Ledger,
+    shares: &impl AsyncFn(Checkpoint) -> Result<bool, LostSourceError>,
+) -> Result<u64, LostSourceError> {
+    let (mut shared, mut differing) = (0, ledger.size() + 1);
+    for step in [1 << ledger.archive().height, 1] {
+        while differing - shared > step {
+            let size = shared + (differing - shared).div_ceil(step) / 2 * step;
+            let root = unless_damaged(ledger.root_at(size), &mut BTreeSet::new())?;
+            match root {
+                Some(root) if shares(Checkpoint { size, root }).await? => shared = size,
+                _ => differing = size,
             }
         }
     }
+    Ok(shared)
+}
+
+/// Takes the next few thousand entries off `unread`, and gives those that can be read, with their indexes.
+fn read_next(
+    ledger: &Ledger,
+    unread: &mut Range<u64>,
+    harms: &mut BTreeSet<String>,
+) -> io::Result<Vec<(Option<u64>, Entry)>> {
+    let end = unread.end.min(unread.start + MAX_READ);
+    let mut entries = Vec::new();
+    while unread.start < end {
+        let group = unread.start..end.min((unread.start + 1).next_multiple_of(1 << GROUP));
+        unread.start = group.end;
+        let read = unless_damaged(ledger.entries(group.clone()), harms)?;
+        entries.extend(group.map(Some).zip(read.unwrap_or_default()));
+    }
+    Ok(entries)
 }

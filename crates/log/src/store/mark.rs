@@ -1,8 +1,8 @@
 //! How far Raft's log has been confirmed, kept outside its journal.
 //!
 //! A damaged journal looks like one whose last write a crash cut off, and both are read up to the bad record.
-//! The mark is raised after the log's sync and lowered before a truncation, so a log that ends below it has lost
-//! entries.
+//! The mark is raised after the log's sync, is itself synced before any acknowledgement, and is lowered before a
+//! truncation. So a log that ends below it has lost entries, and nothing beyond it was acknowledged.
 
 use std::{
     fs::File,
@@ -26,8 +26,6 @@ pub(super) struct Mark {
     path: PathBuf,
     file: File,
     last: Option<LogId>,
-    /// Whether each rise is synced. Without that, a power cut leaves the mark up to half a minute behind.
-    synced: bool,
 }
 
 impl Mark {
@@ -35,11 +33,11 @@ impl Mark {
         disk::write(path, &encode(last), 0o644, Existing::Replace)
     }
 
-    pub fn open(path: &Path, synced: bool) -> io::Result<Self> {
+    pub fn open(path: &Path) -> io::Result<Self> {
         let bytes = files::read(path)?;
         let last = decode(&bytes).map_or(None, |Written(last)| last);
         check_sum(path, bytes == encode(last))?;
-        Ok(Self { path: path.into(), file: File::options().write(true).open(path)?, last, synced })
+        Ok(Self { path: path.into(), file: File::options().write(true).open(path)?, last })
     }
 
     /// Checks that the file holds what was last written.
@@ -53,19 +51,19 @@ impl Mark {
 
     /// Notes that the log is durable up to `last`.
     pub fn raise(&mut self, last: LogId) -> io::Result<()> {
-        self.write(Some(last), self.synced)
+        self.write(Some(last))
     }
 
     /// Makes sure that a log which ends at `last` will pass.
     pub fn lower(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.write(self.last.min(last), true)
+        self.write(self.last.min(last))
     }
 
-    fn write(&mut self, last: Option<LogId>, sync: bool) -> io::Result<()> {
+    fn write(&mut self, last: Option<LogId>) -> io::Result<()> {
         self.last = last;
         self.file.rewind()?;
         self.file.write_all(&encode(last))?;
-        if sync { self.file.sync_data() } else { Ok(()) }
+        self.file.sync_data()
     }
 }
 

@@ -106,6 +106,11 @@ impl<'a> Old<'a> {
         for keyspace in files::names(&path.join("keyspaces"))? {
             check_counts(&path.join("keyspaces").join(keyspace))?;
         }
+        for journal in
+            files::names(path)?.iter().filter(|name| name.ends_with(".jnl")).map(|it| path.join(it))
+        {
+            files::check_sum(&journal, has_plausible_lengths(&files::read(&journal)?))?;
+        }
         let database = Database::builder(path).open().map_err(|error| failed(path, error))?;
         let keyspace = |name| match database.keyspace_exists(name) {
             true => {
@@ -155,6 +160,26 @@ fn has_plausible_contents(table: &Path) -> Option<bool> {
     read(&file, SeekFrom::End(-38)).filter(|magic| magic == b"SFA!")?;
     let start = u64::from_le_bytes(read(&file, SeekFrom::End(-16))?);
     Some(matches!(read(&file, SeekFrom::Start(start)), Some([b'T', b'O', b'C', b'!', _, 0, 0, 0])))
+}
+
+/// Whether no item of a journal claims to be far longer than a batch, since fjall allocates that much unchecked. A torn
+/// end has zeros or nothing in place of a length.
+fn has_plausible_lengths(mut journal: &[u8]) -> bool {
+    const LONGEST: usize = 16 << 20;
+    const ITEM_HEADER: usize = 21;
+    while let Some(header) = journal.first_chunk::<ITEM_HEADER>() {
+        let number = |bytes: &[u8]| bytes.iter().rfold(0, |number, byte| number << 8 | usize::from(*byte));
+        let (key, value, stored) = (number(&header[11..13]), number(&header[13..17]), number(&header[17..]));
+        let len = match header[0] {
+            // The start and the end of a write.
+            1 | 3 => 13,
+            2 if value.max(stored) > LONGEST => return false,
+            2 => ITEM_HEADER + key + stored,
+            _ => break,
+        };
+        journal = journal.get(len..).unwrap_or_default();
+    }
+    true
 }
 
 /// Only an error that is known to mean damage is taken for it, since a damaged folder is set aside.

@@ -12,6 +12,7 @@ use blindnotary_net::disk;
 use blindnotary_trust::{Checkpoint, RootKey};
 
 use super::{
+    archive::{Archive, loose},
     files::remove,
     folder::{AGAIN, BATCHES, ENTRIES, Flaw, MARK, PARTS},
     label::Label,
@@ -60,12 +61,17 @@ impl Live<'_> {
         let snapshot = Saved::read(&aside.join(ENTRIES)).ok();
         let saved_tree = snapshot.as_ref().map(|saved| saved.head.checkpoint);
         let seen_tree = seen.map(|Seen { size, root, .. }| Checkpoint { size, root });
-        for tree in saved_tree.into_iter().chain(seen_tree) {
+        // A catch-up may have sealed segments beyond both, or moved some aside.
+        let archive = Archive::open_remains(&aside.join(ENTRIES));
+        if !loose::dropped(&archive.path)?.is_empty() {
+            return Ok(false);
+        }
+        for tree in saved_tree.into_iter().chain(seen_tree).chain(archive.checkpoint(archive.count())) {
             if tree.size > self.ledger.size() || self.ledger.root_at(tree.size)? != tree.root {
                 return Ok(false);
             }
         }
-        let mark = Mark::open(&aside.join(MARK), false).ok();
+        let mark = Mark::open(&aside.join(MARK)).ok();
         let journal = RaftLog::open(&aside.join(BATCHES), self.ledger.jobs.clone()).ok();
         let can_tell = snapshot.is_some() || mark.is_some();
         let ends = [

@@ -54,17 +54,19 @@ impl Stamp {
     }
 
     /// Reads the stamp at a start, and renews it if the folder is the original, as a new one that `is_empty` is.
-    /// Any other is synced, since entries will be acknowledged on top of it.
+    ///
+    /// Every folder is synced first, since entries will be acknowledged on top of it. A copy that was written into the
+    /// original's own files looks like the original.
     pub fn check(&self, is_empty: bool) -> io::Result<Provenance> {
-        let provenance = match self.read()? {
+        files::sync_copy(&self.config.data_dir)?;
+        match self.read()? {
             _ if !is_empty && unsigned::is_replaced(&self.config, self.seat, &self.lineage) => {
-                Provenance::Replaced
+                Ok(Provenance::Replaced)
             }
-            Provenance::Copied => Provenance::Copied,
-            Provenance::Unknown if !is_empty => Provenance::Unknown,
-            _ => return self.renew().map(|()| Provenance::Original),
-        };
-        files::sync_copy(&self.config.data_dir).map(|()| provenance)
+            Provenance::Copied => Ok(Provenance::Copied),
+            Provenance::Unknown if !is_empty => Ok(Provenance::Unknown),
+            _ => self.renew().map(|()| Provenance::Original),
+        }
     }
 
     fn read(&self) -> io::Result<Provenance> {

@@ -13,7 +13,11 @@ pub(super) const STARTS: &str = "starts";
 
 pub(crate) fn read(folder: &Path) -> Starts {
     let bytes = fs::read(folder.join(STARTS)).unwrap_or_default();
-    files::records(&bytes).next().map(|(_, starts)| starts).unwrap_or_default()
+    let starts = files::records(&bytes).next().map(|(_, starts)| starts);
+    if starts.is_none() && folder.join(STARTS).exists() {
+        tracing::error!(file = %folder.join(STARTS).display(), "a file is damaged; the other replicas know what it held");
+    }
+    starts.unwrap_or_default()
 }
 
 /// A crash leaves the old claims or the new.

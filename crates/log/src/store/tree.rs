@@ -33,6 +33,12 @@ impl Tree {
         self.0.get(usize::from(level)).map_or(&[], Vec::as_slice)
     }
 
+    /// The tree hash of the whole row.
+    pub fn root(&self) -> Digest {
+        let peaks = root(self.level(0).len() as u64, |node| self.get(node).ok_or(()));
+        peaks.expect("a tree has its own peaks")
+    }
+
     /// A node, if it is complete.
     pub fn get(&self, node: Node) -> Option<Digest> {
         self.level(node.level).get(usize::try_from(node.number).ok()?).copied()

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use blindnotary_log::{LogClient, LostSource};
+use blindnotary_log::{LogClient, LostSource, State};
 use blindnotary_trust::Attestation;
 use testbed::{Call, copy_folder, roll_back_disk};
 
@@ -288,5 +288,58 @@ async fn a_seat_that_was_declared_gone_unseats_nobody_when_it_returns() {
     cluster.declare_gone(&[3, 4]).await;
     cluster.await_leader().await;
     cluster.boot(3);
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_record_of_starts_raises_no_alarm_on_a_busy_log() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let mut load = tokio::task::JoinSet::new();
+    for notary in std::iter::repeat_n(notary.clone(), 16) {
+        load.spawn(async move { notary.issue(usize::MAX).await });
+    }
+    let follower = cluster.seats().await[1];
+    cluster.crash(follower);
+    fs::write(cluster.nodes[follower].config.data_dir.join("starts"), "damaged").unwrap();
+    cluster.boot(follower);
+    until("it has caught up", async || cluster.state(follower).await.filter(|it| *it != State::Recovering))
+        .await;
+    load.shutdown().await;
+    cluster.verify(&notary.issue(1).await).await;
+    for node in &cluster.nodes {
+        assert!(!["unchecked", "lost"].iter().any(|name| node.config.data_dir.join(name).exists()));
+    }
+}
+
+/// The copy takes a Raft id of its own, and the log's last voter in that seat is then on no disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seat_that_starts_twice_from_one_backup_needs_no_operator() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let seat = cluster.seats().await[1];
+    cluster.back_up(seat);
+    cluster.roll_back(seat);
+    cluster.boot(seat);
+    let issued = notary.issue(1).await;
+    cluster.verify(&issued).await;
+    power_cut(&mut cluster, |cluster| cluster.roll_back(seat));
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_power_cut_while_a_moved_folder_asks_for_its_seat_needs_no_operator() {
+    let mut cluster = Cluster::start(3).await;
+    let issued = cluster.notary().await.issue(1).await;
+    let moved = cluster.seats().await[1];
+    cluster.back_up(moved);
+    cluster.roll_back(moved);
+    // Without batches it stays a learner.
+    let is_deaf = lose_batches(&cluster, moved);
+    let label = cluster.nodes[moved].config.data_dir.join("replica.toml");
+    let former = fs::read(&label).unwrap();
+    cluster.boot(moved);
+    until("it has an id of its own", async || fs::read(&label).ok().filter(|it| *it != former)).await;
+    power_cut(&mut cluster, |_| is_deaf.store(false, Relaxed));
     cluster.verify(&issued).await;
 }

@@ -35,7 +35,11 @@ async fn known_issue_a_new_log_waits_for_every_founder() {
         cluster.boot(seat);
     }
     let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    assert!(log.ready(a_while()).await.is_ok(), "a majority of the replicas is enough");
+    let answer = log.ready(a_while()).await;
+    blindnotary_log::create(&cluster.nodes[4].config).unwrap();
+    cluster.boot(4);
+    log.ready(deadline()).await.unwrap();
+    assert!(answer.is_ok(), "a majority of the replicas is enough");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -47,5 +51,7 @@ async fn known_issue_one_dead_replica_and_one_restart_halt_a_log_of_three() {
     cluster.boot(1);
     let (_, log) = cluster.node("operator", Role::Operator);
     let answer = log.attestation(blindnotary_trust::SessionId::earliest(0), a_while()).await;
+    cluster.boot(0);
+    log.ready(deadline()).await.unwrap();
     assert!(answer.is_ok(), "a majority of the replicas is enough");
 }

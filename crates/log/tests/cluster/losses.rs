@@ -140,3 +140,19 @@ async fn a_log_that_has_noted_no_loss_recovers_nothing_until_every_replica_can_r
     until("it is recovered", async || operator.recover(&recovered, deadline()).await.ok()).await;
     cluster.verify(&[]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_session_that_was_dated_ahead_gets_no_second_commitment() {
+    let mut cluster = crate::forgotten::snapshotted_log().await;
+    let notary = cluster.notary().await;
+    let session = notary.session(4900);
+    notary.log.commit(session, [1; 32], deadline()).await.unwrap();
+    (0..3).for_each(|seat| cluster.crash(seat));
+    for seat in 0..2 {
+        crate::forgotten::revert(&cluster, "first", seat);
+        cluster.boot(seat);
+    }
+    cluster.declare_gone(&[2]).await;
+    let second = notary.log.commit(session, [2; 32], deadline()).await.map(drop);
+    assert_eq!(second, Err(LogError::Refused(Refusal::OutsideWindow)));
+}

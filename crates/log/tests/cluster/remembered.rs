@@ -144,20 +144,22 @@ async fn a_deposed_leader_that_lacks_a_checkpoint_catches_up_and_raises_no_alarm
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn only_a_quorum_of_this_epochs_keys_in_good_standing_stops_the_log() {
+async fn only_a_quorum_of_this_epochs_keys_with_one_in_good_standing_stops_the_log() {
     let cluster = Cluster::start(3).await;
     let Notary { credentials, log, .. } = cluster.notary().await;
     let [first, second] = [0, 1].map(|seat| cluster.nodes[seat].credentials.identity());
-    let retired = cluster.root.enroll("retired", Role::Replica, Some(1)).unwrap();
-    let revocation = cluster.root.revoke(retired.certificate(), Scope::Retired);
-    log.append(&Entry::Revocation(revocation.into()), deadline()).await.unwrap();
+    let retired = [0, 1].map(|seat| cluster.root.enroll("retired", Role::Replica, Some(seat)).unwrap());
+    for key in &retired {
+        let revocation = cluster.root.revoke(key.certificate(), Scope::Retired);
+        log.append(&Entry::Revocation(revocation.into()), deadline()).await.unwrap();
+    }
     let other_root = Root::new(SecretKey::generate(), "test", 3).unwrap();
     let strangers = [0, 1].map(|seat| other_root.enroll("stranger", Role::Replica, Some(seat)).unwrap());
     let genuine = made_up([first, second], Origin::Founded);
     let altered = Signed { checkpoint: Checkpoint { size: 999, ..genuine.checkpoint }, ..genuine.clone() };
     let later = made_up([first, second], Origin::Resumed { epoch: 1, id: [0; 8] });
     let by_others =
-        [[first, first], [first, &retired], [credentials.identity(), first], strangers.each_ref()];
+        [[first, first], retired.each_ref(), [credentials.identity(), first], strangers.each_ref()];
     for signed in by_others.map(|signers| made_up(signers, Origin::Founded)).iter().chain([&altered, &later])
     {
         for seat in 0..3 {
@@ -165,4 +167,64 @@ async fn only_a_quorum_of_this_epochs_keys_in_good_standing_stops_the_log() {
         }
     }
     assert!(is_stopped_by(&cluster, 0, &credentials, &genuine).await);
+}
+
+/// Has a notary get receipts and then stand still, while `meanwhile` loses those. The log must stop once it runs again.
+async fn is_noticed_after(cluster: &mut Cluster, meanwhile: impl AsyncFnOnce(&mut Cluster)) {
+    let own = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let away = block_in_place(|| own.block_on(cluster.notary()));
+    block_in_place(|| own.block_on(async { away.in_touch().await.issue(1).await }));
+    meanwhile(cluster).await;
+    block_in_place(move || {
+        own.block_on(async {
+            tokio::select! {
+                biased;
+                issued = away.try_issue(deadline()) => panic!("{:?}", issued.map(drop)),
+                () = await_alarms(cluster) => {}
+            }
+        });
+        drop((away, own));
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "Refused(KeyNotActive)")]
+async fn known_issue_a_rollback_that_undoes_only_the_later_of_two_declarations_is_noticed() {
+    let mut cluster = snapshotted_log().await;
+    for is_first in [true, false] {
+        cluster.await_leader().await;
+        (0..3).for_each(|seat| cluster.crash(seat));
+        (0..2).for_each(|seat| cluster.boot(seat));
+        cluster.declare_gone(&[2]).await;
+        let issued = cluster.notary().await.in_touch().await.issue(1).await;
+        cluster.boot(2);
+        cluster.verify(&issued).await;
+        if is_first {
+            power_cut(&mut cluster, |cluster| snapshot(cluster, "first"));
+        }
+    }
+    is_noticed_after(&mut cluster, async |cluster| roll_all_back(cluster)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_checkpoint_stops_the_log_though_one_of_its_signers_has_been_revoked_since() {
+    let cluster = Cluster::start(3).await;
+    let Notary { credentials, log, .. } = cluster.notary().await;
+    let replaced = cluster.root.enroll("replaced", Role::Replica, Some(1)).unwrap();
+    let revocation = cluster.root.revoke(replaced.certificate(), Scope::Retired);
+    log.append(&Entry::Revocation(revocation.into()), deadline()).await.unwrap();
+    let signed = made_up([cluster.nodes[0].credentials.identity(), &replaced], Origin::Founded);
+    assert!(is_stopped_by(&cluster, 0, &credentials, &signed).await);
+}
+
+/// Its connections have ended, and no call of its own has failed on them. With one seat, it dials the same leader again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notary_that_slept_through_a_rollback_gets_no_receipt() {
+    let mut cluster = Cluster::start(1).await;
+    power_cut(&mut cluster, |cluster| snapshot(cluster, "first"));
+    let roll_back = async |cluster: &mut Cluster| {
+        power_cut(cluster, |cluster| revert(cluster, "first", 0));
+        cluster.notary().await.issue(3).await;
+    };
+    is_noticed_after(&mut cluster, roll_back).await;
 }

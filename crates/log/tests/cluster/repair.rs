@@ -19,10 +19,14 @@ use crate::{
 
 /// A log with segments of 16 entries, and dozens of them sealed.
 async fn sealed_log(seats: usize) -> (Cluster, Notary, Vec<Attestation>) {
+    sealed_log_of_height(seats, 4).await
+}
+
+async fn sealed_log_of_height(seats: usize, height: u8) -> (Cluster, Notary, Vec<Attestation>) {
     let mut cluster = Cluster::enroll(seats).await;
     for seat in 0..seats {
         blindnotary_log::create(&cluster.nodes[seat].config).unwrap();
-        edit_snapshot(&cluster, seat, |snapshot| snapshot[0] = 4);
+        edit_snapshot(&cluster, seat, |snapshot| snapshot[0] = height);
         cluster.boot(seat);
     }
     let notary = cluster.notary().await;
@@ -180,4 +184,26 @@ async fn a_copy_with_a_flipped_bit_in_any_sealed_file_is_not_adopted() {
     assert_eq!((adopted.checkpoint.size, adopted.is_cut_short), (601, false));
     cluster.boot(0);
     cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_segment_with_other_damage_on_each_copy_is_pieced_together() {
+    let (cluster, notary, issued) = sealed_log_of_height(3, 9).await;
+    let segment = |seat| file(&cluster, seat, "entries/segments/000000");
+    // A replica keeps its newest sealed segment in memory.
+    notary.issue(600).await;
+    until("all have sealed the next", async || {
+        (0..3).all(|seat| segment(seat).with_file_name("000002").exists()).then_some(())
+    })
+    .await;
+    // No replica may mend its copy from one that is still sound.
+    (0..3).for_each(|seat| cluster.isolate(seat));
+    for seat in 0..3 {
+        flip_at(&segment(seat), |_| seat * 3 * 4096);
+    }
+    cluster.heal();
+    for seat in 0..3 {
+        until("it is mended", async || cluster.reader(seat).entries(0, 512).await.ok()).await;
+    }
+    verify_mended(&cluster, &issued).await;
 }

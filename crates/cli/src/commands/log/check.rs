@@ -27,12 +27,11 @@ pub async fn run(
     let mut trust = Trust::new(epochs.root());
     let revocations = log.status(deadline).await.map_err(Failure::log_unavailable)?.revocations;
     trust.add_revocations(revocations).map_err(|error| Failure::new("log_invalid", Party::Log, error))?;
-    let attestations = blindnotary_proof::attestations(&proof, &[trust]);
+    let attestations = blindnotary_proof::fleet_attestations(&proof, &trust)
+        .map_err(|error| Failure::new(error.kind(), Party::Borrower, error).with("logged", false))?;
     let mut lines = Vec::new();
     let mut sessions = Vec::new();
-    for attestation in attestations
-        .map_err(|error| Failure::new(error.kind(), Party::Borrower, error).with("logged", false))?
-    {
+    for attestation in attestations.own {
         let (signed_in, answers_in) =
             (attestation.receipt.cosignatures.origin.epoch(), epochs.latest_number());
         if signed_in > answers_in {
@@ -65,8 +64,12 @@ pub async fn run(
             "session": session, "notary": notary, "index": now_at, "entries": size, "recovered": is_recovered,
         }));
     }
+    let unchecked = Vec::from_iter(attestations.unchecked.iter().map(|other| other.session));
+    lines.extend(
+        unchecked.iter().map(|session| format!("Session {session} is another fleet's, and wasn't checked")),
+    );
     lines.push(
         "No revocation in the log voids it. To check what the proof says, use `blindnotary verify`.".into(),
     );
-    output.result(&json!({ "logged": true, "sessions": sessions }), lines.join("\n"))
+    output.result(&json!({ "logged": true, "sessions": sessions, "unchecked": unchecked }), lines.join("\n"))
 }

@@ -104,10 +104,13 @@ pub(super) struct CatalogFile {
 }
 
 impl CatalogFile {
+    pub fn empty(path: &Path) -> (Self, Catalog) {
+        (Self { path: path.into(), end: 0 }, Catalog::default())
+    }
+
     /// Reads as far as the file is sound. The ledger knows how many segments it needs, and notices if some are lost.
     pub fn open(path: &Path) -> io::Result<(Self, Catalog)> {
-        let mut file = Self { path: path.into(), end: 0 };
-        let mut catalog = Catalog::default();
+        let (mut file, mut catalog) = Self::empty(path);
         for (place, record) in files::records(&files::read_durable(path)?) {
             file.end = place.end;
             catalog.add(record);

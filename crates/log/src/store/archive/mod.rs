@@ -12,6 +12,7 @@
 mod catalog;
 mod filter;
 mod key_index;
+pub(super) mod loose;
 mod pages;
 mod sealed;
 
@@ -20,11 +21,14 @@ use std::{
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use blindnotary_net::disk;
-use blindnotary_trust::Digest;
+use blindnotary_trust::{Checkpoint, Digest};
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -34,10 +38,11 @@ use self::{
     filter::Filter,
     key_index::{Index, KeyRows, Merge, fan_in},
     pages::Paged,
-    sealed::{Part, Sealed, Sessions},
+    sealed::{Part, Sealed, Sessions, Summary},
 };
 use super::{
     active_keys::ActiveKeys,
+    discard::{Doomed, discard},
     files::{self, damaged},
     leaves::Leaves,
     segment::{KeyTerm, Segment, SessionTerm, Term, session_of},
@@ -57,11 +62,13 @@ const SCRUBBED: u64 = 16 << 20;
 const DAY_MS: u64 = 86_400_000;
 
 pub(super) struct Archive {
-    path: PathBuf,
-    height: u8,
+    pub path: PathBuf,
+    pub height: u8,
     catalog: RwLock<Catalog>,
     writing: Mutex<Writing>,
     filters: Mutex<BTreeMap<u64, Arc<Filter>>>,
+    /// Set whenever a segment has been moved aside.
+    pub has_dropped: AtomicBool,
 }
 
 struct Writing {
@@ -119,14 +126,26 @@ impl Archive {
         let (file, catalog) = CatalogFile::open(&path.join(CATALOG))?;
         // The files of a folder that is lost count as missing, and need it back to be mended.
         [SEGMENTS, KEYS].iter().try_for_each(|folder| disk::create_folder(&path.join(folder)))?;
-        let writing = Mutex::new(Writing { catalog: file, merge: None });
-        Ok(Self {
+        Ok(Self::new(path, height, file, catalog))
+    }
+
+    /// Opens as much as the catalog still lists, only for reading. It needs no snapshot to tell the segments' height.
+    pub fn open_remains(path: &Path) -> Self {
+        let catalog = path.join(CATALOG);
+        let (file, catalog) = CatalogFile::open(&catalog).unwrap_or_else(|_| CatalogFile::empty(&catalog));
+        let height = catalog.segments.first().map_or(GROUP, Summary::height);
+        Self::new(path, height, file, catalog)
+    }
+
+    fn new(path: &Path, height: u8, file: CatalogFile, catalog: Catalog) -> Self {
+        Self {
             path: path.into(),
             height,
             catalog: RwLock::new(catalog),
-            writing,
+            writing: Mutex::new(Writing { catalog: file, merge: None }),
             filters: Mutex::default(),
-        })
+            has_dropped: AtomicBool::new(false),
+        }
     }
 
     /// Checks that every file is there, but reads none.
@@ -173,6 +192,16 @@ impl Archive {
         self.catalog.read().segments.len() as u64
     }
 
+    /// The hash of a segment, if it is here.
+    pub fn root(&self, number: u64) -> Option<Digest> {
+        self.catalog.read().segments.get(number as usize).map(|summary| summary.root)
+    }
+
+    /// The log's tree at the end of the first `segments`, if they are all here.
+    pub fn checkpoint(&self, segments: u64) -> Option<Checkpoint> {
+        Some(Checkpoint { size: segments << self.height, root: self.tree(segments)?.root() })
+    }
+
     /// The tree above the first `segments`, if they are all here.
     pub fn tree(&self, segments: u64) -> Option<Tree> {
         Some(
@@ -188,36 +217,65 @@ impl Archive {
 
     /// Seals a full segment, unless it is here already or would leave a gap.
     ///
-    /// Another under its number is dropped with all that follow. They were copied ahead of the head, from a log that
-    /// has since been restored from a backup. The caller never offers a rival for a segment below the head.
+    /// Another under its number is moved aside with all that follow. They were copied ahead of the head, from a log that
+    /// has since lost them. The caller never offers a rival for a segment below the head.
     ///
     /// The file is durable before the catalog names it, so a crash leaves the archive with the segment or without.
     pub fn seal(&self, segment: &Segment) -> io::Result<()> {
         let root = segment.root().ok_or_else(|| io::Error::other("only a full segment can be sealed"))?;
         let writing = &mut *self.writing.lock();
-        let known = self.catalog.read().segments.get(segment.number as usize).map(|summary| summary.root);
+        let known = self.root(segment.number);
         if known == Some(root) || segment.number > self.count() {
             return Ok(());
         }
         self.keep_first(writing, segment.number)?;
+        self.drop_unlisted(segment.number, Some(root))?;
         let file = self.paged(Index { level: 0, number: segment.number }, root);
         let summary = sealed::write(file, segment, root, &self.active_after(segment)?)?;
         self.record(writing, Record::Segment(summary))?;
         self.merge(writing)
     }
 
-    /// Forgets all but the first `segments`. The rest must lie beyond the ledger's head.
+    /// Moves all but the first `segments` aside. They must lie beyond the ledger's head.
     pub fn truncate(&self, segments: u64) -> io::Result<()> {
-        self.keep_first(&mut self.writing.lock(), segments)
+        let writing = &mut *self.writing.lock();
+        self.keep_first(writing, segments)?;
+        let unlisted = loose::sealed(&self.path, self.count())?;
+        unlisted.into_iter().try_for_each(|(number, _)| self.drop_unlisted(number, None))
     }
 
+    /// A crash leaves files that the catalog doesn't list, which are moved aside later.
     fn keep_first(&self, writing: &mut Writing, segments: u64) -> io::Result<()> {
         if segments < self.count() {
             writing.merge = None;
             let shorter = writing.catalog.truncate(&self.catalog.read(), segments)?;
-            *self.catalog.write() = shorter;
+            let longer = std::mem::replace(&mut *self.catalog.write(), shorter);
+            for (number, summary) in (0..).zip(&longer.segments).skip(segments as usize) {
+                self.drop_file(number, summary.root)?;
+            }
         }
         Ok(())
+    }
+
+    /// Moves aside the file of a segment that the catalog doesn't list, unless it is unfinished or has the hash `wanted`.
+    fn drop_unlisted(&self, number: u64, wanted: Option<Digest>) -> io::Result<()> {
+        let found = files::unless_damaged(loose::read(&self.segment_path(number)), &mut Default::default())?;
+        let other = found.filter(|found| Some(found.root) != wanted);
+        other.map_or(Ok(()), |other| self.drop_file(number, other.root))
+    }
+
+    fn drop_file(&self, number: u64, root: Digest) -> io::Result<()> {
+        let path = self.segment_path(number);
+        if path.try_exists()? {
+            discard(&path, Doomed::Segment(number, root))?;
+            self.has_dropped.store(true, SeqCst);
+        }
+        Ok(())
+    }
+
+    pub fn segment_path(&self, number: u64) -> PathBuf {
+        let (folder, name) = name(Index { level: 0, number });
+        self.path.join(folder).join(name)
     }
 
     /// Writes a sealed segment's file anew, if `segment` has the hash that the catalog gives, and says whether it has.
@@ -234,7 +292,7 @@ impl Archive {
 
     fn rewrite(&self, segment: &Segment, active: &ActiveKeys) -> io::Result<bool> {
         let _writing = self.writing.lock();
-        let known = self.catalog.read().segments.get(segment.number as usize).map(|summary| summary.root);
+        let known = self.root(segment.number);
         let Some(root) = known.filter(|root| segment.root() == Some(*root)) else { return Ok(false) };
         let file = self.paged(Index { level: 0, number: segment.number }, root);
         file.replace(|draft| sealed::write(draft, segment, root, active).map(drop)).map(|()| true)
@@ -398,7 +456,7 @@ impl Archive {
     /// `root` is the hash of the last segment that the file covers.
     fn paged(&self, index: Index, root: Digest) -> Paged {
         let (folder, name) = name(index);
-        Paged { path: self.path.join(folder).join(name), seed: xxh3_64_with_seed(&root, index.level.into()) }
+        Paged { path: self.path.join(folder).join(name), seed: seed(&root, index.level) }
     }
 
     /// All of the first `segments`, and of the indexes merged from them, in stretches that are quick to read.
@@ -443,6 +501,11 @@ impl Archive {
         };
         rate(DAY_MS).max(rate(7 * DAY_MS))
     }
+}
+
+/// What the checksums of a file's pages begin from.
+fn seed(root: &Digest, level: u8) -> u64 {
+    xxh3_64_with_seed(root, level.into())
 }
 
 /// The folder and the name of the file that holds an index.

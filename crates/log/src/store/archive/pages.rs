@@ -55,6 +55,11 @@ impl Paged {
     }
 }
 
+/// The content of a file's pages, with no regard to their checksums.
+pub(super) fn unchecked_content(file: &[u8]) -> Vec<u8> {
+    Vec::from_iter(file.chunks(PAGE).map(|page| &page[..page.len().min(CONTENT)])).concat()
+}
+
 /// The size of a file that holds `len` bytes.
 pub(super) fn size_on_disk(len: u64) -> u64 {
     len.div_ceil(CONTENT as u64) * PAGE as u64

@@ -53,6 +53,12 @@ impl Summary {
         (part as usize).checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[part as usize]
     }
 
+    /// The segment has `2^height` entries.
+    pub fn height(&self) -> u8 {
+        let offsets = self.place(Part::Offsets);
+        GROUP + ((offsets.end - offsets.start) / 4 - 1).ilog2() as u8
+    }
+
     pub fn len(&self) -> u64 {
         self.place(Part::ActiveKeys).end
     }

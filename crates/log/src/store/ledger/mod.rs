@@ -94,17 +94,38 @@ impl Ledger {
         // A killed process may not have synced the snapshot's name, and Raft is about to purge what it covers.
         disk::sync_folder(path)?;
         let archive = Archive::open(path, height)?;
-        let ledger = Self {
+        let tip = Tip::at(&head, &archive, open)?;
+        Ok((Self::new(root, jobs, saved, archive, tip), decode(&note)?))
+    }
+
+    /// Opens the sealed segments of a ledger that doesn't [open](Self::open), only for reading. Its head has neither a time
+    /// nor revocations.
+    pub(super) fn open_remains(path: &Path, root: RootKey, jobs: Arc<Jobs>) -> Self {
+        let archive = Archive::open_remains(path);
+        let tip_after = |segments: u64| {
+            let head = Head { checkpoint: archive.checkpoint(segments)?, ..Head::default() };
+            Tip::at(&head, &archive, Segment::new(segments, archive.height)).ok()
+        };
+        let tip = (0..=archive.count()).rev().find_map(tip_after).expect("the empty ledger needs no file");
+        Self::new(root, jobs, SnapshotFiles::empty(path), archive, tip)
+    }
+
+    fn new(root: RootKey, jobs: Arc<Jobs>, saved: SnapshotFiles, archive: Archive, tip: Tip) -> Self {
+        Self {
             root,
-            height,
+            height: archive.height,
             jobs,
-            staged: Mutex::new(Segment::new(0, height)),
+            staged: Mutex::new(Segment::new(0, archive.height)),
             saved: Mutex::new(saved),
-            tip: RwLock::new(Tip::at(&head, &archive, open)?),
+            tip: RwLock::new(tip),
             archive,
             counted: Mutex::default(),
-        };
-        Ok((ledger, decode(&note)?))
+        }
+    }
+
+    /// Its sealed segments, which may go beyond the head.
+    pub(super) fn archive(&self) -> &Archive {
+        &self.archive
     }
 
     /// Checks that no sealed file is missing.
@@ -200,6 +221,22 @@ impl Ledger {
             in_memory.unwrap_or_else(|| self.archive.read_leaves(number, positions, &mut leaves))?;
         }
         Ok(leaves)
+    }
+
+    /// The leaves in `range`, up to any damage, which is reported. Fails if that leaves none.
+    pub fn sound_leaves(&self, range: Range<u64>) -> io::Result<Leaves> {
+        let error = match self.leaves(range.clone()) {
+            Err(error) if self.jobs.report(&error) => error,
+            outcome => return outcome,
+        };
+        let mut leaves = Leaves::default();
+        while let from = range.start + leaves.count()
+            && from < range.end
+            && let Ok(group) = self.leaves(from..range.end.min((from + 1).next_multiple_of(1 << GROUP)))
+        {
+            leaves.extend(&group, 0..group.count())?;
+        }
+        if leaves.count() == 0 { Err(error) } else { Ok(leaves) }
     }
 
     pub fn entries(&self, range: Range<u64>) -> io::Result<Vec<Entry>> {

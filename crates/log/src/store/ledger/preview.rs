@@ -42,6 +42,13 @@ impl<'a> Preview<'a> {
         Ok(accepted)
     }
 
+    /// Takes an entry that the log is known to have accepted.
+    pub fn assume(&mut self, entry: &Entry) {
+        if !self.added.contains_key(&Subject::of(entry)) {
+            self.push(0, entry);
+        }
+    }
+
     fn push(&mut self, clock_ms: u64, entry: &Entry) {
         self.added.insert(Subject::of(entry), (self.size, entry.clone()));
         self.size += 1;

@@ -46,6 +46,12 @@ fn tail_name(segment: u64) -> String {
     format!("tail-{segment:06}")
 }
 
+/// The tails in a ledger's folder. A crash may have left more than one.
+pub(in crate::store) fn tails(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let names = files::names(folder)?.into_iter().filter(|name| name.starts_with("tail-"));
+    Ok(names.map(|name| folder.join(name)).collect())
+}
+
 impl SnapshotFiles {
     /// Stands for a folder that has no snapshot yet.
     pub fn empty(folder: &Path) -> Self {

@@ -3,7 +3,7 @@
 //! Only leaves travel. The tree and the indexes are made here, so no replica takes another's word for them, and the
 //! snapshot's hash vouches for the leaves.
 
-use std::io;
+use std::{io, sync::atomic::Ordering::SeqCst};
 
 use blindnotary_trust::{Entry, Revocation};
 use serde::Serialize;
@@ -85,8 +85,30 @@ impl Ledger {
         Tip::at(head, &self.archive, open)
     }
 
-    /// Whether the entries here give the hash of `head`. If not, those that came from others are dropped. If the ledger
-    /// has entries of its own, those may be the wrong ones, so it is also reported as damage.
+    /// Whether segments are sealed that the head hasn't reached.
+    pub fn is_sealed_ahead(&self) -> bool {
+        self.sealed_size() > self.size()
+    }
+
+    /// How many entries the sealed segments hold. All were committed once.
+    pub fn sealed_size(&self) -> u64 {
+        self.archive.count() << self.height
+    }
+
+    /// Whether a segment has been moved aside since the last call.
+    pub fn take_has_dropped(&self) -> bool {
+        self.archive.has_dropped.swap(false, SeqCst)
+    }
+
+    /// Moves aside the files that no catalog lists, and the segments beyond the head if that is short of `due` entries.
+    pub fn drop_unreached(&self, due: u64) -> io::Result<()> {
+        let _staging = self.staged.lock();
+        let _writing = self.saved.lock();
+        let size = self.size();
+        self.archive.truncate(if size < due { size >> self.height } else { u64::MAX })
+    }
+
+    /// Whether the entries here give the hash of `head`. If not, those that came from others are moved aside.
     pub fn check_staged(&self, head: &Head) -> io::Result<bool> {
         let staged = &mut *self.staged.lock();
         let error = match self.staged_tip(staged, head) {
@@ -95,9 +117,9 @@ impl Ledger {
         };
         *staged = Segment::new(0, self.height);
         let _writing = self.saved.lock();
-        let size = self.size();
-        self.archive.truncate(size >> self.height)?;
-        if size > 0 {
+        self.archive.truncate(self.size() >> self.height)?;
+        // A wrong hash is the sender's fault, and must not pass for damage to this folder.
+        if !self.stretches_named(&error.to_string()).is_empty() {
             self.jobs.report(&error);
         }
         Ok(false)

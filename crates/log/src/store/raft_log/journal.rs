@@ -1,4 +1,7 @@
 //! Raft's log on disk: every change as a record, in numbered files. The oldest file goes once its batches are purged.
+//!
+//! A crash can tear only the last write, though in any order. Each write begins with a [`Record::opening`], so a bad
+//! record with an opening behind it had been synced, and is damaged.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,7 +23,10 @@ use crate::{
         format,
         types::{LogId, RaftEntry, Vote},
     },
-    store::files::{self, damaged, unreadable},
+    store::{
+        discard::{Doomed, discard},
+        files::{self, damaged, unreadable},
+    },
 };
 
 /// A file that has reached this size takes no more.
@@ -43,6 +49,63 @@ pub(super) enum Record {
     Batch(#[serde(with = "format")] RaftEntry),
     /// Removes the batches from this index on.
     Truncate(u64),
+}
+
+impl Record {
+    /// Begins the write at `offset` of a file. It removes nothing, so earlier releases read past it.
+    fn opening(offset: u64) -> Self {
+        Self::Truncate(u64::MAX - offset)
+    }
+
+    fn opens_write_at(&self, place: &Range<u64>) -> bool {
+        matches!(self, Self::Truncate(from) if *from == u64::MAX - place.start)
+    }
+}
+
+/// What follows the last of the records that count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Whole,
+    /// Bytes that a crash may have left of one write.
+    Torn,
+    /// A bad record that had been synced.
+    Damaged,
+}
+
+/// All that can be read of a journal, however damaged it is.
+#[derive(Default)]
+pub(in crate::store) struct Salvaged {
+    /// By index. There may be gaps.
+    pub batches: BTreeMap<u64, RaftEntry>,
+    /// The bytes between the sound records.
+    pub scraps: Vec<u8>,
+}
+
+impl Salvaged {
+    pub fn read(folder: &Path) -> io::Result<Self> {
+        let mut all = Self::default();
+        // The caller has been told of the damage by the journal's refusal to open.
+        let known = &mut Default::default();
+        for number in files::unless_damaged(numbers(folder), known)?.unwrap_or_default() {
+            let bytes = files::unless_damaged(files::read(&path(folder, number)), known)?.unwrap_or_default();
+            let mut end = 0;
+            for (place, record) in files::sound_records(&bytes, 0) {
+                all.scraps.extend(&bytes[end..place.start as usize]);
+                end = place.end as usize;
+                match record {
+                    Record::State(_) => {}
+                    Record::Batch(batch) => {
+                        // The record that removed its rivals may be among the scraps.
+                        all.batches.split_off(&batch.log_id.index);
+                        all.batches.insert(batch.log_id.index, batch);
+                    }
+                    Record::Truncate(from) => drop(all.batches.split_off(&from)),
+                }
+            }
+            all.scraps.extend(&bytes[end..]);
+        }
+        Ok(all)
+    }
 }
 
 /// A file that is open for reading. It stays readable while a purge removes it.
@@ -106,6 +169,10 @@ fn path(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("{number:010}"))
 }
 
+fn numbers(folder: &Path) -> io::Result<Vec<u64>> {
+    Ok(files::names(folder)?.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
 fn create_file(folder: &Path, number: u64) -> io::Result<File> {
     let file = File::create_new(path(folder, number))?;
     file.sync_all()?;
@@ -121,6 +188,7 @@ pub(super) struct Journal {
     file: File,
     /// What the records so far come to.
     pub state: State,
+    pub end: End,
 }
 
 impl Journal {
@@ -130,18 +198,20 @@ impl Journal {
         disk::sync_folder(disk::parent(folder))
     }
 
-    /// Gives the place of every batch too. Only the last file may end in a torn record.
+    /// Gives the place of every batch too. Only the last file may have a bad record.
     pub fn open(folder: &Path) -> io::Result<(Self, BTreeMap<u64, Place>)> {
-        let numbers: Vec<u64> = files::names(folder)?.iter().filter_map(|name| name.parse().ok()).collect();
+        let numbers = numbers(folder)?;
         let (first, last) = (numbers.first().map_or(0, |n| *n), numbers.last().map_or(0, |n| *n));
         let mut state = State::default();
         let mut places = BTreeMap::new();
+        let (mut end, mut has_openings) = (End::Whole, false);
         let mut replay = |number| {
             let mut part = Part::open(folder, number)?;
             // The end of the last file is about to be vouched for.
             let bytes = (if number == last { files::read_durable } else { files::read })(&part.source.path)?;
-            for (place, record) in files::records(&bytes) {
+            for (place, record) in files::records::<Record>(&bytes) {
                 part.end = place.end;
+                has_openings |= record.opens_write_at(&place);
                 match record {
                     Record::State(next) => state = next,
                     Record::Batch(batch) => {
@@ -150,7 +220,14 @@ impl Journal {
                     Record::Truncate(from) => drop(places.split_off(&from)),
                 }
             }
-            files::check_sum(&part.source.path, number == last || part.end == bytes.len() as u64)?;
+            if part.end < bytes.len() as u64 {
+                files::check_sum(&part.source.path, number == last)?;
+                // Earlier releases wrote no openings and didn't sync the mark, so any of their records may be of a later write.
+                let is_old = !has_openings && (part.end > 0 || first < last);
+                let mut behind = files::sound_records::<Record>(&bytes, part.end as usize);
+                let was_synced = behind.any(|(place, record)| is_old || record.opens_write_at(&place));
+                end = if was_synced { End::Damaged } else { End::Torn };
+            }
             io::Result::Ok(part)
         };
         let older = (first..last).map(&mut replay).collect::<io::Result<_>>()?;
@@ -158,21 +235,24 @@ impl Journal {
         let file = files::open_to_write(&last.source.path)?;
         disk::sync_folder(folder)?;
         let places = places.split_off(&state.purged.next_index());
-        Ok((Self { folder: folder.into(), older, last, file, state }, places))
+        Ok((Self { folder: folder.into(), older, last, file, state, end }, places))
     }
 
     /// Writes and syncs `records`, and gives the places of the batches among them.
     ///
-    /// A crash leaves a prefix of them, each whole or absent.
+    /// After a crash, a prefix of them counts.
     pub fn append(&mut self, records: &[Record]) -> io::Result<Vec<Place>> {
+        if self.end != End::Whole {
+            discard(&self.last.source.path, Doomed::End(self.last.end))?;
+            self.end = End::Whole;
+        }
         if self.last.end >= file_bytes() {
-            // Only the last file may have a torn end, and this one may still have that of a crash.
-            files::append(&mut self.file, self.last.end, &[])?;
             self.file = create_file(&self.folder, self.last.number + 1)?;
             let next = Part::open(&self.folder, self.last.number + 1)?;
             self.older.push_back(std::mem::replace(&mut self.last, next));
         }
-        let mut bytes = Vec::new();
+        let mut bytes =
+            if records.is_empty() { Vec::new() } else { files::record(&Record::opening(self.last.end)) };
         let mut places = Vec::new();
         for record in records {
             let start = self.last.end + bytes.len() as u64;

@@ -15,7 +15,6 @@ use std::{
     sync::Arc,
 };
 
-use blindnotary_net::disk;
 use openraft::{
     LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -23,9 +22,11 @@ use openraft::{
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
-use self::journal::{Journal, Place, Record, State, entry_count};
+pub(super) use self::journal::Salvaged;
+use self::journal::{End, Journal, Place, Record, State, entry_count};
 pub(crate) use self::pace::Pace;
 use super::{
+    discard::{Doomed, discard},
     files::{self, damaged},
     jobs::Jobs,
     mark::Mark,
@@ -178,15 +179,30 @@ impl RaftLog {
         files.iter().try_for_each(|(path, end)| files::verify_records(path, *end))
     }
 
-    /// Checks that the log reaches `mark`, and from now on keeps that up to date.
-    pub(super) fn keep(&self, mark: Mark) -> io::Result<()> {
-        let last = self.last();
-        if last < mark.last() {
+    /// Checks that the log has all that its replica has acknowledged. Without a `mark`, a torn end may be damage too.
+    pub(super) fn check_end(&self, mark: Option<&Mark>) -> io::Result<()> {
+        let (last, marked) = (self.last(), mark.and_then(Mark::last));
+        if last < marked {
             return Err(damaged(format_args!(
                 "this replica had confirmed {} batches of entries, and only {} are left",
-                mark.last().next_index(),
+                marked.next_index(),
                 last.next_index()
             )));
+        }
+        match (self.0.disk.lock().journal.end, mark) {
+            (End::Whole, _) | (End::Torn, Some(_)) => Ok(()),
+            _ => {
+                Err(damaged(format_args!("Raft's log has a bad record after {} batches", last.next_index())))
+            }
+        }
+    }
+
+    /// [Checks the log's end](Self::check_end), and from now on keeps `mark` up to date.
+    pub(super) fn keep(&self, mut mark: Mark) -> io::Result<()> {
+        self.check_end(Some(&mark))?;
+        // A crash may have come between the two syncs, and Raft will acknowledge those batches without writing them again.
+        if let Some(last) = self.last().filter(|last| Some(*last) > mark.last()) {
+            mark.raise(last)?;
         }
         self.0.disk.lock().mark = Some(mark);
         Ok(())
@@ -286,7 +302,7 @@ impl Shared {
         let mut paths = self.purged_files.lock();
         paths.extend(std::mem::take(&mut self.disk.lock().purged_files));
         while let Some(path) = paths.front() {
-            if let Err(error) = files::remove(path).and_then(|()| disk::sync_folder(disk::parent(path))) {
+            if let Err(error) = discard(path, Doomed::Held) {
                 self.disk.lock().failure.get_or_insert(error.to_string());
                 return;
             }

@@ -114,6 +114,17 @@ async fn a_flipped_bit_in_an_old_folders_manifest_or_table_of_contents_aborts_no
     }
 }
 
+#[test]
+fn a_damaged_length_in_an_old_folders_journal_is_found_before_gigabytes_are_allocated() {
+    let dir = MARKED.copy();
+    let mut bytes = fs::read(dir.path().join("raft/0.jnl")).unwrap();
+    // The highest byte of each of the first item's two lengths.
+    [29, 33].into_iter().for_each(|at| bytes[at] ^= 0x80);
+    fs::write(dir.path().join("raft/0.jnl"), bytes).unwrap();
+    let refusal = super::reopen(dir.path(), MARKED.root()).err().unwrap();
+    assert!(damage(&refusal).is_some_and(|why| why.contains("0.jnl")), "{refusal}");
+}
+
 /// A label of release 0.3.0 gets its checksum at the first start.
 #[test]
 fn no_flipped_bit_in_the_label_passes_for_an_operators_mistake() {

@@ -61,5 +61,5 @@ async fn a_folder_of_release_0_5_0_opens_with_all_that_it_knew() {
 
     let kept = lost::read_lost(&path.join("lost")).unwrap();
     assert_eq!(Vec::from_iter(kept.iter().map(Entry::kind)), ["commitment", "key_registered", "attestation"]);
-    assert_eq!(lost::all_unchecked(path).unwrap(), kept);
+    assert_eq!(lost::Lists::unchecked(path).unwrap().entries, kept);
 }

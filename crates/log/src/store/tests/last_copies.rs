@@ -7,7 +7,7 @@ use openraft::{EntryPayload, storage::RaftLogStorageExt};
 use tempfile::TempDir;
 
 use super::{
-    MARKED, await_closed,
+    MARKED, SEALED, await_closed,
     damage::{Harm, harm},
     ledger::{apply_all, commitments, open, save, stage},
     raft_log::{blank, id},
@@ -16,9 +16,13 @@ use super::{
 use crate::{
     raft::types::{Batch, RaftEntry},
     store::{
-        folder::{Flaw, Folder, MARK},
-        label::LABEL,
+        files,
+        folder::{self, Flaw, Folder, MARK},
+        label::{LABEL, Label},
+        ledger::Ledger,
+        lost,
         lost_source::{LostSource, LostSourceError},
+        machine::Applied,
         mark::Mark,
     },
 };
@@ -43,9 +47,14 @@ async fn acknowledged(fleet: &Fleet) -> (TempDir, Vec<Entry>) {
 /// Has a damaged folder set aside. Gives what `log recover` reads there, and how that ends.
 async fn recover(path: &Path, root: RootKey) -> (Vec<Entry>, Result<(), LostSourceError>) {
     assert_eq!(Folder::open_or_repair(path, root, 0).unwrap().1, Some(Flaw::Damaged));
+    read_all(&path.join("damaged"), root).await
+}
+
+/// What `log recover` reads at `path`, and how that ends.
+async fn read_all(path: &Path, root: RootKey) -> (Vec<Entry>, Result<(), LostSourceError>) {
     let mut found = Vec::new();
     let read = async {
-        let mut source = LostSource::open_whole(&path.join("damaged"), root).await?;
+        let mut source = LostSource::open_whole(path, root).await?;
         while let Some(part) = source.next().await? {
             found.extend(part.entries.iter().map(LostEntry::original));
         }
@@ -92,12 +101,12 @@ async fn another_fleets_folder_is_not_read_and_nor_is_half_a_conversion_without_
 
 /// The operator would take a success for leave to delete the folder.
 #[tokio::test]
-async fn a_recovery_takes_what_lies_before_a_damaged_batch_and_then_fails() {
+async fn a_recovery_takes_what_lies_around_a_damaged_batch_and_then_fails() {
     let fleet = Fleet::new();
     let (dir, entries) = acknowledged(&fleet).await;
     harm(&dir.path().join(JOURNAL), MIDDLE);
     let (found, end) = recover(dir.path(), fleet.root.key()).await;
-    assert_eq!(found, entries[..1]);
+    assert_eq!(found, [entries[0].clone(), entries[2].clone()]);
     assert!(end.unwrap_err().to_string().contains("confirmed 3 batches of entries, and only 1 are left"));
 }
 
@@ -130,69 +139,196 @@ async fn a_recovery_takes_no_commitment_that_its_batch_holds_and_the_log_refused
     assert!(found == entries && end.is_ok(), "{found:?}: {end:?}");
 }
 
-async fn recovers_the_last_batch_despite_damage_to(part: &str) {
+#[tokio::test]
+async fn a_recovery_reads_the_last_batch_whichever_other_part_is_damaged() {
+    let fleet = Fleet::new();
+    let parts = ["entries", "entries/snapshot", "entries/catalog", "entries/tail-000000"];
+    let removals = parts.map(|part| (part, Harm::Remove));
+    for (part, how) in
+        [(JOURNAL, MIDDLE), (JOURNAL, Harm::Flip(0)), (parts[1], MIDDLE)].into_iter().chain(removals)
+    {
+        let (dir, entries) = acknowledged(&fleet).await;
+        harm(&dir.path().join(part), how);
+        let (found, end) = recover(dir.path(), fleet.root.key()).await;
+        assert!(found.contains(&entries[2]) && end.is_err(), "{part} {how:?}: {end:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_recovery_takes_no_commitment_whose_rival_lies_in_the_damage() {
     let fleet = Fleet::new();
     let (dir, entries) = acknowledged(&fleet).await;
-    harm(&dir.path().join(part), MIDDLE);
-    let (found, end) = recover(dir.path(), fleet.root.key()).await;
-    assert!(is_on_disk(dir.path(), &entries[2]) && (end.is_err() || found == entries));
-    assert!(found.contains(&entries[2]), "a sound batch is recovered");
+    let Entry::Commitment { session, .. } = entries[1] else { panic!("{entries:?}") };
+    let payload = EntryPayload::Normal(Batch::new(0, vec![Entry::Commitment { session, digest: [9; 32] }]));
+    let mut log = reopen(dir.path(), fleet.root.key()).unwrap().raft_log;
+    log.blocking_append([RaftEntry { log_id: id(1, 3), payload }]).await.unwrap();
+    drop(log);
+    let sound = fs::read(dir.path().join(JOURNAL)).unwrap();
+    let first = sound.windows(32).position(|window| window == session.to_bytes()).unwrap();
+    for at in first..first + 64 {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1;
+        fs::write(dir.path().join(JOURNAL), bytes).unwrap();
+        await_closed(dir.path());
+        assert_eq!(read_all(dir.path(), fleet.root.key()).await.0, [entries[0].clone(), entries[2].clone()]);
+    }
+}
+
+/// The sample has sealed segments, a tail and batches.
+#[tokio::test]
+async fn whatever_is_harmed_a_recovery_invents_nothing_and_succeeds_only_with_every_entry() {
+    let (all, end) = read_all(SEALED.copy().path(), SEALED.root()).await;
+    assert!(end.is_ok() && all.len() > 200, "{} entries: {end:?}", all.len());
+    for part in testbed::list_folder(SEALED.copy().path()).unwrap() {
+        for how in [Harm::Remove, Harm::Cut(4), Harm::Flip(0), Harm::Flip(3), Harm::Flip(7)] {
+            let dir = SEALED.copy();
+            let is_file = dir.path().join(&part).is_file();
+            harm(&dir.path().join(&part), how);
+            // The sample's label has no checksum yet, and a flipped bit could make it another fleet's.
+            if part == Path::new(LABEL) && matches!(how, Harm::Flip(_)) {
+                continue;
+            }
+            let (found, end) = read_all(dir.path(), SEALED.root()).await;
+            assert!(found.iter().all(|entry| all.contains(entry)), "{part:?} {how:?}");
+            let missed = all.iter().filter(|entry| !found.contains(entry)).count();
+            assert!(missed == 0 || end.is_err(), "{part:?} {how:?} hides {missed} entries");
+            assert!(missed < all.len() * 2 / 3 || !is_file, "{part:?} {how:?} costs {missed} entries");
+        }
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "a sound batch is recovered")]
-async fn known_issue_a_recovery_reads_no_batch_behind_a_damaged_one() {
-    recovers_the_last_batch_despite_damage_to(JOURNAL).await;
+async fn no_flipped_bit_in_an_acknowledged_write_passes_for_a_torn_end() {
+    let fleet = Fleet::new();
+    let (dir, _) = acknowledged(&fleet).await;
+    let sound = fs::read(dir.path().join(JOURNAL)).unwrap();
+    // Earlier releases didn't sync the mark. Without it, only the last write can't be told from a torn one.
+    for (marked, len) in [(Some(id(1, 2)), sound.len()), (None, sound.len() * 2 / 3)] {
+        Mark::create(&dir.path().join(MARK), marked).unwrap();
+        for at in 0..len {
+            let mut bytes = sound.clone();
+            bytes[at] ^= 1;
+            fs::write(dir.path().join(JOURNAL), bytes).unwrap();
+            let refusal = reopen(dir.path(), fleet.root.key()).err();
+            assert!(refusal.as_ref().and_then(files::damage).is_some(), "byte {at}, marked {marked:?}");
+        }
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "a sound batch is recovered")]
-async fn known_issue_a_recovery_reads_no_batch_beside_a_damaged_snapshot() {
-    recovers_the_last_batch_despite_damage_to("entries/snapshot").await;
+async fn damage_in_an_earlier_releases_journal_is_noticed_though_its_mark_lags() {
+    let dir = SEALED.copy();
+    let last = files::names(&dir.path().join("batches")).unwrap().pop_last().unwrap();
+    harm(&dir.path().join("batches").join(last), Harm::Flip(7));
+    Mark::create(&dir.path().join(MARK), None).unwrap();
+    let refusal = reopen(dir.path(), SEALED.root()).err().unwrap();
+    assert!(refusal.to_string().contains("has a bad record"), "{refusal}");
 }
 
-/// The mark isn't synced, and one torn write of the last two batches could leave the very same files.
 #[tokio::test]
-#[should_panic(expected = "the sound batch is kept")]
-async fn known_issue_batches_behind_a_damaged_one_are_erased_if_a_power_cut_left_the_mark_before_it() {
+async fn a_write_that_was_torn_out_of_order_needs_no_operator_and_its_bytes_are_kept() {
+    let fleet = Fleet::new();
+    let ((dir, _), unacknowledged) = (acknowledged(&fleet).await, commitments(&fleet, 1));
+    let start = fs::read(dir.path().join(JOURNAL)).unwrap().len();
+    let payload = EntryPayload::Normal(Batch::new(0, unacknowledged.clone()));
+    let mut log = reopen(dir.path(), fleet.root.key()).unwrap().raft_log;
+    log.blocking_append([blank(id(1, 3)), RaftEntry { log_id: id(1, 4), payload }]).await.unwrap();
+    drop(log);
+    let mut bytes = fs::read(dir.path().join(JOURNAL)).unwrap();
+    bytes[start..start + 30].fill(0);
+    fs::write(dir.path().join(JOURNAL), bytes).unwrap();
+    Mark::create(&dir.path().join(MARK), Some(id(1, 2))).unwrap();
+
+    let mut log = reopen(dir.path(), fleet.root.key()).unwrap().raft_log;
+    log.blocking_append([blank(id(2, 3))]).await.unwrap();
+    drop(log);
+    assert_eq!(reopen(dir.path(), fleet.root.key()).unwrap().raft_log.last(), Some(id(2, 3)));
+    assert!(is_on_disk(&dir.path().join("torn"), &unacknowledged[0]));
+}
+
+/// Raft acknowledges batches that it finds at a start without writing them again.
+#[tokio::test]
+async fn a_start_raises_a_mark_that_a_crash_left_behind() {
+    let fleet = Fleet::new();
+    let (dir, _) = acknowledged(&fleet).await;
+    Mark::create(&dir.path().join(MARK), Some(id(1, 1))).unwrap();
+    reopen(dir.path(), fleet.root.key()).unwrap();
+    harm(&dir.path().join(JOURNAL), Harm::Flip(7));
+    assert!(reopen(dir.path(), fleet.root.key()).is_err());
+}
+
+#[tokio::test]
+async fn a_restore_from_a_damaged_journal_keeps_the_entries_behind_the_damage() {
     let fleet = Fleet::new();
     let (dir, entries) = acknowledged(&fleet).await;
     harm(&dir.path().join(JOURNAL), MIDDLE);
-    Mark::create(&dir.path().join(MARK), Some(id(1, 0))).unwrap();
-    let (mut folder, _) = Folder::open_or_repair(dir.path(), fleet.root.key(), 0).unwrap();
-    assert!(is_on_disk(dir.path(), &entries[2]));
-    folder.raft_log.blocking_append([blank(id(2, 1))]).await.unwrap();
-    assert!(is_on_disk(dir.path(), &entries[2]), "the sound batch is kept");
+    let label = Label::expect(dir.path(), fleet.root.key()).unwrap();
+    let mut copy = Folder::reopen(dir.path(), &label, folder::lock(dir.path()).unwrap(), |_| Ok(())).unwrap();
+    copy.apply_rest().await.unwrap();
+    copy.accept_end(dir.path()).await.unwrap();
+    assert_eq!(lost::read_unchecked(dir.path(), 0).unwrap()[0].entries, entries[2..]);
+    copy.raft_log.check_end(None).unwrap();
 }
 
-/// A catch-up or a backup copies a segment and is interrupted. The log then loses those entries, and logs others.
-fn keeps_a_copied_segment_that_the_log_has_lost(copies_again: bool) {
-    let (fleet, dir) = (Fleet::new(), tempfile::tempdir().unwrap());
-    let (lost, later) = (commitments(&fleet, 16), commitments(&fleet, 16));
-    let (log, path) = (open(&fleet, &dir.path().join("log"), 4), dir.path().join("copy"));
-    apply_all(&log, &later);
-    stage(&open(&fleet, &path, 4), 0, &lost);
-    let copy = open(&fleet, &path, 4);
-    assert!(is_on_disk(&path, &lost[0]));
-    if copies_again {
-        assert!(!copy.check_staged(&log.head()).unwrap());
-        stage(&copy, 0, &later);
-        copy.install(&log.head(), &()).unwrap();
-    } else {
-        apply_all(&copy, &later);
-        save(&copy);
+/// What comes after a catch-up or a backup that was interrupted.
+#[derive(Clone, Copy, Debug)]
+enum Sequel {
+    CopiesAgain,
+    FillsTheSegment,
+    CatchesUpShortOfIt,
+}
+
+#[test]
+fn a_copied_segment_that_the_log_has_lost_goes_to_lost_and_one_that_it_holds_does_not() {
+    let fleet = Fleet::new();
+    let [shared, gone, later] = [(); 3].map(|()| commitments(&fleet, 16));
+    let all = [&shared[..], &later].concat();
+    for sequel in [Sequel::CopiesAgain, Sequel::FillsTheSegment, Sequel::CatchesUpShortOfIt] {
+        for is_listed in [true, false] {
+            let dir = tempfile::tempdir().unwrap();
+            let (log, path) = (open(&fleet, &dir.path().join("log"), 4), dir.path().join("copy"));
+            apply_all(&log, &all);
+            stage(&open(&fleet, &path, 4), 0, &[&shared[..], &gone].concat());
+            if !is_listed {
+                harm(&path.join("entries/catalog"), Harm::Cut(7));
+            }
+            let copy = open(&fleet, &path, 4);
+            match sequel {
+                Sequel::CopiesAgain => {
+                    assert!(!copy.check_staged(&log.head()).unwrap());
+                    stage(&copy, 0, &all);
+                    copy.install(&log.head(), &()).unwrap();
+                }
+                Sequel::FillsTheSegment => {
+                    apply_all(&copy, &all);
+                    save(&copy);
+                }
+                Sequel::CatchesUpShortOfIt => {
+                    apply_all(&copy, &all[..20]);
+                    copy.drop_unreached(copy.sealed_size()).unwrap();
+                }
+            }
+            assert!(copy.take_has_dropped() && is_on_disk(&path, &gone[0]), "{sequel:?} {is_listed}");
+            while lost::settle_dropped(&copy).unwrap().is_some() {}
+            assert_eq!(lost::read_lost(&path.join("lost")).unwrap(), gone, "{sequel:?} {is_listed}");
+            assert!(!lost::has_loose_segments(&copy).unwrap());
+        }
     }
-    assert!(is_on_disk(&path, &lost[0]), "the copied segment is kept");
 }
 
-#[test]
-#[should_panic(expected = "the copied segment is kept")]
-fn known_issue_the_next_copy_erases_lost_entries_of_an_unfinished_one() {
-    keeps_a_copied_segment_that_the_log_has_lost(true);
-}
-
-#[test]
-#[should_panic(expected = "the copied segment is kept")]
-fn known_issue_new_entries_erase_lost_ones_of_an_unfinished_catch_up() {
-    keeps_a_copied_segment_that_the_log_has_lost(false);
+#[tokio::test]
+async fn a_recovery_reads_the_segments_of_an_unfinished_catch_up() {
+    let (fleet, dir) = (Fleet::new(), tempfile::tempdir().unwrap());
+    let (root, entries) = (fleet.root.key(), commitments(&fleet, 32));
+    reopen(dir.path(), root).unwrap();
+    fs::remove_dir_all(dir.path().join("entries")).unwrap();
+    Ledger::create(&dir.path().join("entries"), 4, &Applied::default()).unwrap();
+    stage(&reopen(dir.path(), root).unwrap().ledger, 0, &entries);
+    for is_dropped in [false, true] {
+        if is_dropped {
+            reopen(dir.path(), root).unwrap().ledger.drop_unreached(32).unwrap();
+        }
+        let (found, end) = read_all(dir.path(), root).await;
+        assert!(found == entries && end.is_ok(), "{is_dropped}: {end:?}");
+    }
 }

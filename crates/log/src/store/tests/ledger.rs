@@ -387,7 +387,7 @@ fn wrong_entries_from_another_replica_are_dropped_so_that_the_right_ones_can_fol
         stage(&follower, own as u64, &commitments(&fleet, 70 - own));
         // An error would stop the replica.
         assert!(!follower.check_staged(&leader.head()).unwrap());
-        assert_eq!(follower.jobs.take_reports().is_empty(), own == 0);
+        assert!(follower.jobs.take_reports().is_empty(), "the sender's fault is no damage to this folder");
         assert_eq!(stage(&follower, own as u64, &entries[own..]), 70);
         follower.install(&leader.head(), &()).unwrap();
         assert_eq!(follower.entries(0..70).unwrap(), entries);

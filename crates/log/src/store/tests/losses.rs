@@ -147,6 +147,8 @@ async fn what_a_replica_kept_in_lost_is_read_with_its_keys() {
     // The operator would take a run that skipped this file for leave to delete it.
     lost::keep_unchecked(dir.path(), 8, &[]).unwrap();
     lost::settle_unread(dir.path(), 8).unwrap();
-    let refusal = LostSource::open(&dir.path().join("lost"), root, &unused).await.err().unwrap();
+    let mut source = LostSource::open(&dir.path().join("lost"), root, &unused).await.unwrap();
+    assert_eq!(source.next().await.unwrap().unwrap().entries.len(), 2);
+    let refusal = source.next().await.unwrap_err();
     assert!(refusal.to_string().contains("8.damaged can't be read"), "{refusal}");
 }

@@ -97,8 +97,8 @@ async fn what_lies_beyond_a_torn_record_never_comes_back() {
     log.blocking_append((0..3).map(|index| blank(id(1, index)))).await.unwrap();
     drop(log);
     let mut bytes = fs::read(&file).unwrap();
-    let each = bytes.len() / 3;
-    bytes[each..2 * each].fill(0);
+    let (second, ()) = files::records(&bytes).collect::<Vec<_>>().into_iter().nth_back(1).unwrap();
+    bytes[second.start as usize..second.end as usize].fill(0);
     fs::write(&file, bytes).unwrap();
 
     let mut log = open_alone(dir.path());

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use blindnotary_log::{LostInterval, LostSource, LostSourceError, Reader};
 use blindnotary_net::FleetDir;
+use blindnotary_proof::FleetAttestations;
 use blindnotary_trust::{LostEntry, Trust};
 
 use self::intake::Intake;
@@ -25,7 +26,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Proofs, and folders: a replica's forked/ or lost/, or a data folder that no replica runs on
+    /// Proofs, and folders: a replica's forked/, damaged/ or lost/, or a data folder that no replica runs on
     #[arg(required = true, value_name = "PATH")]
     sources: Vec<PathBuf>,
     #[command(flatten)]
@@ -40,7 +41,7 @@ pub struct Args {
 
 /// Something that may hold lost entries.
 enum Source {
-    Proof(Vec<u8>),
+    Proof(FleetAttestations),
     Folder(LostSource),
 }
 
@@ -59,30 +60,26 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     trust.add_revocations(status.revocations.clone()).map_err(invalid)?;
 
     // A revocation in any source holds for all of them, so each is opened before any entry is logged.
-    let mut sources = Vec::new();
+    let (mut sources, mut failures) = (Vec::new(), Vec::new());
     for path in args.sources.iter().flat_map(|path| LostSource::layers(path)) {
-        let source = open(&path, fleet).await?;
-        if let Source::Folder(folder) = &source {
-            trust.add_revocations(folder.revocations()).map_err(|error| unreadable(&path, error))?;
+        // A bad source holds up no other.
+        match open(&path, fleet, &mut trust).await {
+            Ok(source) => sources.push((path, source)),
+            Err(failure) => failures.push(failure),
         }
-        sources.push((path, source));
     }
     let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
     let mut intake = Intake::new(&log, authority.root(), intervals, status, trust);
-    let mut failures = Vec::new();
     for (path, source) in sources {
         match source {
-            Source::Proof(proof) => {
-                // Revocations are left to the intake, and the dates of retirements are what may have to move.
-                for attestation in blindnotary_proof::attestations(&proof, &[Trust::new(fleet.root)])
-                    .map_err(|error| unreadable(&path, error))?
-                {
+            Source::Proof(FleetAttestations { own, unchecked }) => {
+                intake.tally.unchecked.extend(unchecked.iter().map(|other| other.session));
+                for attestation in own {
                     let entries = LostEntry::both_of(&attestation).into();
                     intake.take(entries, Some(&attestation.receipt)).await?;
                 }
             }
             Source::Folder(mut folder) => {
-                // Damage in one folder holds up neither the other sources nor the revocations.
                 while let Some(found) = folder.next().await.unwrap_or_else(|error| {
                     failures.push(source_failure(&path, error));
                     None
@@ -105,14 +102,20 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     tally.report(failures, output)
 }
 
-async fn open(path: &Path, fleet: &FleetDir) -> Result<Source, Failure> {
+/// Adds a folder's revocations to `trust`.
+async fn open(path: &Path, fleet: &FleetDir, trust: &mut Trust) -> Result<Source, Failure> {
     if !path.is_dir() {
-        return files::read(path, blindnotary_proof::MAX_FILE).map(Source::Proof);
+        let proof = files::read(path, blindnotary_proof::MAX_FILE)?;
+        // Revocations are left to the intake, and the dates of retirements are what may have to move.
+        let attestations = blindnotary_proof::fleet_attestations(&proof, &Trust::new(fleet.root));
+        return attestations.map(Source::Proof).map_err(|error| unreadable(path, error));
     }
     let epochs = crate::memory::fleets_epochs(fleet);
     let (live, _) = Reader::up_to_date(&fleet.replicas, epochs).await.map_err(log_failure)?;
-    let folder = LostSource::open(path, fleet.root, &live).await;
-    folder.map(Source::Folder).map_err(|error| source_failure(path, error))
+    let folder =
+        LostSource::open(path, fleet.root, &live).await.map_err(|error| source_failure(path, error))?;
+    trust.add_revocations(folder.revocations()).map_err(|error| unreadable(path, error))?;
+    Ok(Source::Folder(folder))
 }
 
 /// The losses that the log has noted, and any that the root's holder has declared. An end that is left out is the last

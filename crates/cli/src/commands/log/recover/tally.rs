@@ -42,6 +42,8 @@ pub struct Tally {
     revoked: u64,
     pub invalid: u64,
     conflicts: BTreeSet<SessionId>,
+    /// The sessions in proofs that are other fleets'.
+    pub unchecked: BTreeSet<SessionId>,
     #[serde(rename = "dates_moved")]
     pub has_moved_dates: bool,
     /// Where this run has logged entries. Several sources may hold one.
@@ -85,6 +87,12 @@ impl Tally {
             "Recovered {} attestations and {} commitments. The log already held {} of the entries.",
             self.recovered_attestations, self.recovered_commitments, self.already_logged
         );
+        if !self.unchecked.is_empty() {
+            done += &format!(
+                " {} of the proofs' sessions are other fleets', and weren't checked.",
+                self.unchecked.len()
+            );
+        }
         if self.has_moved_dates {
             done += &format!(" Dates of retirements have moved: give lenders the new {TRUST_FILE}.");
         }

@@ -1,0 +1,267 @@
+//! All that a data folder holds beyond its ledger's head, however damaged or unfinished the folder is.
+//!
+//! Each part goes through the checks of a replica's start. One that fails is noted as harmed, and read as far as can be.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    io,
+    path::Path,
+    slice,
+    sync::Arc,
+};
+
+use blindnotary_trust::{Checkpoint, Entry, KeyCertificate, KeyId, RootKey, SessionId};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+
+use super::{
+    archive::loose,
+    files::{self, unless_damaged},
+    folder::{BATCHES, ENTRIES, Folder, MARK},
+    jobs::Jobs,
+    ledger::{Ledger, preview::Preview, snapshot},
+    lost::{self, Lists, Unchecked},
+    machine::{Applied, Saved},
+    mark::Mark,
+    raft_log::{RaftLog, Salvaged},
+    vouched,
+};
+use crate::{
+    judge::{History, Subject, registered},
+    raft::types::{Batch, LogId},
+};
+
+/// Entries that a folder's log had accepted, or would have.
+pub(super) struct Remains {
+    root: RootKey,
+    /// The ledger that they follow. A replica's `lost/` has none.
+    pub ledger: Option<Arc<Ledger>>,
+    /// In order, each with its index if that is known.
+    pub entries: Vec<(Option<u64>, Entry)>,
+    /// The keys that are registered beyond the ledger.
+    keys: HashMap<KeyId, Box<KeyCertificate>>,
+    /// The damage that may hide further entries.
+    pub harms: BTreeSet<String>,
+}
+
+impl Remains {
+    fn new(root: RootKey, ledger: Option<Arc<Ledger>>, harms: BTreeSet<String>) -> Self {
+        Self { root, ledger, entries: Vec::new(), keys: HashMap::new(), harms }
+    }
+
+    /// Reads a replica's `lost/`.
+    pub fn of_lost(path: &Path, root: RootKey) -> io::Result<Self> {
+        let mut remains = Self::new(root, None, BTreeSet::new());
+        remains.add_lists(Lists::lost(path)?);
+        Ok(remains)
+    }
+
+    /// Reads a data folder that `jobs` has locked. Segments that end a tree which the log `shares` are left out.
+    pub async fn of_folder<E: From<io::Error>>(
+        path: &Path,
+        root: RootKey,
+        jobs: Arc<Jobs>,
+        shares: &impl AsyncFn(Checkpoint) -> Result<bool, E>,
+    ) -> Result<Self, E> {
+        let (entries, mut harms) = (path.join(ENTRIES), BTreeSet::new());
+        let whole = unless_damaged(Ledger::open::<Applied>(&entries, root, jobs.clone()), &mut harms)?;
+        let is_whole = whole.is_some();
+        let applied = if is_whole { Saved::read(&entries)?.applied } else { None };
+        let ledger = whole.map_or_else(|| Ledger::open_remains(&entries, root, jobs.clone()), |(it, _)| it);
+        let ledger = Arc::new(ledger);
+        let mut remains = Self::new(root, Some(ledger.clone()), harms);
+        let mut journal = remains.read_journal(path, applied, jobs).await?;
+
+        // Batches may build on entries that a ledger which has lost its head no longer shows.
+        let mut unshown = remains.add_sealed_ahead(&ledger, shares).await?;
+        if is_whole {
+            unshown.clear();
+        } else {
+            for tail in unless_damaged(snapshot::tails(&entries), &mut remains.harms)?.unwrap_or_default() {
+                let scraps = unless_damaged(files::read(&tail), &mut remains.harms)?.unwrap_or_default();
+                remains.add_vouched(&scraps);
+                journal.scraps.extend(scraps);
+            }
+            unshown.extend(remains.keys.values().cloned().map(Entry::KeyRegistered));
+            unshown.extend(remains.entries.iter().map(|(_, entry)| entry.clone()));
+        }
+        let accepted = accepted(&ledger, &unshown, &journal, &mut remains.harms)?;
+        remains.add(remains.harms.is_empty().then(|| ledger.size()), accepted);
+
+        for (number, file) in loose::dropped(&entries)? {
+            if let Some(loose::Loose { entries, .. }) = remains.read_segment(&file)? {
+                remains.add(Some(number * entries.len() as u64), entries);
+            }
+        }
+        remains.add_lists(Lists::unchecked(path)?);
+        Ok(remains)
+    }
+
+    /// The key that was registered under `id`, if that can be read.
+    pub fn key(&self, id: KeyId) -> Option<Box<KeyCertificate>> {
+        self.keys.get(&id).cloned().or_else(|| self.ledger.as_ref()?.key(id).ok()?)
+    }
+
+    /// Adds the signed entries of a damaged segment of the ledger, but for those that the ledger can still read.
+    pub fn add_unreadable(&mut self, ledger: &Ledger, number: u64) -> io::Result<()> {
+        let scraps = unless_damaged(loose::content(&ledger.archive().segment_path(number)), &mut self.harms)?;
+        let mut entries = vouched::entries(&scraps.unwrap_or_default(), &self.root, |id| self.key(id));
+        entries.retain(|entry| !ledger.find(Subject::of(entry)).is_ok_and(|found| found.is_some()));
+        self.add(None, entries);
+        Ok(())
+    }
+
+    /// Adds consecutive entries, the first of which had the index `first`.
+    fn add(&mut self, first: Option<u64>, entries: Vec<Entry>) {
+        self.note_keys(&entries);
+        self.entries.extend((0..).zip(entries).map(|(count, entry)| (first.map(|it| it + count), entry)));
+    }
+
+    fn note_keys(&mut self, entries: &[Entry]) {
+        self.keys.extend(entries.iter().cloned().filter_map(registered).map(|key| (key.id(), key)));
+    }
+
+    fn add_vouched(&mut self, scraps: &[u8]) {
+        self.add(None, vouched::entries(scraps, &self.root, |id| self.key(id)));
+    }
+
+    fn add_lists(&mut self, Lists { entries, scraps, harms }: Lists) {
+        self.add(None, entries);
+        self.add_vouched(&scraps);
+        self.harms.extend(harms);
+    }
+
+    /// Gives a sound segment. Of a damaged one, it adds what is signed.
+    fn read_segment(&mut self, file: &Path) -> io::Result<Option<loose::Loose>> {
+        let segment = unless_damaged(loose::read(file), &mut self.harms)?;
+        if segment.is_none() {
+            self.add_vouched(&loose::content(file).unwrap_or_default());
+        }
+        Ok(segment)
+    }
+
+    /// Adds the segments beyond the ledger's head that the log doesn't share. Gives the entries of the last that it does.
+    async fn add_sealed_ahead<E: From<io::Error>>(
+        &mut self,
+        ledger: &Ledger,
+        shares: &impl AsyncFn(Checkpoint) -> Result<bool, E>,
+    ) -> Result<Vec<Entry>, E> {
+        let archive = ledger.archive();
+        let first = ledger.size() >> archive.height;
+        let mut roots = archive.tree(first).unwrap_or_default();
+        let mut last_shared = Vec::new();
+        for (number, file) in loose::sealed(&archive.path, first)? {
+            let Some(loose::Loose { root, entries }) = self.read_segment(&file)? else { continue };
+            roots.push(root);
+            if shares(Checkpoint { size: (number + 1) * entries.len() as u64, root: roots.root() }).await? {
+                self.note_keys(&entries);
+                last_shared = entries;
+            } else {
+                // The ledger gives those under its head.
+                let start = number * entries.len() as u64;
+                let skipped = ledger.size().saturating_sub(start);
+                self.add(Some(start + skipped), entries.into_iter().skip(skipped as usize).collect());
+            }
+        }
+        let missing =
+            (first..archive.count()).map(|number| archive.segment_path(number)).find(|it| !it.exists());
+        self.harms.extend(missing.map(|file| format!("{} is missing", file.display())));
+        Ok(last_shared)
+    }
+
+    /// The batches after `applied`.
+    async fn read_journal(
+        &mut self,
+        path: &Path,
+        applied: Option<LogId>,
+        jobs: Arc<Jobs>,
+    ) -> io::Result<Salvaged> {
+        // The folder may have been set aside for its mark alone, which hides no entry.
+        let mark = unless_damaged(Mark::open(&path.join(MARK)), &mut BTreeSet::new())?;
+        let open = || {
+            let log = RaftLog::open(&path.join(BATCHES), jobs)?;
+            log.check_end(mark.as_ref())?;
+            log.check_joins(applied).map(|()| log)
+        };
+        let Some(mut log) = unless_damaged(open(), &mut self.harms)? else { return salvage(path, applied) };
+        let batches = log.try_get_log_entries(applied.next_index()..).await?;
+        let batches = batches.into_iter().map(|batch| (batch.log_id.index, batch)).collect();
+        Ok(Salvaged { batches, scraps: Vec::new() })
+    }
+}
+
+impl Folder {
+    /// Lets a copy whose batches are all applied go on from where its journal is cut short. Entries behind the damage are
+    /// kept, and its replica moves those that the log then lacks to `lost/`.
+    pub(super) async fn accept_end(&mut self, path: &Path) -> io::Result<()> {
+        let mark = Mark::open(&path.join(MARK)).ok();
+        if self.raft_log.check_end(mark.as_ref()).is_ok() {
+            return Ok(());
+        }
+        let journal = salvage(path, self.machine.progress().borrow().applied)?;
+        let entries = accepted(&self.ledger, &[], &journal, &mut BTreeSet::new())?;
+        if let Some((_, last)) = journal.batches.last_key_value() {
+            lost::keep_unchecked(path, 0, &[Unchecked { id: last.log_id, entries }])?;
+        }
+        self.raft_log.flush().await
+    }
+}
+
+/// What is left of the batches after `applied` in a data folder's damaged journal.
+fn salvage(path: &Path, applied: Option<LogId>) -> io::Result<Salvaged> {
+    let mut journal = Salvaged::read(&path.join(BATCHES))?;
+    journal.batches = journal.batches.split_off(&applied.next_index());
+    Ok(journal)
+}
+
+/// What the log would have accepted of the journal's batches, after the ledger's entries and the `unshown` ones. An entry
+/// whose verdict needs something that can't be read is left out.
+fn accepted(
+    ledger: &Ledger,
+    unshown: &[Entry],
+    journal: &Salvaged,
+    harms: &mut BTreeSet<String>,
+) -> io::Result<Vec<Entry>> {
+    let batches = Vec::from_iter(journal.batches.values().filter_map(|entry| match &entry.payload {
+        EntryPayload::Normal(batch) => Some(batch),
+        _ => None,
+    }));
+    let Some(mut preview) = unless_damaged(Preview::of(ledger), harms)? else { return Ok(Vec::new()) };
+    unshown.iter().for_each(|entry| preview.assume(entry));
+    let rivalled = rivalled(&batches, &journal.scraps);
+    let mut accepted = Vec::new();
+    for batch in batches {
+        preview.apply(batch.time_ms, &[])?;
+        for entry in batch.entries() {
+            if !matches!(entry, &Entry::Commitment { session, digest } if rivalled.contains(&(session, digest)))
+            {
+                let verdict = preview.apply(batch.time_ms, slice::from_ref(entry));
+                accepted.extend(unless_damaged(verdict, harms)?.unwrap_or_default());
+            }
+        }
+    }
+    Ok(accepted)
+}
+
+/// The commitments in `batches` whose session `scraps` name with another digest. The log may have accepted that instead.
+///
+/// A session is known by either half of its id's random part, so that one bad spot doesn't hide it.
+fn rivalled(batches: &[&Batch], scraps: &[u8]) -> HashSet<(SessionId, [u8; 32])> {
+    const HALF: usize = 8;
+    let mut sought = HashMap::<Vec<u8>, Vec<_>>::new();
+    for entry in batches.iter().flat_map(|batch| batch.entries()).take_while(|_| !scraps.is_empty()) {
+        if let &Entry::Commitment { session, digest } = entry {
+            for (to_digest, half) in [HALF, 2 * HALF].into_iter().zip(session.to_bytes().rchunks(HALF)) {
+                sought.entry(half.to_vec()).or_default().push((session, digest, to_digest));
+            }
+        }
+    }
+    let mut rivalled = HashSet::new();
+    for (at, window) in scraps.windows(HALF).enumerate() {
+        for &(session, digest, to_digest) in sought.get(window).into_iter().flatten() {
+            if !scraps.get(at + to_digest..).is_some_and(|rest| rest.starts_with(&digest)) {
+                rivalled.insert((session, digest));
+            }
+        }
+    }
+    rivalled
+}

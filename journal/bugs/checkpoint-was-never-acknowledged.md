@@ -1,0 +1,15 @@
+# A rollback went unnoticed though a notary remembered its receipt
+
+**Found by** reading.
+
+**How it showed.** It was not seen on real processes. A notary sent its checkpoint and awaited no reply, so a busy follower or a hung disk could drop it. A notary that slept through the restart dialled again and didn't send it at all. Replicas also ignored a checkpoint with one revoked signer, and any of another origin once a seat had been declared gone.
+
+**Cause.** The client counted a checkpoint as shown once it was sent. The replica gave the benefit of each doubt to the log.
+
+**Fix.** A call gives no result until the leader has acknowledged the checkpoint, in this term and on this connection. Through a follower, each call asks. A leader that lacks the checkpoint doesn't acknowledge it. One signer in good standing is enough. An origin counts as given up only if the log once had it, or if the tree is too short to follow the last declaration.
+
+What is left is in [what no replica can know](../what-no-replica-can-know.md).
+
+**Cost.** No round trip, since the checkpoint leaves just ahead of the request. A detour carries two requests for each call. A thief with a replica's key in use and enough retired ones can now force a restore, and that key alone could already halt the log. If a declaration gives up a history that had a declaration of its own, a notary that remembers that history may stop the log.
+
+**Tests.** `no_reply_counts_until_the_checkpoint_is_acknowledged`, and the last three in `tests/cluster/remembered.rs`. The test of who may stop the log used to require that a good key and a retired one can't. It now requires that of two retired keys.
