@@ -44,7 +44,7 @@ pub struct Flags {
     /// For a field with `any` in an old template's capture, take match number N, from 1 [default: the first that serves]
     #[arg(long, value_name = "FIELD=N", value_parser = pick)]
     pick: Vec<(String, usize)>,
-    /// Let a template send your values to this host and those under it, or make this request, as in 'GET bank.example/me?all=1'. `reads` allows every GET
+    /// Let a template send your values to this host and those under it, or make this request, as in 'GET bank.example/me?all=1'. `reads` allows every GET, and `repeats` lets a POST be sent again
     #[arg(long, value_name = "HOST or REQUEST")]
     allow: Vec<String>,
 }

@@ -62,6 +62,7 @@ impl<P: Platform> Client<P> {
             budgets: Budgets::default(),
             memory: Memory::default(),
             surveys: Surveys::default(),
+            date_lag: Default::default(),
         };
         Ok(Self { context, fleets: vec![Access::new(config)?.into()], fixed: None })
     }

@@ -13,6 +13,7 @@ use crate::{
     progress::Progress,
     request::Request,
     server::{Target, direct::Direct, survey::Surveys},
+    watched::Watched,
 };
 
 /// More than heartbeats and short messages add up to in a few seconds.
@@ -32,6 +33,8 @@ pub struct Context<P> {
     pub budgets: Budgets,
     pub memory: Memory,
     pub surveys: Surveys,
+    /// How far this machine's date is behind that of the notary which last admitted a session, once one has.
+    pub date_lag: Watched<Option<Duration>>,
     pub idle_work: IdleWork,
     /// The traffic of all sessions.
     pub meter: Arc<Meter>,

@@ -52,7 +52,7 @@ fn a_browsers_get_keeps_its_failover() {
     for browser in [CHROMIUM, FIREFOX] {
         for (target, more) in [
             ("/accounts", COOKIES),
-            ("/accounts/12345678?", COOKIES),
+            ("/v2/my%20new%20accounts/1;jsessionid=TOKEN?", COOKIES),
             ("/accounts?cursor=TOKEN&filter=", COOKIES),
             ("/api/me", "Authorization: Bearer TOKEN\nContent-Type: application/json"),
             (
@@ -73,6 +73,12 @@ fn a_short_hidden_value_allows_one_session_whatever_its_name() {
         ("/?a=TOKEN&a=4821", ""),
         ("/?p=%68%75%6e%74%65%72%32%32", ""),
         ("/?p=ééééééééééé", ""),
+        ("/?p=correct-horse-battery-staple", ""),
+        ("/unlock/4821", ""),
+        ("/me;password=hunter", ""),
+        ("/", "Cookie: pin=4821"),
+        ("/", "Cookie: sid=k3x9v7m2"),
+        ("/", "Cookie: p=correct-horse-battery-staple"),
         ("/", "X-Ref: 4821"),
         ("/", "X-Requested-With: 4821"),
         ("/", "Authorization: Bearer 0123456789abcdef01234"),
@@ -87,8 +93,8 @@ fn a_short_hidden_value_allows_one_session_whatever_its_name() {
 #[test]
 fn three_sessions_need_a_cookie_or_a_bearer_token_of_22_characters() {
     for (header, expected) in [
-        ("Cookie: S=0123456789abcdef012345", Random),
-        ("Authorization: bearer 0123456789abcdef012345", Random),
+        ("Cookie: S=9f86d081884c7d659a2fea", Random),
+        ("Authorization: bearer 9f86d081884c7d659a2fea", Random),
         ("Cookie: a_very_long_name_of_a_cookie=0123456789abcdef01234; b=1", Guessable),
         ("Cookie: S=\"0123456789abcdef0123\"", Guessable),
         ("X-Auth-Token: TOKEN", Guessable),

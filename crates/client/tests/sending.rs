@@ -232,6 +232,83 @@ fn a_cookie_that_comes_twice_is_sent_with_both_values_in_their_order() {
 }
 
 #[test]
+fn no_second_cookie_of_a_holes_name_is_dropped_unless_the_borrower_chooses() {
+    let template = template(json!([{"url": "bank.example/", "headers": {"Cookie": "c={{x}}"}}]), json!({}));
+    let request = |cookies: &str| Request::new("bank.example/").unwrap().header("Cookie", cookies).unwrap();
+    let mut without_url = Values::default();
+    request("c=ann; c=eve").give_login(&template, &mut without_url).unwrap();
+    for mut values in [pasted(&template, request("c=ann; c=eve")), without_url] {
+        let choices = Choices { allow: vec![BANK[0].into(), ALLOW_READS.into()], ..Choices::default() };
+        let refusal = check_sending(&template, &values, &choices).unwrap_err().to_string();
+        assert!(refusal.contains("has the cookie c twice") && !refusal.contains("eve"), "{refusal}");
+        values.set("x", "eve");
+        assert!(is_sent(&template, &values, BANK));
+    }
+    assert!(is_sent(&template, &pasted(&template, request("c=ann; d=1; c=ann; d=2")), &[]));
+}
+
+#[test]
+fn an_own_key_changes_only_numbers_and_dates() {
+    for (keys, posted, own, is_harmless) in [
+        ("op", r#"{"op":"getBalance"}"#, r#"{"op":"closeAccount"}"#, false),
+        ("op", r#"{"page":1}"#, r#"{"page":1,"op":"closeAccount"}"#, false),
+        ("calls.do", r#"{"calls":[{"do":"list"}]}"#, r#"{"calls":[{"do":"close"}]}"#, false),
+        ("call", r#"{"call":{"list":1}}"#, r#"{"call":{"close":1}}"#, false),
+        ("preview", r#"{"preview":true}"#, r#"{"preview":false}"#, false),
+        ("preview", r#"{"preview":true}"#, "{}", false),
+        ("cmd", "cmd=list", "cmd=close", false),
+        ("cmd", "cmd=list", "cmd=list&%63md=close", false),
+        ("list close", "list=1", "close=1", false),
+        ("days", "cmd=list&days=30", "cmd=list&days=90", true),
+        ("from", "cmd=list", "cmd=list&from=10%2F07%2F2026", true),
+        ("f", r#"{"f":{"to":null,"type":"all"}}"#, r#"{"f":{"type":"all","to":"2026-10-07T00:00Z"}}"#, true),
+    ] {
+        let kind =
+            if own.starts_with('{') { "application/json" } else { "application/x-www-form-urlencoded" };
+        let mut request = transfer(own);
+        request["headers"]["Content-Type"] = kind.into();
+        request["own_keys"] = keys.split(' ').collect();
+        let template = template(json!([request]), json!({}));
+        let made = Request::new("bank.example/pay").unwrap().header("Content-Type", kind).unwrap();
+        let values = pasted(&template, made.body(posted));
+        assert_eq!(is_sent(&template, &values, &["bodies"]), is_harmless, "{own}");
+        assert!(is_sent(&template, &values, &["POST bank.example/pay"]), "{own}");
+    }
+}
+
+#[test]
+fn one_post_vouches_for_one_body_of_the_templates_own_and_each_is_shown() {
+    let with_bodies = |bodies: &[&str]| {
+        let mut requests = Vec::from_iter(bodies.iter().map(|body| transfer(body)));
+        requests.iter_mut().for_each(|request| request["own_keys"] = json!(["copies"]));
+        template(requests.into(), json!({}))
+    };
+    let made = || Request::new("bank.example/pay").unwrap().body("copies=1");
+    let [one, two] = [&["copies=2"][..], &["copies=1", "copies=999"]].map(with_bodies);
+    assert!(is_sent(&one, &pasted(&one, made()), &["bodies"]));
+    let values = pasted(&two, made());
+    let refusal = check_sending(&two, &values, &Choices::default()).unwrap_err().to_string();
+    assert!(refusal.contains("copies=1") && refusal.contains("copies=999"), "{refusal}");
+    assert!(!is_sent(&two, &values, &["bodies"]));
+    assert!(is_sent(&two, &values, &["bodies", "repeats"]));
+}
+
+#[test]
+fn a_post_goes_to_two_notaries_only_on_the_borrowers_word() {
+    let twice = |mut request: Value| {
+        request["repeatable"] = true.into();
+        let mut text: Value = template(json!([request]), json!({})).to_json().parse().unwrap();
+        text["notaries"] = 2.into();
+        Template::parse(&text.to_string()).unwrap()
+    };
+    let post = twice(transfer("sum=5"));
+    let values = pasted(&post, Request::new("bank.example/pay").unwrap().body("sum=5"));
+    assert!(!is_sent(&post, &values, &[]));
+    assert!(is_sent(&post, &values, &["repeats"]));
+    assert!(is_sent(&twice(with_token("bank.example/")), &typed(), BANK));
+}
+
+#[test]
 fn one_hole_never_takes_two_cookies_values() {
     let with = |own: &str| json!({"url": "bank.example/", "headers": {"Cookie": own}});
     for (own, differing, equal) in

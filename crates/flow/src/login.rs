@@ -1,7 +1,7 @@
 //! Which values a login gives a template, and whether the bank accepts it, without spending a session to find out.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_client::{ALLOW_BODIES, ALLOW_READS, Choices, check_sending, login_parts};
+use blindnotary_client::{ALLOW_BODIES, ALLOW_READS, Choices, TemplateOptions, check_sending, login_parts};
 use blindnotary_template::{
     Observed, Template, Values,
     shape::{self, Fault, Unmet},
@@ -92,12 +92,12 @@ fn head_of(status: u16, headers: &[(String, String)], length: usize) -> Zeroizin
     format!("HTTP/1.1 {status} OK\r\n{lines}Content-Length: {length}\r\n\r\n").into()
 }
 
-/// Only templates that the marketplace has signed are run, and it vouches for their GETs. The borrower has approved each
-/// body of the template's own on the first screen. The review lists all that needs consent, and nothing is shared until
-/// they press Share.
+/// Only templates that the marketplace has signed are run, and it vouches for their GETs and for `repeatable`. The
+/// borrower has approved each body of the template's own on the first screen. The review lists all that needs consent,
+/// and nothing is shared until they press Share.
 pub(crate) fn choices() -> Choices {
     Choices {
-        allow: vec![ALLOW_READS.to_owned(), ALLOW_BODIES.to_owned()],
+        allow: [ALLOW_READS, ALLOW_BODIES, TemplateOptions::ALLOW_REPEATS].map(str::to_owned).into(),
         will_review: true,
         ..Choices::default()
     }

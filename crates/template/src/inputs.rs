@@ -66,6 +66,11 @@ impl Template {
         requests.chain(&self.lenders_logins).map(|url| url.host())
     }
 
+    /// Whether it has a last day.
+    pub fn expires(&self) -> bool {
+        self.expires.is_some()
+    }
+
     /// This template for one application, with these names and values for its inputs. Its signature still holds,
     /// and its hash is another.
     pub fn with_values(&self, values: &[(String, String)]) -> std::result::Result<Self, Mistakes> {

@@ -34,6 +34,7 @@ mod logins;
 mod mistakes;
 mod observe;
 mod open;
+mod own_keys;
 mod pages;
 mod parse;
 mod pins;

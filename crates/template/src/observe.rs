@@ -83,6 +83,11 @@ fn take_headers(request: &Request, observed: &Observed, values: &mut Values) {
         // One hole can't stand for two values.
         if found.iter().all(|&(_, other, its_value)| other != hole || its_value == value) {
             values.take_from(&Place::Cookie(name.to_owned()), hole, value);
+            // Some servers heed the first cookie of a name, and others the last.
+            let (all, places) = (sent(name), own.iter().filter(|(other, _)| *other == name).count());
+            if all.iter().skip(places).any(|surplus| unquoted(surplus) != unquoted(all[places - 1])) {
+                values.mark_ambiguous(hole);
+            }
         }
     }
     for (name, _) in observed.cookies().filter(|(name, _)| request.allows_cookie(name)) {
@@ -147,34 +152,41 @@ fn fit_body(body: &Body, own_keys: &[String], sent: &[u8], found: &mut Found) ->
         Some(_) if sent == body.text && body.pattern.holes().next().is_none() => Some(()),
         Some(own) => {
             let mut both = [own.sorted(), Json::parse(sent).ok()?.sorted()];
-            own_keys.iter().for_each(|keys| both.iter_mut().for_each(|json| remove(json, keys)));
+            own_keys.iter().for_each(|keys| both.iter_mut().for_each(|json| drop(remove(json, keys))));
             fit_json(&both[0], &both[1], found)
         }
         None => fit_form(body, own_keys, sent, found),
     }
 }
 
-/// Takes out the member that `keys` lead to, which are joined by dots. They lead into every item of a list.
-fn remove(json: &mut Json, keys: &str) {
+/// Takes out the members that `keys` lead to, and returns their values. The keys are joined by dots, and lead into
+/// every item of a list.
+pub(crate) fn remove(json: &mut Json, keys: &str) -> Vec<Json> {
     match json {
-        Json::Array(items) => items.iter_mut().for_each(|item| remove(item, keys)),
+        Json::Array(items) => items.iter_mut().flat_map(|item| remove(item, keys)).collect(),
         Json::Object(members) => {
-            members.retain(|(key, _)| key != keys);
+            let mut removed = Vec::from_iter(members.extract_if(.., |(key, _)| key == keys).map(|it| it.1));
             for (key, value) in members {
                 if let Some(rest) = keys.strip_prefix(key.as_str()).and_then(|rest| rest.strip_prefix('.')) {
-                    remove(value, rest);
+                    removed.extend(remove(value, rest));
                 }
             }
+            removed
         }
-        _ => {}
+        _ => Vec::new(),
     }
+}
+
+/// A form's name or value without its escapes.
+pub(crate) fn form_decoded(text: &str) -> Vec<u8> {
+    percent_decode_str(&text.replace('+', " ")).collect()
 }
 
 /// Parts with different names may stand in any order. Servers differ on whether `;` ends a part, so it must stay.
 /// A form's parts are compared decoded, since a browser doesn't tell its extension how they were spelled.
 fn fit_form(body: &Body, own_keys: &[String], sent: &str, found: &mut Found) -> Option<()> {
     let decode = |text: &str| match body.is_form {
-        true => Vec::from_iter(percent_decode_str(&text.replace('+', " "))),
+        true => form_decoded(text),
         false => text.into(),
     };
     let is_own = |part: &str| {

@@ -67,6 +67,16 @@ impl Template {
         check_current(self.version)
     }
 
+    /// This template for a prover who takes only those of its requests for repeatable that `may_repeat` too. Its text and
+    /// its hash stay.
+    pub fn repeating_only(&self, may_repeat: impl Fn(&Request) -> bool) -> Self {
+        let mut template = self.clone();
+        for request in template.requests.iter_mut().chain(&mut template.later_pages) {
+            request.repeatable &= may_repeat(request);
+        }
+        template
+    }
+
     /// For the borrower's screens.
     pub fn title(&self) -> Option<&str> {
         self.title.as_deref()

@@ -1,6 +1,9 @@
 //! The borrower's values for a template's holes.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use zeroize::Zeroizing;
 
@@ -16,6 +19,8 @@ pub struct Values {
     cookies: BTreeMap<(String, String), Zeroizing<Vec<String>>>,
     /// The cookies and headers that holes were filled from, with their values.
     taken: Vec<(Place, Zeroizing<String>)>,
+    /// See [`Values::is_ambiguous`].
+    ambiguous: BTreeSet<String>,
     seen: Vec<Seen>,
 }
 
@@ -32,6 +37,17 @@ impl Values {
     /// Sets or replaces a hole's value.
     pub fn set(&mut self, name: &str, value: &str) {
         self.holes.insert(name.to_owned(), value.to_owned().into());
+        self.ambiguous.remove(name);
+    }
+
+    pub(crate) fn mark_ambiguous(&mut self, name: &str) {
+        self.ambiguous.insert(name.to_owned());
+    }
+
+    /// Whether a hole was last filled from one of several differing cookies of one name, for which the template has too
+    /// few places. The bank may have heeded another.
+    pub fn is_ambiguous(&self, name: &str) -> bool {
+        self.ambiguous.contains(name)
     }
 
     /// Sets a hole to a value that the borrower gave in this cookie or header.

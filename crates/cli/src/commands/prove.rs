@@ -218,7 +218,8 @@ impl Args {
             secrets: self.secrets,
             ..TemplateOptions::default()
         };
-        let repeatable = template.requests().iter().all(|request| request.repeatable());
+        let as_run = options.limit_repeats(&template);
+        let repeatable = as_run.requests().iter().all(|request| request.repeatable());
         let proved = self.drive(&sources, output, repeatable, async |client, budget| {
             client.prove_template(&template, std::future::ready(Ok(Login { values, budget })), &options).await
         })?;

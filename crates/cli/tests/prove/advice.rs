@@ -96,6 +96,45 @@ fn a_post_whose_own_answer_gives_no_proof_is_not_to_be_sent_again() {
 }
 
 #[test]
+fn a_post_calls_for_a_new_login_only_if_a_session_was_lost() {
+    let stage = Stage::simulated(1, &[]);
+    let lossy = stage.failing_after_request(0, Fate::Cut);
+    for (flags, is_lost) in [(["--reveal", "/absent"], false), (["--notary", &lossy], true)] {
+        let error =
+            assert_advises(&stage.prove("/api/accounts", &[&POST[..], &flags].concat()), "check_outcome");
+        assert_eq!(error.to_string().contains("log in afresh"), is_lost, "{error}");
+    }
+}
+
+#[test]
+fn no_flag_is_advised_that_a_templates_guessable_hole_overrules() {
+    let stage = Stage::without_pipelining(1);
+    stage.write_changed_template(|template| template["holes"]["token"] = "guessable".into());
+    let lossy = stage.failing_after_request(0, Fate::Cut);
+    let ran = stage.prove_template(&["--var", &stage.token_flag(), "--notary", &lossy]);
+    let error = assert_advises(&ran, "log_in_again").to_string();
+    assert!(error.contains("guessable secret") && !error.contains("--secrets"), "{error}");
+}
+
+#[test]
+fn a_templates_post_is_sent_again_only_on_the_borrowers_word() {
+    let stage = Stage::simulated(2, &[]);
+    let request = json!({"method": "POST", "url": stage.bank.url("/api/accounts"), "body": "a=1",
+        "repeatable": true, "headers": {"Cookie": "session={{session}}"}});
+    stage.write("template.json", &crate::template::showing_name(request).to_string());
+    let post = format!("POST {}/api/accounts", harbor::HOST);
+    let prove = |more: &[&str]| {
+        let [lossy, sound] = [stage.failing_after_request(0, Fate::Cut), stage.notary(1).to_string()];
+        let own = ["--var", &stage.login.cookie, "--allow", &post, "--notary", &lossy, "--notary", &sound];
+        stage.prove_template(&[&own, more].concat())
+    };
+    assert_advises(&prove(&[]), "check_outcome");
+    assert_eq!(stage.bank.exchanges().len(), 1);
+    prove(&["--allow", "repeats"]).ok();
+    assert_eq!(stage.bank.exchanges().len(), 3);
+}
+
+#[test]
 fn a_status_or_a_write_that_fails_the_command_keeps_the_advice() {
     let stage = Stage::simulated(2, &[]);
     assert_advises(&stage.prove("/absent", &["-f"]), "fix_input");

@@ -141,7 +141,11 @@ async fn a_templates_limit_goes_by_its_hidden_values_and_the_template_can_only_l
 #[tokio::test(flavor = "multi_thread")]
 async fn a_short_value_is_a_cookie_or_a_browsers_header_only_if_the_borrower_gave_it_as_one() {
     let stage = Stage::simulated(1, &[]);
-    for (name, own, given) in [("Cookie", "lang={{v}}", "lang=4821"), ("User-Agent", "{{v}}", "4821")] {
+    for (name, own, value, limit_if_given) in [
+        ("Cookie", "lang={{v}}", "en", 3),
+        ("Cookie", "lang={{v}}", "4821", 1),
+        ("User-Agent", "{{v}}", "4821", 3),
+    ] {
         let url = stage.bank.url("/api/accounts?cut=9");
         let request = json!({
             "url": url,
@@ -149,10 +153,10 @@ async fn a_short_value_is_a_cookie_or_a_browsers_header_only_if_the_borrower_gav
         });
         let template = crate::template::showing_name(request);
         let [mut typed, mut placed] = [stage.values(), stage.values()];
-        typed.set("v", "4821");
-        let flags = Request::new(&url).unwrap().header(name, given).unwrap();
+        typed.set("v", value);
+        let flags = Request::new(&url).unwrap().header(name, own.replace("{{v}}", value)).unwrap();
         flags.give_login(&Template::parse(&template.to_string()).unwrap(), &mut placed).unwrap();
-        for (values, limit) in [(typed, 1), (placed, 3)] {
+        for (values, limit) in [(typed, 1), (placed, limit_if_given)] {
             assert_eq!(limit_of(&stage, template.clone(), values, None).await, limit, "{name}");
         }
     }

@@ -242,6 +242,17 @@ fn a_post_with_keys_of_its_own_needs_the_pasted_one_and_approval() {
 }
 
 #[test]
+fn a_page_with_a_sent_value_for_a_key_is_kept_for_a_borrower_who_calls_that_no_secret() {
+    let scene = Scene::new();
+    scene.site.serve(|_| Some((200, with(page(), json!({LOGIN: 1})).to_string())));
+    scene.write_one("/me", json!({}));
+    scene.prove("/me", &["--keep", "page.capture"]).refused(1, "--show-credential login");
+    let disclose = ["disclose", "page.capture", "-o", "page.proof", "--will-review"];
+    scene.stage.run(&disclose).refused(1, "--show-credential login");
+    scene.stage.run(&[&disclose[..], &["--show-credential", "login"]].concat()).ok();
+}
+
+#[test]
 fn a_lender_names_the_employers_host_and_the_login_goes_to_no_other() {
     let scene = Scene::new();
     scene.serve_if(|visit| visit.header("host").unwrap().starts_with("api."));
@@ -340,7 +351,12 @@ fn the_pages_that_are_fetched_dont_depend_on_the_tests() {
             let fields = json!({"tx": {"type": "id"}, "funds": {"type": "amount", "like": "1234.56", "at_least": funds},
                 "pay": {"type": "amount", "like": "1234.56", "sum_at_least": pay}});
             scene.write(request.clone(), fields, json!({}));
-            scene.prove("/tx", &["-d", "p=1", "--allow", "bodies", "--secrets", "random"]).json(code);
+            scene
+                .prove(
+                    "/tx",
+                    &["-d", "p=1", "--allow", "bodies", "--allow", "repeats", "--secrets", "random"],
+                )
+                .json(code);
             assert_eq!(HashSet::<u32>::from_iter(numbers.try_iter()), (1..=asked).collect(), "{funds} {pay}");
         }
     }

@@ -448,6 +448,25 @@ async fn an_expired_template_gets_no_session_from_a_borrower_whose_date_is_behin
     assert_eq!(stage.bank.exchanges().len(), 0, "{error}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_template_gets_no_lookup_from_a_borrower_whose_date_is_behind() {
+    let stage = Stage::new(1, &[]);
+    let now = SystemTime::now();
+    let lag = Duration::from_secs(now.duration_since(UNIX_EPOCH).unwrap().as_secs() % 86_400 + 600);
+    let yesterday = humantime::format_rfc3339(now - lag).to_string()[..10].to_owned();
+    let template = stage.write_template(json!({ "expires": yesterday }));
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    puppet.change(|world| world.date_lag = lag);
+    let (options, mut values) = (crate::template::options(), stage.values());
+    values.remove("customer");
+    let proving = client.prove_template(&template, ok(values.into()), &options);
+    let error = puppet.show(proving).finish().await.err().unwrap();
+    assert_eq!(stage.bank.exchanges().len(), 0, "{error}");
+
+    stage.write_template(json!({ "expires": "9999-12-31" }));
+    assert_eq!(stage.prove_template(&["--var", &stage.token_flag()]).ok()["attempts"], 1);
+}
+
 /// Proves a POST whose first relay freezes during the key exchange, and checks that it isn't sent into that one.
 async fn post_past_a_frozen_relay(stage: &Stage, body: &str, budget: Budget) -> Proved {
     let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", hold_notary);

@@ -11,6 +11,8 @@ pub struct Effects {
     pub needs_new_login: bool,
     /// Whether a request's [secrets](crate::Secrets) are guessable.
     pub has_short_secret: bool,
+    /// Whether a template calls one of its holes guessable, which the borrower can't overrule.
+    pub is_declared_guessable: bool,
 }
 
 impl Effects {
@@ -21,10 +23,17 @@ impl Effects {
                 Advice::CheckOutcome,
                 format!(
                     "the {request} may have reached the server, so it wasn't sent again; \
-                     see whether it took effect, and log in afresh before another try"
+                     see whether it took effect{} before another try",
+ if self.needs_new_login { ", and log in afresh" } else { "" }
                 ),
             ),
             None if !self.needs_new_login => return error,
+            None if self.has_short_secret && self.is_declared_guessable => (
+                Advice::LogInAgain,
+                "the template says that the request holds a guessable secret, and each failed session may tell a \
+                 dishonest notary a little about it; use a new one, or log in afresh, before another try"
+                    .to_owned(),
+            ),
             None if self.has_short_secret => (
                 Advice::LogInAgain,
                 "the request may hold a short secret, such as a PIN or a password, and each failed session may tell \

@@ -28,6 +28,8 @@ pub struct Attempts {
     caller_counts: bool,
     /// The weakest that its sessions have had to hide.
     secrets: Secrets,
+    /// See [`Effects::is_declared_guessable`].
+    pub is_declared_guessable: bool,
     setbacks: Vec<Setback>,
     /// The method of a request that mustn't be sent twice, once it may have arrived.
     delivered: Option<String>,
@@ -59,7 +61,14 @@ impl Default for Attempts {
 
 impl Attempts {
     pub fn new(budget: Budget, caller_counts: bool) -> Self {
-        Self { budget, caller_counts, secrets: Secrets::Random, setbacks: Vec::new(), delivered: None }
+        Self {
+            budget,
+            caller_counts,
+            secrets: Secrets::Random,
+            is_declared_guessable: false,
+            setbacks: Vec::new(),
+            delivered: None,
+        }
     }
 
     pub fn budget(&self) -> &Budget {
@@ -83,7 +92,10 @@ impl Attempts {
 
     /// A fresh start for another request of the same login.
     pub fn fork(&self) -> Self {
-        Self::new(self.budget.clone(), self.caller_counts)
+        Self {
+            is_declared_guessable: self.is_declared_guessable,
+            ..Self::new(self.budget.clone(), self.caller_counts)
+        }
     }
 
     /// Goes on from the history of a session whose place this request takes.
@@ -200,6 +212,7 @@ impl Attempts {
             delivered: self.delivered.clone(),
             needs_new_login: self.left() == 0 || (lost_some && !self.caller_counts),
             has_short_secret: self.secrets == Secrets::Guessable,
+            is_declared_guessable: self.is_declared_guessable,
         }
     }
 }

@@ -4,20 +4,26 @@
 
 use std::str::FromStr;
 
+use blindnotary_proof::has_code;
 use percent_encoding::percent_decode;
 use serde::Deserialize;
+use zeroize::Zeroizing;
 
 use super::budget::{Budget, Key};
 use crate::request::headers::is_browsers_own;
 
 /// A value with fewer characters can't hold 128 random bits, even in Base64.
 pub const LONG: usize = 22;
+/// A shorter cookie, such as `en` or `1`, is no secret. Three digits may be a card's code.
+pub const SHORTEST: usize = 3;
+/// This many characters hold a dozen words, which is more than anyone types as a password.
+const LONGER_THAN_TYPED: usize = 80;
 
 /// What a request hides from the notary, which decides how many of its login's sessions may fail.
 ///
 /// Unless the borrower declares them, a request's secrets are `random` only if it has a cookie or a bearer token of at
-/// least 22 characters, and hides no whole body, no Basic credential, and no shorter value but cookies and what the
-/// bank handed out.
+/// least 22 characters, and each other value that it hides is as long and looks random, or came from the bank's response.
+/// A whole body and a Basic credential are `guessable`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
@@ -106,10 +112,16 @@ impl<'a> Hidden<'a> {
     /// Whether it limits its request to one lost session, whatever stands beside it.
     pub fn is_guessable(self) -> bool {
         match self.role {
-            Role::Cookie | Role::HandedOut => false,
+            Role::HandedOut => false,
             Role::Basic | Role::Body => !self.bytes.is_empty(),
-            Role::Bearer | Role::InQuery | Role::Other => (1..LONG).contains(&self.characters()),
+            Role::Cookie => self.characters() >= SHORTEST && !self.is_random(),
+            Role::Bearer | Role::InQuery | Role::Other => self.characters() > 0 && !self.is_random(),
         }
+    }
+
+    /// Whether it is long, and doesn't read as words and numbers, as a passphrase does.
+    fn is_random(self) -> bool {
+        self.characters() >= LONGER_THAN_TYPED || (self.is_long() && has_code(&self.text()))
     }
 
     /// Whether it has room for 128 random bits.
@@ -122,10 +134,14 @@ impl<'a> Hidden<'a> {
         matches!(self.role, Role::Cookie | Role::Bearer) && self.is_long()
     }
 
-    /// Escapes and quotes make a value longer, but no harder to guess.
     fn characters(self) -> usize {
-        let text = zeroize::Zeroizing::new(percent_decode(self.bytes).decode_utf8_lossy().into_owned());
-        text.trim().trim_matches('"').chars().count()
+        self.text().chars().count()
+    }
+
+    /// Escapes and quotes make a value longer, but no harder to guess.
+    fn text(self) -> Zeroizing<String> {
+        let text = Zeroizing::new(percent_decode(self.bytes).decode_utf8_lossy().into_owned());
+        text.trim().trim_matches('"').to_owned().into()
     }
 }
 
@@ -134,7 +150,7 @@ impl<'a> Hidden<'a> {
 /// never leaves memory.
 pub fn key_of(hidden: &[Hidden<'_>]) -> Option<Key> {
     let has_login = hidden.iter().any(|it| it.is_long_login());
-    let lasts = |it: &&Hidden<'_>| !(has_login && it.role == Role::InQuery && it.is_guessable());
+    let lasts = |it: &&Hidden<'_>| !(has_login && it.role == Role::InQuery && !it.is_long());
     let mut values =
         Vec::from_iter(hidden.iter().filter(lasts).map(|it| it.bytes).filter(|it| !it.is_empty()));
     values.sort_unstable();

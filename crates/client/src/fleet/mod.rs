@@ -62,12 +62,16 @@ impl<P: Platform> Admitted<P> {
         context.memory.check_standing(self.root, &self.notary.name, &self.notary.address)
     }
 
+    /// The time since 1970 that its notary has now, at the latest.
+    pub fn time_now(&self, context: &Context<P>) -> Duration {
+        let lasted = context.platform.wall_clock().saturating_sub(self.asked);
+        Duration::from_millis(self.id.time_ms()) + lasted
+    }
+
     /// Fails if its statement makes the session last longer than this machine saw it last. That could
     /// put a template's pages too far apart.
     pub fn check_times(&self, context: &Context<P>, statement: &Statement) -> Result<(), Error> {
-        let began = Duration::from_millis(self.id.time_ms());
-        let lasted = context.platform.wall_clock().saturating_sub(self.asked);
-        let latest = began + lasted + DRIFT;
+        let latest = self.time_now(context) + DRIFT;
         if statement.times().is_none_or(|times| Duration::from_millis(*times.end()) <= latest) {
             return Ok(());
         }
@@ -121,7 +125,11 @@ impl Fleet {
             *self.place.lock() = Some(Place::clone(place));
         }
         match answer? {
-            Message::Admitted(id) => Ok(Admitted { notary, id, root: self.access.trust.root(), asked }),
+            Message::Admitted(id) => {
+                *context.date_lag.lock() = Some(Duration::from_millis(id.time_ms()).saturating_sub(asked));
+                context.date_lag.wake();
+                Ok(Admitted { notary, id, root: self.access.trust.root(), asked })
+            }
             _ => Err(Rebuff::Failed(
                 notary.misbehaved(Phase::ADMISSION, "it neither admitted nor refused the session"),
             )),

@@ -2,11 +2,12 @@
 
 use blindnotary_page::{http, tape::Tape};
 use blindnotary_proof::Disclosure;
+use percent_encoding::percent_decode_str;
 
 use super::Request;
 use crate::fetch::{
     budget::Key,
-    secrets::{Hidden, Role, Secrets, key_of},
+    secrets::{Hidden, Role, SHORTEST, Secrets, key_of},
 };
 
 impl Request {
@@ -19,6 +20,19 @@ impl Request {
 
     /// Its secrets in a proof with this `disclosure`, as they were declared or else by the rule.
     pub fn secrets_under(&self, disclosure: &Disclosure) -> Secrets {
+        // A proof shows the path, but the notary doesn't see it. A part with some digits may be a PIN, and so may a parameter.
+        let mut in_path =
+            self.address.path().split(['/', ';']).filter_map(|part| match part.split_once('=') {
+                Some((_, value)) => Some(value),
+                None => {
+                    (percent_decode_str(part).filter(u8::is_ascii_digit).count() >= SHORTEST).then_some(part)
+                }
+            });
+        if self.secrets.is_none()
+            && in_path.any(|it| Hidden { role: Role::Other, bytes: it.as_bytes() }.is_guessable())
+        {
+            return Secrets::Guessable;
+        }
         self.secrets.or_else(|| self.with_hidden(disclosure, Secrets::of)).unwrap_or(Secrets::Guessable)
     }
 

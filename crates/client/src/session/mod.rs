@@ -59,7 +59,7 @@ impl<'a, P: Platform> Session<'a, P> {
         // The lender will go by the notary's date, and this machine's may be behind.
         if let Some(template) = order.template {
             admitted.notary.check_time(admitted.id)?;
-            template.check_usable_at(admitted.id.time_ms()).map_err(Error::usage)?;
+            template.check_usable_at(admitted.time_now(context).as_millis() as u64).map_err(Error::usage)?;
         }
         let was_ready = matches!(start, Start::Ready(_));
         // Once there is an exposure, any way out but `clear` counts against the login.

@@ -69,6 +69,9 @@ pub async fn look_up<'a, P: Platform>(
     let mut fresh = connect_all(context, template, &lacking).await;
     let mut foreseen = Foreseen { values: values.clone(), sources: BTreeMap::new() };
     for &index in sources {
+        if !is_in_date(context, template).await {
+            break;
+        }
         let request = &template.requests()[index];
         let Ok(bytes) = template.fill(index, &foreseen.values) else { continue };
         let was_held = held.contains_key(&index);
@@ -85,6 +88,20 @@ pub async fn look_up<'a, P: Platform>(
         foreseen.sources.extend(unknown.into_iter().map(|name| (name.to_owned(), index)));
     }
     Ok(foreseen)
+}
+
+/// Whether no lookup can be sent until a notary has told the date.
+pub fn awaits_notary<P>(context: &Context<P>, template: &Template) -> bool {
+    template.expires() && context.date_lag.lock().is_none()
+}
+
+/// Whether `template` has yet to expire. This machine's date may be behind, so it waits for a notary's.
+async fn is_in_date<P: Platform>(context: &Context<P>, template: &Template) -> bool {
+    if !template.expires() {
+        return true;
+    }
+    let lag = context.date_lag.until(|lag| *lag).await;
+    template.check_usable_at((context.platform.wall_clock() + lag).as_millis() as u64).is_ok()
 }
 
 /// The length that a request will likely have, once the holes that `values` lacks have been filled.

@@ -97,6 +97,7 @@ pub async fn prove<P: Platform>(
     login: impl Future<Output = Result<Login, Error>>,
     options: &TemplateOptions,
 ) -> Result<Proved<TemplateCapture>, Error> {
+    let template = &options.limit_repeats(template);
     let awaited = &AwaitedLogin::new(&options.signal);
     let mut sessions = Sessions::new(template, |share: Share, capacity, cued| {
         fetch_on_cue(context, for_share(&share), template, (share, capacity), awaited, cued)
@@ -136,7 +137,9 @@ pub async fn prove<P: Platform>(
         // A session pays for each byte of its capacity, so a quick lookup is waited for, to know the lengths.
         let pipelines =
             pipelines.insert(along_with(rehearse(context, template, &sharing), looking.as_mut()).await);
-        within(&*context.platform, QUICK_LOOKUP, looking.as_mut()).await;
+        if !lookup::awaits_notary(context, template) {
+            within(&*context.platform, QUICK_LOOKUP, looking.as_mut()).await;
+        }
         let found = looking.as_mut().output_mut().and_then(|found| found.as_ref().ok());
         let known = found.map_or(&values, |found| &found.values);
         sessions.open_all(&sharing, pipelines, |index| lookup::likely_len(template, index, known), |_| 0);
@@ -164,7 +167,8 @@ pub async fn prove<P: Platform>(
         let (elapsed, effects) = (context.platform.now() - started, run.attempts.effects());
         Ok(Proved { stats: Stats { elapsed, effects, ..stats }, ..proved })
     };
-    proved.await.map_err(|error| run.attempts.conclude(blame_cookies(error, &left_out)))
+    let proved = proved.await.map_err(|error| run.keeping_capture(error));
+    proved.map_err(|error| run.attempts.conclude(blame_cookies(error, &left_out)))
 }
 
 /// Names the cookies that were `left_out`, if the server may have missed them.
@@ -198,7 +202,9 @@ fn take_login<P>(
     sending::drop_spent_tokens(template, &mut values);
     let caller_counts = budget.is_some();
     let budget = budget.unwrap_or_else(|| context.budgets.of(secrets::login_key(template, &values)));
-    Ok((values, Attempts::new(budget, caller_counts)))
+    let mut attempts = Attempts::new(budget, caller_counts);
+    attempts.is_declared_guessable = template.holes().iter().any(|hole| hole.guessable);
+    Ok((values, attempts))
 }
 
 /// For each list of candidates, whether its server lets requests share a session.
@@ -253,16 +259,9 @@ async fn disclose<P: Platform>(
     options: &TemplateOptions,
     mut fetched: Vec<(Share, Box<Fetched>)>,
 ) -> Result<Proved<TemplateCapture>, Error> {
-    fetched.sort_by_key(|(share, _)| (share.group[0], share.fetch));
-    // A session counts for the first fetch that lacks its pages, so a fetch with more pages must come earlier.
-    let mut pages = vec![0; template.fetches()];
-    fetched.iter().for_each(|(share, _)| pages[share.fetch] += share.group.len());
-    fetched.sort_by_key(|(share, _)| (Reverse(pages[share.fetch]), share.fetch));
     // A first session makes the proof early, in case it is the only one.
     let checked = fetched[0].1.checked.take().filter(|_| fetched.len() == 1);
-    let (groups, captures) =
-        fetched.into_iter().map(|(share, fetched)| (share.group, fetched.capture)).unzip();
-    let capture = TemplateCapture { template: template.clone(), captures, groups };
+    let capture = capture_of(template, fetched);
     let options = options.clone();
     let roots = context.roots.clone();
     let head_start = checked.is_none().then(|| {
@@ -279,4 +278,15 @@ async fn disclose<P: Platform>(
         }
     };
     context.platform.compute(work).await
+}
+
+fn capture_of(template: &Template, mut fetched: Vec<(Share, Box<Fetched>)>) -> TemplateCapture {
+    fetched.sort_by_key(|(share, _)| (share.group[0], share.fetch));
+    // A session counts for the first fetch that lacks its pages, so a fetch with more pages must come earlier.
+    let mut pages = vec![0; template.fetches()];
+    fetched.iter().for_each(|(share, _)| pages[share.fetch] += share.group.len());
+    fetched.sort_by_key(|(share, _)| (Reverse(pages[share.fetch]), share.fetch));
+    let (groups, captures) =
+        fetched.into_iter().map(|(share, fetched)| (share.group, fetched.capture)).unzip();
+    TemplateCapture { template: template.clone(), captures, groups }
 }

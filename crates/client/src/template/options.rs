@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use blindnotary_proof::{Choices, Contents, Draft, HeadStart, Recording, Template};
 
+use super::sending;
 use crate::fetch::{login::LoginSignal, secrets::Secrets};
 
 /// What a template leaves to the borrower.
@@ -27,6 +28,15 @@ pub struct TemplateOptions {
 pub type Preview = Arc<dyn Fn(&Contents) + Send + Sync>;
 
 impl TemplateOptions {
+    /// In [`Choices::allow`], takes the template's word that a request such as a POST is harmless to send twice.
+    pub const ALLOW_REPEATS: &str = sending::ALLOW_REPEATS;
+
+    /// `template` as it is run. A request that may act is sent only once, whatever the template says, unless the
+    /// borrower has allowed `repeats`.
+    pub fn limit_repeats(&self, template: &Template) -> Template {
+        template.repeating_only(|request| sending::may_repeat(request, &self.choices))
+    }
+
     /// Makes all of the proof but its attestations, from each session and the indexes of its requests.
     pub(crate) fn draft(
         &self,

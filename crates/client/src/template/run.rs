@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use blindnotary_proof::{Binding, Kind, Pages, Template, Values, WINDOW_MS};
 
-use super::{Share, TemplateOptions, lookup::Foreseen, paging, requests::explain, secrets};
+use super::{Share, TemplateOptions, capture_of, lookup::Foreseen, paging, requests::explain, secrets};
 use crate::{
     context::Context,
     error::Error,
@@ -181,6 +181,18 @@ impl<'a> Run<'a> {
         own.map_or(error, |(own, capture)| Error::from(own).with_template_capture(capture))
     }
 
+    /// Adds the capture to an `error` about a secret, if every request has been answered.
+    pub fn keeping_capture(&mut self, error: Error) -> Error {
+        let answered = self.fetched.iter().flat_map(|(share, _)| &share.group);
+        let declared = self.template.requests().len();
+        let is_whole =
+            answered.filter(|&&index| index < declared).count() == declared * self.template.fetches();
+        if error.kind() != "credential" || !is_whole {
+            return error;
+        }
+        error.with_template_capture(capture_of(self.template, std::mem::take(&mut self.fetched)))
+    }
+
     /// Takes out the sessions that are dated too long before another request's, if they may be repeated, and returns
     /// their shares. A notary can date a session back, but the log keeps it from dating one ahead.
     pub fn take_outdated(&mut self) -> Vec<Share> {
@@ -294,7 +306,11 @@ impl<'a> Run<'a> {
             }
             let culprit = pages().find(|(request, answer)| request.status() != answer.status);
             let (request, answer) = culprit.or(pages().next()).expect("a session has a request");
-            return Err(explain(request, *answer, error));
+            let is_about_secret = error.kind == Kind::Credential;
+            let error = explain(request, *answer, error);
+            // The borrower may yet call it no secret, and then needs these pages.
+            self.fetched.extend(is_about_secret.then(|| (share.clone(), fetched)));
+            return Err(error);
         }
         for _ in share.group.iter().filter(|&&index| template.request(index).repeatable()) {
             self.silence.answered(Duration::ZERO);

@@ -92,7 +92,7 @@ pub fn of_request(
     declared.unwrap_or_else(|| Secrets::of(&Vec::from_iter(holes.chain(optional_cookies(request, values)))))
 }
 
-/// The values of `request` as the rule judges them. A short one is let off as a cookie or a browser's header only if the
+/// The values of `request` as the rule judges them. One is let off as a tiny cookie or a browser's header only if the
 /// borrower gave it as that. A template could otherwise raise the limit by putting a PIN there.
 fn judged_holes<'a>(
     request: &'a Request,

@@ -21,9 +21,11 @@ use crate::{
 
 /// In [`Choices::allow`], permits every request whose form says that it only reads. It lets no value go further.
 pub const ALLOW_READS: &str = "reads";
-/// In [`Choices::allow`], permits a POST that differs from one which was seen only at its
+/// In [`Choices::allow`], permits a POST that differs from one which was seen only by numbers, dates and cursors at its
 /// [own keys](Request::own_keys). Show the borrower each such body first.
 pub const ALLOW_BODIES: &str = "bodies";
+/// In [`Choices::allow`], takes the template's word that a request such as a POST is harmless to send twice.
+pub const ALLOW_REPEATS: &str = "repeats";
 
 const CHANGING_METHODS: [&str; 5] = ["delete", "merge", "patch", "post", "put"];
 /// Headers that a tracing library adds too, but by which some banks know a payment that they have already made.
@@ -49,13 +51,28 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
                 url_of(request).authority()
             ));
         }
+        if let Some((name, place)) = request.holes().find(|(name, _)| values.is_ambiguous(name)) {
+            return refuse(format!(
+                "your request has {place} twice, with different values, and the template sends only one. They may \
+                 be of two logins, so delete the other, or choose one with --var {name}=VALUE"
+            ));
+        }
         let action = action_of(request);
-        if rules.only_reads(index) || is_body_allowed(index) {
+        if template.fetches() > 1 && !may_repeat(request, choices) {
+            return refuse(format!(
+                "the template would send {action} in your name once for each of its {} fetches, and each may take \
+                 effect. If that is harmless, add --allow {ALLOW_REPEATS}",
+                template.fetches()
+            ));
+        }
+        if rules.only_reads(index) || (is_body_allowed(index) && may_repeat(request, choices)) {
             continue;
         }
         let flag = flag_for(request);
         // Each request that the borrower made or allowed vouches for one of the template's.
-        if let Some(seen) = rules.made(index).find(|seen| !spent.contains(seen)) {
+        let mut vouching =
+            rules.made(index).chain(rules.made_but_for_figures(index).filter(|_| is_allowed(ALLOW_BODIES)));
+        if let Some(seen) = vouching.find(|seen| !spent.contains(seen)) {
             spent.push(seen);
         } else if let Some(at) = unspent.iter().position(|allowed| names_request(allowed, request)) {
             unspent.remove(at);
@@ -64,10 +81,25 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
                 "the template would send {action} more often than you have made or allowed it, and each may take \
                  effect. If that is harmless, add {flag} once for each further time"
             ));
-        } else if rules.varies_made(index) {
+        } else if is_body_allowed(index) {
             return refuse(format!(
-                "the template would send {action} in your name with a body of its own, {:?}. If that only reads, add \
-                 --allow {ALLOW_BODIES}",
+                "the template would send {action} with more bodies than you have posted, and each may take effect. If \
+                 that is harmless, add --allow {ALLOW_REPEATS}"
+            ));
+        } else if rules.varies_made(index) {
+            let varied = template.all_requests().enumerate().filter(|&(index, _)| rules.varies_made(index));
+            let bodies =
+                varied.map(|(_, it)| format!("{} with a body of its own, {:?}", action_of(it), it.body()));
+            return refuse(format!(
+                "the template would send in your name {}. If that only reads, add --allow {ALLOW_BODIES}",
+                Vec::from_iter(bodies).join(", and ")
+            ));
+        } else if let Some(key) =
+            rules.varied(index).iter().find_map(|&at| request.reworded_key(rules.seen[at].body))
+        {
+            return refuse(format!(
+                "the template would send {action} in your name with the body {:?}. That changes more than a number or \
+                 a date at {key:?}, so it may be another operation. If it is harmless, add {flag}",
                 request.body()
             ));
         } else {
@@ -96,6 +128,14 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     Ok(())
 }
 
+/// Whether the form of `request`, or the borrower, says that sending it twice is harmless.
+pub(super) fn may_repeat(request: &Request, choices: &Choices) -> bool {
+    let is_read = ["GET", "HEAD"].contains(&request.method()) || request.is_graphql_query();
+    // Sessions are planned before any hole's value is known.
+    let only_reads = is_read && !request.parts().any(|part| names_action(&part, |_| None));
+    only_reads || choices.allow.iter().any(|allowed| allowed.eq_ignore_ascii_case(ALLOW_REPEATS))
+}
+
 /// Takes away each value that was seen in use and that a response of the template gives anew, since it may be a
 /// token that is good for one request. Call it once [`check_sending`] has passed.
 pub(super) fn drop_spent_tokens(template: &Template, values: &mut Values) {
@@ -116,7 +156,7 @@ fn allowed_hosts(choices: &Choices) -> impl Iterator<Item = &str> {
     let allowed = choices.allow.iter().map(String::as_str);
     allowed.filter(|allowed| {
         !allowed.contains(' ')
-            && ![ALLOW_READS, ALLOW_BODIES].iter().any(|it| allowed.eq_ignore_ascii_case(it))
+            && ![ALLOW_READS, ALLOW_BODIES, ALLOW_REPEATS].iter().any(|it| allowed.eq_ignore_ascii_case(it))
     })
 }
 
@@ -373,11 +413,22 @@ impl Rules<'_> {
         (0..self.seen.len()).filter(move |&at| is_copy && self.is_same(index, &self.seen[at], self.values))
     }
 
-    /// Whether request `index` has keys of its own, names no action, and is otherwise one that was seen.
+    /// Whether request `index` is one that was seen, but for figures at its own keys.
     fn varies_made(&self, index: usize) -> bool {
+        self.made_but_for_figures(index).next().is_some()
+    }
+
+    /// The places of such requests among those seen.
+    fn made_but_for_figures(&self, index: usize) -> impl Iterator<Item = usize> {
+        let request = self.template.request(index);
+        self.varied(index).into_iter().filter(move |&at| request.reworded_key(self.seen[at].body).is_none())
+    }
+
+    /// The places of those from which request `index` differs only at its own keys, if it has any and names no action.
+    fn varied(&self, index: usize) -> Vec<usize> {
         let request = self.template.request(index);
         if request.own_keys().is_empty() || self.acts(request) {
-            return false;
+            return Vec::new();
         }
         // A value that a response will give, such as a cursor, has a stand-in. It passes only under an own key.
         let mut values = self.values.clone();
@@ -388,7 +439,7 @@ impl Rules<'_> {
             let first = hole.alphabet.bytes().into_iter().take(1).map(char::from);
             values.set(name, &String::from_iter(first).repeat(*hole.length.start()));
         }
-        self.seen.iter().any(|seen| self.is_same(index, seen, &values))
+        (0..self.seen.len()).filter(|&at| self.is_same(index, &self.seen[at], &values)).collect()
     }
 
     fn is_same(&self, index: usize, seen: &Observed<'_>, filling: &Values) -> bool {
