@@ -25,11 +25,11 @@ pub struct Contents {
     /// Never empty.
     pub(crate) views: Vec<View>,
     pub(crate) findings: Option<Findings>,
-    /// Only a proof of format 5 has this.
+    /// Only a proof of a shape has this.
     pub(crate) established: Option<Established>,
     pub(crate) needs_consent: Vec<ConsentItem>,
     /// Makes the first page's report. Only code that can meet selectors sets one that answers them, so that a prover of
-    /// format 5 links none of their readers.
+    /// shapes links none of their readers.
     pub(crate) reporter: fn(&View, &[Selector]) -> Result<Report>,
 }
 
@@ -38,7 +38,7 @@ impl Contents {
         Self { views, findings, established: None, needs_consent: Vec::new(), reporter: View::report_of }
     }
 
-    /// Those of a proof of format 5.
+    /// Those of a proof of a shape.
     pub(crate) fn shaped(views: Vec<View>, findings: Findings, established: Established) -> Self {
         Self {
             views,

@@ -34,7 +34,7 @@ pub fn read(claim: &[u8]) -> Option<Result<Contents, Error>> {
     Some(claim.read().map(|reading| reading.contents))
 }
 
-/// Like [`plan_template`], in format 5.
+/// Like [`plan_template`], for a shape.
 pub fn plan_shaped(
     template: &Template,
     recordings: &[&Recording],
@@ -43,7 +43,7 @@ pub fn plan_shaped(
     Ok(canonical::encode(&shaped::plan::Plan::new(template, (recordings, groups), &[])?.claim))
 }
 
-/// Like [`read`], in format 5. The sessions are also bound to the claim's template.
+/// Like [`read`], for a shape. The sessions are also bound to the claim's template.
 pub fn read_shaped(claim: &[u8]) -> Option<Result<Contents, Error>> {
     let mut claim: shaped::claim::Claim = canonical::decode(claim).ok()?;
     Some(stored_template(&claim.template).and_then(|template| {

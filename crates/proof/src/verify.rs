@@ -1,6 +1,6 @@
 //! Verifying a proof, offline: first that it is genuine, then that it is what the lender expects.
 
-use blindnotary_template::Template;
+use blindnotary_template::{Template, shape::Edition};
 use blindnotary_tls::Roots;
 use blindnotary_trust::{Attestation, Trust};
 
@@ -8,7 +8,7 @@ use crate::{
     Contents, Form, Policy, Verified, View,
     error::{Kind, Result},
     evidence::Transcript,
-    format::{Parsed, is_shaped, stored_template},
+    format::{Parsed, edition_of, is_shaped, stored_template},
     legacy::open::open_selected,
     policy::check_link_across_relations,
     verified::{Verdict, Witness, check_attestations},
@@ -26,7 +26,7 @@ pub fn verify(proof: &[u8], policy: &Policy, now_ms: u64) -> Result<Verified> {
     if let (Form::Template(expected), Some(findings)) = (&policy.form, &mut contents.findings)
         && expected.hash() == findings.template.hash()
     {
-        findings.template = Template::clone(expected);
+        findings.template = Template::clone(expected).sharing_readers_of(&findings.template);
     }
     contents.reporter = View::report_of;
     let mut verified = Verified::new(contents, witnesses);
@@ -50,7 +50,7 @@ pub(crate) struct Genuine {
 
 pub(crate) const ALTERED: &str = "the proof was changed after it was made";
 
-/// Opens a proof of format 5. Only the lender's own template is compiled, and only for pages of its own bank, unless
+/// Opens a proof of a shape. Only the lender's own template is compiled, and only for pages of its own bank, unless
 /// the proof is merely inspected.
 fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> {
     let Parsed { claim, context, zero_knowledge, attestations, is_altered } = Parsed::shaped(proof)?;
@@ -74,6 +74,16 @@ fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> 
         }
         Form::Url(_) => return another("the proof was made from a template; give yours with --template"),
         Form::Inspect { .. } => template,
+    };
+    let template = if edition_of(proof) == Some(Edition::V5) {
+        template
+            .in_format_5()
+            .ok_or_else(|| Kind::Format.error("the proof's format can't have its template"))?
+    } else {
+        template
+            .check_shape()
+            .map_err(|mistakes| Kind::Format.error(mistakes).about("the file's template is invalid"))?;
+        template
     };
     let peers = claim.check_handshakes(&template, roots)?;
     let mut reading = claim.read(&template)?;

@@ -325,10 +325,6 @@ impl Witness {
             received_hash,
             binding,
         };
-        let timed = Timed { facts, random_salt: self.random_salt, sent_ms, committed_ms };
-        match self.exchange {
-            KeyExchange::Tls12(_) => Statement::V4(timed),
-            KeyExchange::Tls13(_) => Statement::V5(timed),
-        }
+        Statement::V6(Timed { facts, random_salt: self.random_salt, sent_ms, committed_ms })
     }
 }

@@ -9,8 +9,8 @@ use blindnotary_trust::{SessionId, canonical};
 use crate::hmac::hash_of;
 use crate::plan::Plan;
 
-/// The version of the joint computation. Any change to its steps changes this.
-pub const VERSION: u8 = 9;
+/// The version of the joint computation. Any change to its steps, or to the statement's version, changes this.
+pub const VERSION: u8 = 10;
 
 /// The bit of an offer's capacity that asks for tower S-boxes.
 const TOWER: u16 = 1 << 15;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use jiff::civil::Date;
 
+use crate::Edition;
 use crate::escapes::{Escapes, forms};
 use crate::head::Head;
 use crate::like::{AmountLike, DateLike, IdPattern, Piece};
@@ -15,6 +16,7 @@ use crate::veil::Veil;
 /// The pages' part of a template: a skeleton of each request's page, and its fields' types and tests.
 #[derive(Clone, Debug)]
 pub struct Shape {
+    pub(crate) edition: Edition,
     pub(crate) requests: Vec<Request>,
     /// In the order of their names, and then a copy of the link for each further home that it has.
     pub(crate) fields: Vec<Field>,
@@ -201,6 +203,8 @@ pub struct List {
     pub parent: Option<usize>,
     /// The fewest rows that are taken, from all pages together.
     pub least: usize,
+    /// Whether the author gave `least`.
+    pub states_least: bool,
     /// The most rows that are taken, from all pages together. [`Take::One`] has none of its own.
     pub most: usize,
     /// The field that no two taken rows share.

@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut, RangeInclusive};
 
+use blindnotary_tls::KeyExchange;
 use blindnotary_trust::{Digest, canonical};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ pub enum Statement {
     /// Version 4, of a session whose notary learned the server's IV and fingerprint only after the release. Its
     /// [`digest`](Self::digest) leaves those two out, and its [`key_digest`](Self::key_digest) covers them.
     V5(Timed),
+    /// Version 4 in TLS 1.2 and version 5 in TLS 1.3, which no proof of format 5 may hold.
+    V6(Timed),
 }
 
 /// A session's [`Facts`], tied to its id and to the notary's clock.
@@ -72,12 +75,21 @@ impl Statement {
             Self::V3(_) => hash("blindnotary statement v3", &[salt, &canonical::encode(self)]),
             Self::V4(_) => hash("blindnotary statement v4", &[salt, &canonical::encode(self)]),
             Self::V5(timed) => hash("blindnotary statement v5", &[salt, &timed.encode_without_server_key()]),
+            Self::V6(timed) if self.has_key_digest() => {
+                hash("blindnotary keyless statement v6", &[salt, &timed.encode_without_server_key()])
+            }
+            Self::V6(_) => hash("blindnotary statement v6", &[salt, &canonical::encode(self)]),
         }
     }
 
-    /// The second digest, which an attestation of version 5 must have and no other may.
+    /// Whether the notary learned the server's IV and fingerprint only after the release.
+    fn has_key_digest(&self) -> bool {
+        matches!((self, &self.exchange), (Self::V5(_), _) | (Self::V6(_), KeyExchange::Tls13(_)))
+    }
+
+    /// The second digest, which an attestation of TLS 1.3 must have from version 5 on, and no other may.
     pub fn key_digest(&self, salt: &[u8; 32]) -> Option<Digest> {
-        let Self::V5(_) = self else { return None };
+        self.has_key_digest().then_some(())?;
         let server_key = canonical::encode(&(self.server_iv, self.server_fingerprint));
         Some(hash("blindnotary server key v1", &[salt, &self.digest(salt), &server_key]))
     }
@@ -90,13 +102,16 @@ impl Statement {
             Self::V3(_) => 3,
             Self::V4(_) => 4,
             Self::V5(_) => 5,
+            Self::V6(_) => 6,
         }
     }
 
     fn timed(&self) -> Option<&Timed> {
         match self {
             Self::V1(_) => None,
-            Self::V2(timed) | Self::V3(timed) | Self::V4(timed) | Self::V5(timed) => Some(timed),
+            Self::V2(timed) | Self::V3(timed) | Self::V4(timed) | Self::V5(timed) | Self::V6(timed) => {
+                Some(timed)
+            }
         }
     }
 
@@ -124,7 +139,8 @@ impl Deref for Statement {
         | Self::V2(Timed { facts, .. })
         | Self::V3(Timed { facts, .. })
         | Self::V4(Timed { facts, .. })
-        | Self::V5(Timed { facts, .. })) = self;
+        | Self::V5(Timed { facts, .. })
+        | Self::V6(Timed { facts, .. })) = self;
         facts
     }
 }
@@ -135,7 +151,8 @@ impl DerefMut for Statement {
         | Self::V2(Timed { facts, .. })
         | Self::V3(Timed { facts, .. })
         | Self::V4(Timed { facts, .. })
-        | Self::V5(Timed { facts, .. })) = self;
+        | Self::V5(Timed { facts, .. })
+        | Self::V6(Timed { facts, .. })) = self;
         facts
     }
 }

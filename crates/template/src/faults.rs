@@ -52,7 +52,8 @@ impl Template {
                 (!shows_pages).then(|| "it is of version 1, and shows only a part of a page".to_owned());
             return part.into_iter().chain(self.open_questions()).collect();
         }
-        let faults = [self.check_faults(), self.check_pins()].into_iter().filter_map(Result::err);
+        let faults =
+            [self.check_shape(), self.check_faults(), self.check_pins()].into_iter().filter_map(Result::err);
         faults.map(|it| it.to_string()).chain(self.withdrawn()).collect()
     }
 

@@ -1,8 +1,8 @@
 //! What a template of version 3 says of its pages: their shape, and the requests for a list's later pages.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use blindnotary_shape::{Compiled, Shape, ShapeError};
+use blindnotary_shape::{Compiled, Edition, Shape, ShapeError};
 
 use crate::{mistakes::Mistakes, request::Request, template::Template};
 
@@ -12,11 +12,30 @@ pub(crate) struct Pages {
     /// Each field's name, and what people call it.
     labels: Vec<(String, String)>,
     compiled: OnceLock<Result<Compiled, ShapeError>>,
+    /// What the shape was parsed from.
+    text: String,
+    /// Why no new proof can have it. `shape` is then that of format 5.
+    fault: Option<ShapeError>,
+    /// The same in format 5, once somebody has needed that.
+    older: OnceLock<Option<Arc<Self>>>,
 }
 
 impl Pages {
-    pub fn new(shape: Shape, labels: Vec<(String, String)>) -> Self {
-        Self { shape, labels, compiled: OnceLock::new() }
+    /// Opens any shape that a release has accepted, since stored proofs hold theirs.
+    pub fn parse(text: String, labels: Vec<(String, String)>) -> Result<Self, ShapeError> {
+        let (shape, fault) = match Shape::parse(&text) {
+            Ok(shape) => (shape, None),
+            Err(fault) => (Shape::parse_as(&text, Edition::V5).map_err(|_| fault.clone())?, Some(fault)),
+        };
+        Ok(Self { fault, ..Self::new(shape, text, labels) })
+    }
+
+    fn new(shape: Shape, text: String, labels: Vec<(String, String)>) -> Self {
+        Self { shape, labels, compiled: OnceLock::new(), text, fault: None, older: OnceLock::new() }
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
     }
 }
 
@@ -30,6 +49,32 @@ impl Template {
     /// The shape of its pages. Only a template of version 3 has one.
     pub fn shape(&self) -> Option<&Shape> {
         self.pages.as_ref().map(|pages| &pages.shape)
+    }
+
+    /// Fails if its shape is one that only proofs of format 5 can have.
+    pub fn check_shape(&self) -> Result<(), Mistakes> {
+        let Some(fault) = self.pages.as_ref().and_then(|pages| pages.fault.as_ref()) else { return Ok(()) };
+        let mut mistakes = Mistakes::default();
+        mistakes.add_of_shape(fault);
+        Err(mistakes)
+    }
+
+    /// This template as proofs of format 5 read it, unless it is older or newer than that format.
+    pub fn in_format_5(&self) -> Option<Self> {
+        let pages = self.pages.as_ref()?;
+        let older = pages.older.get_or_init(|| {
+            let shape = Shape::parse_as(&pages.text, Edition::V5).ok()?;
+            Some(Arc::new(Pages::new(shape, pages.text.clone(), pages.labels.clone())))
+        });
+        Some(Self { pages: Some(older.clone()?), ..self.clone() })
+    }
+
+    /// Fails if a proof of it in format 5 may say something false, and so is only genuine.
+    pub fn check_format_5(&self) -> Result<(), Mistakes> {
+        let mut mistakes = self.check_shape().err().unwrap_or_default();
+        let doubts = self.in_format_5().and_then(|older| older.shape().map(Shape::doubts));
+        doubts.iter().flatten().for_each(|doubt| mistakes.add_of_shape(doubt));
+        if mistakes.0.is_empty() { Ok(()) } else { Err(mistakes) }
     }
 
     /// The readers of its shape. They are built at the first call, and clones of the template share them.

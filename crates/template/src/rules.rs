@@ -28,7 +28,7 @@ impl Template {
 
     /// [`Template::check_rules`] without compiling a shape, which takes a while.
     pub fn check_request_rules(&self) -> Result<(), Mistakes> {
-        let mut mistakes = Mistakes::default();
+        let mut mistakes = self.check_shape().err().unwrap_or_default();
         if self.shape().is_none() {
             self.check_link_by_login(&mut mistakes);
         }

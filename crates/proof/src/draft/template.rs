@@ -71,7 +71,18 @@ impl TemplateCapture {
         if self.template.shape().is_none() {
             return self.draft_selected(head_start, choices);
         }
-        Draft::of_template(head_start, &self.template, (&self.recordings(), &self.groups), choices, |_| {})
+        let recordings = self.recordings();
+        let draft = |head_start: HeadStart, template: &Template| {
+            Draft::of_template(head_start, template, (&recordings, &self.groups), choices, |_| {})
+        };
+        draft(head_start, &self.template).or_else(|error| {
+            // An older capture still gives the proof that it gave, unless a lender would take that for valid.
+            let is_old = recordings.iter().all(|it| it.statement.version() <= 5);
+            match self.template.in_format_5().filter(|_| is_old && self.template.check_format_5().is_err()) {
+                Some(older) => draft(HeadStart::default(), &older),
+                None => Err(error),
+            }
+        })
     }
 }
 

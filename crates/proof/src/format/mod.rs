@@ -6,7 +6,7 @@ pub(crate) mod proof;
 use blindnotary_tls::MAX_RESPONSE_WIRE;
 use blindnotary_trust::canonical;
 pub(crate) use parts::{few, stored_template};
-pub(crate) use proof::{Parsed, Unsigned, is_shaped};
+pub(crate) use proof::{Parsed, Unsigned, edition_of, is_shaped};
 use serde::{Serialize, de};
 
 use crate::error::{Kind, Result};

@@ -4,6 +4,7 @@
 //! prover draws for this proof alone, and that key signs the finished file.
 
 use blindnotary_statement::hash;
+use blindnotary_template::{Template, shape::Edition};
 use blindnotary_trust::{Attestation, PublicKey, SecretKey, Signature, canonical};
 use serde::Serialize;
 use serde_bytes::{ByteBuf, Bytes};
@@ -15,7 +16,10 @@ use crate::{
 };
 
 /// The format for templates of version 3.
-pub(crate) const SHAPED: Format = Format { name: "proof", magic: b"BNPROOF", version: 5 };
+pub(crate) const SHAPED: Format = Format { name: "proof", magic: b"BNPROOF", version: 6 };
+
+/// The same layout, with the readers of [`Edition::V5`].
+const SHAPED_V5: Format = Format { version: 5, ..SHAPED };
 
 /// The first version with a seal.
 pub(crate) const SEALED: u8 = 4;
@@ -31,9 +35,12 @@ pub(crate) struct Unsigned {
 }
 
 impl Unsigned {
-    pub fn of_shaped(claim: &shaped::claim::Claim) -> Self {
+    /// The format is that of the edition in which `template` is read.
+    pub fn of_shaped(claim: &shaped::claim::Claim, template: &Template) -> Self {
+        let is_old = template.shape().is_some_and(|shape| shape.edition() == Edition::V5);
+        let format = if is_old { SHAPED_V5 } else { SHAPED };
         Self {
-            bytes: SHAPED.encode(claim),
+            bytes: format.encode(claim),
             sessions: claim.sessions.len(),
             seal: Some(SecretKey::generate()),
         }
@@ -83,9 +90,15 @@ pub(crate) type Later<C> = (C, ByteBuf, Vec<Attestation>);
 
 pub(crate) type Seal = Option<(PublicKey, Signature)>;
 
-/// Whether these bytes call themselves a proof of format 5.
+/// The edition of a proof's readers, if its bytes call themselves a proof of a shape.
+pub(crate) fn edition_of(bytes: &[u8]) -> Option<Edition> {
+    let version = *bytes.get(SHAPED.magic.len())?;
+    let formats = [(SHAPED_V5, Edition::V5), (SHAPED, Edition::V6)];
+    formats.into_iter().find(|(format, _)| format.version == version).map(|(_, edition)| edition)
+}
+
 pub(crate) fn is_shaped(bytes: &[u8]) -> bool {
-    bytes.get(SHAPED.magic.len()) == Some(&SHAPED.version)
+    edition_of(bytes).is_some()
 }
 
 pub(crate) fn split_seal(bytes: &[u8]) -> (&[u8], Seal) {
@@ -96,11 +109,11 @@ pub(crate) fn split_seal(bytes: &[u8]) -> (&[u8], Seal) {
 }
 
 impl Parsed<shaped::claim::Claim> {
-    /// Reads a proof of format 5.
+    /// Reads a proof of a shape.
     pub fn shaped(bytes: &[u8]) -> Result<Self> {
         let (bytes, seal) = split_seal(bytes);
         match SHAPED.decode::<(), _>(bytes)? {
-            Versioned::Later(version, value) if version == SHAPED.version => {
+            Versioned::Later(version, value) if version >= SHAPED_V5.version => {
                 Ok(Self::of(version, value, (bytes, seal)))
             }
             _ => Err(Kind::Format.error("this proof has no shape")),

@@ -1,8 +1,8 @@
-//! What a lender requires of a proof of format 5, beyond what it requires of any template's.
+//! What a lender requires of a proof of a shape, beyond what it requires of any template's.
 
 use std::collections::{HashMap, HashSet};
 
-use blindnotary_template::Template;
+use blindnotary_template::{Template, shape::Edition};
 
 use super::{
     Policy,
@@ -37,11 +37,25 @@ pub(super) fn check_notaries(template: &Template, proof: &Verified) -> Result<()
     expect("fleets", fleets >= template.fleets(), problem)
 }
 
+/// What a proof of format 5 leaves in doubt, if anything.
+fn doubt_of_format(template: &Template, proof: &Verified) -> Option<Doubt> {
+    (proof.template()?.shape()?.edition() == Edition::V5).then_some(())?;
+    let mistakes = template.check_format_5().err()?;
+    let remedy = match template.check_shape() {
+        Ok(()) => "Ask for a new proof, which this release's `disclose` can also make from the capture",
+        Err(_) => "Mend what `template check` names, and ask for a new proof",
+    };
+    Some(Doubt::new(
+        "format_5",
+        format!("it is of format 5, which can't establish this: {mistakes}. {remedy}"),
+    ))
+}
+
 impl Policy {
     /// What keeps a proof of `template` from being valid. `changed` comes last, so that it is given only to a proof that
     /// an amendment would make valid.
     pub(super) fn doubts_of_shape(&self, template: &Template, proof: &Verified) -> Result<Vec<Doubt>> {
-        let mut doubts = Vec::new();
+        let mut doubts = Vec::from_iter(doubt_of_format(template, proof));
         for view in proof.views() {
             let pin = check_key_pin(template.request(view.fetch.request), view, &self.certificate)?;
             doubts.extend(pin.err().map(|problem| Doubt::new("certificate", problem)));

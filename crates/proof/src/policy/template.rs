@@ -21,7 +21,7 @@ pub(super) fn check(expected: &Template, proof: &Verified, rules: HandshakeRules
     };
     let problem = format_args!("the proof was made from another template{which}");
     expect("template", template.hash() == expected.hash(), problem)?;
-    expected
+    template
         .check_rules()
         .map_err(|mistakes| unmet("template", format!("the template is unsafe: {mistakes}")))?;
     check_sessions(expected, proof, rules)

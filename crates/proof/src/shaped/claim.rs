@@ -1,10 +1,10 @@
-//! What a proof of format 5 states: all of it that comes before its zero-knowledge part.
+//! What a proof of a shape states: all of it that comes before its zero-knowledge part.
 
 use std::collections::{BTreeSet, HashSet};
 
 use blindnotary_template::{
     Template,
-    shape::{NewName, Shown},
+    shape::{Edition, NewName, Shown},
 };
 use blindnotary_tls::{Peer, Roots};
 use serde::{Deserialize, Serialize};
@@ -103,11 +103,17 @@ impl Claim {
         let hash = template.hash();
         let transcripts = self.transcripts();
         let mut seen = HashSet::new();
+        let is_format_5 = template.shape().is_some_and(|shape| shape.edition() == Edition::V5);
         for transcript in &transcripts {
             let check = |holds, problem| Kind::Statement.unless(holds, problem);
             check(
                 transcript.statement.version() >= OLDEST_STATEMENT,
                 "a session is older than the proof's format",
+            )?;
+            // Only the notary chooses the statement's version, so a borrower can't choose the older readers.
+            check(
+                !is_format_5 || transcript.statement.version() <= 5,
+                "the proof is in a format that is older than its sessions",
             )?;
             check(seen.insert(transcript.session()), "the proof has one session twice")?;
             check(transcript.binding.template == Some(hash), "a session wasn't made for this template")?;

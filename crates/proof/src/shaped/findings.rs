@@ -1,4 +1,4 @@
-//! What a proof of format 5 establishes, for reports and terminals.
+//! What a proof of a shape establishes, for reports and terminals.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -4,7 +4,7 @@ use std::{borrow::Cow, panic::RefUnwindSafe};
 
 use encoding_rs::Encoding;
 
-/// An encoding. Format 5 shows only UTF-8, and this trait keeps the others' tables out of its prover.
+/// An encoding. A shape shows only UTF-8, and this trait keeps the others' tables out of its prover.
 pub(super) trait Charset: Sync + RefUnwindSafe {
     /// The text, with U+FFFD for what isn't valid.
     fn read<'a>(&'static self, bytes: &'a [u8]) -> Cow<'a, str>;

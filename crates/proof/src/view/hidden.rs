@@ -1,4 +1,4 @@
-//! The view of a page that a proof of format 5 hides whole.
+//! The view of a page that a proof of a shape hides whole.
 
 use blindnotary_template::Request;
 

@@ -58,7 +58,7 @@ pub struct View {
     pub(crate) fetch: Fetch,
     /// The index of the declared request that it is a page of.
     pub(crate) origin: usize,
-    /// In format 5, which of the template's whole sets of pages it belongs to.
+    /// Under a shape, which of the template's whole sets of pages it belongs to.
     pub(crate) copy: usize,
     bind: Option<String>,
     fields: Fields,

@@ -26,7 +26,7 @@ pub struct Finding {
     pub text: String,
     /// Which of several matches it is about: `each of 2`, or `1 of 3, picked by the borrower`.
     pub scope: Option<String>,
-    /// How many matches the field has in the page. It is 0 for a list whose rows a proof of format 5 hides.
+    /// How many matches the field has in the page. It is 0 for a list whose rows a proof of a shape hides.
     pub matches: usize,
     /// Whether the borrower picked one of them.
     pub picked: bool,

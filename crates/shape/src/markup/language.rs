@@ -1,9 +1,9 @@
 //! A valid shape of a page of markup.
 
 use super::{Dialect, HEADINGS};
-use crate::NewName;
 use crate::language::{Kind, Node};
 use crate::like::{DateLike, Piece};
+use crate::{Edition, NewName};
 
 /// The most units of a page.
 pub const MAX_UNITS: usize = 8;
@@ -27,6 +27,7 @@ pub const MAX_REMEMBERED_CLASSES: usize = 3;
 pub struct Markup {
     pub place: String,
     pub dialect: Dialect,
+    pub edition: Edition,
     pub units: Vec<Unit>,
     /// One tree for all units. A parent comes before its children.
     pub ancestors: Vec<Ancestor>,
@@ -45,7 +46,28 @@ impl Markup {
     /// Whether a heading or title with this element fits nothing, which saves the element's states at each space.
     /// A list of all can't afford that, since it would miss the rows there.
     pub fn spoils_caption(&self, name: &str) -> bool {
-        self.dialect == Dialect::Html && matches!(name, "script" | "textarea") && !self.takes_all()
+        self.dialect == Dialect::Html && matches!(name, "script" | "textarea") && !self.closes_containers()
+    }
+
+    /// Whether some list takes all rows, and refuses whatever else its container has.
+    pub fn closes_containers(&self) -> bool {
+        self.takes_all() && self.edition > Edition::V5
+    }
+
+    /// Whether a row of XML has a `<` that was taken for text.
+    pub fn holds_tag_as_text(&self) -> bool {
+        let parts = self.units.iter().flat_map(Unit::rows).flat_map(|row| &row.parts);
+        self.dialect == Dialect::Xml
+            && parts.flat_map(Part::texts).flat_map(Text::constants).any(|it| it.contains('<'))
+    }
+
+    /// Whether an element with this name must be a row, where `unit` takes all.
+    pub fn must_be_row(&self, unit: &Unit, name: &str) -> bool {
+        if self.closes_containers() {
+            !unit.is_group(self.dialect, name)
+        } else {
+            unit.rows().any(|row| row.name() == name)
+        }
     }
 
     /// Allows a new class in a unit's rows, or frees a new key in its script.
@@ -108,7 +130,7 @@ impl Unit {
 
     /// Whether an element with this name may start in the container of a list of all without being a row. A
     /// table inside a named one may not, since its rows would be out of the list's place.
-    pub fn is_group(&self, dialect: Dialect, name: &str) -> bool {
+    fn is_group(&self, dialect: Dialect, name: &str) -> bool {
         dialect.row_groups().contains(&name)
             && (name != "table" || self.table.is_none())
             && self.rows().all(|row| row.name() != name)

@@ -1,8 +1,12 @@
 //! Which rows a list takes, and what may be claimed of them.
 
+use std::ops::RangeInclusive;
+
+use jiff::civil::Date;
+
 use super::source::{Object, Source};
 use crate::language::{End, Field, Home, Kind, List, Shape, Take};
-use crate::{MAX_ROWS, ShapeError};
+use crate::{Edition, MAX_ROWS, ShapeError};
 
 /// The most rows that a page may be said to hold.
 const MAX_PAGE_SIZE: usize = 1000;
@@ -37,6 +41,7 @@ pub fn take_from<'a>(
         request,
         parent: None,
         least: 0,
+        states_least: object.members.contains_key("least"),
         most: 0,
         distinct: None,
         skips: false,
@@ -81,6 +86,29 @@ fn end<'a>(source: &Source<'a>) -> Result<(End, Option<Source<'a>>), ShapeError>
     }
 }
 
+/// Whether a list of all needs a row though its author gave no `least`. Without one, it would prove a bound of no
+/// value, or prove that nothing is owed from a page that is nobody's.
+pub fn needs_row(shape: &Shape, index: usize) -> bool {
+    let list = &shape.lists[index];
+    let kinds = || shape.fields_of(index).map(|(_, field)| &field.kind);
+    let is_tested = |bounds: &RangeInclusive<i128>| *bounds != (i128::MIN..=i128::MAX);
+    let tests_amount = kinds()
+        .any(|it| matches!(it, Kind::Amount { each, total, .. } if is_tested(each) || is_tested(total)));
+    let has_bound = kinds().any(|kind| match kind {
+        Kind::Amount { each, .. } => !each.contains(&0),
+        // Beside an amount's test, a date only says which period the rows are of.
+        Kind::Date { within, .. } => !tests_amount && *within != (Date::ZERO..=Date::MAX),
+        _ => false,
+    });
+    let is_outer = shape.lists.iter().any(|inner| inner.parent == Some(index));
+    let names_customer = list.parent.is_some()
+        || shape.fields.iter().any(|field| {
+            matches!(field.kind, Kind::Name | Kind::Id)
+                && matches!(&field.home, Home::Requests(requests) if requests.contains(&list.request))
+        });
+    matches!(list.take, Take::All(_)) && !list.states_least && (has_bound || is_outer || !names_customer)
+}
+
 /// Refuses a list whose way of taking rows can't support its fields' tests.
 pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
     let list = &shape.lists[index];
@@ -89,6 +117,7 @@ pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
     let skips = count(|kind| !kind.skip().is_empty());
     let picks_freely = list.take == Take::Some;
     let has_list = shape.lists.iter().any(|inner| inner.parent == Some(index));
+    let may_omit = |field: &Field| shape.may_omit(list) || field.is_picked && shape.edition > Edition::V5;
     let cause = if count(|_| true) == 0 && !has_list && list.take != Take::One {
         "its row has no field"
     } else if list.least > 1 && list.distinct.is_none() {
@@ -97,7 +126,7 @@ pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
         "`distinct` must name a field of its row"
     } else if floors > 0 && list.distinct.is_none() {
         "a sum that must reach a bound needs `distinct`, or one row could count twice"
-    } else if shape.fields_of(index).any(|(_, it)| it.is_picked && it.kind.caps_total()) {
+    } else if shape.fields_of(index).any(|(_, it)| may_omit(it) && it.kind.caps_total()) {
         "a cap on a sum needs `\"take\": \"all\"`, also in any list around it, or the borrower \
          could leave rows out"
     } else if picks_freely && skips > 0 {

@@ -11,12 +11,17 @@ use crate::json::Json;
 use crate::language::{Body, Cursor, End, Field, Home, Kind, Request, Shape, Take};
 use crate::markup::csv::Csv;
 use crate::markup::{self, Dialect};
-use crate::{Document, Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
+use crate::{Document, Edition, Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
 
 impl Shape {
     /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
     /// response. The caller takes out all other keys, and fills in the inputs.
     pub fn parse(text: &str) -> Result<Self, ShapeError> {
+        Self::parse_as(text, Edition::V6)
+    }
+
+    /// Like [`Shape::parse`], in any edition.
+    pub fn parse_as(text: &str, edition: Edition) -> Result<Self, ShapeError> {
         if text.len() > MAX_SHAPE {
             return Err(ShapeError::new("", format!("a shape may have {MAX_SHAPE} bytes")));
         }
@@ -34,6 +39,7 @@ impl Shape {
             .map_err(|error| ShapeError::new("", error))?
             .into();
         let mut shape = Self {
+            edition,
             requests: Vec::new(),
             fields,
             lists: Vec::new(),

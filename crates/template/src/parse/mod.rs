@@ -51,14 +51,17 @@ const KEYS: &[&str] = &[
 ];
 
 impl Template {
-    /// Reads a template's JSON, or says all that is wrong with it.
+    /// Reads a template's JSON, or says all that is wrong with it. It opens whatever a stored proof may hold, so an
+    /// author also needs [`Template::check_rules`].
     pub fn parse(text: &str) -> Result<Self, Mistakes> {
         parse(text, Some(&Selecting { requests: selecting_requests, check_link: link::check }))
     }
 
-    /// Like [`Template::parse`], but refuses versions 1 and 2. A program that only proves thus links no selectors.
+    /// Like [`Template::parse`], but refuses versions 1 and 2, and a shape with a [fault](Template::check_shape). A
+    /// program that only proves thus links no selectors.
     pub fn parse_current(text: &str) -> Result<Self, Mistakes> {
-        parse(text, None)
+        let template = parse(text, None)?;
+        template.check_shape().map(|()| template)
     }
 
     /// This template as release 0.2.0 read it, for that release's sessions: a value in a cookie or the query may

@@ -71,10 +71,10 @@ pub(super) fn read<'i>(
     let problem = "a number with a fraction or over 18 digits may not keep its spelling. Write a bound as a \
                    string, and make a page's constant an amount with `at_least` and `at_most`";
     mistakes.unless(!has_fraction(&json), "", problem);
-    match Shape::parse(&json.compact()) {
-        Ok(shape) => {
-            note_given_holes(&mut declared, &shape);
-            declared.pages = Some(Pages::new(shape, labels));
+    match Pages::parse(json.compact(), labels) {
+        Ok(pages) => {
+            note_given_holes(&mut declared, pages.shape());
+            declared.pages = Some(pages);
         }
         Err(error) => mistakes.add_of_shape(&error),
     }

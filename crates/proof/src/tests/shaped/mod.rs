@@ -185,7 +185,7 @@ impl Loan {
     /// Submits the best proof of `plan`: a true one if there is any, or else one of the right length.
     fn submit(&self, plan: &Plan) -> Result<Verified> {
         let capture = self.capture();
-        let unsigned = Unsigned::of_shaped(&plan.claim);
+        let unsigned = Unsigned::of_shaped(&plan.claim, &self.template);
         let zero_knowledge = plan.claim.read(&self.template).map(|reading| {
             let proved =
                 reading.prove(HeadStart::default(), &capture.recordings(), &plan.picks, &unsigned.context());

@@ -60,7 +60,7 @@ fn the_pages_of_one_list_are_fetched_close_together() {
     let mut loan = Loan::new(&income());
     loan.fetch(&[0], &page(&statement("c-17", &[(1, 5000)])));
     loan.fetch_with(&[1], &page(&statement("c-17", &[(2, 4000)])), |recording| {
-        let Statement::V4(timed) = &mut recording.statement else { panic!("another version") };
+        let Statement::V6(timed) = &mut recording.statement else { panic!("another version") };
         timed.committed_ms += 61_000;
     });
     assert_eq!(reason(loan.prove()), "window");

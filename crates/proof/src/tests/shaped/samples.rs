@@ -1,27 +1,113 @@
-//! A stored proof of each kind of shape. The readers that a shape compiles to are a part of its proof's relation, so
-//! any change to them needs a new format.
+//! Proofs, captures and signed templates that the release with format 5 wrote. The readers that a shape compiles to
+//! are a part of its proof's relation, so any change to them needs a new format.
+
+use blindnotary_template::Amendment;
 
 use super::*;
-use crate::tests::stored::{sample, stored_policy};
+use crate::{
+    MaxAge, Statement,
+    tests::stored::{sample, stored_policy},
+};
 
 const FOLDER: &str = "v5-shapes";
 
+/// Each sample, what it says first, and why it is only genuine, if it is.
+const SAMPLES: [(&str, &str, Option<&str>); 14] = [
+    ("json", "funds is at least 5000.00", None),
+    ("amended", "funds is at least 5000.00", None),
+    ("quoted", "funds is \"8200.50", None),
+    ("paging", "debt totals at most 1000.00, in all rows", None),
+    ("html", "funds is at least 5000.00", None),
+    ("script", "funds is at least 5000.00", None),
+    ("xml", "funds is at least 5000.00", None),
+    ("document", "PDF", None),
+    ("nested", "debt totals at most 1000.00", Some("may have had no row")),
+    ("picked-outer", "holder is", None),
+    ("spellings", "ends is on or after 2027-01-01", Some("counted as 2098")),
+    ("html-all", "debt totals at most 1000.00", Some("left unread")),
+    ("html-open", "debt totals at most 1000.00", Some("needs a container")),
+    ("csv", "pay totals at least 5000.00", Some("under other titles")),
+];
+
+fn file(name: &str) -> Vec<u8> {
+    sample(&format!("{FOLDER}/{name}"))
+}
+
+fn lender(name: &str) -> Policy {
+    let amendment = Amendment::parse(str::from_utf8(&file("amendment.json")).unwrap()).unwrap();
+    let amendments = Vec::from_iter((name == "amended").then_some(amendment));
+    Policy { inspect: false, max_age: MaxAge::Any, amendments, ..stored_policy(FOLDER, name, "loan-1") }
+}
+
+fn template(name: &str) -> Template {
+    Template::parse(str::from_utf8(&file(&format!("{name}.json"))).unwrap()).unwrap()
+}
+
+fn format_of(proof: &[u8]) -> u8 {
+    proof[b"BNPROOF".len()]
+}
+
 #[test]
-fn a_stored_proof_of_each_kind_of_shape_still_meets_its_template() {
-    for (name, findings, first) in [
-        ("json", 5, "debt totals at most 1000.00, in all rows"),
-        ("html", 3, "funds is at least 5000.00"),
-        ("xml", 1, "debt totals at most 1000.00, in all rows"),
-        ("csv", 2, "day is on or after 2026-10-01"),
-        ("document", 1, "PDF"),
-    ] {
-        let policy =
-            Policy { inspect: false, max_age: crate::MaxAge::Any, ..stored_policy(FOLDER, name, LOAN) };
-        let verified = verify(&sample(&format!("{FOLDER}/{name}.proof")), &policy, 0).unwrap();
-        assert!(verified.is_valid(), "{name}");
-        let report = verified.report().unwrap();
+fn each_stored_proof_opens_and_is_valid_unless_its_readers_leave_a_doubt() {
+    for (name, first, doubt) in SAMPLES {
+        let proof = file(&format!("{name}.proof"));
+        assert_eq!(format_of(&proof), 5);
+        let report = verify(&proof, &Policy { inspect: true, ..lender(name) }, 0).unwrap().report().unwrap();
         let documents = report.documents.iter().map(|it| &it.summary);
         let said = Vec::from_iter(report.findings.iter().map(|it| &it.text).chain(documents));
-        assert!(said.len() == findings && said[0].starts_with(first), "{name}: {said:?}");
+        assert!(said[0].starts_with(first), "{name}: {said:?}");
+        match (verify(&proof, &lender(name), 0), doubt) {
+            (Ok(verified), None) => assert!(verified.is_valid(), "{name}"),
+            (Err(error), Some(doubt)) => {
+                assert_eq!(error.reason, Some("format_5"), "{name}: {error}");
+                let message = error.to_string();
+                assert!(message.contains(doubt) && message.contains("for a new proof"), "{name}: {message}");
+            }
+            (verdict, _) => panic!("{name}: {:?}", verdict.err()),
+        }
     }
+}
+
+#[test]
+fn each_stored_template_keeps_its_signature() {
+    for (name, ..) in SAMPLES {
+        let template = template(name);
+        template.check_signature(&[template.signer().unwrap()]).unwrap();
+    }
+    let fault = template("html-open").check_rules().unwrap_err().to_string();
+    assert!(fault.contains("needs a container"), "{fault}");
+    let doubts = template("spellings").check_format_5().unwrap_err().to_string();
+    assert!(doubts.contains("decimals that were cut off"), "{doubts}");
+}
+
+#[test]
+fn each_stored_capture_gives_a_valid_proof_unless_its_template_has_a_fault() {
+    for (name, ..) in SAMPLES {
+        let Kept::Template(kept) = Kept::from_bytes(&file(&format!("{name}.capture"))).unwrap() else {
+            panic!("another kind")
+        };
+        let (proof, _) = kept.disclose(&reviewed()).unwrap_or_else(|error| panic!("{name}: {error}"));
+        let is_sound = kept.template.check_shape().is_ok();
+        assert_eq!(format_of(&proof), if is_sound { 6 } else { 5 }, "{name}");
+        let verified = verify(&proof, &Policy { inspect: !is_sound, ..lender(name) }, 0).unwrap();
+        assert_eq!(verified.is_valid(), is_sound, "{name}");
+    }
+}
+
+#[test]
+fn only_an_older_session_can_have_a_proof_of_format_5() {
+    let mut loan = Loan::new(&funds());
+    loan.template = loan.template.in_format_5().unwrap();
+    refused(loan.only(&page(FUNDED)).lie(|_| {}), Kind::Statement, "older than its sessions");
+
+    let as_older = |statement: &mut Statement| {
+        let Statement::V6(timed) = statement.clone() else { panic!("another version") };
+        *statement = Statement::V4(timed);
+    };
+    as_older(&mut loan.sessions[0].1.recording.statement);
+    refused(loan.lie(|_| {}), Kind::Attestation, "another statement");
+
+    loan.sessions.clear();
+    loan.fetch_with(&[0], &page(FUNDED), |recording| as_older(&mut recording.statement));
+    assert!(loan.lie(|_| {}).unwrap().is_valid());
 }

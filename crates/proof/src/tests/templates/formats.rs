@@ -18,7 +18,7 @@ fn of_version(version: u8) -> Loan {
 }
 
 fn as_version_3(recording: &mut Recording) {
-    let Statement::V4(timed) = recording.statement.clone() else { panic!("an old statement") };
+    let Statement::V6(timed) = recording.statement.clone() else { panic!("an old statement") };
     recording.statement = Statement::V3(timed);
 }
 
@@ -48,7 +48,7 @@ fn only_old_sessions_and_an_old_template_allow_format_3() {
     refused(run(1, [|_| {}, as_version_3], |_| {}), Kind::Format, "older than its sessions");
     refused(run(2, [as_version_3; 2], |_| {}), Kind::Format, "older than its template");
     let relabel = |claim: &mut Claim| {
-        let Statement::V4(timed) = claim.evidence().transcript.statement.clone() else { panic!("it is old") };
+        let Statement::V6(timed) = claim.evidence().transcript.statement.clone() else { panic!("it is old") };
         claim.evidence().transcript.statement = Statement::V3(timed);
     };
     assert!(run(1, [|_| {}, as_version_3], relabel).is_err_and(|error| error.kind != Kind::Policy));

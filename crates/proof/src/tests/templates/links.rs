@@ -33,7 +33,7 @@ pub(super) fn money(owner: &str) -> Exchange {
 
 pub(super) fn at(sent: u64, committed: u64) -> impl FnOnce(&mut Recording) {
     move |recording| {
-        let Statement::V4(Timed { sent_ms, committed_ms, .. }) = &mut recording.statement else {
+        let Statement::V6(Timed { sent_ms, committed_ms, .. }) = &mut recording.statement else {
             panic!("an old statement")
         };
         *sent_ms = sent;

@@ -13,7 +13,7 @@ impl Loan {
     /// The proof that hides what the exchanges mark, as if their sessions were of the release with this format.
     pub fn proof_in_format(&mut self, version: u8) -> Vec<u8> {
         for (capture, _) in &mut self.sessions {
-            let Statement::V4(timed) = capture.recording.statement.clone() else {
+            let Statement::V6(timed) = capture.recording.statement.clone() else {
                 panic!("an old statement")
             };
             let mut recording = capture.recording.clone();

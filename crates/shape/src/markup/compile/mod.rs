@@ -213,13 +213,16 @@ impl Page<'_> {
         is_picked: bool,
     ) -> Step {
         // Where a list takes all rows, no text and no element may go unread.
-        let dialect = self.markup.dialect;
-        if self.follower.list_of_all(&outside.context).is_some() && outside.lexer.finds_text(dialect, byte) {
+        let is_closed = self.markup.closes_containers();
+        if is_closed
+            && self.follower.list_of_all(&outside.context).is_some()
+            && outside.lexer.finds_text(self.markup.dialect, byte)
+        {
             return None;
         }
         let must_be_row = |name: &str, context: &Context| {
             let list = self.follower.list_of_all(context);
-            !name.starts_with('/') && list.is_some_and(|unit| !unit.is_group(dialect, name))
+            !name.starts_with('/') && list.is_some_and(|unit| self.markup.must_be_row(unit, name))
         };
         let was_open = outside.lexer == Lexer::Open;
         let (outside, named) = self.follower.step(outside, byte, must_be_row)?;
@@ -236,7 +239,8 @@ impl Page<'_> {
             if named.is_stopped {
                 // If no row starts so, this is a dead end. `None` would let a longer row go on past its closer.
                 let around = outside.context.into();
-                return Some((self.go_on(around, rows).unwrap_or(State::Row(around, NO_ROWS)), label));
+                let dead_end = is_closed.then_some(State::Row(around, NO_ROWS));
+                return Some((self.go_on(around, rows).or(dead_end)?, label));
             }
             let is_last =
                 named.name.strip_prefix('/').is_some_and(|it| self.markup.last_tag.as_deref() == Some(it));

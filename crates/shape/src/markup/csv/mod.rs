@@ -8,7 +8,7 @@ use super::parse::text::{self, Place};
 use crate::language::{End, Shape, Take};
 use crate::parse::list;
 use crate::parse::source::{Object, Source};
-use crate::{Escapes, ShapeError};
+use crate::{Edition, Escapes, ShapeError};
 
 /// The most kinds of line to skip, with the one that a field's `skip` gives.
 const MAX_SKIPS: usize = 4;
@@ -58,7 +58,7 @@ impl Csv {
         cells.require(row.len() == titles.len(), "expected a cell for each of `columns`")?;
         row.iter().try_for_each(|cell| text::check(shape, cell)).map_err(|cause| cells.error(cause))?;
         let skips = if takes_all { skips(shape, &mut object, &cells, &row)? } else { Vec::new() };
-        if takes_all {
+        if takes_all && shape.edition > Edition::V5 {
             text::check_titles(shape, source, titles.iter().zip(&row))?;
             source.require(
                 last_line.iter().all(|last| skips.iter().chain([&row]).all(|line| differ(shape, last, line))),

@@ -12,7 +12,7 @@ use super::{Dialect, INLINE, Tag, tokens};
 use crate::language::{End, Kind, Node, Shape, Take};
 use crate::parse::source::{Object, Source};
 use crate::parse::{Paging, list, skeleton};
-use crate::{Escapes, ShapeError};
+use crate::{Edition, Escapes, ShapeError};
 
 /// The most attributes and classes that name one ancestor, and all of a page's.
 const MAX_MARKS: usize = 3;
@@ -34,10 +34,21 @@ pub fn parse(
     let (units, ancestors, headings, tables, constants) = Default::default();
     let (place, last_tag) = (source.place.clone(), last_tag.unwrap_or(usual));
     let sources = source.items(MAX_UNITS)?;
-    let has_captions =
-        sources.iter().any(|it| it.object().is_ok_and(|it| it.members.contains_key("caption")));
-    let markup =
-        Markup { place, dialect, units, ancestors, headings, tables, has_captions, last_tag, constants };
+    let edition = shape.edition;
+    let has_captions = edition > Edition::V5
+        && sources.iter().any(|it| it.object().is_ok_and(|it| it.members.contains_key("caption")));
+    let markup = Markup {
+        place,
+        dialect,
+        edition,
+        units,
+        ancestors,
+        headings,
+        tables,
+        has_captions,
+        last_tag,
+        constants,
+    };
     let mut parser = Parser { shape, markup, paging, flags: Vec::new() };
     sources.iter().try_for_each(|unit| parser.add_unit(unit))?;
 
@@ -97,17 +108,19 @@ impl Parser<'_> {
         let inside = self.ancestors(&mut object)?;
         let heading = object.optional("heading", caption)?.map(|it| index_in(&mut self.markup.headings, it));
         let titles = object.optional("columns", |it| it.items(MAX_COLUMNS)?.iter().map(caption).collect())?;
-        let table = self.table(object.optional("caption", caption)?, titles.clone());
+        let is_current = self.shape.edition > Edition::V5;
+        let own_caption = if is_current { object.optional("caption", caption)? } else { None };
+        let table = self.table(own_caption, titles.clone());
 
         let is_declared = object.members.contains_key("take");
         let list = self.list(source, &mut object)?;
         let takes_all = list.is_some_and(|list| matches!(self.shape.lists[list].take, Take::All(_)));
         source.require(
-            !takes_all || inside.is_some() || table.is_some(),
+            !is_current || !takes_all || inside.is_some() || table.is_some(),
             "a list of `all` needs a container: name the rows' parent in `inside`, or their table by `columns`",
         )?;
         let row = self.row(&mut object, list)?;
-        if let Some(titles) = titles.filter(|_| takes_all) {
+        if let Some(titles) = titles.filter(|_| takes_all && is_current) {
             let cells = row.parts.chunk_by(|_, next| next.is_end || !matches!(&*next.name, "td" | "th"));
             let columns = (titles.iter().zip(cells.skip(1)))
                 .flat_map(|(title, cell)| cell.iter().flat_map(Part::texts).map(move |text| (title, text)));
@@ -184,7 +197,8 @@ impl Parser<'_> {
         let row = row::parse(&source, self.markup.dialect, &mut place, &mut json)?;
         source.require(json.is_none(), "a unit with `json` needs a script with {json}")?;
         source.require(
-            row.names_its_script()
+            self.shape.edition == Edition::V5
+                || row.names_its_script()
                 || !self.shape.lists[earlier_lists..].iter().any(|list| matches!(list.take, Take::All(_))),
             "a script with a list of `all` needs a constant `id`, or the borrower could choose among scripts",
         )?;
@@ -298,7 +312,8 @@ fn check_in_context(markup: &Markup, unit: &Unit, row: &Row) -> Result<(), Shape
         return Err(ShapeError::new(&row.place, cause));
     }
     let may_stand_among = |all: &Unit| {
-        all.takes_all
+        markup.closes_containers()
+            && all.takes_all
             && all.inside.is_none_or(|index| markup.chain(unit.inside).any(|it| it == index))
             && (all.table.is_none() || unit.table.is_some())
     };

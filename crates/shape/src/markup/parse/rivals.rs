@@ -45,7 +45,8 @@ impl Markup {
     /// no child of `innermost` can't open there, so its rows would go unread.
     pub fn awaited(&self, innermost: Option<usize>) -> impl Iterator<Item = (usize, usize)> {
         let is_closed = move |index: &usize| self.chain(innermost).all(|open| open != *index);
-        let lists = self.units.iter().enumerate().filter(|(_, unit)| unit.takes_all);
+        let lists =
+            self.units.iter().enumerate().filter(|(_, unit)| unit.takes_all && self.closes_containers());
         lists
             .filter_map(move |(index, unit)| Some((index, self.chain(unit.inside).filter(is_closed).last()?)))
     }

@@ -61,14 +61,15 @@ impl<'a> Context<'a> {
 
     /// Whether a list of all may have its place here, unseen because of another unit's ancestor or table.
     pub fn covers_list(&self) -> bool {
-        self.markup.units.iter().enumerate().any(|(index, unit)| {
-            unit.takes_all
-                && self.lacks(unit).is_some()
-                && unit.heading.is_none_or(|it| self.headings.contains(&it))
-                && unit.table.is_none_or(|it| self.tables.contains(&it) || self.is_nested)
-                && (unit.inside.is_none_or(|it| self.open.iter().any(|open| open.0 == it))
-                    || self.covered.iter().any(|covered| covered.1 == index))
-        })
+        self.markup.closes_containers()
+            && self.markup.units.iter().enumerate().any(|(index, unit)| {
+                unit.takes_all
+                    && self.lacks(unit).is_some()
+                    && unit.heading.is_none_or(|it| self.headings.contains(&it))
+                    && unit.table.is_none_or(|it| self.tables.contains(&it) || self.is_nested)
+                    && (unit.inside.is_none_or(|it| self.open.iter().any(|open| open.0 == it))
+                        || self.covered.iter().any(|covered| covered.1 == index))
+            })
     }
 
     /// The unit that takes all rows here.

@@ -105,12 +105,13 @@ impl<'a> Walk<'a> {
     /// Refuses an element that is in no row where a list takes all rows, since it might be one.
     fn check_tag(&self, Token { tag, offset, .. }: &Token) -> Result<(), Unmet> {
         let list = self.context.list_of_all();
-        stray(list.filter(|unit| !tag.is_end && !unit.is_group(self.markup.dialect, &tag.name)), *offset)
+        stray(list.filter(|unit| !tag.is_end && self.markup.must_be_row(unit, &tag.name)), *offset)
     }
 
     /// Refuses a text that is in no row where a list takes all rows.
     fn check_text(&self, Token { text, span, .. }: &Token) -> Result<(), Unmet> {
-        stray(self.context.list_of_all().filter(|_| !text.bytes.is_empty()), span.start)
+        let is_stray = !text.bytes.is_empty() && self.markup.closes_containers();
+        stray(self.context.list_of_all().filter(|_| is_stray), span.start)
     }
 
     fn settle(&mut self) -> Result<(), Fault> {

@@ -141,7 +141,7 @@ impl<'a> Follower<'a> {
             tags.extend(["script", "textarea"].map(String::from));
         }
         tags.extend(elements.iter().flat_map(|name| [name.to_string(), format!("/{name}")]));
-        if markup.takes_all() {
+        if markup.closes_containers() {
             tags.extend(markup.dialect.row_groups().iter().map(|name| name.to_string()));
         }
         for unit in &markup.units {
@@ -372,7 +372,7 @@ impl<'a> Follower<'a> {
                 && (unit.inside.is_none_or(|it| self.open(context).any(|open| open == it))
                     || context.covered.iter().any(|lists| lists >> index & 1 == 1))
         };
-        if units.clone().any(is_covered) {
+        if self.markup.closes_containers() && units.clone().any(is_covered) {
             return None;
         }
         let here = units.filter(|(_, unit)| unit.takes_all && self.holds(context, unit));

@@ -1,0 +1,74 @@
+//! The editions of the language and its readers, and what the older one can't establish.
+
+use crate::language::{Body, Field, Kind, Shape};
+use crate::like::{DateLike, Piece};
+use crate::{ShapeError, parse};
+
+/// The rules by which a shape is parsed, read and compiled. Each is named after the format of its proofs.
+///
+/// A verifier compiles the shape itself, so a released edition's readers can never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Edition {
+    /// Only for the sessions of earlier releases.
+    V5,
+    /// That of every new session.
+    V6,
+}
+
+impl Shape {
+    /// The edition in which it was parsed.
+    pub fn edition(&self) -> Edition {
+        self.edition
+    }
+
+    /// Each part of the shape whose claim may be false though its edition's readers accept the pages.
+    pub fn doubts(&self) -> Vec<ShapeError> {
+        if self.edition > Edition::V5 {
+            return Vec::new();
+        }
+        let of_bodies = self.requests.iter().filter_map(|request| request.body.doubt());
+        let lists = self.lists.iter().enumerate().filter(|(index, _)| parse::list::needs_row(self, *index));
+        let of_lists = lists.map(|(_, list)| ShapeError::new(&list.place, "the list may have had no row"));
+        let of_fields = self.fields.iter().filter_map(|it| Some(ShapeError::new(&it.place, it.doubt()?)));
+        of_bodies.chain(of_lists).chain(of_fields).collect()
+    }
+}
+
+impl Body {
+    fn doubt(&self) -> Option<ShapeError> {
+        let (place, cause) = match self {
+            Self::Markup(markup) if markup.takes_all() => {
+                (&markup.place, "the page may have had rows that its list of `all` left unread")
+            }
+            Self::Markup(markup) if markup.holds_tag_as_text() => {
+                (&markup.place, "an element whose name starts with no ASCII letter was read as text")
+            }
+            Self::Csv(csv) => {
+                (&csv.place, "a row may have stood under other titles, or quotes may have hidden one")
+            }
+            _ => return None,
+        };
+        Some(ShapeError::new(place, cause))
+    }
+}
+
+impl Field {
+    fn doubt(&self) -> Option<&'static str> {
+        match &self.kind {
+            Kind::Date { like: DateLike::Calendar(like), within } => {
+                let takes_last_century = within.start().year() > 1950 && within.end().year() >= 2050;
+                (like.pieces.contains(&Piece::ShortYear) && takes_last_century)
+                    .then_some("a year such as 98 counted as 2098")
+            }
+            Kind::Amount { like, each, total } if like.cuts => {
+                // Cutting moves a value towards zero, which helps only a bound that limits its size.
+                let is_capped = |most: &i128| (0..i128::MAX).contains(most);
+                let is_floored = |least: &i128| (i128::MIN + 1..=0).contains(least);
+                let limits_size =
+                    [each, total].iter().any(|it| is_capped(it.end()) || is_floored(it.start()));
+                limits_size.then_some("the decimals that were cut off may have passed the limit")
+            }
+            _ => None,
+        }
+    }
+}
