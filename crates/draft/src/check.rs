@@ -9,7 +9,7 @@ use blindnotary_shape::{Found, Offer, Page, Shape, decimal};
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Error, Kind, Pointer, Reading, Result,
+    Beside, Error, Kind, Pointer, Reading, Result,
     draft::{Body, ONE_CUSTOMER},
     file,
     interview::Interview,
@@ -28,6 +28,11 @@ pub trait Meant {
 
     /// The changes to the first customer's page that the shape must not let pass.
     fn spoils(&self, samples: &Samples) -> Vec<Spoil>;
+
+    /// For each unit of markup, the least `nesting` that the samples need.
+    fn nestings(&self) -> Vec<usize> {
+        Vec::new()
+    }
 }
 
 /// A change to the first customer's page.
@@ -142,11 +147,35 @@ pub fn run(
     samples.offers =
         (0..pages.len()).map(|customer| samples.offers_of(customer, pages[customer].body)).collect();
     body.meant.review(interview, &samples)?;
+    body.placed.iter().try_for_each(|pointer| review_limit(interview, &samples, pointer))?;
     if interview.questions.is_empty() {
         body.meant.spoils(&samples).iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
         check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
     }
     Ok(readings)
+}
+
+/// Asks about a limit above zero on amounts that the bank writes below zero, since any debt would meet it.
+fn review_limit(
+    interview: &mut Interview,
+    samples: &Samples,
+    Pointer { name, text, .. }: &Pointer,
+) -> Result<()> {
+    let units = samples.offered(0, name).map(|offer| match offer.found.value {
+        blindnotary_shape::Value::Amount(units) => units.signum(),
+        _ => 0,
+    });
+    if units.sum::<i128>() >= 0 || interview.upper_bound(name) <= Some(0.0) || interview.has_lower_bound(name)
+    {
+        return Ok(());
+    }
+    let rows = Beside::of_rows(format!("{name}.below_zero"), text.clone(), Vec::new());
+    let problem = format!("{name} is below zero, so the largest debt meets its upper limit");
+    interview.doubt(
+        rows,
+        &problem,
+        &format!("give it a lower bound instead, as in --set {name}.sum_at_least=-1000"),
+    )
 }
 
 /// The shape that has these `keys` for `request`, and no bounds.

@@ -9,6 +9,7 @@ use crate::{
     check::{Change, Meant, Samples, Spoil, unread},
     draft::Body,
     interview::{Interview, shortened},
+    lists::take_of,
     pointer::{Occurrence, locate},
     wording::{ANY, Texts, decodable, likeness, spoiled},
 };
@@ -136,7 +137,7 @@ pub fn draft<'p>(
         titles: preamble,
         own: files[0].iter().position(|line| std::ptr::eq(line, own)).expect("it is one of them"),
         fields: placed.iter().copied().cloned().collect(),
-        take: csv["take"].as_str().unwrap_or_default().to_owned(),
+        take: take_of(&csv),
         held,
     };
     Ok(Some(Body { keys: json!({"csv": csv}), placed, meant: Box::new(meant) }))

@@ -28,6 +28,8 @@ pub struct Draft {
     /// The fields that some request has, each with that request's index.
     placed: BTreeMap<String, usize>,
     applied: Applied,
+    /// By their requests' indexes, the least `nesting` of each unit of markup.
+    nestings: BTreeMap<usize, Vec<usize>>,
 }
 
 /// What came of drafting one request's shape.
@@ -98,7 +100,14 @@ impl Draft {
                            add --link owner";
             return Err(Error(problem.to_owned()));
         }
-        Ok(Self { file, pointers, fields, placed: BTreeMap::new(), applied: Applied::default() })
+        Ok(Self {
+            file,
+            pointers,
+            fields,
+            placed: BTreeMap::new(),
+            applied: Applied::default(),
+            nestings: BTreeMap::new(),
+        })
     }
 
     /// A template that sends the draft's requests, to fetch pages with. Its shapes are stand-ins.
@@ -136,6 +145,7 @@ impl Draft {
         }
         let mut interview = Interview::new(answers, request, self.fields.clone());
         interview.is_last = file::requests(&self.file)[request + 1..].iter().all(file::is_document);
+        interview.has_pages = self.file["requests"][request].get("pages").is_some();
         interview.cursor = self.file["requests"][request]["pages"]["cursor"].as_str().map(str::to_owned);
         let mut pointers = Vec::new();
         for pointer in &self.pointers {
@@ -173,6 +183,7 @@ impl Draft {
             return Ok(Step::Asks(interview.questions));
         }
         self.placed.extend(body.placed.iter().map(|it| (it.name.clone(), request)));
+        self.nestings.insert(request, body.meant.nestings());
         self.applied = interview.applied;
         self.fields = interview.fields;
         for (key, value) in body.keys.as_object().into_iter().flatten() {
@@ -189,9 +200,35 @@ impl Draft {
         self.applied.check(answers)?;
         let fields = self.fields.clone().into_iter().filter(|it| !self.is_cursor(&it.0));
         self.file["fields"] = fields.collect();
+        let mut text = self.text();
+        // Each level of nesting copies a unit's states, so a shape that is too large gets only what the samples need.
+        for spare in [2, 1, 0] {
+            if text.is_err() {
+                self.limit_nesting(spare);
+                text = self.text();
+            }
+        }
+        text
+    }
+
+    /// The file's text, if it is a template that can be proved.
+    fn text(&self) -> Result<String> {
         let text = file::write(&self.file);
-        Template::parse(&text).map_err(|mistakes| Error(format!("no template can say this: {mistakes}")))?;
+        let refusal = |cause: String| Error(format!("no template can say this: {cause}"));
+        let template = Template::parse(&text).map_err(|mistakes| refusal(mistakes.to_string()))?;
+        template.compiled().map_err(|error| refusal(error.to_string()))?;
         Ok(text)
+    }
+
+    fn limit_nesting(&mut self, spare: usize) {
+        for (&request, nestings) in &self.nestings {
+            let units = self.file["requests"][request].get_mut("markup").and_then(Value::as_array_mut);
+            for (unit, nesting) in
+                units.into_iter().flatten().zip(nestings).filter(|it| it.0.get("inside").is_some())
+            {
+                unit["nesting"] = (nesting + spare).into();
+            }
+        }
     }
 
     /// A pattern that stands in for the link's until the author gives one.

@@ -10,8 +10,6 @@ use crate::{Error, Pointer, Result, wording::without_figures};
 /// Among [`Answers::free`], [`Answers::keep`] or [`Answers::omit`], stands for all that have no answer of their own.
 pub const REST: &str = "rest";
 
-/// The rows that a total may take: two jobs' weekly pay for a quarter.
-const MOST_ROWS: usize = 32;
 /// How many values from other rows a question shows.
 const MAX_EXAMPLES: usize = 5;
 /// How many doubtful rows a question shows.
@@ -32,6 +30,10 @@ pub struct Answers {
     pub omit: BTreeSet<String>,
     /// Fields' keys and the answers to choices, by names such as `funds.at_least`.
     pub set: BTreeMap<String, String>,
+    /// The values that the author has seen, and left free as if by [`REST`].
+    pub passed: BTreeSet<String>,
+    /// Whether to keep each of these texts. Unlike in `keep` and `omit`, none stands for others.
+    pub texts: BTreeMap<String, bool>,
 }
 
 /// Something that only the author can know.
@@ -113,7 +115,7 @@ impl Applied {
     }
 
     /// Fails if one of `answers` had no effect.
-    pub fn check(&self, Answers { hold, free, keep, omit, set }: &Answers) -> Result<()> {
+    pub fn check(&self, Answers { hold, free, keep, omit, set, .. }: &Answers) -> Result<()> {
         let is_named = |name: &&String| *name != REST;
         let values = hold.keys().chain(free.iter().filter(is_named)).filter(|it| !self.values.contains(*it));
         let texts = keep.iter().chain(omit).filter(is_named).filter(|it| !self.texts.contains(*it));
@@ -141,13 +143,17 @@ pub enum Decision {
 
 /// One pass over a request's pages. Where an answer is missing it notes a question, and its result is thrown away.
 pub struct Interview<'a> {
-    answers: &'a Answers,
+    pub answers: &'a Answers,
     /// Tells the names of a later request's values from the first's.
     prefix: String,
     /// The request's index.
     pub request: usize,
     /// The fields that an earlier request has without the author's word, each with that request's index.
     pub earlier: Vec<(Pointer, usize)>,
+    /// Whether the request has later pages.
+    pub has_pages: bool,
+    /// For each field of the type `word`, all that the samples' rows have there.
+    pub words: BTreeMap<String, BTreeSet<String>>,
     /// The id with which the request asks for its next page.
     pub cursor: Option<String>,
     /// Whether no later request could have a field that this one lacks.
@@ -173,6 +179,8 @@ impl<'a> Interview<'a> {
             prefix,
             request,
             earlier: Vec::new(),
+            has_pages: false,
+            words: BTreeMap::new(),
             cursor: None,
             is_last: false,
             repeated: BTreeSet::new(),
@@ -334,7 +342,9 @@ impl<'a> Interview<'a> {
             Some(None) => Err(Error(format!(
                 "the customers don't share {name}, so say what it must be: --hold '{name}=TEXT|OTHER TEXT'"
             ))),
-            None if is_freed || self.answers.free.contains(REST) => Ok(Decision::Free),
+            None if is_freed || self.answers.free.contains(REST) || self.answers.passed.contains(&name) => {
+                Ok(Decision::Free)
+            }
             None => {
                 let other_rows = others.into_iter().take(MAX_EXAMPLES).map(|it| shortened(it)).collect();
                 let values = beside.values.iter().map(|it| it.as_deref().map(shortened)).collect();
@@ -359,10 +369,12 @@ impl<'a> Interview<'a> {
 
     /// Whether a page's `text` may enter the template, given how many customers' pages have it. Every text passes here.
     pub fn may_write(&mut self, text: &str, customers: usize) -> bool {
-        let Answers { keep, omit, .. } = self.answers;
+        let Answers { keep, omit, texts, .. } = self.answers;
         self.applied.texts.insert(text.to_owned());
-        let is_chosen = customers > 1 || keep.contains(text) || self.is_only_holes(text);
-        let is_omitted = omit.contains(text) || !is_chosen && omit.contains(REST);
+        let is_chosen =
+            customers > 1 || keep.contains(text) || texts.contains_key(text) || self.is_only_holes(text);
+        let is_omitted =
+            omit.contains(text) || texts.get(text) == Some(&false) || !is_chosen && omit.contains(REST);
         if is_omitted {
             self.omitted.push(text.to_owned());
         } else if !is_chosen && !keep.contains(REST) {
@@ -385,68 +397,6 @@ impl<'a> Interview<'a> {
                 "the template can't do without {text:?}, so --keep it if it is the bank's"
             ))),
         }
-    }
-
-    /// What a list says about taking rows, if they have these `fields`.
-    pub fn taking(&mut self, fields: &[&str]) -> Result<Value> {
-        let with = |key: &str| fields.iter().copied().find(|&name| self.fields[name].get(key).is_some());
-        let of_type = |kind: &str| {
-            fields
-                .iter()
-                .copied()
-                .find(|&name| self.fields[name]["type"] == kind && !self.repeated.contains(name))
-        };
-        let is_total = |field: &&Value| {
-            ["sum_at_least", "sum_at_most", "at_most"].iter().any(|it| field.get(it).is_some())
-        };
-        let totals = self.fields.values().filter(is_total).count();
-        let most = MOST_ROWS.min(blindnotary_shape::MAX_ROWS / totals.max(1));
-        let mut list = json!({"take": "one"});
-        if let Some(sum) = with("sum_at_least") {
-            let distinct = of_type("id").or(of_type("date")).ok_or_else(|| {
-                Error(format!("no row may count twice in {sum}, so point at an id or a date in the same row"))
-            })?;
-            list = json!({"take": "some", "most": most, "distinct": distinct});
-        }
-        if let Some(capped) = with("sum_at_most").or(with("at_most")) {
-            list["take"] = "all".into();
-            list["most"] = most.into();
-            list["end"] = self.end(capped);
-            if fields.iter().any(|field| self.needs_row(field)) {
-                list["least"] = 1.into();
-            }
-        }
-        Ok(list)
-    }
-
-    /// Whether `field` has a lower bound that a page without rows must not meet.
-    pub fn needs_row(&self, field: &str) -> bool {
-        let bounds = ["at_least", "sum_at_least"].into_iter().filter_map(|key| self.fields[field].get(key));
-        bounds
-            .map(|bound| bound.to_string().trim_matches('"').parse::<f64>())
-            .any(|it| !it.is_ok_and(|it| it <= 0.0))
-    }
-
-    /// Whether the author says that the value at this JSON pointer shows a list's end.
-    pub fn is_end_flag(&self, pointer: &str) -> bool {
-        self.answers
-            .set
-            .iter()
-            .any(|(name, it)| name.ends_with(".end") && it.strip_prefix("flag:") == Some(pointer))
-    }
-
-    fn end(&mut self, field: &str) -> Value {
-        let choices = [
-            ("fewer_than:50", "the bank puts 50 rows on a page, and this page has fewer"),
-            ("flag:/has_more", "in JSON, a value that you hold to what the last page has"),
-            ("count:/total", "in JSON, a free value that counts the rows"),
-            ("cursor", "in JSON, the last page has no cursor"),
-        ];
-        let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
-        let text = format!("A limit on {field} needs every row. What shows that the list is whole?");
-        let answer = self.answer(format!("{field}.end"), text, choices.into()).unwrap_or_default();
-        let (key, value) = answer.split_once(':').unwrap_or((answer, "true"));
-        json!({key: serde_json::from_str(value).unwrap_or_else(|_| Value::from(value))})
     }
 }
 

@@ -32,6 +32,9 @@ pub fn describe(
     values: &[String],
     written: Written,
 ) -> Result<()> {
+    if pointer.kind == Kind::Word {
+        interview.words.insert(pointer.name.clone(), values.iter().cloned().collect());
+    }
     let field = &mut interview.fields[&pointer.name];
     let longest = 2 * values[0].len();
     if pointer.kind == Kind::Id && values[0].len() > USUAL_ID - 8 && field.get("longest").is_none() {

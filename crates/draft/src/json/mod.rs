@@ -13,9 +13,10 @@ use self::{
     tree::{Embedded, Node, dotted},
 };
 use crate::{
-    Beside, Error, Pointer, Result,
+    Beside, Error, Kind, Pointer, Result,
     draft::Body,
     interview::{Decision, Interview, shortened},
+    lists::take_of,
     pointer::locate,
     spelling::{self, Written},
     wording::ANY,
@@ -237,11 +238,20 @@ impl Drafter<'_, '_> {
         let outside = self.loose.len();
         let row = self.value(&rows, &under(marks, position))?;
         let fields = Vec::from_iter(self.loose[outside..].iter().map(String::as_str));
-        let list = self.interview.taking(&fields)?;
+        let of_all = Vec::from_iter(
+            self.meant.lists.iter().filter(|it| it.take == "all" && it.path.starts_with(&place.path)),
+        );
+        let levels = |path: &[usize]| of_all.iter().filter(|list| path.starts_with(&list.path)).count();
+        let capped =
+            self.meant.fields.iter().find(|(field, path)| field.kind == Kind::Amount && levels(path) > 0);
+        let list = match capped {
+            Some((field, path)) => self.interview.taking_around(&fields, &field.name, levels(path)),
+            None => self.interview.taking(&fields)?,
+        };
         if list["take"] != "one" {
             self.loose.truncate(outside);
         }
-        let take = list["take"].as_str().unwrap_or_default().to_owned();
+        let take = take_of(&list);
         let doubt = doubt(place, position, marks[0], &take);
         self.meant.lists.push(List { path: place.path.clone(), take, doubt });
         self.lists.insert(place.pointer.clone(), list);

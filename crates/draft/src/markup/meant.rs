@@ -36,6 +36,8 @@ pub struct Drafted {
     /// For each customer, the first tokens of the rows with the same tags. The one most like `span` is first.
     pub alike: Vec<Vec<usize>>,
     pub held: Vec<Held>,
+    /// The least `nesting` that the samples need.
+    pub nesting: usize,
     /// Its JSON, if it is a script.
     pub skeleton: Option<Skeleton>,
 }
@@ -84,6 +86,10 @@ impl Meant for Units {
             }
         };
         self.units.iter().flat_map(of_unit).collect()
+    }
+
+    fn nestings(&self) -> Vec<usize> {
+        self.units.iter().map(|unit| unit.nesting).collect()
     }
 }
 

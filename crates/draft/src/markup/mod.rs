@@ -24,6 +24,7 @@ use crate::{
     draft::Body,
     interview::{Interview, shortened},
     json::{self, meant::Skeleton},
+    lists::take_of,
     pointer::locate,
 };
 
@@ -55,7 +56,7 @@ pub fn draft<'p>(
     place::add(interview, &units, &mut entries)?;
     let written = units.into_iter().zip(&entries).zip(skeletons);
     let units =
-        Vec::from_iter(written.map(|((unit, entry), skeleton)| drafted(unit, entry, skeleton, trees.len())));
+        Vec::from_iter(written.map(|((unit, entry), skeleton)| drafted(unit, entry, skeleton, &trees)));
 
     let mut keys = json!({"markup": entries});
     let has_end = |tree: &Tree| tree.tokens.iter().any(|it| it.tag.is_end && it.tag.name == "html");
@@ -80,8 +81,8 @@ fn attribute(name: &str, value: &str) -> String {
 }
 
 /// What the last step needs to know of a `unit`, which is written as `entry`.
-fn drafted(unit: Unit, entry: &Value, skeleton: Option<Skeleton>, customers: usize) -> Drafted {
-    let mut alike = vec![Vec::new(); customers];
+fn drafted(unit: Unit, entry: &Value, skeleton: Option<Skeleton>, trees: &[Tree]) -> Drafted {
+    let mut alike = vec![Vec::new(); trees.len()];
     for row in unit.alike.twins.iter().chain(&unit.alike.all) {
         if alike[row.customer].first() != Some(&row.start) {
             alike[row.customer].push(row.start);
@@ -90,9 +91,10 @@ fn drafted(unit: Unit, entry: &Value, skeleton: Option<Skeleton>, customers: usi
     Drafted {
         span: unit.span,
         fields: unit.fields.into_iter().map(|(pointer, spot)| (pointer.clone(), spot)).collect(),
-        take: entry["take"].as_str().unwrap_or("one").to_owned(),
+        take: take_of(entry),
         alike,
         held: unit.held.into_inner(),
+        nesting: trees.iter().map(|tree| place::nesting(tree, entry)).max().unwrap_or(0),
         skeleton,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use blindnotary_shape::markup::{Dialect, HEADINGS, Tag};
+use blindnotary_shape::markup::{Dialect, HEADINGS, Tag, tokens};
 use serde_json::{Value, json};
 
 use super::{
@@ -16,6 +16,9 @@ use crate::{
     interview::{Decision, Interview},
     wording::{ANY, Texts},
 };
+
+/// How many elements around a row, and how many classes of each, are asked about though they tell no rows apart.
+const MAX_CLASSES: usize = 2;
 
 /// Adds `heading`, `caption`, `columns` and `inside` to the `entries` of the `units`.
 ///
@@ -81,11 +84,15 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         if entry.get("json").is_none() {
             ancestors.extend(guarding_ancestor(interview, unit)?);
         }
-        for (level, element, key, mark) in telling_marks(unit) {
+        for (level, element, key, held) in telling_marks(unit) {
             let part = format!("{}.{key}", numbered("around", level));
             let value = |row: &Row| {
                 let marks = marks(row.tree, row.tree.lineage(row.start).nth(level + 1)?, key);
-                Some(if marks.contains(&mark) { mark.clone() } else { marks.join(" ") })
+                Some(if held.iter().all(|mark| marks.contains(mark)) {
+                    held.join(" ")
+                } else {
+                    marks.join(" ")
+                })
             };
             if let Some(value) = decide_whole(interview, unit, &part, value)? {
                 note(interview, &part, element, Aspect::Text(Some(key.clone())));
@@ -133,9 +140,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
     // A unit that lies in what another names must name it too.
     for (unit, entry) in units.iter().zip(entries) {
         let own = unit.alike.twins[0];
-        let mut inside =
-            Vec::from_iter(own.tree.lineage(own.start).skip(1).filter_map(|it| ancestors.get(&it)));
-        inside.reverse();
+        let inside = inside(own.tree, own.start, &ancestors);
         if !inside.is_empty() {
             entry["inside"] = json!(inside);
         }
@@ -147,6 +152,47 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         }
     }
     Ok(())
+}
+
+/// The start tags that a row must name, given those of the named `ancestors`. A reader takes any element that fits a
+/// named one's tag for that one.
+fn inside<'a>(tree: &Tree, row: usize, ancestors: &'a BTreeMap<usize, String>) -> Vec<&'a String> {
+    let outwards = |element: usize| tree.lineage(element).skip(1);
+    let mut inside = Vec::new();
+    for element in Vec::from_iter(outwards(row)).into_iter().rev() {
+        let is_twin = |&(&named, tag): &(&usize, &String)| {
+            outwards(named).filter_map(|it| ancestors.get(&it)).eq(inside.iter().rev().copied())
+                && fits(tree, element, tag)
+        };
+        let tag = ancestors.get(&element).or_else(|| ancestors.iter().find(is_twin).map(|it| it.1));
+        inside.extend(tag);
+    }
+    inside
+}
+
+/// How deep, in an element that a unit's `entry` names as an ancestor, others of that element's name nest.
+pub fn nesting(tree: &Tree, entry: &Value) -> usize {
+    let tags = entry["inside"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    let named = tags.flat_map(|tag| {
+        let has_name = move |&it: &usize| tag.trim_start_matches('<').starts_with(&tree.tag(it).name);
+        (0..tree.tokens.len()).filter(has_name).filter(move |&it| fits(tree, it, tag))
+    });
+    let depths = named.flat_map(|outer| {
+        let is_namesake = move |&it: &usize| it > outer && tree.starts(it, &tree.tag(outer).name);
+        tree.span(outer).filter(is_namesake).map(move |it| tree.lineage(it).filter(is_namesake).count())
+    });
+    depths.max().unwrap_or(0)
+}
+
+/// Whether an element has the name, classes and attributes of a start `tag`.
+fn fits(tree: &Tree, element: usize, tag: &str) -> bool {
+    tokens(tag.as_bytes(), tree.dialect).into_iter().flatten().all(|token| {
+        let has_all = token.tag.attributes.iter().all(|(key, value)| {
+            let has = |mark: &str| marks(tree, element, key).iter().any(|it| it == mark);
+            if key == "class" { value.written().split_whitespace().all(has) } else { has(&value.written()) }
+        });
+        has_all && tree.starts(element, &token.tag.name)
+    })
 }
 
 /// Whether a heading stands before the unit's row. None counts that is in or around some row.
@@ -210,22 +256,28 @@ fn marks(tree: &Tree, element: usize, key: &str) -> Vec<String> {
 }
 
 /// The classes and attributes around an amount's row in HTML that every customer has, and that some like row lacks.
-/// Each comes after its element's level, that element, and the attribute's name.
-fn telling_marks<'t>(unit: &Unit<'t, '_>) -> Vec<(usize, usize, &'t String, String)> {
+/// The nearest classes count even if none does, since no sample may have a loan. Each comes after its element's level,
+/// that element, and the attribute's name.
+fn telling_marks<'t>(unit: &Unit<'t, '_>) -> Vec<(usize, usize, &'t String, Vec<String>)> {
     let Row { tree, start, .. } = unit.alike.twins[0];
     let mut telling = Vec::new();
     let around = tree.lineage(start).skip(1).filter(|_| unit.has_amount() && tree.dialect == Dialect::Html);
     for (level, element) in around.enumerate() {
         for (key, _) in tree.tag(element).attributes.iter().filter(|it| it.0 != "id") {
-            let tells_apart = |mark: &String| {
-                let has = |row: &Row| {
-                    let element = row.tree.lineage(row.start).nth(level + 1);
-                    element.is_some_and(|it| marks(row.tree, it, key).contains(mark))
-                };
-                unit.alike.twins.iter().all(has) && !unit.alike.peers.iter().all(has)
+            let all_have = |rows: &[Row], mark: &String| {
+                let of = |row: &Row| Some(marks(row.tree, row.tree.lineage(row.start).nth(level + 1)?, key));
+                rows.iter().all(|row| of(row).is_some_and(|marks| marks.contains(mark)))
             };
-            let mark = marks(tree, element, key).into_iter().find(tells_apart);
-            telling.extend(mark.map(|mark| (level, element, key, mark)));
+            let mut shared = marks(tree, element, key);
+            shared.retain(|mark| all_have(&unit.alike.twins, mark));
+            let is_near = key == "class"
+                && telling.len() < MAX_CLASSES
+                && tree.attribute(element, "id").is_none()
+                && !["html", "body"].contains(&&*tree.tag(element).name);
+            let last = shared[shared.len().saturating_sub(MAX_CLASSES)..].to_vec();
+            let mark = shared.into_iter().find(|mark| !all_have(&unit.alike.peers, mark));
+            let held = mark.map(|mark| vec![mark]).or(Some(last).filter(|last| is_near && !last.is_empty()));
+            telling.extend(held.map(|held| (level, element, key, held)));
         }
     }
     telling

@@ -4,6 +4,7 @@ mod answers;
 mod clean;
 mod json;
 mod known_issues;
+mod layouts;
 mod markup;
 mod misleading;
 mod ordinary;

@@ -125,8 +125,8 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
             }
         }
     }
-    // What was typed at a terminal answered a question, though a later answer may have replaced that question.
-    let text = draft.finish(&args.answers())?;
+    // Whatever else was typed at a terminal answered a question, though a later answer may have replaced that.
+    let text = draft.finish(&Answers { hold: answers.hold, ..args.answers() })?;
     let template = super::parse_checked(&args.template, &text)?;
     let unbounded = without_bounds(&text)?;
     for (number, (sample, fetched)) in (1..).zip(samples.iter().zip(&fetched)) {
@@ -166,7 +166,7 @@ impl Args {
         let [free, keep, omit] =
             [&self.free, &self.keep, &self.omit].map(|names| names.iter().cloned().collect());
         let hold = self.hold.iter().flat_map(|flag| questions::held(flag)).collect();
-        Answers { hold, free, keep, omit, set: self.set.iter().cloned().collect() }
+        Answers { hold, free, keep, omit, set: self.set.iter().cloned().collect(), ..Answers::default() }
     }
 }
 

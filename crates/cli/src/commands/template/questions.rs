@@ -87,8 +87,8 @@ pub fn ask(
         output.note(format_args!("\n{UNSHARED}"));
         for text in texts {
             match prompt(&format!("Keep {}? (y or n)", escape(&format!("{text:?}"))))?.as_str() {
-                "y" | "yes" => answers.keep.insert(text.to_owned()),
-                "n" | "no" => answers.omit.insert(text.to_owned()),
+                "y" | "yes" => answers.texts.insert(text.to_owned(), true),
+                "n" | "no" => answers.texts.insert(text.to_owned(), false),
                 _ => continue,
             };
         }
@@ -108,13 +108,13 @@ pub fn ask(
                 Some(_) => {
                     output.note(escape(&format!("The customers don't share that, so type {name}=TEXT.")))
                 }
+                // A member of an object, or one class of several. The draft fails if it never applies this.
+                None if name.contains('.') => drop(answers.hold.insert(name, text)),
                 None => output.note(escape(&format!("Nothing here is called {name:?}."))),
             }
         }
     }
-    let rest =
-        Vec::from_iter(values.iter().map(|it| it.name.clone()).filter(|it| !answers.hold.contains_key(it)));
-    answers.free.extend(rest);
+    answers.passed.extend(values.iter().map(|it| it.name.clone()));
     Ok(())
 }
 
@@ -199,14 +199,19 @@ mod tests {
             let (values, other_rows) = (vec![None], Vec::new());
             Question::Beside(Beside { name: name.into(), values, other_rows, held: held.map(Into::into) })
         };
-        let questions = [value("kind", None), value("currency", Some("USD")), value("memo", None)];
+        let questions =
+            [value("kind", None), value("currency", Some("USD")), value("memo", None), value("rest", None)];
         let answer = |typed: &str| {
             let mut answers = Answers::default();
             ask(&questions, &mut answers, &mut typed.as_bytes(), &Output::new(false)).ok().map(|()| answers)
         };
         assert!(answer("currency\n\n\n").is_none());
-        let answers = answer("curency\nmemo\ncurrency\nkind=A|B\nfree\n").unwrap();
-        assert_eq!(answers.hold, [("currency".into(), None), ("kind".into(), Some("A|B".into()))].into());
-        assert_eq!(answers.free, ["memo".into()].into());
+        let answers = answer("curency\nmemo\ncurrency\nkind=A|B\nproduct.type\nfree\n").unwrap();
+        assert_eq!(
+            answers.hold,
+            [("currency".into(), None), ("kind".into(), Some("A|B".into())), ("product.type".into(), None)]
+                .into()
+        );
+        assert!(answers.passed.contains("memo") && answers.free.is_empty());
     }
 }
