@@ -1,5 +1,6 @@
 // Proving and verifying.
 
+import { checkEngine } from "./engine.js";
 import { keep, split, take, withFleet } from "./fleet.js";
 import { bytes, call, encode, encodeDemands, rust, text, unpack } from "./module.js";
 import { inTurn } from "./turns.js";
@@ -42,6 +43,7 @@ export function verify(
 export function verify(proof: Uint8Array, options: VerifyOptions): Promise<Verified>;
 export function verify(proof: Uint8Array, options: VerifyOptions): Promise<Verified> {
   return call(async () => {
+    checkEngine();
     const demands = encodeDemands(options);
     const outcome = await inTurn(bytes(proof, "proof"), (file) => rust.verify(file, demands));
     const body = outcome.body() as Verified["body"];

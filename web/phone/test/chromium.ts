@@ -54,6 +54,7 @@ export async function chromium(demo: Demo): Promise<Engine & { browser: Browser 
     setCookie: ({ name, value, domain, path, secure, httpOnly }) =>
       jar.send("Network.setCookie", { name, value, domain, path, secure, httpOnly }),
     clearCookies: () => jar.send("Network.clearBrowserCookies"),
+    clearCache: () => jar.send("Network.clearBrowserCache"),
     stop: () => browser.driver.close(),
   };
 }

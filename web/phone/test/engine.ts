@@ -36,5 +36,7 @@ export interface Engine {
   cookies(url: string): Promise<Cookie[]>;
   setCookie(cookie: Cookie): Promise<unknown>;
   clearCookies(): Promise<unknown>;
+  /** A WebView's `clearCache(true)`. On iOS that also deletes every origin's web storage and databases. */
+  clearCache(): Promise<unknown>;
   stop(): Promise<unknown>;
 }

@@ -73,6 +73,12 @@ const calls = {
     return ask(jar, "add_cookie", cookie);
   },
   clearCookies: () => ask(data, "clear", WebKit2.WebsiteDataTypes.COOKIES, 0),
+  clearCache() {
+    const { MEMORY_CACHE, DISK_CACHE, DOM_CACHE, SESSION_STORAGE, LOCAL_STORAGE, INDEXEDDB_DATABASES } =
+      WebKit2.WebsiteDataTypes;
+    const kinds = MEMORY_CACHE | DISK_CACHE | DOM_CACHE | SESSION_STORAGE | LOCAL_STORAGE | INDEXEDDB_DATABASES;
+    return ask(data, "clear", kinds, 0);
+  },
 };
 
 const input = new Gio.DataInputStream({ base_stream: new Gio.UnixInputStream({ fd: 0 }), buffer_size: 1 << 23 });

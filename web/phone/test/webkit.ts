@@ -1,6 +1,6 @@
 // WebKitGTK as iOS's WKWebView, with the same user scripts, message handlers and cookie store. webkit.gjs holds it.
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { connect } from "node:net";
@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { pipeline } from "node:stream";
 
-import { listen } from "../../test/stage.js";
+import { type Demo, listen } from "../../test/stage.js";
 import { type Engine, SIZE, type ViewEvent } from "./engine.js";
 
 /** WebKit has no rules for names, so a proxy takes every host to this machine. */
@@ -21,14 +21,27 @@ function loopbackProxy(): Promise<number> {
   return listen(proxy);
 }
 
-export async function webkit(): Promise<Engine> {
+/** Builds the library without which this engine now and then corrupts WebAssembly's values, and returns its path. */
+function signalStack(demo: Demo): string {
+  const [source, library] = [join(import.meta.dirname, "signal-stack.c"), demo.file("signal-stack.so")];
+  execFileSync("cc", ["-Wall", "-Wextra", "-Werror", "-shared", "-fPIC", source, "-o", library]);
+  return library;
+}
+
+export async function webkit(demo: Demo): Promise<Engine> {
   const command = [
     "--auto-servernum",
     "gjs",
     join(import.meta.dirname, "webkit.gjs"),
     `http://127.0.0.1:${await loopbackProxy()}`,
   ];
-  const env = { ...process.env, WEBKIT_DISABLE_COMPOSITING_MODE: "1", NO_AT_BRIDGE: "1", LC_ALL: "C.UTF-8" };
+  const env = {
+    ...process.env,
+    WEBKIT_DISABLE_COMPOSITING_MODE: "1",
+    NO_AT_BRIDGE: "1",
+    LC_ALL: "C.UTF-8",
+    LD_PRELOAD: signalStack(demo),
+  };
   const child = spawn("xvfb-run", command, { env, stdio: ["pipe", "pipe", "inherit"] });
   const listeners: ((value: never) => void)[] = [];
   createInterface(child.stdout).on("line", (line) => {
@@ -53,6 +66,7 @@ export async function webkit(): Promise<Engine> {
     cookies: (url) => call("cookies", url),
     setCookie: (cookie) => call("setCookie", cookie),
     clearCookies: () => call("clearCookies"),
+    clearCache: () => call("clearCache"),
     stop: () => (child.stdin.end(), once(child, "exit")),
   };
 }
