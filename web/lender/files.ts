@@ -23,6 +23,17 @@ export async function asGiven(files: Files): Promise<Files> {
   return { ...files, proof, trust, template, amendments, crl };
 }
 
+/** Whether this is a PDF, as a borrower may send in place of a proof. None can revoke anything. */
+async function isPdf(file: File): Promise<boolean> {
+  const [copy] = await copiesOf([file]);
+  return (
+    (await copy!
+      .slice(0, 5)
+      .text()
+      .catch(() => "")) === "%PDF-"
+  );
+}
+
 /** The box that a file's content is for, if that is plain. */
 async function slotOf(file: File): Promise<Slot | undefined> {
   const [copy] = await copiesOf([file]);
@@ -50,7 +61,7 @@ export function watchFiles(
   heeds: (trust: File) => Promise<boolean>,
 ): (change: Partial<Files> | "none") => void {
   let files = NONE;
-  /** Proofs, templates, amendments, and trust files that are heeded. Any other file may revoke something, whatever it looks like. */
+  /** Proofs, templates, amendments, PDFs, and trust files that are heeded. Any other file may revoke something, whatever it looks like. */
   const harmless = new WeakSet<File>();
   /** Those others that stay in a box, so that their fault is reported. */
   const faulty = new WeakSet<File>();
@@ -85,7 +96,8 @@ export function watchFiles(
   /** A file that is plainly for another box leaves this one at once. Any other stays, so that its fault is reported. */
   async function examine(boxed: File, slot: Slot): Promise<void> {
     const own = await slotOf(boxed);
-    if (own === "proof" || own === "template" || own === "amendments" || (slot === "trust" && (await heeds(boxed)))) {
+    const revokesNothing = own === "proof" || own === "template" || own === "amendments" || (await isPdf(boxed));
+    if (revokesNothing || (slot === "trust" && (await heeds(boxed)))) {
       harmless.add(boxed);
       if (files.unused.includes(boxed)) take({ unused: files.unused.filter((file) => file !== boxed) });
     } else if (own !== undefined && own !== slot) {

@@ -12,6 +12,9 @@ interface Kept {
 
 const store = createStore("blindnotary-lender", "files");
 
+/** Has a message whenever another tab has stored a file. */
+export const otherTabs = new BroadcastChannel("blindnotary-lender");
+
 /** Files under one name, which other tabs of the page may add to. */
 export class Shelf {
   readonly #keys = new Map<File, string>();
@@ -46,6 +49,7 @@ export class Shelf {
     const key = `${Date.now()} ${crypto.randomUUID()}`;
     this.#seen.add(key);
     await set(key, { shelf: this.name, name: file.name, bytes } satisfies Kept, store);
+    otherTabs.postMessage("stored");
     this.#keys.set(file, key);
   }
 

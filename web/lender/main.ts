@@ -8,7 +8,7 @@ import { copiesOf } from "./copies.js";
 import { chosenForm, type Demands, demands } from "./demands.js";
 import { asGiven, type Files, watchFiles } from "./files.js";
 import { type BuiltIn, describeAdded, describeFleets } from "./fleets.js";
-import { Shelf } from "./kept.js";
+import { otherTabs, Shelf } from "./kept.js";
 import { refusal, verdict } from "./verdict.js";
 import type { Verifier } from "./worker.js";
 
@@ -166,6 +166,8 @@ form.oninput = ({ target }) => {
 form.onsubmit = (event) => event.preventDefault();
 // The fields are emptied only after this event.
 form.onreset = () => void setTimeout(() => take("none"));
+// Pages that were opened from disk may not hear each other.
+otherTabs.onmessage = document.onvisibilitychange = window.onfocus = () => void inTurn(recall);
 void inTurn(recall);
 take("none");
 fill(byId("div", "fleets"), ...describeFleets(fleets));

@@ -4,8 +4,8 @@ import assert from "node:assert/strict";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 
-import { BRANDS, Browser, look, textOf } from "./browser.js";
-import { type Demo, listen, start, startDemo, stopAll } from "./stage.js";
+import { BRANDS, Browser, look, see, textOf } from "./browser.js";
+import { type Demo, listen, start, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
 
@@ -13,15 +13,22 @@ before(async () => (demo = await startDemo()));
 after(stopAll);
 
 for (const brand of BRANDS) {
-  test(`${brand}: the page fits, and withdraws its figures if no later one replaces it`, async (t) => {
+  test(`${brand}: the page fits, withdraws its figures while its server is away, and comes back`, async (t) => {
     const { url } = await start("blindnotary", "status", "--serve", "--dir", demo.dir, "--json").next<{
       url: string;
     }>();
-    const pages = [await (await fetch(url)).text()];
-    // A browser keeps its page at a 204, as it does while a server is silent, but can still be asked what it shows.
-    const once = createServer((_, response) => {
-      const page = pages.pop();
-      response.writeHead(page ? 200 : 204, { "Content-Type": "text/html" }).end(page);
+    const real = await fetch(url);
+    const pages = [await real.text()];
+    const headers = {
+      "Content-Type": "text/html",
+      "Content-Security-Policy": real.headers.get("Content-Security-Policy")!,
+    };
+    let visits = 0;
+    const once = createServer((request, response) => {
+      if (request.url !== "/") return void response.writeHead(404).end();
+      const page = visits++ === 0 ? pages.pop() : pages[0];
+      if (page) response.writeHead(200, headers).end(page);
+      else response.destroy();
     });
     const browser = await Browser.launch(brand, demo);
     t.after(() => browser.driver.close());
@@ -39,5 +46,12 @@ for (const brand of BRANDS) {
     const stale = await textAfter(11_000);
     assert.match(stale, /This page is out of date/);
     assert.doesNotMatch(stale, /Counts are since/);
+
+    await page.setViewport({ width: 375, height: 553 });
+    await until("the page to scroll", () => page.evaluate("scrollTo(0, 10_000), scrollY > 200"));
+    assert.ok(await page.$eval(".stale", (warning) => warning.getBoundingClientRect().top >= 0));
+    await until("a visit that fails", () => visits > 1);
+    pages.push((await (await fetch(url)).text()).replace("Counts are since", "Later counts are since"));
+    await see(page, "Later counts are since");
   });
 }

@@ -546,7 +546,8 @@ for (const brand of BRANDS) {
       ] as const) {
         const page = await open("template", "template");
         await choose(page, "#template", demo.file("harbor-app.json"));
-        for (const name of [other, own]) await choose(page, box, demo.file(name));
+        writeFileSync(demo.file("statement.pdf"), "%PDF-1.7");
+        for (const name of [other, "statement.pdf", own]) await choose(page, box, demo.file(name));
         await verdict(page, "Met");
         for (const name of ["list.p7b", own]) await choose(page, box, demo.file(name));
         await verdict(page, "Not used: list.p7b");
@@ -625,6 +626,8 @@ for (const brand of BRANDS) {
       ] as const) {
         const page = await open("inspect", "ann");
         await verdict(page, "Genuine, but not checked");
+        // With its clock stopped, the page never checks again by itself.
+        await page.evaluate("{ const now = Date.now(); void (Date.now = () => now) }");
         const other = await page.browserContext().newPage();
         await other.goto(pageAt("own"));
         await type(other, "#form", "inspect");
@@ -632,6 +635,7 @@ for (const brand of BRANDS) {
         await choose(other, box, demo.file(name));
         await verdict(other, "Not genuine");
         await page.bringToFront();
+        assert.match(await verdict(page, "Not genuine"), why);
         await choose(page, "#proof", demo.file("ann.proof"));
         assert.match(await verdict(page, "Not genuine"), why);
       }

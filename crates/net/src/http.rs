@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::collector::Collector;
@@ -22,13 +23,17 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::idle::Activities;
+
+/// How often a full server looks for an idle connection to close.
+const ROOM_CHECK: Duration = Duration::from_millis(100);
 /// The longest request head, in bytes.
 const MAX_HEAD: usize = 16 * 1024;
 
 /// The limits on a server's connections.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The most that are served at once. Others wait in the kernel's queue.
+    /// The most that are served at once. Another takes the place of the longest idle, or else waits.
     pub connections: usize,
     /// How long one may take over a request's head, or sit idle between requests.
     pub head_time: Duration,
@@ -88,7 +93,7 @@ fn classic(open: &str) -> String {
     open.lines().map(rewrite).collect()
 }
 
-/// Serves `routes` until the future is dropped. No page that it serves can run a script.
+/// Serves `routes` until the future is dropped. No page can run a script, unless it has a policy of its own.
 pub async fn serve(listener: TcpListener, routes: Router) {
     serve_until(listener, routes, FOR_NODES, std::future::pending()).await;
 }
@@ -106,19 +111,25 @@ pub async fn serve_until(
     let mut connections = JoinSet::new();
     let running = watch::Sender::new(());
     let accept = async {
+        let mut activities = Activities::default();
         loop {
-            while connections.try_join_next().is_some() {}
-            if connections.len() >= limits.connections {
-                connections.join_next().await;
-            }
             let (socket, _) = crate::accept(&listener).await;
-            let connection = http.serve_connection(TokioIo::new(socket), service.clone());
+            while connections.try_join_next().is_some() {}
+            while connections.len() >= limits.connections {
+                activities.dismiss_one();
+                let _ = timeout(ROOM_CHECK, connections.join_next()).await;
+            }
+            let activity = activities.add();
+            let (routes, busy) = (service.clone(), activity.clone());
+            let answer = service_fn(move |request| busy.clone().during(routes.call(request)));
+            let connection = http.serve_connection(TokioIo::new(socket), answer);
             let mut stopped = running.subscribe();
             connections.spawn(async move {
                 let mut connection = std::pin::pin!(connection);
                 tokio::select! {
                     _ = &mut connection => return,
                     _ = timeout(limits.lifetime, stopped.changed()) => {}
+                    () = activity.dismissed() => {}
                 }
                 connection.as_mut().graceful_shutdown();
                 let _ = timeout(limits.grace, connection).await;
@@ -133,10 +144,12 @@ pub async fn serve_until(
     while connections.join_next().await.is_some() {}
 }
 
+/// The content security policy of each response that has none.
+pub const NO_SCRIPTS: &str = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
+
 async fn forbid_scripts(mut response: Response) -> Response {
-    let policy = "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
     let headers = response.headers_mut();
-    headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(policy));
+    headers.entry(header::CONTENT_SECURITY_POLICY).or_insert(HeaderValue::from_static(NO_SCRIPTS));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
 }

@@ -20,6 +20,8 @@ mod fleet_dir;
 mod frame;
 #[cfg(feature = "http")]
 pub mod http;
+#[cfg(feature = "http")]
+mod idle;
 #[cfg(feature = "node")]
 pub mod lease;
 #[cfg(feature = "node")]

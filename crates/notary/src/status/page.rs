@@ -1,13 +1,14 @@
-//! The read-only page. It is plain HTML that reloads itself, and runs no script.
+//! The read-only page. It is plain HTML that keeps itself up to date.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::Html;
 use axum::routing::get;
 use blindnotary_log::{LogClient, LogError};
+use blindnotary_net::http::NO_SCRIPTS;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -17,6 +18,8 @@ use super::{Enrolled, Overview, Row, explain};
 /// How long one survey serves every reader, so that readers can't load the log.
 const FRESH: Duration = Duration::from_secs(1);
 
+type Page = (StatusCode, [(header::HeaderName, String); 1], Html<String>);
+
 /// Serves, at `/`, the page of the fleet called `name`.
 ///
 /// `enrolled` is asked before each survey, since nodes are enrolled while the page is served. Its error is shown.
@@ -25,7 +28,7 @@ pub fn page(
     name: String,
     enrolled: impl Fn() -> Result<Enrolled, String> + Clone + Send + Sync + 'static,
 ) -> Router {
-    let latest = Arc::new(Mutex::new(None::<(Instant, (StatusCode, Html<String>))>));
+    let latest = Arc::new(Mutex::new(None::<(Instant, Page)>));
     let show = async move || {
         let mut latest = latest.lock().await;
         if let Some((_, response)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
@@ -38,7 +41,10 @@ pub fn page(
             Err(error) => Err(format!("The list of enrolled nodes can't be read: {error}")),
         };
         let status = if fleet.is_ok() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-        let response = (status, Html(document(&name, &fleet).into_string()));
+        let nonce = format!("{:032x}", rand::random::<u128>());
+        let policy = format!("{NO_SCRIPTS}; script-src 'nonce-{nonce}'; connect-src 'self'");
+        let text = Html(document(&name, &nonce, &fleet).into_string());
+        let response = (status, [(header::CONTENT_SECURITY_POLICY, policy)], text);
         latest.insert((Instant::now(), response)).1.clone()
     };
     Router::new().route("/", get(show))
@@ -58,14 +64,15 @@ async fn survey(log: &LogClient, enrolled: &Enrolled) -> Result<Overview, LogErr
     }
 }
 
-fn document(name: &str, fleet: &Result<Overview, String>) -> Markup {
+fn document(name: &str, nonce: &str, fleet: &Result<Overview, String>) -> Markup {
     html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="refresh" content="2";
+                script nonce=(nonce) { (PreEscaped(include_str!("page.js"))) }
+                noscript { meta http-equiv="refresh" content="2"; }
                 title { (name) " · blindnotary" }
                 style { (PreEscaped(include_str!("page.css"))) }
             }

@@ -1,0 +1,13 @@
+// A reload that failed would leave the browser's own error page, which never tries again.
+async function refresh() {
+  try {
+    const response = await fetch(location.href, { cache: "no-store", signal: AbortSignal.timeout(30_000) });
+    const page = new DOMParser().parseFromString(await response.text(), "text/html");
+    // A proxy's error page isn't the fleet's.
+    if (page.querySelector(".stale")) document.body.replaceWith(page.body);
+  } catch {
+    // The page soon says that it is out of date.
+  }
+  setTimeout(refresh, 2000);
+}
+setTimeout(refresh, 2000);
