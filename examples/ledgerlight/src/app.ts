@@ -12,7 +12,7 @@ import { csrf } from "hono/csrf";
 import { secureHeaders } from "hono/secure-headers";
 
 import { healthOf } from "./health.js";
-import { linkRoutes, progressOf, told } from "./links.js";
+import { linkRoutes, outcomeOf, progressOf } from "./links.js";
 import { officerPage } from "./office.js";
 import { applyPage, installPage } from "./pages.js";
 import { retakeProofs, takeProof } from "./proofs.js";
@@ -40,6 +40,11 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     return c.json({ reference, signed: await askFor(template, reference) });
   });
 
+  // A page deletes its copy of a proof only on this header, since a proxy can answer with any status.
+  app.use("/applications/:reference/proof", async (c, next) => {
+    await next();
+    if (c.res.status < 500) c.header("Proof-Settled", "true");
+  });
   app.post("/applications/:reference/proof", bodyLimit({ maxSize: 16 << 20 }), async (c) => {
     const application = store.find(c.req.param("reference"));
     if (!application) return c.text("There is no such application.", 404);
@@ -62,10 +67,13 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
   app.get("/applications/:reference/outcome", (c) => {
     const application = store.find(c.req.param("reference"));
     if (!application) return c.text("There is no such application.", 404);
-    return c.json({ outcome: told(store.endOf(application)) }, 200, { "Cache-Control": "no-store" });
+    return c.json({ outcome: outcomeOf(store, application) }, 200, { "Cache-Control": "no-store" });
   });
 
-  app.get("/", (c) => c.html(applyPage(site, progressOf(site, store, customerOf(c, site)))));
+  app.get("/", (c) => {
+    const customer = customerOf(c, site);
+    return c.html(applyPage(site, customer, progressOf(site, store, customer), store.latestOf(customer)));
+  });
   app.get("/outcome", (c) => c.json(progressOf(site, store, customerOf(c, site))));
   app.route("/", linkRoutes(site, store));
 

@@ -7,9 +7,13 @@ import type { Progress } from "./replies.js";
 
 /** The cards that wait for the computer or for an officer. */
 const AWAITING = ["link", "code", "login", "referred", "changed"];
+/** A computer that began in time can still finish after its link has expired. */
+const POLLING = [...AWAITING, "expired"];
+const IS_PHONE = /Android/.test(navigator.userAgent) || matchMedia("(pointer: coarse)").matches;
 
 const form = element<HTMLFormElement>("application");
 const button = form.querySelector("button")!;
+const owner = form.dataset.owner!;
 const otherTabs = new BroadcastChannel("decisions");
 let asking = new AbortController();
 let shown = "";
@@ -23,8 +27,7 @@ function show(card: string): void {
 /** What this browser needs. A phone can add an extension only from a store. */
 function browserCard(): string {
   const status = extensionStatus();
-  const isPhone = /Android/.test(navigator.userAgent) || matchMedia("(pointer: coarse)").matches;
-  return status === "not_installed" && isPhone && form.dataset.inStore !== "true" ? "unsupported" : status;
+  return status === "not_installed" && IS_PHONE && form.dataset.inStore !== "true" ? "unsupported" : status;
 }
 
 /** Fills in a saved application, and returns the id of the card to show. */
@@ -45,7 +48,7 @@ async function apply(fields: FormData): Promise<string> {
   const application = { applicant: fields.get("applicant"), bank: Number(fields.get("bank")) };
   if (extensionStatus() !== "ready") return resume(await call<Progress>("/handover", application));
   asking = new AbortController();
-  return confirmWithBank(await call<Asked>("/applications", application), asking.signal);
+  return confirmWithBank(await call<Asked>("/applications", application), owner, asking.signal);
 }
 
 /** The back end has the last word: another tab may have got the loan, or its reply may have been lost. */
@@ -63,16 +66,19 @@ form.onsubmit = async (event) => {
   event.preventDefault();
   // A second ask would end the first.
   button.disabled = true;
+  shown = "";
   await conclude(await apply(new FormData(form)).catch(explain));
   button.disabled = false;
 };
 
-otherTabs.onmessage = async () => {
+async function showLoan(): Promise<void> {
   const card = await loan();
   if (!card) return;
   asking.abort();
   show(card);
-};
+}
+
+otherTabs.onmessage = showLoan;
 
 element("send").onclick = async () => {
   const address = element<HTMLInputElement>("address");
@@ -85,28 +91,42 @@ element("send").onclick = async () => {
 
 element("code").onsubmit = async (event) => {
   event.preventDefault();
+  const typed = element<HTMLInputElement>("typed");
+  const code = typed.value;
+  // An empty form isn't submitted, so a second tap spends no guess.
+  typed.value = element("wrong").textContent = "";
   try {
-    show(resume(await call<Progress>("/handover/code", { code: element<HTMLInputElement>("typed").value })));
+    show(resume(await call<Progress>("/handover/code", { code })));
     element("wrong").textContent = "That isn't the code. Please try again.";
   } catch {
+    typed.value = code;
     element("wrong").textContent = "We couldn't check the code. Please try again.";
   }
 };
 
 for (const restart of document.querySelectorAll<HTMLElement>(".restart")) {
-  restart.onclick = async () => show(await call<Progress>("/handover/cancel", {}).then(resume, explain));
+  restart.onclick = async () => conclude(await call("/handover/cancel", {}).then(browserCard, explain));
 }
 
 show(resume(JSON.parse(form.dataset.progress!) as Progress));
-if (extensionStatus() !== "ready") button.textContent = "Get a link to finish on a computer";
-const delivered = await uploadUnsent();
-if (delivered) await conclude(delivered);
+if (extensionStatus() !== "ready") {
+  button.textContent = `Get a link to finish ${IS_PHONE ? "on a computer" : "in another browser"}`;
+}
 button.disabled = false;
+
+void uploadUnsent(owner, () => show("sending")).then(async (card) => {
+  if (!card) return;
+  const progress = await call<Progress>("/outcome").catch((): Progress => ({}));
+  if (shown !== "sending") return showLoan();
+  show(progress.handover || (progress.outcome && card !== "unsent") ? resume(progress) : card);
+  otherTabs.postMessage("look again");
+});
 
 for (; ; await pause()) {
   const before = shown;
-  if (document.hidden || !AWAITING.includes(before)) continue;
+  if (document.hidden || !POLLING.includes(before)) continue;
   const progress = await call<Progress>("/outcome").catch(() => undefined);
   // A press meanwhile has brought later news.
-  if (progress && shown === before) show(resume(progress));
+  if (!progress || shown !== before) continue;
+  show(before === "changed" && !progress.outcome && !progress.handover ? "again" : resume(progress));
 }

@@ -7,11 +7,14 @@ import type { Progress } from "./replies.js";
 const CALL_MS = 20_000;
 const UPLOAD_MS = 300_000;
 const PAUSE_MS = 1000;
-/** The browser keeps each proof here, under its upload's address, until the back end has answered. */
+/** The browser keeps each proof here, under its upload's address, until the back end has stored or refused it. */
 const OUTBOX = "unsent proofs";
 
 /** The back end's refusal of a request, in words for the borrower. */
 class Refusal extends Error {}
+
+/** The back end stayed away for as long as a page tries. */
+class Unsent extends Error {}
 
 export function element<Kind extends HTMLElement = HTMLElement>(id: string): Kind {
   return document.getElementById(id) as Kind;
@@ -29,6 +32,7 @@ export function showCard(id: string): void {
 /** The id of the card that explains an error. */
 export function explain(error: unknown): string {
   console.warn(error);
+  if (error instanceof Unsent) return "unsent";
   if (!(error instanceof Refusal)) return "failed";
   element("cause").textContent = error.message;
   return "refused";
@@ -57,30 +61,33 @@ async function inOutbox<Result>(use: (outbox: Cache) => Promise<Result>): Promis
   }
 }
 
-/** Outwaits a back end that is away, which takes no proof twice. Resolves with the id of the card to show. */
-async function upload(address: string, proof: BodyInit): Promise<string> {
-  showCard("sending");
+/** Outwaits a back end that is away, which takes no proof twice. Resolves with that back end's own answer. */
+async function upload(address: string, proof: BodyInit): Promise<Response> {
   for (const signal = AbortSignal.timeout(UPLOAD_MS); !signal.aborted; await pause()) {
-    let response = await fetch(address, { method: "POST", body: proof, signal }).catch(() => undefined);
-    // An earlier try was decided and its reply was lost, or another tab has got the loan.
-    if (response?.status === 409) {
-      response = await fetch(address.replace(/proof$/, "outcome"), { signal }).catch(() => undefined);
-    }
-    if (!response || response.status >= 500) continue;
+    const response = await fetch(address, { method: "POST", body: proof, signal }).catch(() => undefined);
+    if (!response?.headers.has("Proof-Settled")) continue;
     await inOutbox((outbox) => outbox.delete(address));
-    return (await replyOf<Progress>(response)).outcome ?? "failed";
+    return response;
   }
-  return "unsent";
+  throw new Unsent();
 }
 
-/** Uploads the proofs that an earlier visit couldn't. Resolves with the id of the card to show, if there were any. */
-export async function uploadUnsent(): Promise<string | undefined> {
-  let card;
+/**
+ * Uploads the proofs that earlier visits couldn't, whoever shared them. If any is this `owner`'s, it resolves with the
+ * id of the card to show unless the back end now has news. That is never a decision.
+ */
+export async function uploadUnsent(owner: string, onSending: () => void): Promise<string | undefined> {
+  const own: Promise<boolean>[] = [];
   for (const { url } of (await inOutbox((outbox) => outbox.keys())) ?? []) {
     const proof = await inOutbox(async (outbox) => (await outbox.match(url))?.arrayBuffer());
-    if (proof) card = await upload(url, proof).catch(explain);
+    if (!proof) continue;
+    const whose = await inOutbox(async (outbox) => (await outbox.match(url))?.headers.get("Owner"));
+    const isSettled = upload(url, proof).then(Boolean, () => false);
+    if (whose === owner) own.push(isSettled);
   }
-  return card;
+  if (own.length === 0) return undefined;
+  onSending();
+  return (await Promise.all(own)).every(Boolean) ? "again" : "unsent";
 }
 
 /** The back end's word to go ahead with an application. */
@@ -90,15 +97,28 @@ export interface Asked {
 }
 
 /** Asks the extension, and delivers its answer. Resolves with the id of the card to show. */
-export async function confirmWithBank({ reference, signed }: Asked, signal?: AbortSignal): Promise<string> {
+export async function confirmWithBank(
+  { reference, signed }: Asked,
+  owner: string,
+  signal?: AbortSignal,
+): Promise<string> {
+  const application = `/applications/${reference}`;
+  let settled: Response | undefined;
+  async function deliver(proof: BodyInit): Promise<void> {
+    // An earlier proof for this application may still be in the outbox.
+    const address = `${application}/proof?${crypto.randomUUID()}`;
+    await inOutbox((outbox) => outbox.put(address, new Response(proof, { headers: { Owner: owner } })));
+    showCard("sending");
+    settled = await upload(address, proof);
+  }
   showCard("waiting");
-  const answer = await requestProof(signed, { signal });
-  if (answer.status === "shared") {
-    const address = `/applications/${reference}/proof`;
-    await inOutbox((outbox) => outbox.put(address, new Response(answer.proof)));
-    return upload(address, answer.proof);
+  const answer = await requestProof(signed, { signal, deliver });
+  if (settled) {
+    // With 409, an earlier try was decided and its reply was lost, or the application has ended meanwhile.
+    const reply = settled.status === 409 ? call<Progress>(`${application}/outcome`) : replyOf<Progress>(settled);
+    return (await reply).outcome ?? "failed";
   }
   if (answer.status !== "not_shared" || !answer.report) return answer.status;
-  await call(`/applications/${reference}/report`, answer.report);
+  await call(`${application}/report`, answer.report);
   return "reported";
 }

@@ -9,18 +9,30 @@ const link = location.pathname;
 const start = element<HTMLButtonElement>("start");
 const confirm = element<HTMLButtonElement>("confirm");
 
-/** Shows whose application this is, and the code until the phone has entered it. */
+/** The cards that wait for the phone, for an officer or for an amendment. */
+const AWAITING = ["code", "referred", "changed"];
+
+/** Shows whose application this is, and how it stands, for as long as someone else has the next step. */
 async function follow(visit: Visit): Promise<void> {
   element("applicant").textContent = visit.applicant;
   element("digits").textContent = visit.code.replace(/^.../, "$& ");
-  while (visit.step === "code" && !visit.outcome) {
-    element("whose").hidden = false;
-    showCard("code");
+  for (let before; ;) {
+    const card = visit.outcome ?? visit.step;
+    element("whose").hidden = card !== "code" && card !== "login";
+    confirm.hidden = card !== "login";
+    showCard(before === "changed" && card === "login" ? "again" : card);
+    if (!AWAITING.includes(card)) return;
+    before = card;
     await pause();
     visit = await call<Visit>(`${link}/visit`).catch(() => visit);
   }
-  const card = visit.outcome ?? visit.step;
-  element("whose").hidden = confirm.hidden = card !== "login";
+}
+
+/** The back end has the last word about this link's application. */
+async function conclude(card: string): Promise<void> {
+  const visit = await call<Visit>(`${link}/visit`).catch(() => undefined);
+  if (visit?.outcome) return follow(visit);
+  if (card === "withdrawn") element("whose").hidden = confirm.hidden = true;
   showCard(card);
 }
 
@@ -34,17 +46,16 @@ start.onclick = async () => {
 
 confirm.onclick = async () => {
   confirm.disabled = true;
-  const card = await call<Asked>(`${link}/ask`, {}).then(confirmWithBank).catch(explain);
-  const visit = await call<Visit>(`${link}/visit`).catch(() => undefined);
-  if (visit?.outcome) await follow(visit);
-  else showCard(card);
+  const asked = call<Asked>(`${link}/ask`, {});
+  await conclude(await asked.then((ask) => confirmWithBank(ask, link)).catch(explain));
   confirm.disabled = false;
 };
 
 // Only a press spends the link, so neither a chat program's preview nor a browser that can't finish does.
-const delivered = await uploadUnsent();
 const visit = JSON.parse(element("whose").dataset.visit!) as Visit;
-if (delivered) showCard(delivered);
-else if (visit.step !== "link") await follow(visit);
+if (visit.step !== "link") void follow(visit);
 else if (extensionStatus() === "ready") start.hidden = false;
 else showCard(extensionStatus());
+
+const unsent = await uploadUnsent(link, () => showCard("sending"));
+if (unsent && !confirm.disabled) await conclude(unsent);

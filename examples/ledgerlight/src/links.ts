@@ -10,8 +10,14 @@ import { customerOf, fieldsOf, openApplication, small } from "./requests.js";
 import type { Site } from "./settings.js";
 import { type Application, type Decision, isDeclinedByOfficer, type Store } from "./store.js";
 
-export function told(decision: Decision | undefined): Told | undefined {
+function told(decision: Decision | undefined): Told | undefined {
   return isDeclinedByOfficer(decision) ? "declined_by_officer" : decision?.outcome;
+}
+
+/** What has become of one application. */
+export function outcomeOf(store: Store, application: Application): Told | undefined {
+  if (application.isWithdrawn) return "withdrawn";
+  return store.awaitsAmendment(application) ? "changed" : told(store.endOf(application));
 }
 
 function beingHandedOver(store: Store, customer: string): Application | undefined {
@@ -37,13 +43,8 @@ export function linkRoutes(site: Site, store: Store): Hono {
   const app = new Hono();
   app.on("POST", ["/handover/*", "/continue/*"], csrf({ origin: site.settings.origin }), small);
 
-  function endLinks(customer: string): void {
-    for (const application of store.of(customer)) store.setHandover(application, undefined);
-  }
-
   app.post("/handover", async (c) => {
     const { customer, reference } = await openApplication(c, site, store);
-    endLinks(customer);
     store.setHandover(store.find(reference)!, begin(store.now()));
     return c.json(progressOf(site, store, customer));
   });
@@ -59,7 +60,7 @@ export function linkRoutes(site: Site, store: Store): Hono {
 
   app.post("/handover/cancel", (c) => {
     const customer = customerOf(c, site);
-    endLinks(customer);
+    for (const application of store.undecidedOf(customer)) store.withdraw(application);
     return c.json(progressOf(site, store, customer));
   });
 
@@ -73,11 +74,11 @@ export function linkRoutes(site: Site, store: Store): Hono {
     if (!application?.handover) return { step: "expired", ...nothing };
     const { applicant, handover } = application;
     const step = stepOf(handover, store.now());
-    const end = store.endOf(application);
-    if (handover.computer !== browser || (end && !handover.isConfirmed)) {
-      return { step: step === "link" && !end ? "link" : "expired", ...nothing };
+    const outcome = outcomeOf(store, application);
+    if (handover.computer !== browser || (outcome && !handover.isConfirmed)) {
+      return { step: step === "link" && !outcome ? "link" : "expired", ...nothing };
     }
-    return { step, applicant, code: handover.code, outcome: told(end) };
+    return { step, applicant, code: handover.code, outcome };
   }
 
   app.get("/continue/:token", (c) => c.html(continuePage(visitOf(linkedBy(c), customerOf(c, site)))));

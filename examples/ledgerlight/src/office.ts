@@ -14,6 +14,7 @@ const OUTCOMES = {
   open: { tone: "", title: "Waiting for the bank's details" },
   changed: { tone: "", title: "Its proof waits for an amendment" },
   closed: { tone: "", title: "Closed: the applicant finished another application" },
+  withdrawn: { tone: "", title: "Withdrawn by the applicant" },
 };
 
 const FAILURES: Record<FailureReport["failure"], string> = {
@@ -42,8 +43,7 @@ function healthCard({ title, file, state, outcomes, failures, mismatches, newNam
     ${[...newNames].map(([name, count]) => html`<p>Waiting for <bdi>${name}</bdi>: ${count}</p>`)}
     ${
       newNames.size > 0 &&
-      html`<p>Borrowers supply these names, so look at a real page before you sign an amendment.</p>
-        <form method="post" action="/officer/amended"><button>Check the waiting proofs again</button></form>`
+      html`<p>Borrowers supply these names, so look at a real page before you sign an amendment.</p>`
     }
     <small>${file}</small>
   </article>`;
@@ -57,7 +57,8 @@ function applicationCard(application: Application, store: Store): Html {
     !decision.reason.includes(OTHER_LOAN) &&
     store.hasOtherLoan(reference, decision.holder);
   const waiting = store.awaitsAmendment(application) ? "changed" : "open";
-  const { tone, title } = OUTCOMES[decision?.outcome ?? (store.endOf(application) ? "closed" : waiting)];
+  const undecided = application.isWithdrawn ? "withdrawn" : store.endOf(application) ? "closed" : waiting;
+  const { tone, title } = OUTCOMES[decision?.outcome ?? undecided];
   return html`<article class="card ${tone}">
     <b>${title}</b>
     <p>Applicant: <bdi>${applicant}</bdi></p>
@@ -87,6 +88,10 @@ export function officerPage(store: Store, health: Health[], notice?: string): Ht
     html`${notice && html`<p class="card" role="alert"><b>${notice}</b></p>`}
       <h1>Banks, in the last day</h1>
       ${health.map(healthCard)}
+      ${
+        store.all().some((application) => store.awaitsAmendment(application)) &&
+        html`<form method="post" action="/officer/amended"><button>Check the waiting proofs again</button></form>`
+      }
       <h1>Applications</h1>
       ${cards.length > 0 ? cards : html`<p>There are none yet.</p>`}`,
   );

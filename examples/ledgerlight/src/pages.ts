@@ -1,9 +1,12 @@
 // The borrower's pages. `html` escapes every value.
 
+import { createHash } from "node:crypto";
+
 import { html } from "hono/html";
 
 import type { Progress, Visit } from "./replies.js";
-import type { Installer, Site } from "./settings.js";
+import type { Bank, Installer, Site } from "./settings.js";
+import type { Application } from "./store.js";
 
 export type Html = ReturnType<typeof html>;
 
@@ -20,42 +23,51 @@ export function page(title: string, content: Html): Html {
     </html>`;
 }
 
+const RESTART = html`<button type="button" class="restart">Start again</button>`;
+
 /** The cards of both pages. A script shows one at a time. */
-const CARDS = html`<p class="card" id="waiting" hidden>Carry on in the tab that has just opened.</p>
-  <p class="card" id="sending" hidden>Sending your details. Please keep this page open.</p>
-  <p class="card good" id="approved" hidden><b>Your loan is approved.</b> Your bank confirmed your details.</p>
-  <p class="card bad" id="declined" hidden>
-    <b>We can't offer you this loan.</b> We couldn't match the account's holder with your name.
-  </p>
-  <p class="card bad" id="declined_by_officer" hidden>
-    <b>We can't offer you this loan.</b> A loan officer has looked at your application.
-  </p>
-  <p class="card" id="referred" hidden>
-    <b>A loan officer will look at your application.</b> The decision will show on this page.
-  </p>
-  <p class="card" id="changed" hidden>
-    <b>We have your details.</b> Your bank has changed its site, so we need to look at that first. The decision will
-    show on this page.
-  </p>
-  <p class="card" id="reported" hidden>
-    <b>Thank you for telling us.</b> We'll look into it. No details from your bank were shared.
-  </p>
-  <p class="card" id="not_shared" hidden><b>Nothing was shared.</b> You can try again whenever you like.</p>
-  <p class="card" id="not_installed" hidden>
-    <b>This needs our browser extension.</b> <a href="/install">Add it</a>, then <a href="">reload this page</a>.
-  </p>
-  <p class="card" id="outdated" hidden>
-    <b>Our extension needs an update.</b> <a href="/install">Update it</a>, then <a href="">reload this page</a>.
-  </p>
-  <p class="card" id="unsent" hidden>
-    <b>We couldn't receive your details just now.</b> They will be sent when you <a href="">open this page again</a>.
-  </p>
-  <p class="card bad" id="expired" hidden>
-    <b>The link no longer works.</b> A link works once, for 15 minutes. Get a new one on your phone.
-  </p>
-  <p class="card bad" id="locked" hidden><b>The code was wrong too often.</b> Get a new link on your phone.</p>
-  <p class="card bad" id="refused" hidden><b id="cause"></b></p>
-  <p class="card bad" id="failed" hidden><b>Something went wrong on our side.</b> Please try again.</p>`;
+const cards = (device: "phone" | "computer"): Html =>
+  html`<p class="card" id="waiting" hidden>Carry on in the tab that has just opened.</p>
+    <p class="card" id="sending" hidden>Sending your details. Please keep this page open.</p>
+    <p class="card good" id="approved" hidden><b>Your loan is approved.</b> Your bank confirmed your details.</p>
+    <p class="card bad" id="declined" hidden>
+      <b>We can't offer you this loan.</b> We couldn't match the account's holder with your name.
+    </p>
+    <p class="card bad" id="declined_by_officer" hidden>
+      <b>We can't offer you this loan.</b> A loan officer has looked at your application.
+    </p>
+    <p class="card" id="referred" hidden>
+      <b>A loan officer will look at your application.</b> The decision will show on this page.
+    </p>
+    <div class="card" id="changed" hidden>
+      <b>We have your details.</b>
+      <p>Your bank has changed its site, so we need to look at that first. The decision will show on this page.</p>
+      ${device === "phone" && RESTART}
+    </div>
+    <p class="card" id="again" hidden><b>We couldn't use the details that you shared.</b> Please confirm them again.</p>
+    <p class="card" id="withdrawn" hidden><b>This application was withdrawn.</b> We won't use your details for it.</p>
+    <p class="card" id="reported" hidden>
+      <b>Thank you for telling us.</b> We'll look into it. No details from your bank were shared.
+    </p>
+    <p class="card" id="not_shared" hidden><b>Nothing was shared.</b> You can try again whenever you like.</p>
+    <p class="card" id="not_installed" hidden>
+      <b>This needs our browser extension.</b> <a href="/install">Add it</a>, then <a href="">reload this page</a>.
+    </p>
+    <p class="card" id="outdated" hidden>
+      <b>Our extension needs an update.</b> <a href="/install">Update it</a>, then <a href="">reload this page</a>.
+    </p>
+    <p class="card" id="unsent" hidden>
+      <b>We couldn't receive your details just now.</b> They will be sent when you <a href="">open this page again</a>.
+    </p>
+    <p class="card bad" id="expired" hidden>
+      <b>The link no longer works.</b> A link works once, for 15 minutes. Get a new
+      one${device === "computer" && " on your phone"}.
+    </p>
+    <p class="card bad" id="locked" hidden>
+      <b>The code was wrong too often.</b> Get a new link${device === "computer" && " on your phone"}.
+    </p>
+    <p class="card bad" id="refused" hidden><b id="cause"></b></p>
+    <p class="card bad" id="failed" hidden><b>Something went wrong on our side.</b> Please try again.</p>`;
 
 function script(name: string): Html {
   return html`<script type="importmap">
@@ -64,9 +76,11 @@ function script(name: string): Html {
     <script type="module" src="/${name}.js"></script>`;
 }
 
-export function applyPage({ banks, installers }: Site, progress: Progress): Html {
+/** The form holds what this customer `last` applied with. */
+export function applyPage({ banks, installers }: Site, customer: string, progress: Progress, last?: Application): Html {
   const isInStore = installers.some(({ browser, store }) => browser === "firefox" && store);
-  const restart = html`<button type="button" class="restart">Start again</button>`;
+  const option = ({ title, template }: Bank, index: number): Html =>
+    html`<option value="${index}" ${template === last?.template && "selected"}>${title}</option>`;
   return page(
     "Apply",
     html`<h1>Borrow up to $15,000</h1>
@@ -76,26 +90,30 @@ export function applyPage({ banks, installers }: Site, progress: Progress): Html
         class="card"
         autocomplete="off"
         data-progress="${JSON.stringify(progress)}"
+        data-owner="${createHash("sha256").update(customer).digest("hex")}"
         data-in-store="${String(isInStore)}"
       >
-        <label>Your name <input id="applicant" name="applicant" value="Ann Archer" maxlength="100" required /></label>
+        <label
+          >Your name
+          <input id="applicant" name="applicant" value="${last?.applicant ?? "Ann Archer"}" maxlength="100" required
+        /></label>
         <label>
           Your bank
           <select id="bank" name="bank">
-            ${banks.map(({ title }, index) => html`<option value="${index}">${title}</option>`)}
+            ${banks.map(option)}
           </select>
         </label>
         <button disabled>Confirm with my bank</button>
       </form>
       <div id="outcomes" aria-live="polite">
-        ${CARDS}
+        ${cards("phone")}
         <p class="card" id="unsupported" hidden>Apply here, then log in at your bank on a computer.</p>
         <div class="card" id="link" hidden>
           <b>Your application is saved.</b>
           <p>Open this link on your computer, in Chrome, Edge or Firefox. It works once, for 15 minutes.</p>
           <input id="address" aria-label="The link" readonly />
           <button id="send"></button>
-          ${restart}
+          ${RESTART}
         </div>
         <form class="card" id="code" autocomplete="off" hidden>
           <label
@@ -103,12 +121,12 @@ export function applyPage({ banks, installers }: Site, progress: Progress): Html
           /></label>
           <p id="wrong" role="alert"></p>
           <button>Check the code</button>
-          ${restart}
+          ${RESTART}
         </form>
         <div class="card" id="login" hidden>
           <b>Carry on at your computer.</b>
           <p>The decision will show here too.</p>
-          ${restart}
+          ${RESTART}
         </div>
       </div>
       ${script("apply")}`,
@@ -128,7 +146,7 @@ export function continuePage(visit: Visit): Html {
         </p>
       </div>
       <div id="outcomes" aria-live="polite">
-        ${CARDS}
+        ${cards("computer")}
         <p class="card" id="unsupported" hidden>
           <b>This browser can't confirm with your bank.</b> Open this link on a computer, in Chrome, Edge or Firefox.
         </p>

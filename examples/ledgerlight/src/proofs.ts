@@ -25,6 +25,7 @@ export async function takeProof(site: Site, store: Store, asked: Application, pr
   const application = store.find(asked.reference)!;
   const sessions = verified.sessions.map(({ session }) => session);
   if (store.hasSeen(sessions)) return { refusal: "This proof has been used before.", status: 409 };
+  if (application.isWithdrawn) return { refusal: "This application has been withdrawn.", status: 409 };
   if (store.endOf(application)) return { refusal: "This application has been decided.", status: 409 };
   const { holder } = verified.fields;
   if (typeof holder !== "string") return { refusal: "The proof names no holder.", status: 422 };
@@ -55,13 +56,13 @@ export async function retakeProofs(site: Site, store: Store): Promise<string> {
 }
 
 /** Resolves with a report that isn't valid only if an amendment would make it so. */
-async function check({ settings, banks, read }: Site, { template, reference }: Application, proof: Uint8Array) {
+async function check({ settings, amendmentsOf, read }: Site, { template, reference }: Application, proof: Uint8Array) {
   // The template and the reference are our own record's. trust.json is read anew, for its revocations.
   const options = {
     trust: read(settings.trust),
     template,
     bind: reference,
-    amendments: banks.find((bank) => bank.template === template)?.amendments() ?? [],
+    amendments: await amendmentsOf(template),
     ...(settings.testAuthority && { cacert: read(settings.testAuthority) }),
   };
   return verify(proof, options).catch((error: unknown) => {

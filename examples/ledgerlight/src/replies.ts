@@ -3,8 +3,8 @@
 import type { Step } from "./handover.js";
 import type { Outcome } from "./store.js";
 
-/** A decision, or that one waits because the bank has changed its page, as the id of its card. */
-export type Told = Outcome | "declined_by_officer" | "changed";
+/** How an application has ended, or that it waits because the bank has changed its page, as the id of its card. */
+export type Told = Outcome | "declined_by_officer" | "withdrawn" | "changed";
 
 /** For the applicant. */
 export interface Progress {

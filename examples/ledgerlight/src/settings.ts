@@ -38,8 +38,6 @@ export interface Bank {
   /** The template's text. */
   template: string;
   hash: string;
-  /** The texts of its amendments as they are now. */
-  amendments: () => string[];
 }
 
 /** Where a browser gets the extension: the store's address, or the zip file's bytes. */
@@ -59,10 +57,22 @@ export interface Site {
   /** Its text as it is now. */
   read: (...names: string[]) => string;
   askFor: (template: string, bind: string) => Promise<SignedAsk>;
+  /** The texts of a template's amendments as they are now, even if another template has replaced it. */
+  amendmentsOf: (template: string) => Promise<string[]>;
 }
 
 function refuse(problem: string): never {
   throw new Error(problem);
+}
+
+/** Whether this is an amendment of another template. A file that is no amendment is left for `verify` to complain of. */
+function amendsAnother(text: string, hash: string): boolean {
+  try {
+    const { amends } = JSON.parse(text) as { amends?: unknown };
+    return typeof amends === "string" && amends !== hash;
+  } catch {
+    return false;
+  }
 }
 
 /** As many as fit in an ask. Each ask has others, so that all get borrowers. */
@@ -103,18 +113,21 @@ export async function loadSite(file: string): Promise<Site> {
     await readAsk(signed, { trust: [read(settings.trust)], templateKeys: [signature.key], origin });
   }
 
-  function amendmentsOf(file: string): string[] {
+  function amendmentsBeside(file: string): string[] {
     const folder = path(dirname(file), basename(file, ".json"));
     const names = folder !== path(file) && existsSync(folder) ? readdirSync(folder) : [];
     return names.filter((name) => /^[^.].*\.json$/.test(name)).map((name) => read(folder, name));
   }
 
+  async function amendmentsOf(template: string): Promise<string[]> {
+    const own = banks.find((bank) => bank.template === template);
+    const { hash } = own ?? (await readTemplate(template));
+    const texts = (own ? [own] : banks).flatMap(({ file }) => amendmentsBeside(file));
+    return texts.filter((text) => !amendsAnother(text, hash));
+  }
+
   const banks = await Promise.all(
-    settings.templates.map(async (file) => ({
-      ...(await readBank(file, read(file), tryAsk)),
-      file,
-      amendments: () => amendmentsOf(file),
-    })),
+    settings.templates.map(async (file) => ({ ...(await readBank(file, read(file), tryAsk)), file })),
   );
   const installers = Object.entries(BROWSERS).map(([browser, label]): Installer => {
     const place = settings.install?.[browser as keyof typeof BROWSERS];
@@ -122,7 +135,7 @@ export async function loadSite(file: string): Promise<Site> {
     if (place.startsWith("https://")) return { browser, label, store: place };
     return { browser, label, zip: new Uint8Array(readFileSync(path(place))) };
   });
-  return { settings, banks, installers, path, read, askFor };
+  return { settings, banks, installers, path, read, askFor, amendmentsOf };
 }
 
 async function readBank(name: string, template: string, tryAsk: (template: string) => Promise<void>) {

@@ -51,10 +51,12 @@ export interface Application {
   report?: Omit<FailureReport, "template"> & { at: string };
   /** The names that its kept proof has and the template lacks. The borrower supplied them. */
   change?: { names: IgnoredName[] };
-  /** The link for finishing on a computer. A customer has one at most. */
+  /** The link for finishing on a computer. A customer has one at most that is undecided. */
   handover?: Handover;
   /** Whether any link has let another browser log in for it. */
   wasHandedOver?: boolean;
+  /** Whether its applicant has given it up. No proof decides it then. */
+  isWithdrawn?: boolean;
   decision?: Decision & { at: string };
 }
 
@@ -75,9 +77,9 @@ export class Store {
     }
   }
 
-  /** Asking twice for the same gives the same application, until it is decided. */
+  /** Asking twice for the same gives the same application, until it is decided or withdrawn. */
   open(customer: string, applicant: string, template: string): Application {
-    const same = this.of(customer).find((it) => !it.decision && it.applicant === applicant && it.template === template);
+    const same = this.undecidedOf(customer).find((it) => it.applicant === applicant && it.template === template);
     const reference = `LL-${randomBytes(10).toString("hex")}`;
     return same ?? this.#save({ reference, customer, applicant, template, opened: this.#date() });
   }
@@ -95,10 +97,21 @@ export class Store {
     return this.all().filter((application) => application.customer === customer);
   }
 
-  /** The decision that counts for a customer: the one that wasn't declined, or else the latest. */
+  undecidedOf(customer: string): Application[] {
+    return this.of(customer).filter(({ decision, isWithdrawn }) => !decision && !isWithdrawn);
+  }
+
+  /** The application that this customer opened, or that was decided, last. */
+  latestOf(customer: string): Application | undefined {
+    const changed = ({ decision, opened }: Application): string => decision?.at ?? opened;
+    const rank = ({ decision }: Application): number => (decision ? 0 : 1);
+    return this.of(customer).sort((a, b) => changed(b).localeCompare(changed(a)) || rank(a) - rank(b))[0];
+  }
+
+  /** The decision that counts for a customer: the one that wasn't declined, or else their latest application's. */
   decisionOf(customer: string): Decision | undefined {
     const decisions = this.of(customer).flatMap(({ decision }) => decision ?? []);
-    return decisions.find(isStanding) ?? decisions.sort((a, b) => b.at.localeCompare(a.at))[0];
+    return decisions.find(isStanding) ?? this.latestOf(customer)?.decision;
   }
 
   /** Whether someone who may be this holder has a loan, or is waiting for one, under another reference. */
@@ -147,7 +160,7 @@ export class Store {
   }
 
   awaitsAmendment(application: Application): boolean {
-    return application.change !== undefined && !this.endOf(application);
+    return application.change !== undefined && !application.isWithdrawn && !this.endOf(application);
   }
 
   decide(application: Application, decision: Decision): void {
@@ -158,10 +171,14 @@ export class Store {
     this.#save({ ...application, report: { ...report, at: this.#date() } });
   }
 
-  /** Replaces the application's link, or ends it. */
-  setHandover(application: Application, handover: Handover | undefined): void {
+  /** Ends the application, and its link. */
+  withdraw(application: Application): void {
+    this.#save({ ...application, handover: undefined, isWithdrawn: true });
+  }
+
+  setHandover(application: Application, handover: Handover): void {
     if (handover === application.handover) return;
-    this.#save({ ...application, handover, wasHandedOver: application.wasHandedOver || handover?.isConfirmed });
+    this.#save({ ...application, handover, wasHandedOver: application.wasHandedOver || handover.isConfirmed });
   }
 
   /** The decision that has ended an application: its own, or its customer's loan under another reference. */

@@ -46,8 +46,13 @@ export type Answer =
 export interface RequestOptions {
   /** The oldest build of the marketplace's extension that will do, such as "1.2". */
   minVersion?: string;
-  /** Withdraws the ask. The answer is then `not_shared`. */
+  /** Withdraws an ask that has no answer yet. The answer is then `not_shared`. */
   signal?: AbortSignal;
+  /**
+   * Uploads a shared proof, and resolves once your back end has stored or refused it. An app keeps its copy until then.
+   * If this rejects, so does `requestProof`, and an app answers the application's next ask with its copy.
+   */
+  deliver?: (proof: Uint8Array<ArrayBuffer>) => Promise<unknown>;
 }
 
 /** The events on `document` that page and extension exchange. Each one's detail is JSON text. */
@@ -57,6 +62,7 @@ export const EVENTS = {
   ask: "blindnotary:ask",
   answer: "blindnotary:answer",
   cancel: "blindnotary:cancel",
+  delivered: "blindnotary:delivered",
 } as const;
 
 /** The version of those events. */
@@ -74,30 +80,51 @@ export function extensionStatus({ minVersion = "0" }: RequestOptions = {}): Exte
 }
 
 /** Asks the borrower for a proof, and resolves when they share it or leave. A later call ends an earlier one. */
-export function requestProof(signed: SignedAsk, options: RequestOptions = {}): Promise<Answer> {
+export async function requestProof(signed: SignedAsk, options: RequestOptions = {}): Promise<Answer> {
   if (typeof signed?.ask !== "string" || typeof signed.ticket !== "string") {
-    return Promise.reject(new TypeError("requestProof takes the { ask, ticket } that signAsk returns"));
+    throw new TypeError("requestProof takes the { ask, ticket } that signAsk returns");
   }
   const status = extensionStatus(options);
-  if (status !== "ready") return Promise.resolve({ status });
-  if (options.signal?.aborted) return Promise.resolve({ status: "not_shared" });
+  if (status !== "ready") return { status };
+  if (options.signal?.aborted) return { status: "not_shared" };
   const id = crypto.randomUUID();
+  const answer = await ask(id, signed, options);
+  if (answer.status !== "shared" || !options.deliver) return answer;
+  try {
+    await options.deliver(answer.proof);
+  } catch (error) {
+    tell(EVENTS.cancel, { id });
+    throw error;
+  }
+  tell(EVENTS.delivered, { id });
+  return answer;
+}
+
+function ask(
+  id: string,
+  { ask, ticket, otherTickets }: SignedAsk,
+  { signal, deliver }: RequestOptions,
+): Promise<Answer> {
   return new Promise((resolve) => {
+    function finish(answer: Answer): void {
+      stop();
+      signal?.removeEventListener("abort", withdraw);
+      resolve(answer);
+    }
+    function withdraw(): void {
+      finish({ status: "not_shared" });
+      tell(EVENTS.cancel, { id });
+    }
     const stop = listen<{ id: string; proof?: string; report?: FailureReport }>(
       EVENTS.answer,
       ({ proof, report, ...to }) => {
         if (to.id !== id) return;
-        stop();
-        if (proof === undefined) resolve({ status: "not_shared", ...(report && { report }) });
-        else resolve({ status: "shared", proof: Uint8Array.from(atob(proof), (byte) => byte.charCodeAt(0)) });
+        if (proof === undefined) finish({ status: "not_shared", ...(report && { report }) });
+        else finish({ status: "shared", proof: Uint8Array.from(atob(proof), (byte) => byte.charCodeAt(0)) });
       },
     );
-    options.signal?.addEventListener("abort", () => {
-      stop();
-      tell(EVENTS.cancel, { id });
-      resolve({ status: "not_shared" });
-    });
-    tell(EVENTS.ask, { id, signed: { ask: signed.ask, ticket: signed.ticket, otherTickets: signed.otherTickets } });
+    signal?.addEventListener("abort", withdraw);
+    tell(EVENTS.ask, { id, signed: { ask, ticket, otherTickets }, confirms: deliver !== undefined });
   });
 }
 

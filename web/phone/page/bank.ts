@@ -95,11 +95,28 @@ function watchForms(): void {
   });
 }
 
+/** A frame may store the login under its own origin, and Android doesn't tell an app of frames. */
+function watchFrames(): void {
+  const known = new Set([location.origin]);
+  function note(url: string): void {
+    if (!known.has(url)) report({ type: "framed", url });
+    known.add(url);
+  }
+  // A message also gives away a frame that was redirected, or that lies within another.
+  addEventListener("message", ({ origin }) => note(origin), true);
+  new PerformanceObserver((loads) => {
+    for (const { initiatorType, name } of loads.getEntries() as PerformanceResourceTiming[]) {
+      if (initiatorType.endsWith("frame")) note(new URL(name).origin);
+    }
+  }).observe({ type: "resource", buffered: true });
+}
+
 if (siteAmong(given.sites, location.href) && !(INSTALLED in window)) {
   Object.defineProperty(window, INSTALLED, {});
   watchFetch();
   watchXhr();
   watchForms();
+  watchFrames();
   const [load] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
   // WebKit doesn't tell a page its status. The flow takes no link's 200 for a login.
   const status = load?.responseStatus || 200;

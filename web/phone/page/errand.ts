@@ -12,6 +12,10 @@ async function wipe(): Promise<boolean> {
   for (const { name } of await indexedDB.databases()) {
     await new Promise((onsuccess, onerror) => Object.assign(indexedDB.deleteDatabase(name!), { onsuccess, onerror }));
   }
+  const files = await navigator.storage?.getDirectory?.().catch(() => undefined);
+  const names: string[] = [];
+  for await (const name of files?.keys() ?? []) names.push(name);
+  for (const name of names) await files!.removeEntry(name, { recursive: true });
   return true;
 }
 

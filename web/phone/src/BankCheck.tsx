@@ -1,19 +1,15 @@
 // One ask, from the consent to the shared proof: the flow's screens, the bank's page and the unseen WebViews.
 
 import NetInfo from "@react-native-community/netinfo";
-import { type ReactElement, type Ref, useEffect, useImperativeHandle, useMemo, useState } from "react";
+import { type ReactElement, type Ref, useEffect, useImperativeHandle, useState } from "react";
 import { AppState, View } from "react-native";
-import { WebView } from "react-native-webview";
 
 import { BankPage } from "./BankPage";
-import type { Handle } from "./errands";
 import { ERRAND_PAGE, PROVER_PAGE } from "./generated";
 import { type Check, Host, type State } from "./host";
+import { OWN_ORIGIN, Unseen } from "./Page";
 import { breakdown, Busy, Screen } from "./Screen";
 import { Layer, styles } from "./styles";
-
-/** A secure context whose cookies are no bank's. Nothing is loaded from it. */
-const PROVER_ORIGIN = "http://localhost";
 
 /** What a `BankCheck`'s `ref` gives. */
 export interface BankCheckHandle {
@@ -38,7 +34,7 @@ export function BankCheck({ ref, ...check }: Check & { ref?: Ref<BankCheckHandle
       {broken === undefined && (
         <Unseen
           html={PROVER_PAGE}
-          origin={PROVER_ORIGIN}
+          origin={OWN_ORIGIN}
           attach={(view) => void (host.prover = view)}
           hear={(text) => host.hearProver(text)}
           onGone={() => host.breakDown("The phone stopped the check, perhaps for lack of memory.")}
@@ -79,31 +75,6 @@ export function BankCheck({ ref, ...check }: Check & { ref?: Ref<BankCheckHandle
         </Layer>
       )}
     </View>
-  );
-}
-
-interface UnseenProps {
-  html: string;
-  origin: string;
-  attach: (view: Handle | null) => void;
-  hear: (text: string) => void;
-  onGone: () => void;
-}
-
-/** One of this package's own pages. Its policy allows no frame and no other script, so only it can post. */
-function Unseen({ html, origin, attach, hear, onGone }: UnseenProps): ReactElement {
-  const source = useMemo(() => ({ html, baseUrl: `${origin}/` }), [html, origin]);
-  return (
-    <Layer isInFront={false}>
-      <WebView
-        ref={attach}
-        source={source}
-        originWhitelist={["*"]}
-        onMessage={({ nativeEvent }) => hear(nativeEvent.data)}
-        onContentProcessDidTerminate={onGone}
-        onRenderProcessGone={onGone}
-      />
-    </Layer>
   );
 }
 

@@ -2,11 +2,11 @@
 
 import { type ReactElement, useMemo, useState } from "react";
 import { Platform, Pressable, Text, View } from "react-native";
-import { WebView } from "react-native-webview";
 
 import { BANK_SCRIPT } from "./generated";
 import type { Host } from "./host";
 import { originOf, siteAmong, withGiven } from "./messages";
+import { Page } from "./Page";
 import type { Reports } from "./reports";
 import { styles } from "./styles";
 
@@ -27,10 +27,12 @@ export function BankPage({ host, url, reports }: { host: Host; url: string; repo
           {isStranger && "\nThis isn't your bank's own site."}
         </Text>
       </View>
-      <WebView
+      <Page
         source={source}
         // An address outside this list would be handed to another app.
         originWhitelist={["*"]}
+        // Android would open a new window unseen, where this filter doesn't apply.
+        setSupportMultipleWindows={false}
         onShouldStartLoadWithRequest={({ url: next, isTopFrame }) => {
           if (isTopFrame === false) return /^(https|about|blob|data):/.test(next);
           const isAllowed = next.startsWith("https://") && originOf(next) !== undefined;
@@ -50,8 +52,7 @@ export function BankPage({ host, url, reports }: { host: Host; url: string; repo
         injectedJavaScriptBeforeContentLoaded={script}
         injectedJavaScript={script}
         onMessage={({ nativeEvent }) => reports.hear(nativeEvent.data, nativeEvent.url)}
-        onContentProcessDidTerminate={() => host.bankIsGone()}
-        onRenderProcessGone={() => host.bankIsGone()}
+        onGone={() => host.bankIsGone()}
         saveFormDataDisabled
       />
     </View>

@@ -1,14 +1,15 @@
 // A marketplace's own site in an app, where its `requestProof` works as it does with the extension.
 
 import type { Delivery, HostSettings } from "blindnotary/host";
-import { type ReactElement, useEffect, useMemo, useRef, useState } from "react";
-import { View } from "react-native";
-import { WebView } from "react-native-webview";
+import { type ReactElement, useMemo, useRef, useState } from "react";
+import { Text, View } from "react-native";
+import type { WebView } from "react-native-webview";
 
 import { BankCheck, type BankCheckHandle } from "./BankCheck";
 import { wipeLeftovers } from "./device";
-import { MARKETPLACE_SCRIPT } from "./generated";
+import { ERRAND_PAGE, MARKETPLACE_SCRIPT } from "./generated";
 import { type FromMarketplace, originOf, telling, withGiven } from "./messages";
+import { OWN_ORIGIN, Page, Unseen } from "./Page";
 import { Layer, styles } from "./styles";
 
 /** How long the page has to say that it got an answer. */
@@ -35,14 +36,15 @@ export function Marketplace({ url, settings, version }: MarketplaceProps): React
   const source = useMemo(() => ({ uri: url }), [url]);
   const script = withGiven(MARKETPLACE_SCRIPT, { origin, version });
   const [isClean, setClean] = useState(false);
+  /** Whether the last check's proof is still on this device. */
+  const [isUnsent, setUnsent] = useState(false);
+  const [deaths, setDeaths] = useState(0);
+  const replaceView = (): void => setDeaths(deaths + 1);
   // If this fails, so will the next flow's wipe, which tells the borrower.
-  useEffect(
-    () =>
-      void wipeLeftovers(origin)
-        .catch(() => {})
-        .then(() => setClean(true)),
-    [origin],
-  );
+  const clean = (): void =>
+    void wipeLeftovers(origin)
+      .catch(() => {})
+      .then(() => setClean(true));
 
   function hear(text: string, sender: string): void {
     const message = originOf(sender) === origin ? parse(text) : undefined;
@@ -59,17 +61,35 @@ export function Marketplace({ url, settings, version }: MarketplaceProps): React
 
   function deliver(id: string, delivery: Delivery): Promise<void> {
     return new Promise((resolve, reject) => {
-      onReceipt.current = resolve;
+      setUnsent("proof" in delivery);
+      onReceipt.current = () => {
+        setUnsent(false);
+        resolve();
+      };
       setTimeout(() => reject(new Error("the page didn't answer")), RECEIPT_MS);
       answer(id, delivery);
     });
   }
 
-  if (!isClean) return <View style={styles.fill} />;
+  // iOS can't read the marketplace's cookies, which the wipe must keep, until some WebView has been mounted.
+  if (!isClean) {
+    return (
+      <View style={styles.fill}>
+        <Unseen key={deaths} html={ERRAND_PAGE} origin={OWN_ORIGIN} hear={clean} onGone={replaceView} />
+      </View>
+    );
+  }
   return (
     <View style={styles.fill}>
       <Layer isInFront={!ask}>
-        <WebView
+        {isUnsent && !ask && (
+          <Text role="alert" style={[styles.bar, styles.warn, styles.text]}>
+            {settings.name} hasn't got your details yet. Press its button again to send them, with no new login.
+          </Text>
+        )}
+        <Page
+          key={deaths}
+          onGone={replaceView}
           ref={view}
           source={source}
           injectedJavaScriptBeforeContentLoaded={script}

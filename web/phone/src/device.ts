@@ -1,8 +1,9 @@
 // What outlasts a flow on the device: the WebViews' cookies, and the package's own records.
 
-import CookieManager from "@preeternal/react-native-cookie-manager";
-import AsyncStorage from "@react-native-async-storage/async-storage";
+import CookieManager, { type Cookie } from "@preeternal/react-native-cookie-manager";
 import type { Counts, Parcel } from "blindnotary/host";
+
+import { readText, writeText } from "./texts";
 
 /** iOS has a second store, for the app's own requests. */
 const WEB_VIEWS = { iosCookieStore: "webKit" } as const;
@@ -12,6 +13,8 @@ interface Records {
   parcels: Parcel[];
   /** The origins whose storage has yet to be wiped. */
   visited: string[];
+  /** The marketplace's cookies, while a wipe has taken them out of the WebViews. */
+  spared: readonly Cookie[];
 }
 
 /** Each would confirm a guess at a password, so they never reach the disk. */
@@ -25,13 +28,30 @@ function inTurn<T>(step: () => Promise<T>): Promise<T> {
   return done;
 }
 
-export async function load<Name extends keyof Records>(name: Name): Promise<Records[Name] | undefined> {
-  const text = await inTurn(() => AsyncStorage.getItem(`blindnotary.${name}`));
+async function read<Name extends keyof Records>(name: Name): Promise<Records[Name] | undefined> {
+  const text = await readText(`blindnotary.${name}`);
   return text === null ? undefined : (JSON.parse(text) as Records[Name]);
 }
 
+function write<Name extends keyof Records>(name: Name, value: Records[Name]): Promise<void> {
+  return writeText(`blindnotary.${name}`, JSON.stringify(value));
+}
+
+export function load<Name extends keyof Records>(name: Name): Promise<Records[Name] | undefined> {
+  return inTurn(() => read(name));
+}
+
 export function store<Name extends keyof Records>(name: Name, value: Records[Name]): Promise<void> {
-  return inTurn(() => AsyncStorage.setItem(`blindnotary.${name}`, JSON.stringify(value)));
+  return inTurn(() => write(name, value));
+}
+
+/** Proofs that can't be read mustn't stop every later check. */
+async function readParcels(): Promise<Parcel[]> {
+  return (await read("parcels").catch(() => undefined)) ?? [];
+}
+
+export function loadParcels(): Promise<Parcel[]> {
+  return inTurn(readParcels);
 }
 
 export async function loadCounts(): Promise<Counts> {
@@ -47,22 +67,29 @@ export function cookieHeader(url: string): Promise<string> {
   return CookieManager.getCookieHeader(url, WEB_VIEWS);
 }
 
-/** Android can't list cookies, so all go, and those of `origin` are put back. A crash in between logs that one out. */
+/** Android can't list cookies, so all go, and those of `origin` are put back, after a crash by the next wipe. */
 export function wipeCookiesExcept(origin: string): Promise<void> {
   return inTurn(async () => {
-    const kept = await CookieManager.getAsArray(origin, WEB_VIEWS);
+    const unfinished = await read("spared");
+    const kept = unfinished?.length ? unfinished : await CookieManager.getAsArray(origin, WEB_VIEWS);
+    // A full disk mustn't leave the login in place.
+    await write("spared", kept).catch(() => {});
     await CookieManager.clearAll(WEB_VIEWS);
-    for (const cookie of kept) await CookieManager.set(origin, cookie, WEB_VIEWS);
-    await CookieManager.flush();
+    try {
+      for (const cookie of kept) await CookieManager.set(origin, cookie, WEB_VIEWS);
+      await CookieManager.flush();
+    } finally {
+      await write("spared", []);
+    }
   });
 }
 
-/** Deletes expired proofs, and the cookies of a login that a killed app left behind. Call it when the app starts. */
+/** Deletes the cookies of a login that a killed app left behind, and expired proofs. Call it once a WebView is mounted. */
 export async function wipeLeftovers(origin: string): Promise<void> {
+  if ((await load("visited"))?.length || (await load("spared"))?.length) await wipeCookiesExcept(origin);
   await inTurn(async () => {
-    const parcels = JSON.parse((await AsyncStorage.getItem("blindnotary.parcels")) ?? "[]") as Parcel[];
+    const parcels = await readParcels();
     const kept = parcels.filter((parcel) => parcel.expiresMs > Date.now());
-    if (kept.length < parcels.length) await AsyncStorage.setItem("blindnotary.parcels", JSON.stringify(kept));
+    if (kept.length < parcels.length) await write("parcels", kept);
   });
-  if ((await load("visited"))?.length) await wipeCookiesExcept(origin);
 }

@@ -11,7 +11,7 @@ import type {
 } from "blindnotary/host";
 import type { SignedAsk } from "blindnotary/page";
 
-import { cookieHeader, load, loadCounts, store, storeCounts, wipeCookiesExcept } from "./device";
+import { cookieHeader, load, loadCounts, loadParcels, store, storeCounts, wipeCookiesExcept } from "./device";
 import { ErrandPage, type Handle } from "./errands";
 import { type FromProver, originOf, telling } from "./messages";
 import { Reports } from "./reports";
@@ -71,9 +71,14 @@ export class Host {
     this.#wipe().catch(this.#fail);
   }
 
-  /** The bank's top frame is going to `url`. Its origin is recorded, so that a later flow wipes it if the app is killed. */
+  /** The bank's top frame is going to `url`. */
   visiting(url: string): void {
     this.state.bank?.reports.navigating(url);
+    this.#wipeLater(url);
+  }
+
+  /** The origin is stored, so that a later flow wipes it if the app is killed. */
+  #wipeLater(url: string): void {
     const origin = originOf(url);
     if (!origin || this.#visited.has(origin)) return;
     store("visited", [...this.#visited.add(origin)]).catch(this.#fail);
@@ -107,7 +112,7 @@ export class Host {
   async #start(): Promise<void> {
     const { settings, signed, origin } = this.check;
     this.#visited = new Set(await load("visited"));
-    const stored = { counts: await loadCounts(), parcels: (await load("parcels")) ?? [] };
+    const stored = { counts: await loadCounts(), parcels: await loadParcels() };
     const start: FlowStart = { host: "app", settings, asked: { signed, origin }, ...stored };
     for (const message of [start, ...this.#early!]) this.prover?.injectJavaScript(telling(message));
     this.#early = undefined;
@@ -156,9 +161,10 @@ export class Host {
   }
 
   #openBank({ url, sites, bodies }: FlowAction & { type: "open_bank" }, secret: string): void {
-    const reports: Reports = new Reports({ secret, sites, bodies }, cookieHeader, (event) => {
+    const tell = (event: FlowEvent): void => {
       if (this.state.bank?.reports === reports) this.tell(event);
-    });
+    };
+    const reports: Reports = new Reports({ secret, sites, bodies }, cookieHeader, tell, (url) => this.#wipeLater(url));
     this.#change({ bank: { url, reports }, isBankInFront: true });
     this.visiting(url);
     this.tell({ type: "bank_opened" });

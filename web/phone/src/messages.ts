@@ -17,6 +17,7 @@ export interface Watching {
 export type Report =
   | { type: "arrived"; url: string; referrer: string; status: number; headers: [string, string][] }
   | ({ type: "sent"; id: string; isForm: boolean; hasCookies: boolean } & SeenRequest)
+  | { type: "framed"; url: string }
   | { type: "answered"; id: string; status: number };
 
 /** A job for an empty page at one of the bank's origins. */

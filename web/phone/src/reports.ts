@@ -20,6 +20,7 @@ export class Reports {
     readonly watching: Watching,
     private readonly cookieHeader: (url: string) => Promise<string>,
     private readonly tell: (event: FlowEvent) => void,
+    private readonly onFrame: (url: string) => void,
   ) {}
 
   /** The WebView itself says that its top frame is going to `url`. */
@@ -38,6 +39,7 @@ export class Reports {
   }
 
   async #take(report: Report, origin: string): Promise<void> {
+    if (report.type === "framed") return this.onFrame(report.url);
     if (report.type === "answered") return this.#answer(report.id, report.status);
     if (report.type === "sent") {
       const { id, isForm, method, url, headers, body } = report;
@@ -49,6 +51,8 @@ export class Reports {
       return this.#send({ ...made, window: 1, method, url, initiator: origin }, headers, hasCookies, body);
     }
     if (originOf(report.url) !== origin) return;
+    // A frame may have sent the window here.
+    this.onFrame(report.referrer);
     // Another site's link or redirect mustn't choose a value. Without an initiator, only the login page counts.
     const initiator = !this.#hasStrayed && this.#siteOf(report.referrer) ? origin : undefined;
     this.#hasStrayed = false;
@@ -98,6 +102,7 @@ function read(text: string, secret: string): Report | undefined {
   const isWhole =
     (it.type === "arrived" && hasHeaders && hasStatus && areTexts([it.url, it.referrer])) ||
     (it.type === "sent" && hasHeaders && areTexts([it.id, it.method, it.url, it.body ?? ""])) ||
+    (it.type === "framed" && areTexts([it.url])) ||
     (it.type === "answered" && hasStatus && areTexts([it.id]));
   return isWhole && it.secret === secret ? (it as unknown as Report) : undefined;
 }

@@ -50,6 +50,8 @@ export class Phone {
   readonly views = new Map<string, { source: Source; opened: Promise<View> }>();
   readonly disk = new Map<string, string>();
   #launched: Promise<View> | undefined;
+  /** iOS has no stored cookie to give until the app has mounted a WebView. */
+  #hasMounted = false;
 
   constructor(
     readonly engine: Engine,
@@ -82,6 +84,7 @@ export class Phone {
   /** Ends the app with no warning. Its disk and the engine's storage stay. */
   async kill(): Promise<void> {
     this.#launched = undefined;
+    this.#hasMounted = false;
     await this.app.remove();
     for (const id of [...this.views.keys()]) await this.#remove(id);
   }
@@ -121,6 +124,7 @@ export class Phone {
 
   readonly #native: Record<string, (...args: never[]) => unknown> = {
     open: (id: string, source: Source) => {
+      this.#hasMounted = true;
       const hear = (event: object) => void (this.views.get(id)?.source === source && this.tell(id, event));
       this.views.set(id, { source, opened: this.engine.open(source, hear) });
     },
@@ -128,9 +132,10 @@ export class Phone {
     remove: (id: string) => this.#remove(id),
     getCookieHeader: async (url: string) =>
       (await this.engine.cookies(url)).map(({ name, value }) => `${name}=${value}`).join("; "),
-    getAsArray: (url: string) => this.engine.cookies(url),
+    getAsArray: (url: string) => (this.#hasMounted ? this.engine.cookies(url) : []),
     set: (_: string, cookie: Cookie) => this.engine.setCookie(cookie),
     clearAll: () => this.engine.clearCookies(),
+    clearCache: () => this.engine.clearCache(),
     getItem: (key: string) => this.disk.get(key) ?? null,
     setItem: (key: string, value: string) => void this.disk.set(key, value),
   };

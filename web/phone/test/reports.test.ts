@@ -20,6 +20,7 @@ async function told(message: unknown, sender = BANK, via = BANK) {
     watching,
     () => Promise.resolve("id=jar"),
     (event) => events.push(event),
+    () => {},
   );
   reports.navigating(via);
   reports.hear(JSON.stringify(message), sender);

@@ -128,4 +128,110 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
     assert.deepEqual((await verify(proof, lender)).fields, { name: "Ann" });
     assert.equal(posts(), before);
   });
+
+  /** Makes two checks at a bank whose page has a frame, and fails if the second finds what the first one stored. */
+  async function checkTwice(framed: "frame" | "outer"): Promise<void> {
+    const origin = `https://${market.site}`;
+    const pages: Record<string, string> = {
+      // No element of the bank's page names the origin at which its frame ends up.
+      "/": `<script>onmessage = ({ data }) => document.body.append("found " + data + " items.")</script>
+        <iframe src="/sign-in"></iframe>`,
+      "/outer": `<script>onmessage = ({ data }) => parent.postMessage(data, "*")</script>
+        <iframe src="https://api.${market.site}/frame"></iframe>`,
+      "/frame": `<script>const { length } = localStorage; localStorage.token = "secret"; parent.postMessage(length, "*")</script>`,
+    };
+    market.answer = ({ url = "" }, response) => {
+      if (url === "/sign-in") response.writeHead(302, { Location: `https://www.${market.site}/${framed}` }).end();
+      else response.setHeader("Content-Type", "text/html").end(pages[url]);
+    };
+    const request = { url: `${origin}/me`, headers: { Authorization: "Bearer {{token}}" }, ...NAME_PAGE };
+    const template = market.sign({ login: `${origin}/`, requests: [request] });
+    const page = await phone.launch(market.origin);
+    for (let check = 0; check < 2; check++) {
+      await ask(page, template);
+      await phone.choose("Agree and log in");
+      assert.match(await see(await phone.view(origin), "items."), /found 0 items/);
+      await page.evaluate("dispatchEvent(new Event('pagehide'))");
+      await until("the check to end", () => phone.views.size === 1);
+    }
+  }
+
+  test(`${brand}: a login that the bank's frame has stored is wiped too`, () => checkTwice("frame"));
+
+  if (brand === "chromium") {
+    test("known_issue_android_keeps_what_a_frame_within_a_frame_has_stored", () =>
+      assert.rejects(checkTwice("outer"), /found 1 items/));
+  } else {
+    test(`${brand}: so is one of a frame within a frame`, () => checkTwice("outer"));
+  }
+
+  test(`${brand}: the marketplace's cookie outlasts an app that is killed in the midst of a wipe`, async (t) => {
+    const cookies = async () => (await phone.engine.cookies(market.origin)).map(({ value }) => value);
+    const page = await phone.launch(market.origin);
+    await ask(page, demo.read("harbor-app.json"));
+    await page.evaluate("document.cookie = 'customer=ann'");
+    await until("the cookie", async () => (await cookies()).length > 0);
+    const puttingBack = t.mock.method(phone.engine, "setCookie", () => new Promise(() => {}));
+    await phone.choose("Agree and log in");
+    await until("the wipe", () => puttingBack.mock.callCount() > 0);
+    await phone.kill();
+    puttingBack.mock.restore();
+    assert.deepEqual(await cookies(), []);
+    await phone.launch(market.origin);
+    assert.deepEqual(await cookies(), ["ann"]);
+
+    await phone.kill();
+    phone.disk.set("blindnotary.visited", JSON.stringify([`https://${market.site}`]));
+    await phone.launch(market.origin);
+    assert.deepEqual(await cookies(), ["ann"]);
+  });
+
+  /** Applies at the example under a name that it will decline, and goes as far as the bank's login. */
+  async function applyAsBob(): Promise<[View, View]> {
+    const ledgerlight = await phone.launch(demo.marketplace);
+    await fill(ledgerlight, "#applicant", "Bob Barnes");
+    await press(ledgerlight, "Confirm with my bank");
+    await phone.choose("Agree and log in");
+    const bank = await phone.view(`https://www.harbor.test:${demo.port}`);
+    await fill(bank, "[name=user]", "ann");
+    return [ledgerlight, bank];
+  }
+
+  const isProofOnDisk = () => (phone.disk.get("blindnotary.parcels") ?? "[]") !== "[]";
+
+  for (const moment of ["during the login", "while it uploads"]) {
+    test(`${brand}: a shared proof is decided though the phone ends the marketplace's page ${moment}`, async () => {
+      const [ledgerlight, bank] = await applyAsBob();
+      const [id] = [...phone.views].find(([, { source }]) => source.uri === demo.marketplace)!;
+      const end = () => phone.tell(id, { name: "onRenderProcessGone" });
+      // This page can neither store a proof nor get it through.
+      await ledgerlight.evaluate(`Object.defineProperty(window, "caches", {value: undefined});
+        void (window.fetch = () => new Promise(() => {}))`);
+      if (moment === "during the login") await end();
+      await press(bank, "Log in");
+      await share(isProofOnDisk);
+      if (moment === "while it uploads") await see(ledgerlight, "Sending your details.").then(end);
+
+      await see(phone.app, "Press its button again to send them");
+      const again = await phone.view(demo.marketplace);
+      await press(again, "Confirm with my bank");
+      await see(again, "We couldn't match the account's holder with your name.");
+      await until("the proof to be deleted", () => [...phone.disk.values()].join("").length < 1000);
+      await until("the check to end", () => phone.views.size === 1);
+      assert.doesNotMatch(await see(phone.app, ""), /hasn't got your details/);
+    });
+  }
+
+  test(`${brand}: more proofs than Android can read as one value wait, and still arrive`, async () => {
+    const others = [{ ask: "another", proof: "A".repeat(2_000_000), expiresMs: Date.now() + 3600_000 }];
+    phone.disk.set("blindnotary.parcels", JSON.stringify(others));
+    const [ledgerlight, bank] = await applyAsBob();
+    await ledgerlight.evaluate("void (window.blindnotaryHear = () => {})");
+    await press(bank, "Log in");
+    await share(() => phone.disk.get("blindnotary.parcels") !== JSON.stringify(others));
+    await phone.kill();
+    const again = await phone.launch(demo.marketplace);
+    await press(again, "Confirm with my bank");
+    await see(again, "We couldn't match the account's holder with your name.");
+  });
 }

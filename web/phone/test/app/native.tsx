@@ -26,7 +26,12 @@ export const cookies: Partial<typeof Cookies> = {
 };
 
 export const storage = {
-  getItem: (key: string) => call("getItem", key),
+  async getItem(key: string): Promise<string | null> {
+    const value = await call<string | null>("getItem", key);
+    // Android's limit.
+    if (value !== null && value.length > 2 << 20) throw new Error("Row too big to fit into CursorWindow");
+    return value;
+  },
   setItem: (key: string, value: string) => call("setItem", key, value),
 };
 
@@ -44,7 +49,7 @@ export function WebView(props: WebViewProps & { ref?: Ref<Handle> }): ReactEleme
   latest.current = props;
   useImperativeHandle(props.ref, () => ({
     injectJavaScript: (script) => void call("inject", id, script),
-    clearCache() {},
+    clearCache: () => void call("clearCache"),
   }));
   useEffect(() => {
     listeners.set(id, ({ name, ...nativeEvent }: { name: "onMessage" }) =>

@@ -1,0 +1,17 @@
+# The phone package left a login that a frame had stored
+
+**Found by** a model that tested the phone package.
+
+**How it showed.** The bank's sign-in page lay in a frame from another host, and kept its token in `localStorage`. The next check went straight to the review of the last user's account.
+
+**Cause.** Only the top frame's origins were wiped.
+
+**What we wanted** was a throwaway store, or to clear the whole one. On iOS, the `clearCache(true)` that we call already does the latter, by react-native-webview's source. Our stand-in did nothing there, which is why WebKit showed the bug too. It now clears what that source does. On Android, neither library can clear web storage. A profile for each check would be a throwaway store, but the cookie manager can't read its cookies, and nothing deletes it.
+
+**Fix, for Android.** The script in the bank's page reports the origin of each frame that it loads, that sends it a message, or that sent the window to it. Those are wiped too, and so are each origin's private files. A new window now opens in the same WebView, where the filter on navigations applies; no test can show that here.
+
+**Still open.** A frame within another origin's frame, or within a page that isn't the bank's, is unseen. That needs native code of our own that clears Android's whole store, and we can't compile any here.
+
+**Tests.** `web/phone/test/story.ts`: "a login that the bank's frame has stored is wiped too", and `known_issue_android_keeps_what_a_frame_within_a_frame_has_stored`.
+
+**Cost.** One more empty page to load for each such origin, before the proof is delivered.

@@ -1,0 +1,202 @@
+// The example's pages show only their own application, lose no shared proof, and leave nobody waiting without end.
+
+import assert from "node:assert/strict";
+import { mkdirSync, writeFileSync } from "node:fs";
+import { after, before, test, type TestContext } from "node:test";
+
+import type { Page } from "puppeteer-core";
+
+import { Browser, close, logIn, press, see, textOf, type } from "./browser.js";
+import { Customer, Ledgerlight } from "./customer.js";
+import { BANK, decide, FLOW, Market } from "./market.js";
+import { type Demo, startDemo, stopAll, until } from "./stage.js";
+
+let demo: Demo;
+let market: Market;
+
+before(async () => {
+  demo = await startDemo();
+  market = await Market.start(demo);
+  // A template from before the bank added the key `visit`.
+  writeFileSync(demo.file("old.json"), demo.read("harbor-app.json").replace('"visit":', '"phone":'));
+  demo.run("template", "sign", "old.json", "--key", "template.key");
+});
+after(stopAll);
+
+async function scene(t: TestContext, settings = {}) {
+  const site = await Ledgerlight.start(demo, settings);
+  const extension = market.makeExtension(`at-${new URL(site.origin).port}`, { origins: [site.origin] });
+  const browser = await Browser.launch("chromium", demo, `${extension}/chromium`);
+  t.after(() => browser.driver.close());
+
+  async function getLink(applicant: string) {
+    const phone = await browser.openApart("about:blank");
+    await phone.setViewport({ width: 375, height: 553, isMobile: true, hasTouch: true });
+    await phone.goto(site.origin);
+    await type(phone, "#applicant", applicant);
+    await press(phone, "Get a link to finish on a computer");
+    await see(phone, "Your application is saved.");
+    return { phone, link: await phone.$eval("input#address", ({ value }) => value) };
+  }
+
+  async function openLink(applicant: string) {
+    const { phone, link } = await getLink(applicant);
+    const computer = await browser.open(link);
+    await press(computer, "Continue on this computer");
+    await see(computer, "Enter this code");
+    await inFront(phone, "Enter the code");
+    return { phone, computer };
+  }
+
+  async function handOver(applicant: string) {
+    const { phone, computer } = await openLink(applicant);
+    await type(phone, "#typed", await textOf(computer, "#digits"));
+    await press(phone, "Check the code");
+    return { phone, computer };
+  }
+
+  /** Goes as far as the review of Ann's account, and returns what shares it. */
+  async function review(page: Page) {
+    await press(page, "Confirm with my bank");
+    const flow = await browser.tab(FLOW);
+    await press(flow, "Agree and log in");
+    await logIn(await browser.tab(BANK), "ann");
+    return () => decide(flow, "Share");
+  }
+
+  const office = async () => (await site.asOfficer("", "GET")).text();
+  return { site, browser, getLink, openLink, handOver, review, office };
+}
+
+/** A hidden page asks for no news. */
+async function inFront(page: Page, words: string): Promise<string> {
+  await page.bringToFront();
+  return see(page, words);
+}
+
+test("another applicant's unsent proof is delivered, and its decision isn't shown", async (t) => {
+  const { site, browser, getLink, handOver, review, office } = await scene(t);
+  const ann = await handOver("Ann Archer");
+  const share = await review(ann.computer);
+  await ann.computer.evaluate("void (window.fetch = () => Promise.reject(new TypeError('refused')))");
+  await share();
+  await see(ann.computer, "Sending your details.");
+  await close(ann.computer);
+
+  const computer = await browser.open((await getLink("Bob Barnes")).link);
+  await until("Ann's loan", async () => /Approved<\/b>\s*<p>Applicant: <bdi>Ann/.test(await office()));
+  await press(computer, "Continue on this computer");
+  assert.doesNotMatch(await see(computer, "This loan is for Bob Barnes."), /approved/);
+  assert.doesNotMatch(await see(await browser.open(site.origin), "Confirm with my bank"), /approved/);
+  await inFront(ann.phone, "Your loan is approved.");
+});
+
+test("an application that was given up on the phone becomes no loan", async (t) => {
+  const { handOver, review, office } = await scene(t);
+  const { phone, computer } = await handOver("Ann Archer");
+  const share = await review(computer);
+  await inFront(phone, "Carry on at your computer.");
+  await press(phone, "Start again");
+  await see(phone, "Get a link");
+  await share();
+  assert.doesNotMatch(await see(computer, "This application was withdrawn."), /Confirm with my bank/);
+  assert.match(await office(), /Withdrawn by the applicant/);
+});
+
+test("a link under another name withdraws the last application, and one under the same name doesn't", async () => {
+  const site = await Ledgerlight.start(demo);
+  for (const [corrected, outcome] of [
+    ["Anne Archer", "withdrawn"],
+    ["Ann Archer", "approved"],
+  ]) {
+    const phone = new Customer(site);
+    const reference = await phone.open("Ann Archer");
+    for (const applicant of ["Ann Archer", corrected]) await phone.call("/handover", { applicant, bank: 0 });
+    await phone.send(`/applications/${reference}/proof`, await phone.prove(reference, "ann"));
+    assert.deepEqual(await phone.call(`/applications/${reference}/outcome`), { outcome });
+  }
+});
+
+test("both devices show the officer's decision, though the link expired during the login", async (t) => {
+  const { site, handOver, review, office } = await scene(t);
+  const { phone, computer } = await handOver("Ann B. Archer");
+  const share = await review(computer);
+  site.nowMs += 15 * 60_000;
+  assert.doesNotMatch(await inFront(phone, "The link no longer works."), /on your phone/);
+  await share();
+  await see(computer, "A loan officer will look at your application.");
+  await site.asOfficer(`/${/LL-\w+/.exec(await office())![0]}/approved`, "POST");
+  for (const page of [computer, phone]) await inFront(page, "Your loan is approved.");
+});
+
+test("no proxy's answer makes the page drop a proof, and the form works while one waits", async (t) => {
+  const { site, browser, review } = await scene(t);
+  const page = await browser.open(site.origin);
+  const share = await review(page);
+  await page.evaluate(`window.statuses = [404, 408, 413, 429, 200];
+    void (window.fetch = async () => new Response("a proxy", { status: statuses.shift() ?? 403 }))`);
+  await share();
+  await until("each answer", () => page.evaluate("statuses.length === 0"));
+  site.site.settings.trust = "missing.json";
+  t.mock.method(console, "error", () => {});
+  await page.reload();
+  await see(page, "Sending your details.");
+  assert.equal(await page.$eval("#application button", ({ disabled }) => disabled), false);
+  site.site.settings.trust = "trust.json";
+  await see(page, "Your loan is approved.");
+});
+
+test("a double tap spends one guess at the code", async (t) => {
+  const { phone, computer } = await (await scene(t)).openLink("Ann Archer");
+  for (let mistake = 0; mistake < 4; mistake++) {
+    await type(phone, "#typed", String(mistake));
+    await phone.$eval("#code button", (button) => (button.click(), button.click()));
+    await see(phone, "That isn't the code.");
+  }
+  await type(phone, "#typed", await textOf(computer, "#digits"));
+  await press(phone, "Check the code");
+  await see(phone, "Carry on at your computer.");
+});
+
+test("a decline stands under the name that was declined, until a new application", async () => {
+  const site = await Ledgerlight.start(demo);
+  const customer = new Customer(site);
+  const form = async () => [
+    /id="applicant"[^>]*value="(.*?)"/.exec(await (await customer.send("/")).text())![1],
+    await customer.card(),
+  ];
+  await customer.apply("Bob Barnes", "ann");
+  assert.deepEqual(await form(), ["Bob Barnes", "declined"]);
+  site.nowMs++;
+  await customer.open("Ann B. Archer");
+  assert.deepEqual(await form(), ["Ann B. Archer", ""]);
+});
+
+test("a computer without the extension isn't sent to a computer", async (t) => {
+  const { site, browser } = await scene(t);
+  await see(await browser.openApart(site.origin), "Get a link to finish in another browser");
+});
+
+test("an applicant whose proof waits for an amendment can start again", async (t) => {
+  const { site, browser, review } = await scene(t, { templates: ["old.json"] });
+  const page = await browser.open(site.origin);
+  await review(page).then((share) => share());
+  await see(page, "We have your details.");
+  await press(page, "Start again");
+  await see(page, "Confirm with my bank");
+  await page.reload();
+  assert.doesNotMatch(await see(page, "Confirm with my bank"), /We have your details/);
+});
+
+test("an amendment decides a waiting proof after its template has been replaced", async () => {
+  const before = await Ledgerlight.start(demo, { templates: ["old.json"] });
+  assert.equal((await new Customer(before).apply("Ann Archer", "ann")).outcome, "changed");
+  mkdirSync(demo.file("renewed"));
+  const ignore = "--ignore=/requests/0/json=visit";
+  demo.run("template", "amend", "old.json", ignore, "--key=template.key", "-orenewed/visit.json");
+  writeFileSync(demo.file("renewed.json"), demo.read("harbor-app.json"));
+  const site = await Ledgerlight.start(demo, { templates: ["renewed.json"], data: before.site.settings.data });
+  assert.match(await (await site.asOfficer("", "GET")).text(), /Check the waiting proofs again/);
+  assert.match(await (await site.asOfficer("/amended", "POST")).text(), /Decided: 1\. Still waiting: 0/);
+  assert.equal((await new Customer(site).apply("Carla Nunez", "carla")).outcome, "approved");
+});
