@@ -9,8 +9,10 @@ held for one answer from the log, so the farther the log is, the fewer lookups i
 **Cause.** Places went to whoever came first.
 
 **Fix.** The last 16 go only to a borrower, by tenant and address, who holds none. One tenant gets at most 56.
+Two tenants with many addresses could still take them all, so each tenant can now always have four, beyond the 64 if
+need be.
 
-**Cost.** One address has 48 places, where it had 64. Two tenants with many addresses can still take them all.
+**Cost.** One address has 48 places, where it had 64.
 
 **Test.** `one_tenants_lookups_leave_room_for_anothers` in `crates/cli/tests/notary/release.rs` is the case above, and
 `neither_an_address_nor_a_tenant_takes_every_place` in `crates/notary/src/lookups.rs` counts the shares. Both fail

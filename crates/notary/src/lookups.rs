@@ -4,12 +4,14 @@ use parking_lot::Mutex;
 
 use crate::admission::Owner;
 
-/// The most at once.
+/// The most at once, but for those that are [`ASSURED`].
 const PLACES: usize = 64;
 /// The last places, which go only to borrowers who hold none.
 const RESERVE: usize = 16;
 /// The most of one tenant, however many addresses its borrowers have.
 const PER_TENANT: usize = PLACES - RESERVE / 2;
+/// How many a tenant can always have, whatever the others hold. The lobby's size bounds their sum.
+const ASSURED: usize = 4;
 
 /// Who holds each place that is taken.
 #[derive(Default)]
@@ -23,7 +25,7 @@ impl Lookups {
         let mut held = self.0.lock();
         let room = if held.contains(&owner) { PLACES - RESERVE } else { PLACES };
         let of_tenant = held.iter().filter(|other| other.tenant == owner.tenant).count();
-        (held.len() < room && of_tenant < PER_TENANT).then(|| {
+        (of_tenant < ASSURED || (held.len() < room && of_tenant < PER_TENANT)).then(|| {
             held.push(owner.clone());
             Turn(self, owner)
         })
@@ -56,6 +58,8 @@ mod tests {
             let of_its_tenant = Vec::from_iter((1..100).filter_map(|host| take("a", host)));
             let of_another = Vec::from_iter((0..100).filter_map(|host| take("b", host)));
             assert_eq!([of_one_address.len(), of_its_tenant.len(), of_another.len()], [48, 8, 8]);
+            let of_a_third = Vec::from_iter((0..100).filter_map(|host| take("c", host)));
+            assert_eq!(of_a_third.len(), 4);
         }
     }
 }

@@ -167,12 +167,19 @@ struct Node {
     doubted_until: Option<Duration>,
     /// Whether dialling it again can't help.
     is_given_up: bool,
+    /// Until when it is left alone, after a failure or a refusal.
     not_before: Duration,
+    /// The same for lookups, which don't use the sessions' queue.
+    no_lookup_before: Duration,
     /// Its place among equals.
     place: u64,
 }
 
 impl Node {
+    fn is_resting(&self, purpose: Purpose, now: Duration) -> bool {
+        now < if purpose == Purpose::Lookup { self.no_lookup_before } else { self.not_before }
+    }
+
     /// Whether a notary's word is all that shows it to exist.
     fn is_hearsay(&self) -> bool {
         !self.listed && self.name.is_none()
@@ -295,8 +302,14 @@ impl Chooser {
     pub fn failed(&mut self, address: &str, now: Duration) {
         self.update(address, |node| {
             node.not_before = now + FIRST_PAUSE * (1 << node.failures.min(MAX_FAILURES));
+            node.no_lookup_before = node.not_before;
             node.failures += 1;
         });
+    }
+
+    /// The notary refused a lookup. Nothing else that it refuses holds lookups back.
+    pub fn refused_lookup(&mut self, address: &str, refusal: &Refusal, now: Duration) {
+        self.update(address, |node| node.no_lookup_before = now + hint_of(refusal));
     }
 
     /// The notary of this name counts as one that serves another fetch. If a registrar certified it, most of the list may be

@@ -133,7 +133,7 @@ impl Search {
             let is_hearsay = |dial: &&Dial| chooser.node(&dial.address).is_some_and(Node::is_hearsay);
             let trusts_hearsay = self.round.dials.iter().filter(is_hearsay).count() < HEARSAY_IN_A_ROUND;
             let is_open = |it: &&Prospect| {
-                it.node.not_before <= now
+                !it.node.is_resting(self.purpose, now)
                     && (trusts_hearsay || !it.node.is_hearsay())
                     && self.round.dials.iter().all(|dial| dial.address != it.node.address)
             };

@@ -534,3 +534,19 @@ fn greetings_lead_past_a_registrars_many_notaries_to_the_one_other() {
     // A greeting names eight. Without those names it would take half of the list.
     assert!(total / 40 <= 160 / 8, "{total}");
 }
+
+#[test]
+fn only_a_refused_lookup_holds_back_the_next_lookup() {
+    let nodes = fleet(1, &[20]);
+    for reason in [Reason::Busy, Reason::Draining, Reason::LogUnavailable] {
+        let mut borrower = Borrower::cold(&nodes, false, 1);
+        borrower.refuse(&nodes[0], reason, 30_000);
+        assert!(borrower.find(Lookup, &nodes).is_ok(), "{reason:?}");
+        assert!(borrower.find(Session, &nodes).is_err());
+
+        let mut borrower = Borrower::cold(&nodes, false, 1);
+        let refusal = Refusal { reason, retry_after_ms: Some(30_000), others: Vec::new(), place: None };
+        borrower.chooser.refused_lookup(&nodes[0].address, &refusal, borrower.now);
+        assert!(borrower.find(Lookup, &nodes).is_err());
+    }
+}

@@ -90,7 +90,10 @@ fn ask(state: &mut State, asked: Link, event: &Event) -> Poll<()> {
             return Poll::Pending;
         }
         Event::NotLogged(link) if *link == asked => {}
-        Event::Refused(link, refusal) if *link == asked => drop(roster.note_refusal(peer, refusal, now)),
+        Event::Refused(link, refusal) if *link == asked => {
+            roster.note_refusal(peer, refusal, now);
+            roster.chooser.refused_lookup(&peer.address, refusal, now);
+        }
         Event::Failed(link, _) if *link == asked => roster.chooser.failed(&peer.address, now),
         _ => return Poll::Pending,
     }
