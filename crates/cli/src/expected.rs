@@ -7,6 +7,8 @@ use blindnotary_proof::VerifyOptions;
 use crate::{deploy::authority::load_trust, failure::Failure, files};
 
 type File = PathBuf;
+/// A file of revocation lists. Its type is another, since its limit is.
+type ListFile = Box<Path>;
 
 macro_rules! expected {
     ($($(#[doc = $doc:tt])* $name:ident: $type:ty $(as $foreign:ty)? = $default:tt, $flag:tt;)*) => {
@@ -60,6 +62,18 @@ impl Flag for File {
 
     fn load(&self) -> Result<String, Failure> {
         files::read_text(self, files::SMALL)
+    }
+
+    fn paths(&self) -> Vec<&Path> {
+        vec![self]
+    }
+}
+
+impl Flag for ListFile {
+    type Loaded = String;
+
+    fn load(&self) -> Result<String, Failure> {
+        files::read_text(self, files::REVOCATION_LISTS)
     }
 
     fn paths(&self) -> Vec<&Path> {

@@ -19,6 +19,9 @@ use crate::failure::Failure;
 /// The limit for configuration, keys, certificates and other small files.
 pub const SMALL: usize = 4 << 20;
 
+/// The limit for a file of certificate revocation lists. That is about five million certificates.
+pub const REVOCATION_LISTS: usize = 256 << 20;
+
 /// Reads a file of at most `limit` bytes. `-` is standard input.
 pub fn read(path: &Path, limit: usize) -> Result<Vec<u8>, Failure> {
     let mut bytes = Vec::new();
@@ -80,7 +83,24 @@ fn check_writable(path: &Path) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Fails unless each of `outputs` can be written without replacing an input or another output.
+/// Whether `path` is the pipe or file that standard output or standard error goes to.
+#[cfg(unix)]
+fn is_printed_to(path: &Path) -> bool {
+    use std::os::unix::fs::{FileTypeExt, MetadataExt};
+    // Opening a pipe would wait for its other end.
+    let Some(file) = path.metadata().ok().filter(|it| !it.file_type().is_char_device()) else { return false };
+    [Handle::stdout(), Handle::stderr()]
+        .iter()
+        .flatten()
+        .any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+}
+
+#[cfg(not(unix))]
+fn is_printed_to(_: &Path) -> bool {
+    false
+}
+
+/// Fails unless each of `outputs` can be written apart from the inputs, the other outputs and all that is printed.
 pub fn check_outputs(
     inputs: impl IntoIterator<Item: AsRef<Path>>,
     outputs: impl IntoIterator<Item: AsRef<Path>>,
@@ -96,6 +116,13 @@ pub fn check_outputs(
         if taken.contains(&resolved(path)) || (reads_stdin && is_stdin(path)) {
             return Err(Failure::usage(format!(
                 "{} is named twice, and would be overwritten",
+                path.display()
+            )));
+        }
+        if is_printed_to(path) {
+            return Err(Failure::usage(format!(
+                "{} also gets this command's messages, which would damage it. Name a file, or for a pipe, \
+                 /dev/fd/3 with 3>&1 >&2",
                 path.display()
             )));
         }

@@ -170,3 +170,21 @@ fn wrong_usage_is_one_line_of_json() {
     assert_eq!(outcome.json(2), json!({ "error": error }));
     assert_eq!(outcome.stderr, format!("error: {message}\n"));
 }
+
+#[cfg(unix)]
+#[test]
+fn a_proof_is_piped_only_apart_from_the_commands_messages() {
+    let desk = Desk::new("");
+    let pipe = |output: &str| {
+        let line = format!("\"$0\" disclose capture --reveal body -o {output} | cat >proof");
+        let mut shell = std::process::Command::new("bash");
+        shell.args(["-o", "pipefail", "-c", &line, rig::BINARY]).current_dir(desk.dir.path());
+        shell.output().unwrap().status.code()
+    };
+    for output in ["/dev/stdout", "/dev/stderr", "/dev/fd/3 3>&1", "/dev/stdout >other"] {
+        assert_eq!(pipe(output), Some(2), "{output}");
+    }
+    assert_eq!(pipe("/dev/null >/dev/null"), Some(0));
+    assert_eq!(pipe("/dev/fd/3 3>&1 >&2"), Some(0));
+    assert_eq!(desk.verify("").code, 0);
+}

@@ -20,6 +20,7 @@ const UNCHECKED: &str = "<unchecked>";
 
 /// A file's text.
 type File = String;
+type ListFile = String;
 
 /// The first of one or two types.
 macro_rules! first {

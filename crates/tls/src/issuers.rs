@@ -9,6 +9,8 @@ use webpki::{
 
 /// The object identifier 2.5.29.15.
 const KEY_USAGE: &[u8] = &[0x55, 0x1d, 0x0f];
+/// The object identifier 2.5.29.35.
+pub(crate) const AUTHORITY_KEY: &[u8] = &[0x55, 0x1d, 0x23];
 /// The bit `keyCertSign`, in the usage's first byte.
 pub(crate) const SIGNS_CERTIFICATES: u8 = 0x04;
 /// The bit `digitalSignature`, in the usage's first byte.
@@ -16,19 +18,34 @@ pub(crate) const SIGNS_HANDSHAKES: u8 = 0x80;
 
 /// Whether a certificate's key usage has this `bit`. One that lists no key usage allows every use.
 pub(crate) fn allows(certificate: &[u8], bit: u8) -> der::Result<bool> {
+    let Some(usage) = extension(certificate, KEY_USAGE)? else { return Ok(true) };
+    Ok(BitStringRef::from_der(usage)?.raw_bytes().first().is_some_and(|first| first & bit != 0))
+}
+
+/// The identifier of the key that signed a certificate, if it gives one.
+pub(crate) fn signers_key(certificate: &[u8]) -> Option<&[u8]> {
+    key_identifier(extension(certificate, AUTHORITY_KEY).ok()??)
+}
+
+/// The `keyIdentifier` in the content of an [`AUTHORITY_KEY`] extension.
+pub(crate) fn key_identifier(content: &[u8]) -> Option<&[u8]> {
+    let first = *items(AnyRef::from_der(content).ok()?).ok()?.first()?;
+    (first.tag().number().0 == 0).then(|| first.value())
+}
+
+fn extension<'a>(certificate: &'a [u8], wanted: &[u8]) -> der::Result<Option<&'a [u8]>> {
     let parts = items(AnyRef::from_der(certificate)?)?;
     let fields = parts.into_iter().next().map_or(Ok(Vec::new()), items)?;
     let is_extensions = |field: &AnyRef| field.tag().is_context_specific() && field.tag().number().0 == 3;
-    let Some(extensions) = fields.into_iter().find(is_extensions) else { return Ok(true) };
+    let Some(extensions) = fields.into_iter().find(is_extensions) else { return Ok(None) };
     for extension in items(AnyRef::from_der(extensions.value())?)? {
-        if let [id, .., usage] = items(extension)?[..]
-            && id.value() == KEY_USAGE
+        if let [id, .., content] = items(extension)?[..]
+            && id.value() == wanted
         {
-            let bits = BitStringRef::from_der(usage.value())?.raw_bytes();
-            return Ok(bits.first().is_some_and(|first| first & bit != 0));
+            return Ok(Some(content.value()));
         }
     }
-    Ok(true)
+    Ok(None)
 }
 
 pub(crate) fn items(sequence: AnyRef<'_>) -> der::Result<Vec<AnyRef<'_>>> {
@@ -41,17 +58,21 @@ pub(crate) fn items(sequence: AnyRef<'_>) -> der::Result<Vec<AnyRef<'_>>> {
 }
 
 /// Fails if any of `lists` revokes a certificate of the chain, or if none is a current list of the leaf's
-/// issuer. `validate` checks the chain under some of them.
-pub(crate) fn check_revocation(
-    lists: &[&CertRevocationList<'_>],
+/// issuer. `validate` checks the chain under one of them. Each comes with whether it may be passed over if it bears an
+/// issuer's name but not its signature.
+pub(crate) fn check_revocation<'a>(
+    lists: impl Iterator<Item = (&'a CertRevocationList<'a>, bool)>,
     validate: impl Fn(Option<RevocationOptions<'_>>) -> Result<(), webpki::Error>,
 ) -> Result<(), webpki::Error> {
-    let Ok(all) = RevocationOptionsBuilder::new(lists) else { return Ok(()) };
-    validate(Some(all.with_status_policy(UnknownStatusPolicy::Allow).build()))?;
     // A validation reads only an issuer's first list. Each gets a turn, so that an old one hides no newer one.
     let mut covered = Err(webpki::Error::UnknownRevocationStatus);
-    for list in lists.chunks(1).flat_map(RevocationOptionsBuilder::new) {
-        validate(Some(list.with_status_policy(UnknownStatusPolicy::Allow).build()))?;
+    for (list, may_be_anothers) in lists {
+        let alone = [list];
+        let list = RevocationOptionsBuilder::new(&alone).expect("there is a list");
+        match validate(Some(list.with_status_policy(UnknownStatusPolicy::Allow).build())) {
+            Err(error) if may_be_anothers && is_signed_by_another(&error) => continue,
+            outcome => outcome?,
+        }
         let current = list
             .with_depth(RevocationCheckDepth::EndEntity)
             .with_expiration_policy(ExpirationPolicy::Enforce);
@@ -60,6 +81,12 @@ pub(crate) fn check_revocation(
         }
     }
     covered
+}
+
+/// Whether a validation failed because a list doesn't have the signature of the issuer that it names.
+pub(crate) fn is_signed_by_another(error: &webpki::Error) -> bool {
+    use webpki::Error::*;
+    matches!(error, InvalidCrlSignatureForPublicKey | UnsupportedCrlSignatureAlgorithmForPublicKeyContext(_))
 }
 
 #[cfg(test)]

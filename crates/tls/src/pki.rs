@@ -16,7 +16,7 @@ use crate::authorities::{FORMER, Former};
 use crate::error::{CertificateError, Error, Lack};
 use crate::hello::{Caching, Extensions, extension};
 use crate::intermediate::Intermediate;
-use crate::issuers::{SIGNS_CERTIFICATES, SIGNS_HANDSHAKES, allows, check_revocation};
+use crate::issuers::{SIGNS_CERTIFICATES, SIGNS_HANDSHAKES, allows, check_revocation, is_signed_by_another};
 use crate::mode::{Signer, Version};
 use crate::revocation::RevocationList;
 
@@ -68,6 +68,8 @@ pub struct Roots {
     pinned: Vec<CertificateDer<'static>>,
     intermediates: Vec<Intermediate>,
     revocation_lists: Vec<Arc<RevocationList>>,
+    /// Lists that the user's files no longer have. Nobody could mend one, so it counts only if its signature holds.
+    kept_lists: Vec<Arc<RevocationList>>,
     checks_key_usage: bool,
 }
 
@@ -79,6 +81,7 @@ impl Default for Roots {
             pinned: Vec::new(),
             intermediates: Vec::new(),
             revocation_lists: Vec::new(),
+            kept_lists: Vec::new(),
             checks_key_usage: true,
         }
     }
@@ -113,15 +116,12 @@ impl Roots {
     }
 
     /// Adds each revocation list of `earlier` that none of its own replaces, and returns whether there was one. A list
-    /// replaces those of the same issuer and distribution point that are no newer.
+    /// replaces those of the same issuer, key and distribution point that are no newer.
     pub fn keep_revocation_lists(&mut self, earlier: &Self) -> bool {
-        let own = self.revocation_lists.len();
-        for list in &earlier.revocation_lists {
-            if !self.revocation_lists[..own].iter().any(|it| it.replaces(list)) {
-                self.revocation_lists.push(list.clone());
-            }
-        }
-        self.revocation_lists.len() > own
+        let seen = earlier.revocation_lists.iter().chain(&earlier.kept_lists);
+        let is_replaced = |list: &RevocationList| self.revocation_lists.iter().any(|it| it.replaces(list));
+        self.kept_lists = seen.filter(|list| !is_replaced(list)).cloned().collect();
+        !self.kept_lists.is_empty()
     }
 
     /// These roots, reading each chain as if the server had also sent `intermediates`.
@@ -178,7 +178,6 @@ impl Roots {
         };
         // An issuer's key may have several certificates, and the borrower can add one. So every path counts.
         let check_every_path = || {
-            let lists: Vec<_> = self.revocation_lists.iter().map(|list| &list.parsed).collect();
             let paths = RefCell::new(Vec::new());
             let note = |path| {
                 paths.borrow_mut().push(path);
@@ -186,12 +185,23 @@ impl Roots {
             };
             search(others, None, &note).or_else(|error| if gave_up(&error) { Err(error) } else { Ok(()) })?;
             paths.into_inner().iter().try_for_each(|path| {
-                check_revocation(&lists, |revocation| search(path, revocation, &|found| found == *path))
+                let is_foreign =
+                    |list: &RevocationList| path.iter().chain([own]).all(|it| list.is_foreign_to(it));
+                let given = self.revocation_lists.iter().map(|list| (&list.parsed, is_foreign(list)));
+                let kept = self.kept_lists.iter().map(|list| (&list.parsed, true));
+                check_revocation(given.chain(kept), |revocation| {
+                    search(path, revocation, &|found| found == *path)
+                })
             })
         };
         match search(others, None, &|_| true) {
-            Ok(()) if self.revocation_lists.is_empty() => {}
-            Ok(()) => check_every_path().map_err(refused)?,
+            Ok(()) if self.revocation_lists.is_empty() && self.kept_lists.is_empty() => {}
+            Ok(()) => check_every_path().map_err(|error| match is_signed_by_another(&error) {
+                true => Error::BadRevocationList(
+                    "of an issuer of the server's certificate has a wrong signature".into(),
+                ),
+                false => refused(error),
+            })?,
             // `openssl req -x509` marks its self-signed certificates as authorities. curl accepts one that
             // is in the CA file, and so do we. The dates are checked before this error can arise.
             Err(webpki::Error::CaUsedAsEndEntity) if self.pinned.contains(own) => {
@@ -247,10 +257,8 @@ fn describe(error: webpki::Error, name: &ServerName) -> CertificateError {
         PathLenConstraintViolated | MaximumPathDepthExceeded => "its chain is longer than is allowed",
         UnsupportedCriticalExtension => "its chain has a critical extension that is unknown here",
         UnsupportedCertVersion => "its chain has a certificate that is older than version 3",
-        InvalidCrlSignatureForPublicKey => "a revocation list's signature is wrong",
         IssuerNotCrlSigner => "a revocation list was signed with a key that is not for signing them",
-        UnsupportedCrlSignatureAlgorithmContext(_)
-        | UnsupportedCrlSignatureAlgorithmForPublicKeyContext(_) => {
+        UnsupportedCrlSignatureAlgorithmContext(_) => {
             "a revocation list uses an unsupported signature algorithm"
         }
         _ => "a certificate of its chain is malformed",

@@ -2,10 +2,11 @@
 
 use der::asn1::{AnyRef, GeneralizedTime, UintRef, UtcTime};
 use der::{DateTime, Decode, Tag, Tagged};
-use webpki::{CertRevocationList, OwnedCertRevocationList};
+use rustls_pki_types::CertificateDer;
+use webpki::{CertRevocationList, EndEntityCert, OwnedCertRevocationList};
 
 use crate::error::Error;
-use crate::issuers::items;
+use crate::issuers::{AUTHORITY_KEY, items, key_identifier, signers_key};
 
 /// The object identifier 2.5.29.20.
 const NUMBER: &[u8] = &[0x55, 0x1d, 0x14];
@@ -18,6 +19,8 @@ pub(crate) struct RevocationList {
 }
 
 struct Edition {
+    /// The identifier of its issuer's key. An authority can change its key and keep its name.
+    key: Option<Vec<u8>>,
     /// Which part of its issuer's certificates the list covers. Large issuers publish many parts.
     part: Vec<u8>,
     issued: DateTime,
@@ -46,10 +49,17 @@ impl RevocationList {
         })
     }
 
+    /// Whether the list says that it is of another issuer than this certificate's, by name or by key.
+    pub fn is_foreign_to(&self, certificate: &CertificateDer<'_>) -> bool {
+        let keys = self.edition.key.as_deref().zip(signers_key(certificate));
+        keys.is_some_and(|(own, its)| own != its)
+            || EndEntityCert::try_from(certificate).is_ok_and(|it| it.issuer() != self.parsed.issuer())
+    }
+
     /// Whether this list covers the same certificates as `other`, and is no older.
     pub fn replaces(&self, other: &Self) -> bool {
         let (own, others) = (&self.edition, &other.edition);
-        (self.parsed.issuer(), &own.part) == (other.parsed.issuer(), &others.part)
+        (self.parsed.issuer(), &own.key, &own.part) == (other.parsed.issuer(), &others.key, &others.part)
             && (own.issued, &own.number) >= (others.issued, &others.number)
     }
 }
@@ -63,7 +73,7 @@ impl Edition {
             _ => None,
         };
         let issued = fields.iter().find_map(time).ok_or(der::ErrorKind::DateTime)??;
-        let mut edition = Self { part: Vec::new(), issued, number: Default::default() };
+        let mut edition = Self { key: None, part: Vec::new(), issued, number: Default::default() };
         let Some(extensions) = fields.iter().find(|field| field.tag().is_context_specific()) else {
             return Ok(edition);
         };
@@ -71,6 +81,8 @@ impl Edition {
             let [id, .., content] = items(extension)?[..] else { continue };
             if id.value() == DISTRIBUTION_POINT {
                 edition.part = content.value().to_vec();
+            } else if id.value() == AUTHORITY_KEY {
+                edition.key = key_identifier(content.value()).map(Vec::from);
             } else if id.value() == NUMBER {
                 let number = UintRef::from_der(content.value())?.as_bytes();
                 edition.number = (number.len(), number.to_vec());
@@ -91,7 +103,7 @@ mod tests {
 
     fn list((issuer, part, year, number): (&str, &str, i32, u64)) -> RevocationList {
         let mut authority = CertificateParams::default();
-        authority.distinguished_name.push(DnType::CommonName, issuer);
+        authority.distinguished_name.push(DnType::CommonName, &issuer[..2]);
         let distribution_point = CrlDistributionPoint { uris: vec![format!("http://crl.test/{part}")] };
         let params = CertificateRevocationListParams {
             this_update: date_time_ymd(year, 1, 1),
@@ -99,7 +111,7 @@ mod tests {
             crl_number: number.into(),
             issuing_distribution_point: Some(CrlIssuingDistributionPoint { distribution_point, scope: None }),
             revoked_certs: Vec::new(),
-            key_identifier_method: KeyIdMethod::Sha256,
+            key_identifier_method: KeyIdMethod::PreSpecified(issuer.into()),
         };
         let signed = params.signed_by(&Issuer::new(authority, KeyPair::generate().unwrap())).unwrap();
         RevocationList::from_der(signed.der()).unwrap()
@@ -115,6 +127,7 @@ mod tests {
             (("R1", "7", 2026, 127), false),
             (("R1", "7", 2025, 256), false),
             (("R1", "8", 2027, 256), false),
+            (("R1 with a new key", "7", 2027, 256), false),
             (("R2", "7", 2027, 256), false),
         ] {
             assert_eq!(list(edition).replaces(&held), replaces, "{edition:?}");

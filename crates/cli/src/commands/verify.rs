@@ -50,6 +50,9 @@ pub fn judge(proof: &[u8], policy: &Policy) -> Result<Verified, Failure> {
 
 /// The refusal of a proof, as the command and the service report it.
 pub fn refused(error: Error) -> Failure {
+    if error.reason == Some("crl") {
+        return Failure::local("file", error);
+    }
     let failure = Failure::new(error.kind(), Party::Borrower, &error);
     let failure = if error.kind == Kind::Policy { failure.with("genuine", true) } else { failure };
     error.reason.into_iter().fold(failure, |failure, reason| failure.with("reason", reason))

@@ -25,8 +25,8 @@ pub struct Authorities {
 }
 
 impl Authorities {
-    pub fn new(cacert: Option<PathBuf>, crl: Vec<PathBuf>) -> Self {
-        Self { cacert, crl, ..Self::default() }
+    pub fn new(cacert: Option<PathBuf>, crl: Vec<Box<Path>>) -> Self {
+        Self { cacert, crl: crl.into_iter().map(PathBuf::from).collect(), ..Self::default() }
     }
 
     /// The roots, with the newest edition of each revocation list that has been loaded since the service started.
@@ -41,7 +41,7 @@ impl Authorities {
             roots = Roots::from_pem(pem.as_bytes()).map_err(FileError::at(path)).map_err(Failure::usage)?;
         }
         for path in &self.crl {
-            let pem = files::read_text(path, files::SMALL)?;
+            let pem = files::read_text(path, files::REVOCATION_LISTS)?;
             roots
                 .add_revocation_lists(pem.as_bytes())
                 .map_err(FileError::at(path))

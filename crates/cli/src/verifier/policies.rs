@@ -86,6 +86,12 @@ impl Policies {
         Ok(fleet)
     }
 
+    /// Fails while a file that every verdict needs can't be used.
+    pub fn check_shared_files(&self) -> Result<(), Failure> {
+        self.trust()?;
+        self.authorities.roots().map(drop)
+    }
+
     /// The policy for one application. A mistake in the service's own files is of the kind `file`.
     pub fn policy(&self, application: Application) -> Result<Policy, Failure> {
         let own_fault = |failure: Failure| Failure::local("file", failure.message);
@@ -107,6 +113,11 @@ impl Policies {
                 **template = template.with_values(&application.values).map_err(Failure::usage)?;
             }
             _ => return Err(Failure::usage("only a template takes values")),
+        }
+        if let Form::Template(template) = &policy.form
+            && let Some(input) = template.inputs().iter().find(|input| input.value.is_none())
+        {
+            return Err(Failure::usage(format!("give the template's input as value={}=TEXT", input.name)));
         }
         Ok(policy)
     }

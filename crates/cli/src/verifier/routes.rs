@@ -66,7 +66,7 @@ pub fn routes(policies: Policies, limits: Limits) -> Router {
     let free = places.clone();
     let registry = metrics.registry(policies.clone(), move || limits.requests - free.available_permits());
     let service = Service { policies: policies.clone(), metrics, limits, jobs, places, memory };
-    let ready = move || block_in_place(|| policies.trust()).map(drop).map_err(|failure| failure.message);
+    let ready = move || block_in_place(|| policies.check_shared_files()).map_err(|failure| failure.message);
     let description = ([(header::CONTENT_TYPE, "application/yaml")], include_str!("openapi.yaml"));
     Router::new()
         .route("/v1/verify", post(answer))

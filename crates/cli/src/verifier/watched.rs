@@ -69,7 +69,7 @@ impl Stamp {
         }
         let (changed, inode) = identity(&file);
         if changed.elapsed().unwrap_or_else(|ahead| ahead.duration()) < DATE_STEP {
-            return files::read(path, Trust::MAX_LEN).map(Self::Fresh);
+            return files::read(path, Trust::MAX_LEN.max(files::REVOCATION_LISTS)).map(Self::Fresh);
         }
         Ok(Self::Settled { changed, len: file.len(), inode })
     }

@@ -127,6 +127,32 @@ fn a_templates_values_are_the_requests_own() {
     let proof = fs::read(dir.join("page.proof")).unwrap();
     let status = |least| post(&service, &format!("bind=l&value=least%3D{least}"), &proof).0;
     assert_eq!([5000, 6000, 5000].map(status), [200, 422, 200]);
+
+    let unfilled = tempfile::tempdir().unwrap();
+    testbed::copy_folder(&dir, unfilled.path()).unwrap();
+    let template = fs::read_to_string(dir.join("template.json")).unwrap();
+    fs::write(unfilled.path().join("template.json"), template.replace(r#""values": {"least": "5000"},"#, ""))
+        .unwrap();
+    let (status, answer) = post(&serve(&unfilled, &flags), "bind=l", &proof);
+    assert_eq!((status, &answer["error"]["party"]), (400, &json!("local")), "{answer}");
+}
+
+#[test]
+fn a_new_connection_takes_the_place_of_the_longest_idle() {
+    blindnotary_net::raise_open_file_limit();
+    let dir = stored();
+    let service = serve(&dir, &format!("{STORED} --templates templates"));
+    let proof = read(&dir, "list.proof");
+    let under_way = admitted(&service, &format!("Content-Length: {}", proof.len()));
+    let mut pool = Vec::from_iter((1..1024).map(|_| {
+        let mut connection = service.connect().unwrap();
+        assert_eq!(connection.verify("", b"").unwrap().0, 400);
+        connection
+    }));
+    assert_eq!(post(&service, LIST, &proof).0, 200);
+    assert_eq!(finish(under_way, &proof), "200");
+    assert!(pool[0].verify(LIST, &proof).is_err());
+    assert_eq!(pool[1000].verify(LIST, &proof).unwrap().0, 200);
 }
 
 #[test]
@@ -219,6 +245,10 @@ fn a_file_of_revocation_lists_that_is_cut_between_two_gives_no_verdict() {
         write(count);
         assert_eq!(post(&service, LIST, &read(&dir, "list.proof")).1["error"]["kind"], kind);
     }
+    let is_ready = || get(&service, "/readyz").contains(" 200 ");
+    assert!(is_ready());
+    write(1);
+    assert!(!is_ready());
 }
 
 #[test]
@@ -248,6 +278,7 @@ fn a_revoked_certificate_stays_revoked_when_an_older_list_or_another_issuers_is_
         let mut params = CertificateParams::new([name.to_owned()]).unwrap();
         params.distinguished_name.push(DnType::CommonName, name);
         (params.serial_number, params.is_ca) = (Some(serial.into()), is_ca);
+        params.use_authority_key_identifier_extension = true;
         params
     };
     let (key, authority) = (|| KeyPair::generate().unwrap(), || IsCa::Ca(BasicConstraints::Unconstrained));
@@ -262,6 +293,8 @@ fn a_revoked_certificate_stays_revoked_when_an_older_list_or_another_issuers_is_
     }
     let list = |by: &Issuer<'_, KeyPair>, edition: u8, revoked: Option<u64>| {
         let this_update = date_time_ymd(2020, 1, edition);
+        // The last edition follows a mass revocation.
+        let others = 100..if edition == 31 { 150_000 } else { 100 };
         let entry = |serial: u64| RevokedCertParams {
             serial_number: serial.into(),
             revocation_time: this_update,
@@ -273,7 +306,7 @@ fn a_revoked_certificate_stays_revoked_when_an_older_list_or_another_issuers_is_
             next_update: date_time_ymd(2999, 1, 1),
             crl_number: u64::from(edition).into(),
             issuing_distribution_point: None,
-            revoked_certs: Vec::from_iter(revoked.map(entry)),
+            revoked_certs: Vec::from_iter(revoked.into_iter().chain(others).map(entry)),
             key_identifier_method: KeyIdMethod::Sha256,
         };
         params.signed_by(by).unwrap().pem().unwrap()
@@ -305,6 +338,26 @@ fn a_revoked_certificate_stays_revoked_when_an_older_list_or_another_issuers_is_
             "{step}: {answer}"
         );
     }
+
+    let namesake = CertifiedIssuer::signed_by(named("issuer", 4, authority()), key(), &root).unwrap();
+    let mut damaged = list(&issuer, 9, None).into_bytes();
+    let in_signature = (0..damaged.len() - 40).rfind(|&at| damaged[at].is_ascii_alphabetic()).unwrap();
+    damaged[in_signature] ^= 0x20;
+    let steps = [
+        (list(&namesake, 9, Some(3)), 200),
+        (String::from_utf8(damaged).unwrap(), 503),
+        (list(&issuer, 5, None), 200),
+        (list(&issuer, 6, Some(3)), 422),
+        (list(&namesake, 10, None), 422),
+        (list(&issuer, 31, None), 200),
+    ];
+    for (step, (other, expected)) in steps.into_iter().enumerate() {
+        write(&(other + &list(&issuer, 5, None) + &list(&root, 4, None)));
+        let (status, answer) = post(&service, "bind=loan-7", &read(&desk.dir, "proof"));
+        assert_eq!(status, expected, "{step}: {answer}");
+    }
+    assert!(read(&desk.dir, "lists.pem").len() > 4 << 20);
+    assert_eq!(desk.verify("--crl lists.pem").code, 0);
 }
 
 #[test]

@@ -12,8 +12,9 @@ impl Transcript {
         let name: ServerName = server.parse().map_err(|error| Kind::Handshake.error(error))?;
         let handshake =
             verify_transcript(self.version(), &self.handshake, &name, roots, statement.session.time_ms())
-                .map_err(|error| {
-                    Kind::Handshake.error(format!("the handshake with {server} fails: {error}"))
+                .map_err(|error| match error {
+                    blindnotary_tls::Error::BadRevocationList(_) => Kind::Usage.error(error).because("crl"),
+                    _ => Kind::Handshake.error(format!("the handshake with {server} fails: {error}")),
                 })?;
         let problem = "the handshake isn't the one that the notary attested";
         Kind::Statement.unless(handshake.exchange == statement.exchange, problem)?;

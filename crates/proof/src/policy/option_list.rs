@@ -3,7 +3,7 @@
 /// Calls the macro `$then` with each of `verify`'s options but `trust`, which every interface takes in its own way.
 ///
 /// An entry is its help, then `name: Type = default, (flag);`. The default is in UniFFI's syntax, and the flag in
-/// clap's. The caller defines the type `File`: a path for the command, and the file's text everywhere else.
+/// clap's. The caller defines the types `File` and `ListFile`: a path for the command, and the file's text everywhere else.
 ///
 /// Add an option at the end, since Kotlin's callers may give them by position.
 #[doc(hidden)]
@@ -49,7 +49,7 @@ macro_rules! with_verify_options {
             /// Require the server's public key to have this SHA-256, or another given this way.
             certificate_keys: Vec<String> = [], (long = "certificate-key", value_name = "SHA256");
             /// Refuse a certificate on this revocation list, in PEM. One list must be of the server's issuer.
-            crl: Vec<File> = [], (long, value_name = "FILE");
+            crl: Vec<ListFile> = [], (long, value_name = "FILE");
             /// Accept a server that didn't agree to HTTP/1.1 by ALPN. Only for a bank that never does.
             allow_no_alpn: bool = false, (long);
             /// Given a URL, accept a session of release 0.1.0, which isn't tied to the server's signature.

@@ -20,6 +20,7 @@ const FORMS: &str = "say what the proof must be of, in one of three forms: --tem
 
 /// A file's text.
 type File = String;
+type ListFile = String;
 
 macro_rules! options {
     ($($(#[doc = $doc:tt])* $name:ident: $type:ty $(as $foreign:ty)? = $default:tt, $flag:tt;)*) => {
