@@ -44,6 +44,10 @@ break scripts that disclose stored captures.
 
 ## On the borrower's machine
 
+**A POST whose page repeats a sent secret gives no proof without `--keep`.** The page isn't known until the POST has left. The
+command can then write the proof, which may hold the login, or the capture, which does, or nothing. We promise that neither
+reaches a disk unasked. A program gets the capture in the error, and a template that leaves the value free isn't refused.
+
 **A marketplace's own app can read the password and the page.** It owns the process and the WebView, and no library can hide
 from its host. The extension, or an app of another party, keeps them apart.
 

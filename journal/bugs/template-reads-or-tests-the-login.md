@@ -22,7 +22,7 @@ against the rule "nothing that leaves the borrower depends on a page's copy of a
 first character was the last of the element before it, so that where the mark began depended on the secret.
 
 **Test.** `two_logins_of_equal_length_fare_alike_under_generated_templates` in
-`crates/proof/src/tests/shaped/secrecy.rs` writes 600 templates that know one of two logins, of eight forms. It also
+`crates/proof/src/tests/shaped/secrecy.rs` writes 600 templates that know one of two logins, of nine forms. It also
 counts how many tell the two apart once the veil is lifted, so that it can't pass by missing its aim. Six expected
 failures in `guesses.rs` are now plain tests.
 

@@ -61,6 +61,7 @@ pub use request::cookies::CookieJar;
 pub use request::{MAX_REQUEST, Request};
 pub use server::Target;
 pub use template::{
-    ALLOW_BODIES, ALLOW_READS, DraftOptions, Drafted, Login, LoginPart, Needs, Preview, Sampled,
-    TemplateOptions, TriedRequest, check_sending, draft_template, login_parts, try_template, vet_template,
+    ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, DraftOptions, Drafted, Login, LoginPart, Needs, Preview,
+    Sampled, TemplateOptions, TriedRequest, check_sending, draft_template, login_parts, try_template,
+    vet_template,
 };

@@ -1,7 +1,7 @@
 //! Which values a login gives a template, and whether the bank accepts it, without spending a session to find out.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_client::{ALLOW_BODIES, ALLOW_READS, Choices, TemplateOptions, check_sending, login_parts};
+use blindnotary_client::{ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, Choices, check_sending, login_parts};
 use blindnotary_template::{
     Observed, Template, Values,
     shape::{self, Fault, Unmet},
@@ -97,7 +97,7 @@ fn head_of(status: u16, headers: &[(String, String)], length: usize) -> Zeroizin
 /// and nothing is shared until they press Share.
 pub(crate) fn choices() -> Choices {
     Choices {
-        allow: [ALLOW_READS, ALLOW_BODIES, TemplateOptions::ALLOW_REPEATS].map(str::to_owned).into(),
+        allow: [ALLOW_READS, ALLOW_BODIES, ALLOW_REPEATS].map(str::to_owned).into(),
         will_review: true,
         ..Choices::default()
     }

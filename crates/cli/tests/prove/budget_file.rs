@@ -62,6 +62,16 @@ fn a_pin_is_sent_once_and_the_cookie_beside_it_may_go_on() {
 }
 
 #[test]
+#[should_panic(expected = "the next run knows nothing of the loss")]
+fn known_issue_a_caller_who_keeps_no_count_and_ignores_the_advice_lifts_the_bound() {
+    let stage = Stage::simulated(1, &[]);
+    let prove = || stage.prove_url(&stage.bank.url(CUT), &["-b", &stage.login.cookie], "");
+    assert_eq!(prove().failed(1, "server")["advice"], "log_in_again");
+    prove().json(1);
+    assert_eq!(stage.bank.exchanges().len(), 1, "the next run knows nothing of the loss");
+}
+
+#[test]
 fn a_template_counts_in_the_same_file() {
     let stage = Stage::simulated(1, &[]);
     stage.write_template(serde_json::json!({}));

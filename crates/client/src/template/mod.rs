@@ -28,7 +28,7 @@ pub use self::{
     draft::{DraftOptions, Drafted, draft_template},
     options::{Preview, TemplateOptions},
     secrets::{LoginPart, login_parts},
-    sending::{ALLOW_BODIES, ALLOW_READS, check_sending},
+    sending::{ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, check_sending},
     sessions::Share,
     trial::{Needs, Sampled, TriedRequest, try_template},
     vetting::vet_template,

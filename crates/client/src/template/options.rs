@@ -28,9 +28,6 @@ pub struct TemplateOptions {
 pub type Preview = Arc<dyn Fn(&Contents) + Send + Sync>;
 
 impl TemplateOptions {
-    /// In [`Choices::allow`], takes the template's word that a request such as a POST is harmless to send twice.
-    pub const ALLOW_REPEATS: &str = sending::ALLOW_REPEATS;
-
     /// `template` as it is run. A request that may act is sent only once, whatever the template says, unless the
     /// borrower has allowed `repeats`.
     pub fn limit_repeats(&self, template: &Template) -> Template {

@@ -41,7 +41,7 @@ impl Cover {
             Self::All
         } else if !is_secret || text.len() < LEAST_LOGIN || is_name(text) {
             Self::Nothing
-        } else if codes::is_plain(text) || is_structured(text) {
+        } else if is_structured(text) || (codes::is_plain(text) && text.contains(char::is_alphabetic)) {
             Self::Words
         } else {
             Self::All

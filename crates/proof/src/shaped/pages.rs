@@ -231,17 +231,18 @@ impl<'t> Pages<'t> {
         self.pages.range(..=index).map(|(_, it)| it.head.len() + it.body.len() + it.cursor.len()).sum()
     }
 
-    /// Reads the page of request `index` with no test applied, unless only a constant tells which script is meant.
+    /// Reads the page of request `index` with no test applied, unless only a constant or a word tells which script is
+    /// meant. No bound ever does, since the traffic would show its outcome.
     pub(super) fn glance(&self, index: usize) -> std::result::Result<Peek, Unmet> {
         let page = borrowed(self.pages.get(&index).ok_or(Unmet::Pages)?);
         let request = self.template.request(index);
         let peek = |shape: &Shape| shape.peek(request.origin(), &page);
         match peek(&self.shape.without_tests()) {
-            Ok(plain) if request.cursor().is_some() => Ok(match peek(&self.shape) {
+            Ok(plain) if request.cursor().is_some() => Ok(match peek(&self.shape.without_bounds()) {
                 Ok(Peek { cursor, .. }) => Peek { cursor, ..plain },
                 Err(_) => plain,
             }),
-            plain => plain.or_else(|unmet| peek(&self.shape).map_err(|_| unmet)),
+            plain => plain.or_else(|unmet| peek(&self.shape.without_bounds()).map_err(|_| unmet)),
         }
     }
 

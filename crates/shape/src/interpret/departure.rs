@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Matched;
-use crate::language::Take;
+use crate::language::{Kind, Take};
 use crate::{Page, Pages, Shape, Unmet};
 
 impl Shape {
@@ -11,6 +11,15 @@ impl Shape {
     pub fn without_tests(&self) -> Self {
         let mut shape = Self { has_tests: false, ..self.clone() };
         shape.fields.iter_mut().for_each(|field| field.has_tests = false);
+        shape
+    }
+
+    /// The shape that any amount and date passes. It keeps its constants and words.
+    pub fn without_bounds(&self) -> Self {
+        let mut shape = self.clone();
+        for field in &mut shape.fields {
+            field.has_tests &= !matches!(field.kind, Kind::Amount { .. } | Kind::Date { .. });
+        }
         shape
     }
 

@@ -363,6 +363,28 @@ fn a_cursor_comes_from_the_script_that_has_the_constants() {
 }
 
 #[test]
+fn no_bound_decides_whose_cursor_is_followed() {
+    let skeleton = json!({"list": "pay", "of": "{owner}", "funds": "{funds}", "next": "{next}"});
+    let request = json!({"url": "https://harbor.test/", "content_type": "text/html", "no_uploads": true,
+        "pages": {"most": 2, "cursor": "next", "url": "https://harbor.test/?after={{next}}"},
+        "markup": [{"row": "<script>{json}</script>", "json": skeleton}]});
+    let mut loan = Loan::new(&json!({"version": 3, "link": "owner", "requests": [request], "fields": {
+        "owner": {"type": "id", "pattern": "[0-9]+"},
+        "funds": {"type": "amount", "like": "1234", "at_least": "50"}}}));
+    let script = |list: &str, funds: u32, next: &str| {
+        format!("<script>{}</script>", json!({"list": list, "of": 17, "funds": funds, "next": next}))
+    };
+    for (first, followed) in [("news", "b"), ("pay", "a")] {
+        for funds in [70, 30] {
+            loan.only(&html("", &(script(first, 10, "a") + &script("pay", funds, "b"))));
+            let mut values = Values::default();
+            loan.pages().set_cursor(1, &mut values);
+            assert_eq!(values.get("next"), Some(followed), "{funds} after {first}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "the traffic tells the plan")]
 fn known_issue_a_test_that_tells_two_scripts_apart_decides_on_the_next_page() {
     let skeleton = json!({"plan": "gold", "of": "{owner}", "next": "{next}", "rows": [{"id": "{tx}", "amount": "{pay}"}]});

@@ -8,7 +8,7 @@ use crate::Pages;
 /// A cookie that is no login, and more like one than any of [`FORMS`].
 const TRACKER: &str = "Hq7Wd2Ls9Xb4Nc6Vm1Kp8Tz3Yf5Gj0Ru7Ew2Qa9S";
 /// The forms of logins: `#` is a letter or digit, `x` a digit of hex, `n` a digit, `c` a consonant and `v` a vowel.
-const FORMS: [&str; 8] = [
+const FORMS: [&str; 9] = [
     "##################Q7z",
     "xxxxxxxx-xxxxxxxx-xxxxxxxx-xxxxxxa7",
     "7xxxxxxa-xxxx-xxxx-xxxx-xxxxxxxxxxxx",
@@ -17,6 +17,7 @@ const FORMS: [&str; 8] = [
     "cvcvc7-cvcvcv-cvcvcvc",
     "cvcvcvcvc",
     "7nnnnnnnn",
+    "7nnnnn-8nnnnnn",
 ];
 
 fn login(form: &str, random: &mut StdRng) -> String {
@@ -242,6 +243,22 @@ fn two_holes_for_one_login_do_not_make_it_the_pages_own() {
         observed(&template, values, &[], |_, _| page(&json!({"a": token, "of": 17}).to_string()))
     });
     assert_eq!(right, wrong);
+}
+
+#[test]
+#[should_panic(expected = "the proof has the login")]
+fn known_issue_a_login_that_the_bank_encodes_twice_is_shown() {
+    let mut loan = Loan::new(&funds());
+    let mut is_proved = |name: String| loan.only(&page(&FUNDED.replace("Archer", &name))).proof().is_ok();
+    assert!(!is_proved(hex::encode(TOKEN)));
+    assert!(!is_proved(hex::encode(hex::encode(TOKEN))), "the proof has the login");
+}
+
+#[test]
+#[should_panic(expected = "it needs no consent")]
+fn known_issue_a_token_of_fifteen_characters_is_no_code() {
+    assert!(crate::has_code(&TOKEN[..16]));
+    assert!(crate::has_code(&TOKEN[..15]), "it needs no consent");
 }
 
 #[test]
