@@ -5,7 +5,22 @@ use blindnotary_template::Template;
 use blindnotary_trust::canonical;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Kind, Result};
+use crate::{
+    error::{Kind, Result},
+    evidence::Transcript,
+};
+
+/// The most bytes of a bound text that the lender didn't give.
+const MAX_UNEXPECTED: usize = 128 << 10;
+
+/// Refuses a huge bound text before each page's view copies it, unless it is the one that the lender expects.
+pub(crate) fn check_lengths(transcripts: &[&Transcript], expected: Option<&str>) -> Result<()> {
+    let mut texts = transcripts.iter().filter_map(|transcript| transcript.binding.text.as_deref());
+    Kind::TooLarge.unless(
+        texts.all(|text| text.len() <= MAX_UNEXPECTED || Some(text) == expected),
+        format_args!("the proof is bound to a text of over {MAX_UNEXPECTED} bytes, which isn't yours"),
+    )
+}
 
 /// Fails on a reference that is empty, as an unset variable's is, or only white space. Every lender with that
 /// mistake would accept the same proof.

@@ -22,7 +22,11 @@ use zeroize::Zeroizing;
 use crate::{
     Choices, Contents, Disclosure, HeadStart, Recording, Redirected,
     error::{Kind, Result},
-    format::{Format, Versioned, stored_template},
+    format::{
+        Format, Versioned,
+        bounds::{Item, few, few_of_few, several},
+        stored_template,
+    },
     legacy::v1,
 };
 
@@ -61,14 +65,19 @@ pub enum Kept {
 
 /// What a capture's file holds.
 #[derive(Serialize, Deserialize)]
+#[serde(bound(deserialize = "Session: Deserialize<'de> + Item"))]
 enum Stored<Session> {
     Page(Session),
     /// Version 2: the template's JSON, and a session for each fetch of each request.
-    Template(String, Vec<Session>),
+    Template(String, #[serde(deserialize_with = "few")] Vec<Session>),
     /// Since version 3: the template's JSON, its sessions, and their groups.
-    Grouped(String, Vec<Session>, Vec<Vec<usize>>),
+    Grouped(
+        String,
+        #[serde(deserialize_with = "few")] Vec<Session>,
+        #[serde(deserialize_with = "few_of_few")] Vec<Vec<usize>>,
+    ),
     /// Since version 4: a page's session, and the requests that redirected to it.
-    Redirected(Session, Vec<Redirected>),
+    Redirected(Session, #[serde(deserialize_with = "several")] Vec<Redirected>),
 }
 
 impl Capture {

@@ -10,6 +10,7 @@ use crate::error::{Kind, Result};
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Excerpt {
     /// Pairs of lengths: disclosed, then hidden. What follows the last pair is disclosed.
+    #[serde(deserialize_with = "crate::format::bounds::runs")]
     pub runs: Vec<(u32, u32)>,
     /// The disclosed bytes, joined.
     #[serde(with = "serde_bytes")]
@@ -60,6 +61,7 @@ impl Excerpt {
         let mut text = Redacted::default();
         let mut rest = self.bytes.as_slice();
         text.bytes.reserve_exact(len);
+        text.hidden.reserve_exact(self.runs.len());
         for &(shown, hidden) in &self.runs {
             let (bytes, later) = rest.split_at_checked(shown as usize).ok_or_else(malformed)?;
             let end = text.bytes.len() as u64 + u64::from(shown) + u64::from(hidden);

@@ -10,6 +10,7 @@ use zeroize::Zeroize;
 pub struct Redirected {
     pub(crate) request: Vec<u8>,
     /// The value of each Set-Cookie header of the redirect.
+    #[serde(deserialize_with = "crate::format::bounds::several")]
     pub(crate) set_cookies: Vec<Vec<u8>>,
 }
 

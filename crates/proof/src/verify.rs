@@ -6,6 +6,7 @@ use blindnotary_trust::{Attestation, Trust};
 
 use crate::{
     Contents, Form, Policy, Verified, View,
+    binding::check_lengths,
     error::{Kind, Result},
     evidence::Transcript,
     format::{Parsed, edition_of, is_shaped, stored_template},
@@ -57,6 +58,7 @@ fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> 
     let transcripts = claim.transcripts();
     let witnesses = check_attestations(&transcripts, &attestations, &policy.trust)?;
     Kind::Format.unless(!is_altered, ALTERED)?;
+    check_lengths(&transcripts, policy.bind.as_deref())?;
     let template = stored_template(&claim.template)?;
     let another = |problem: &str| Err(Kind::Statement.error(problem).because("template"));
     let template = match &policy.form {

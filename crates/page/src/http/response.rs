@@ -92,8 +92,14 @@ impl Response {
         };
         let mut list = |name| -> Result<Vec<String>> {
             let joined = value(&head.headers, name, reader.tape)?.unwrap_or_default().to_ascii_lowercase();
-            let items = joined.split(',').map(str::trim).filter(|item| !NO_CODING.contains(item));
-            Ok(items.map(str::to_owned).collect())
+            let mut codings: Vec<String> = Vec::new();
+            for item in joined.split(',').map(str::trim).filter(|item| !NO_CODING.contains(item)) {
+                if codings.len() == super::MAX_HEADERS {
+                    return Err(reader.bad("lists too many codings"));
+                }
+                codings.push(item.to_owned());
+            }
+            Ok(codings)
         };
         let mut codings = list("content-encoding")?;
         let mut transfer = list("transfer-encoding")?;

@@ -65,6 +65,7 @@ pub(crate) enum Decryption {
         #[serde(with = "serde_bytes")]
         masks: Vec<u8>,
         /// In TLS 1.3, how each record ends.
+        #[serde(deserialize_with = "crate::format::bounds::endings")]
         endings: Vec<Ending>,
         /// Of the application data, followed by the alert.
         text: Excerpt,

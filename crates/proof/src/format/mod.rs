@@ -1,5 +1,6 @@
 //! The files: proofs and captures. The latest version of each is written, and every version is read.
 
+pub(crate) mod bounds;
 mod parts;
 pub(crate) mod proof;
 
@@ -56,6 +57,8 @@ impl Format {
                 return Err(Kind::Format.error(problem));
             }
         };
-        decoded.map_err(|_| Kind::Format.error(format!("the {name} is damaged or cut short")))
+        decoded.map_err(|_| {
+            Kind::Format.error(format!("the {name} is damaged or cut short, or a part of it is too long"))
+        })
     }
 }

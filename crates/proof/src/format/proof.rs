@@ -9,7 +9,10 @@ use blindnotary_trust::{Attestation, PublicKey, SecretKey, Signature, canonical}
 use serde::Serialize;
 use serde_bytes::{ByteBuf, Bytes};
 
-use super::{Format, MAX_FILE, Versioned};
+use super::{
+    Format, MAX_FILE, Versioned,
+    bounds::{Few, MAX_ATTESTATION},
+};
 use crate::{
     error::{Kind, Result},
     shaped,
@@ -52,8 +55,7 @@ impl Unsigned {
 
     /// Fails if a zero-knowledge part of this length would make the proof too large to verify.
     pub fn check_room(&self, zero_knowledge_len: usize) -> Result<()> {
-        const FOR_ATTESTATION: usize = 64 << 10;
-        let len = self.bytes.len() + zero_knowledge_len + self.sessions * FOR_ATTESTATION;
+        let len = self.bytes.len() + zero_knowledge_len + self.sessions * MAX_ATTESTATION;
         Kind::TooLarge.unless(
             len <= MAX_FILE,
             format_args!(
@@ -86,7 +88,7 @@ pub(crate) struct Parsed<C> {
 }
 
 /// What a proof's file holds before its seal, from version 2 on.
-pub(crate) type Later<C> = (C, ByteBuf, Vec<Attestation>);
+pub(crate) type Later<C> = (C, ByteBuf, Few<Attestation>);
 
 pub(crate) type Seal = Option<(PublicKey, Signature)>;
 
@@ -125,7 +127,7 @@ impl<C> Parsed<C> {
     /// `bytes` are the file's before its seal.
     pub fn of(
         version: u8,
-        (claim, zero_knowledge, attestations): Later<C>,
+        (claim, zero_knowledge, Few(attestations)): Later<C>,
         (bytes, seal): (&[u8], Seal),
     ) -> Self {
         Self {
@@ -149,7 +151,7 @@ pub(crate) fn context(earlier: &[u8], seal: Option<PublicKey>) -> [u8; 32] {
 
 /// The bytes of a `proof` before its `tail`.
 pub(crate) fn before<'p>(proof: &'p [u8], tail: &impl Serialize) -> &'p [u8] {
-    &proof[..proof.len() - canonical::encode(tail).len()]
+    &proof[..proof.len() - canonical::encoded_len(tail)]
 }
 
 /// What a seal signs.

@@ -2,13 +2,13 @@
 
 use blindnotary_page::Edition;
 use blindnotary_template::Template;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Selector, Statement, Threshold,
     error::Result,
     evidence::{Evidence, Transcript},
-    format::{few, stored_template},
+    format::{bounds::few_of_few, few, stored_template},
 };
 
 /// The sessions of a proof, and what it sets out to establish about them.
@@ -78,7 +78,7 @@ pub(crate) struct TemplateClaim {
     pub sessions: Vec<Evidence>,
     /// For each fetch and each of its fields, which match is meant, if the field has `any`. All fetches of the
     /// first request come first, then those of the second, and so on.
-    #[serde(deserialize_with = "few")]
+    #[serde(deserialize_with = "few_of_few")]
     pub picks: Vec<Vec<u32>>,
     /// The version of the proof's format.
     #[serde(skip)]
@@ -103,12 +103,4 @@ pub(crate) struct Fields {
     /// The version of the proof's format.
     #[serde(skip)]
     pub edition: Edition,
-}
-
-/// Reads a list of lists, with the limit of [`few`] on each.
-fn few_of_few<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<Vec<Vec<usize>>, D::Error> {
-    #[derive(Deserialize)]
-    struct Inner(#[serde(deserialize_with = "few")] Vec<usize>);
-
-    Ok(few(input)?.into_iter().map(|Inner(items)| items).collect())
 }

@@ -7,6 +7,7 @@ use blindnotary_tls::Roots;
 
 use crate::{
     Form, Policy,
+    binding::check_lengths,
     error::{Kind, Result},
     format::Parsed,
     legacy::{claim::Claim, reading::Reading},
@@ -21,6 +22,7 @@ pub(crate) fn open_selected(proof: &[u8], policy: &Policy, roots: &Roots) -> Res
     let transcripts = claim.transcripts();
     // The attestations come first, so that no parser of pages sees what no notary saw.
     let witnesses = check_attestations(&transcripts, &attestations, &policy.trust)?;
+    check_lengths(&transcripts, policy.bind.as_deref())?;
     let Reading { relations, mut contents } = read(&claim, &policy.form, roots)?;
     contents.check_handshakes(&transcripts, roots)?;
     relations.verify(&context, &zero_knowledge)?;
