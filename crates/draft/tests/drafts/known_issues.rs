@@ -40,3 +40,19 @@ fn known_issue_samples_with_one_account_each_do_not_tie_two_rows() {
     draft("text/xml", &[&page(account("USD", "$6,000.50")), &page(account("USD", "$1.25"))], &said)
         .judge(&[], &[&page(account("USD", "$1.00") + &account("MXN", "$9,000.00"))]);
 }
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_a_memo_that_no_sample_has_spells_a_label_in_the_names_own_element() {
+    let of = |name: &str, memos: &str| format!("<main><p>Holder: {name}</p><ul>{memos}</ul></main>");
+    draft(HTML, &[&of("Ann", ""), &of("Bob", "")], "name holder=Ann")
+        .judge(&[], &[&of("", "<li><p>Holder: Eve</p></li>")]);
+}
+
+#[test]
+#[should_panic(expected = "NewNames")]
+fn known_issue_a_class_that_no_sample_has_needs_an_amendment() {
+    let of = |class: &str, sum: &str| format!("<table><tr><td class={class}>{sum}</td></tr></table>");
+    draft(HTML, &[&of("float", "$6,000.50"), &of("float", "$1.25")], &format!("{FUNDS}; free rest"))
+        .judge(&[&of("int", "$5,000")], &[]);
+}
