@@ -46,6 +46,9 @@ def check(processes: Processes) -> None:
     # Five replicas and two registrars, and the autoscaler asks for three notaries and two relays.
     pods = start_pods("!job-name", 12)
     processes.until("every pod's probe", lambda: all(map(pods.is_ready, pods.all)))
+    budget = control_plane.objects("poddisruptionbudgets")["acme-replica"]["spec"]
+    if budget.get("minAvailable") != 4:
+        raise SystemExit(f"a second replica of five could be evicted: {budget}")
 
     fleet = work / "fleet/fleet.toml"
     fleet.write_text(pods.resolve(fleet.read_text()))

@@ -63,3 +63,13 @@ tests:
       - expr: count(ALERTS{alertname="ReplicaIsDamaged", alertstate="firing"})
         eval_time: 30m
         exp_samples: [{ labels: "{}", value: 1 }]
+  - name: time left
+    interval: 1m
+    input_series:
+      - { series: blindnotary_log_disk_left_seconds, values: 864000x90 }
+    alert_rule_test:
+      - alertname: LogDiskFillsThisMonth
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: The log fills this disk in 10d 0h 0m 0s. Enlarge it. }

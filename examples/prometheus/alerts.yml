@@ -69,7 +69,7 @@ groups:
         for: 1h
         labels: { severity: ticket }
         annotations:
-          summary: 'The log fills this disk in {{ $value | printf "%.0f" }} days. Enlarge it.'
+          summary: 'The log fills this disk in {{ $value | humanizeDuration }}. Enlarge it.'
       - alert: LogDiskIsNearlyFull
         expr: blindnotary_log_disk_left_seconds < 3 * 86400 or blindnotary_log_disk_free_bytes < 2^30
         for: 5m

@@ -16,7 +16,12 @@ kind: PodDisruptionBudget
 metadata:
   name: {{ $.Release.Name }}-{{ $role }}
 spec:
-  maxUnavailable: {{ has $role (list "replica" "registrar") | ternary 1 "20%" }}
+  {{- if eq $role "replica" }}
+  # maxUnavailable would overlook a seat that has no pod.
+  minAvailable: {{ max 0 (sub (len $.Values.log.replicas) 1) }}
+  {{- else }}
+  maxUnavailable: {{ eq $role "registrar" | ternary 1 "20%" }}
+  {{- end }}
   selector:
     matchLabels: {{- include "labels" (list $ $role) | nindent 6 }}
 ---
