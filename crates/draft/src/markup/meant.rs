@@ -16,6 +16,7 @@ use crate::{
     interview::Interview,
     json::meant::Skeleton,
     spelling::outline_of_amount,
+    wording::likeness,
 };
 
 /// What was decided while a page's units were drafted.
@@ -33,6 +34,8 @@ pub struct Drafted {
     pub fields: Vec<(Pointer, Spot)>,
     /// Its `take`.
     pub take: String,
+    /// Whether the author has left out its table's last row.
+    pub skips_total: bool,
     /// For each customer, the first tokens of the rows with the same tags. The one most like `span` is first.
     pub alike: Vec<Vec<usize>>,
     pub held: Vec<Held>,
@@ -111,6 +114,7 @@ impl Units {
     /// Asks about the rows that could be picked, and that stand elsewhere or name someone else.
     fn review_rivals(&self, interview: &mut Interview, samples: &Samples, unit: &Drafted) -> Result<()> {
         let mut rivals = Vec::new();
+        let mut labels = Vec::new();
         for (customer, tree) in self.trees.iter().enumerate() {
             let offered = self.offered(samples, unit, customer);
             let twin = unit.alike[customer].first().filter(|twin| offered.contains(twin));
@@ -121,7 +125,11 @@ impl Units {
                 continue;
             }
             if unit.has_amount() {
-                rivals.extend(self.elsewhere(unit, customer, twin, &offered));
+                let rows = self.rows_beside(unit, customer, &offered);
+                let mut sections =
+                    Sections::new(tree, rows.into_iter().map(|it| self.row(unit, customer, it)));
+                rivals.extend(self.elsewhere(unit, (customer, &mut sections), twin, &offered));
+                labels.push(sections.label(twin).map(|label| (label, read(twin))));
             } else {
                 rivals
                     .extend(self.forgeable(samples, unit, customer).difference(&offered).copied().map(read));
@@ -134,6 +142,7 @@ impl Units {
                 rivals.extend(starts(tree, others).into_iter().map(read));
             }
         }
+        rivals.extend(self.under_other_labels(&labels));
         let name = &unit.field().name;
         let remedy = match unit.has_amount() {
             true => "hold a heading, an element around the row or a cell that tells them apart".to_owned(),
@@ -145,17 +154,24 @@ impl Units {
         interview.doubt_place(name, self.trees[0].read(&unit.span), rivals, &remedy)
     }
 
+    /// In words, the rows of customers who may have only loans. `labels` has each customer's row after its label.
+    fn under_other_labels(&self, labels: &[Option<(String, String)>]) -> Vec<String> {
+        let Some(Some((own, _))) = labels.first() else { return Vec::new() };
+        let is_personal = self.units.iter().flat_map(|unit| &unit.fields).any(|it| own.contains(&it.0.text));
+        let unlike =
+            labels[1..].iter().flatten().filter(|(label, _)| !is_personal && likeness(own, label) == 0);
+        unlike.map(|(label, row)| format!("{label:.60}: {row}")).collect()
+    }
+
     /// In words, each of the `offered` rows that stands in another kind of place than `twin`.
     fn elsewhere(
         &self,
         unit: &Drafted,
-        customer: usize,
+        (customer, sections): (usize, &mut Sections),
         twin: usize,
         offered: &BTreeSet<usize>,
     ) -> Vec<String> {
         let tree = &self.trees[customer];
-        let rows = self.rows_beside(unit, customer, offered);
-        let mut sections = Sections::new(tree, rows.into_iter().map(|start| self.row(unit, customer, start)));
         let own = sections.around(twin);
         let name = &*tree.tag(twin).name;
         let parent = |start: usize| tree.list(start);
@@ -274,10 +290,14 @@ impl Units {
         let (field, spot) = &unit.fields[0];
         let own = self.trees[0].tag(unit.span.start);
         let outline = outline_of_amount(&self.trees[0].text(spot.token));
+        let skips_rows = unit.fields.iter().any(|it| interview.fields[&it.0.name].get("skip").is_some());
         let mut unread = Vec::new();
         for (customer, tree) in self.trees.iter().enumerate() {
             let parent = |start: usize| tree.list(start);
             let lists = BTreeSet::from_iter(self.offered(samples, unit, customer).into_iter().map(parent));
+            let last_rows =
+                lists.iter().flatten().filter_map(|&it| tree.span(it).rfind(|&row| tree.starts(row, "tr")));
+            let totals = BTreeSet::from_iter(last_rows.filter(|_| unit.skips_total));
             let mut read = BTreeSet::new();
             for other in self.units.iter().filter(|other| other.take == "all") {
                 let offered = self.offered(samples, other, customer);
@@ -295,7 +315,8 @@ impl Units {
                             && row.clone().any(|it| outline_of_amount(&tree.text(it)) == outline)
                     }
                 };
-                if has_amount && !lists.contains(&parent(start)) && read.range(row.clone()).next().is_none() {
+                let is_skipped = skips_rows && lists.contains(&parent(start)) || totals.contains(&start);
+                if has_amount && !is_skipped && read.range(row.clone()).next().is_none() {
                     unread.push(tree.read(&row));
                 }
             }

@@ -5,6 +5,7 @@ mod place;
 mod rows;
 mod sections;
 mod spoil;
+mod total;
 mod tree;
 mod unit;
 
@@ -92,6 +93,7 @@ fn drafted(unit: Unit, entry: &Value, skeleton: Option<Skeleton>, trees: &[Tree]
         span: unit.span,
         fields: unit.fields.into_iter().map(|(pointer, spot)| (pointer.clone(), spot)).collect(),
         take: take_of(entry),
+        skips_total: entry.get("skip").is_some(),
         alike,
         held: unit.held.into_inner(),
         nesting: trees.iter().map(|tree| place::nesting(tree, entry)).max().unwrap_or(0),
@@ -128,7 +130,11 @@ fn entry(interview: &mut Interview, unit: &Unit) -> Result<(Value, Option<Skelet
     }
     let mut entry = interview.taking(&Vec::from_iter(unit.fields.iter().map(|it| it.0.name.as_str())))?;
     entry["row"] = unit.row(interview)?.into();
-    if unit.has_amount() {
+    if entry["take"] == "all"
+        && let Some(total) = total::skipped(interview, unit)?
+    {
+        entry["skip"] = json!([total]);
+    } else if unit.has_amount() {
         interview.notes.extend(unit.alike.twins.iter().find_map(|twin| unlike(unit, twin)));
     }
     Ok((entry, None))

@@ -50,6 +50,12 @@ impl<'t> Sections<'t> {
         around
     }
 
+    /// The nearest words around the row at `start`.
+    pub fn label(&mut self, start: usize) -> Option<String> {
+        let mut texts = self.around(start).into_iter().map(|it| &self.texts[it]);
+        texts.find(|text| !text.starts_with('<') && text.contains(char::is_alphabetic)).cloned()
+    }
+
     /// In words, what one result of [`Sections::around`] has and the `other` lacks.
     pub fn difference(&self, one: &[usize], other: &[usize]) -> String {
         let own = one.iter().filter(|it| !other.contains(it)).map(|&it| &*self.texts[it]);

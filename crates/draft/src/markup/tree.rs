@@ -143,7 +143,7 @@ impl Tree {
 
     /// The element that has a row and its siblings. A table may give each row a `tbody` of its own.
     pub fn list(&self, row: usize) -> Option<usize> {
-        self.lineage(row).skip(1).find(|&it| self.tag(it).name != "tbody")
+        self.lineage(row).skip(1).find(|&it| !matches!(&*self.tag(it).name, "tbody" | "tfoot"))
     }
 
     /// The element that ends where this one starts.

@@ -48,3 +48,19 @@ fn a_documents_request_is_kept_as_it_is() {
         draft_file(file, JSON, &[&[br#"{"id":"c-12"}"#, br#"{"id":"c-34"}"#], &[b"%PDF-1", b"%PDF-2"]], said);
     assert!(matches!(&outcome, Outcome::Wrote(text) if text.contains("X-Customer")), "{outcome:?}");
 }
+
+#[test]
+fn a_limit_leaves_out_a_tables_total_on_the_authors_word() {
+    for total in ["<tfoot><tr><th>Total</th><td>#</td></tr></tfoot>", "<tr class=sum><th>Total<th><b>#</b>"] {
+        let page = |sum: &str| {
+            let total = total.replace('#', sum);
+            format!("<table><tr><th>For<th>Owed</tr><tr><td>Car</td><td>{sum}</td></tr>{total}</table>")
+        };
+        let said =
+            "amount debt=20.50; set debt.where=1; set debt.at_most=99; set debt.end=fewer_than:9; free rest";
+        let drafted = |more: &str| draft(HTML, &[&page("20.50"), &page("7.50")], &format!("{said}{more}"));
+        drafted("; hold debt.columns").doubts("debt.total", "Total");
+        drafted("; hold debt.columns; free debt.total")
+            .judge(&[&page("99")], &[&page("100"), &page("99").replace("Total", "Card")]);
+    }
+}

@@ -232,3 +232,18 @@ fn one_amount_may_be_on_any_of_several_pages() {
         Vec::from_iter(bodies.iter().map(|it| Page { head: &head[..], body: it.as_bytes(), cursor: b"" }));
     Template::parse(&text).unwrap().shape().unwrap().pick(&[pages]).unwrap();
 }
+
+#[test]
+fn debts_in_another_body_of_the_same_table_are_put_to_the_author() {
+    let body = |id: &str, sum: &str| format!("<tbody id={id}><tr><td>{id}</td><td>{sum}</td></tr></tbody>");
+    let page = |sum: &str| format!("<table>{}{}</table>", body("loans", sum), body("cards", "75.00"));
+    draft(HTML, &[&page("120.50"), &page("80.00")], &format!("{DEBT}; free rest"))
+        .doubts("debt.unread", "cards");
+}
+
+#[test]
+fn a_customer_who_has_only_a_loan_is_not_taken_for_a_saver() {
+    let page = |label: &str, sum: &str| format!("<p>{label}</p><table><tr><td>{sum}</td></tr></table>");
+    draft(HTML, &[&page("Savings", "6000.50"), &page("Loans", "300.00")], FUNDS)
+        .doubts("funds.place", "Loans");
+}
