@@ -124,7 +124,11 @@ impl Texts<'_> {
             false => self.outline(|piece, at| (at < label || !is_word(piece)) && self.is_shared(piece)),
         };
         let customers = self.customers.len();
-        if held == freed && !self.fields.is_empty() && !held.contains(ANY) && !interview.is_held(&self.name) {
+        if held == freed
+            && !self.fields.is_empty()
+            && !held.contains("{any")
+            && !interview.is_held(&self.name)
+        {
             return interview.must_write(&held, customers).map(|()| held);
         }
         let beside = Beside {
@@ -165,6 +169,7 @@ impl Texts<'_> {
     /// `keeps` also gets the offset at which the piece's stretch between fields starts.
     fn outline(&self, keeps: impl Fn(&str, usize) -> bool) -> String {
         let own = &self.customers[0];
+        let has_amount = self.fields.iter().any(|(_, pointer)| matches!(pointer.kind, Kind::Amount));
         let between = |range: Range<usize>| {
             let mut text = String::new();
             // Where the last `{any}` ends, if no word has followed it.
@@ -173,6 +178,13 @@ impl Texts<'_> {
                 if keeps(piece, range.start) {
                     text += &(self.escape)(piece);
                     open = open.filter(|_| !is_word(piece));
+                } else if has_amount {
+                    // Free text could hide the amount's sign, so what varies keeps its form.
+                    text += &match piece.bytes().all(|byte| byte.is_ascii_digit()) {
+                        true => "{any digits}".to_owned(),
+                        false if is_word(piece) => "{any word}".to_owned(),
+                        false => (self.escape)(piece),
+                    };
                 } else if let Some(end) = open {
                     text.truncate(end);
                 } else {

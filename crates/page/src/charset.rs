@@ -12,7 +12,7 @@ pub(crate) fn named(label: &str) -> Result<&'static Encoding> {
 
 /// The encoding that a Content-Type names. Servers and browsers differ on which of several labels
 /// counts, and on what may be quoted, so all that look like one must agree.
-pub(crate) fn of_content_type(content_type: &str) -> Result<Option<&'static Encoding>> {
+pub fn of_content_type(content_type: &str) -> Result<Option<&'static Encoding>> {
     let content_type = content_type.to_ascii_lowercase();
     let values = content_type.split("charset").skip(1).filter_map(|rest| rest.trim_start().strip_prefix('='));
     let mut found = None;
@@ -31,9 +31,15 @@ pub(crate) fn keeps_ascii(encoding: &'static Encoding) -> bool {
     encoding == UTF_8 || (encoding.is_single_byte() && encoding != X_USER_DEFINED)
 }
 
+/// Passes the encodings in which a byte below 128 always stands for itself.
+pub fn check_ascii(encoding: &'static Encoding) -> Result<()> {
+    Kind::Selector
+        .unless(keeps_ascii(encoding), format_args!("fields can't be found in a page in {}", encoding.name()))
+}
+
 /// Passes the encodings in which no character has a byte of HTML's delimiters. In the East Asian
 /// ones a character's later bytes are digits or at least 64, and those delimiters are neither.
-pub(crate) fn for_html(encoding: &'static Encoding) -> Result<&'static Encoding> {
+pub fn for_html(encoding: &'static Encoding) -> Result<&'static Encoding> {
     let listed = keeps_ascii(encoding) || [BIG5, EUC_JP, EUC_KR, GB18030, GBK, SHIFT_JIS].contains(&encoding);
     let problem = format_args!("fields can't be found in a page in {}", encoding.name());
     Kind::Selector.unless(listed, problem).map(|()| encoding)

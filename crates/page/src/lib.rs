@@ -4,7 +4,7 @@
 //! disclose, and the verifier what must be proved about the rest. The crate does no I/O.
 
 pub mod body;
-mod charset;
+pub mod charset;
 mod edition;
 mod encoding;
 pub mod error;

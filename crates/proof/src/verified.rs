@@ -6,7 +6,7 @@ use blindnotary_page::amount::Bounds;
 use blindnotary_trust::{Attestation, Attested, RootKey, Trust};
 
 use crate::{
-    Contents, Finding, FindingKind, Report, Selector, Threshold, View,
+    Contents, Finding, FindingKind, Report, Selector, Template, Threshold, View,
     error::{Kind, Result},
     evidence::Transcript,
     view::{TrustReport, rfc3339},
@@ -123,7 +123,12 @@ impl Verified {
         let handshakes = self.views().iter().flat_map(View::cautions).map(str::to_owned);
         let pages = self.views().iter().flat_map(View::page_cautions);
         let excused = self.verdict.iter().flat_map(|verdict| verdict.cautions.iter().cloned());
-        let of_sessions = BTreeSet::from_iter(handshakes.chain(pages).chain(excused));
+        let of_format =
+            self.template().and_then(Template::shape).filter(|shape| shape.may_take_hidden_rows());
+        let of_format = of_format.map(|_| {
+            "The proof is of format 5, in which a row that the page hides or strikes out counts.".to_owned()
+        });
+        let of_sessions = BTreeSet::from_iter(handshakes.chain(pages).chain(excused).chain(of_format));
         // The template's is the same in each of its proofs, so it comes last.
         let is_asked = self.verdict.as_ref().is_some_and(|verdict| !verdict.at_least.is_empty());
         let of_bounds = (is_asked || self.has_bounds()).then(|| {

@@ -24,6 +24,8 @@ pub struct Declared {
     pub in_list: bool,
     /// Whether the borrower chooses those rows, and may leave others out.
     pub is_picked: bool,
+    /// Whether its list may have no row, so that a bound on each value may be about none.
+    pub may_have_none: bool,
     /// Whether its type is `id`.
     pub is_id: bool,
     /// For an amount, the decimals in whose last a [`Value::Amount`](crate::Value::Amount) counts.
@@ -66,6 +68,7 @@ impl Shape {
                 requests,
                 in_list: list.is_some(),
                 is_picked: field.is_picked,
+                may_have_none: list.is_some_and(|list| list.least == 0),
                 is_id: matches!(field.kind, Kind::Id),
                 decimals,
                 tests: tests.into_iter().map(|(key, values, _)| (key, values)).collect(),

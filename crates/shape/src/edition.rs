@@ -2,6 +2,7 @@
 
 use crate::language::{Body, Field, Kind, Shape};
 use crate::like::{DateLike, Piece};
+use crate::markup::Dialect;
 use crate::{ShapeError, parse};
 
 /// The rules by which a shape is parsed, read and compiled. Each is named after the format of its proofs.
@@ -19,6 +20,12 @@ impl Shape {
     /// The edition in which it was parsed.
     pub fn edition(&self) -> Edition {
         self.edition
+    }
+
+    /// Whether it reads HTML, and its edition doesn't ask whether a browser shows a row.
+    pub fn may_take_hidden_rows(&self) -> bool {
+        let is_html = |body: &Body| matches!(body, Body::Markup(markup) if markup.dialect == Dialect::Html);
+        self.edition == Edition::V5 && self.requests.iter().any(|request| is_html(&request.body))
     }
 
     /// Each part of the shape whose claim may be false though its edition's readers accept the pages.

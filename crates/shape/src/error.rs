@@ -130,6 +130,22 @@ pub enum Fault {
     Stray,
     #[error("a list of `all` may have rows here, in an ancestor or a table that only another unit names")]
     Covered,
+    #[error(
+        "a row like those of a list of `all` stands outside its place: widen the place, or name the other in `except`"
+    )]
+    Elsewhere,
+    #[error("the row is hidden or struck out. If a script shows it, name the hidden element in `inside`")]
+    Hidden,
+    #[error(
+        "the row follows a line that is no row, and may be under other titles. If not, name that line in `skip`"
+    )]
+    Section,
+    #[error("quotes around a line break and a separator may hide rows, unless the shape says `quotes`")]
+    Quotes,
+    #[error("the page has an escape character, or markup that its `dialect` lacks, such as CDATA in HTML")]
+    Grammar,
+    #[error("too few rows pass, and the amount or date of this one can't be read")]
+    Unread,
     #[error("the page lacks this")]
     Missing,
     #[error("the page has this twice")]

@@ -268,8 +268,11 @@ pub struct Field {
     pub show: bool,
     /// The most bytes of a value, as the page spells it.
     pub longest: usize,
-    /// What `longest` becomes if markup has the field. By default it has room for comments and references.
-    pub longest_in_markup: usize,
+    /// What `longest` becomes if markup or a string's JSON has the field. By default it has room for their escapes.
+    pub longest_escaped: usize,
+    /// Whether a string's JSON has it. Its slots then get a filler for each escape's backslash, since the one before a
+    /// closing quote is no part of the value.
+    pub is_in_string: bool,
     /// The form that an id must have.
     pub pattern: Option<IdPattern>,
     /// Whether it names the customer, and so has one value even in rows.

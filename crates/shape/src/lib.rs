@@ -26,6 +26,7 @@
 //! assert_eq!(shown["holder"], ["Ada Marsh"]);
 //!
 //! // Both sides derive the claim. A real page's bytes come from `Relation::decrypt`.
+//! let picks = compiled.picks(&[vec![page]], &picks);
 //! let claim = compiled.claim(&[vec![headers]], &shown)?;
 //! let page = page.map(|text| Vec::from_iter(text.iter().copied().map(Plain::known)));
 //! let mut relation = Relation::new();
@@ -52,7 +53,7 @@ pub mod markup;
 mod parse;
 mod veil;
 
-pub use blindnotary_zk::relation::reading::{MAX_TEXT, Pick};
+pub use blindnotary_zk::relation::reading::Pick;
 
 pub use self::compile::{Claim, ClaimError, Compiled, Shown};
 pub use self::describe::{Declared, decimal};
@@ -69,6 +70,9 @@ pub use self::veil::{Secrets, Veiled};
 
 /// The most bytes of a shape's own text.
 pub const MAX_SHAPE: usize = 1 << 16;
+
+/// The most bytes of all pages together. A proof may read HTML twice.
+pub const MAX_TEXT: usize = blindnotary_zk::relation::reading::MAX_TEXT / 2;
 
 /// The most pages of all requests together.
 pub const MAX_PAGES: usize = 32;

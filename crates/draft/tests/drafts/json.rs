@@ -115,8 +115,12 @@ fn a_limit_on_debts_takes_every_row_of_a_whole_list() {
     let said = "amount debt=400.00; set debt.sum_at_most=500; free rest";
     assert_eq!(draft(JSON, &pages, said).asked(), ["debt.end"]);
     draft(JSON, &pages, &format!("{said}; set debt.end=flag:/more; hold more")).judge(
-        &[pages[1], &statement(&[])],
-        &[&statement(&[(1, "LOAN", "400.00"), (2, "CARD", "100.01")]), &pages[1].replace("false", "true")],
+        &[pages[1]],
+        &[
+            &statement(&[]),
+            &statement(&[(1, "LOAN", "400.00"), (2, "CARD", "100.01")]),
+            &pages[1].replace("false", "true"),
+        ],
     );
 }
 

@@ -63,7 +63,8 @@ fn a_sibling_in_xml_a_section_of_csv_or_a_key_of_json_is_put_to_the_author() {
     draft(JSON, &[ann, bob], &format!("{FUNDS}; free rest")).doubts("keys", "loan");
 
     let [ann, bob] = &samples("No,Balance\n1,@\n\nLoan,Owed\n2,300.00\n");
-    draft("text/csv", &[ann, bob], &format!("{FUNDS}; free rest")).doubts("funds.place", "Owed");
+    draft("text/csv", &[ann, bob], &format!("{FUNDS}; free rest"))
+        .judge(&[ann], &[&bob.replace("300.00", "9000")]);
 }
 
 #[test]
@@ -171,6 +172,10 @@ fn amounts_that_a_limit_leaves_out_are_put_to_the_author() {
         let drafted = |said: &str| {
             draft(HTML, &[&page("120.50"), &page("80.00")], &format!("{DEBT}; hold debt.inside; {said}"))
         };
+        if !cards.contains("Visa") {
+            drafted("free rest").fails("`except`");
+            continue;
+        }
         drafted("free rest").doubts("debt.unread", "Card");
         drafted("hold debt.unread; free rest").fails("leaves out rows");
         drafted("free debt.unread; free rest").judge(&[&page("999")], &[&page("1001")]);

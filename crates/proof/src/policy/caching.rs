@@ -23,7 +23,7 @@ pub(super) fn permitted_ms(headers: &[HeaderReport], now_ms: u64) -> Result<u64>
 }
 
 /// Of directives that contradict each other, the one that allows most counts.
-fn lifetime_ms(order: &str, until_expiry_ms: Option<u64>) -> u64 {
+pub(crate) fn lifetime_ms(order: &str, until_expiry_ms: Option<u64>) -> u64 {
     let order = order.to_ascii_lowercase();
     // A word in quotes, as in private="set-cookie, no-store", is a header's name and no directive.
     let is_kept = |(index, part): &(usize, &str)| index % 2 == 0 || !part.contains([',', ';']);

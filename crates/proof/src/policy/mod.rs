@@ -16,6 +16,7 @@ use std::time::Duration;
 use blindnotary_template::{Amendment, MaxAge, Pins, Template};
 use blindnotary_tls::{Roots, ServerName};
 use blindnotary_trust::Trust;
+pub(crate) use caching::lifetime_ms;
 pub use options::VerifyOptions;
 pub use page::{ExpectedBody, ExpectedPage};
 pub use server::HandshakeRules;

@@ -2,13 +2,14 @@
 
 use std::{ops::Range, sync::LazyLock};
 
+use blindnotary_template::shape::Edition;
 use blindnotary_zk::relation::{Automaton, Shape, reading::Reader};
 
 use super::framing::{Head, Response};
 use crate::{
     headers::is_order_to_cdn,
     http::{allows_storing, reader_of_misses},
-    policy::states_an_age,
+    policy::{lifetime_ms, states_an_age},
 };
 
 /// Lines of which none is an `Age`.
@@ -46,24 +47,27 @@ impl Head {
 
 impl Response {
     /// What is left to prove of caches' reports. Nothing is if the head admits one, or states an age, which then counts.
-    pub(super) fn misses<T: Clone>(&self, stream: &[T]) -> Option<Misses<T>> {
+    pub(super) fn misses<T: Clone>(&self, stream: &[T], edition: Edition) -> Option<Misses<T>> {
         if self.stated.may_be_cached || self.stated.has_age() {
             return None;
         }
         let orders_cdn = self.stated.stated().any(|(name, _)| is_order_to_cdn(name));
         let control = Vec::from_iter(self.stated.values("cache-control")).join(",");
+        let is_storable =
+            allows_storing(&control, orders_cdn) || edition > Edition::V5 && lifetime_ms(&control, None) > 0;
         Some(Misses {
-            reader: reader_of_misses(allows_storing(&control, orders_cdn)),
+            reader: reader_of_misses(is_storable),
             lines: [&stream[self.head.clone()], &stream[self.trailers.clone()]].concat(),
             trailers: (!self.trailers.is_empty()).then(|| (WITHOUT_AGE.clone(), self.trailers.clone())),
         })
     }
 
     /// Makes the head admit a cache's report, if the `stream` has one.
-    pub(super) fn admit_reports(&mut self, stream: &[u8]) {
-        self.stated.may_be_cached = self.misses(stream).is_some_and(|Misses { reader, lines, trailers }| {
-            reader.read(&lines, |_| false).is_err()
-                || trailers.is_some_and(|(shape, run)| !shape.admits(&stream[run]))
-        });
+    pub(super) fn admit_reports(&mut self, stream: &[u8], edition: Edition) {
+        self.stated.may_be_cached =
+            self.misses(stream, edition).is_some_and(|Misses { reader, lines, trailers }| {
+                reader.read(&lines, |_| false).is_err()
+                    || trailers.is_some_and(|(shape, run)| !shape.admits(&stream[run]))
+            });
     }
 }

@@ -102,7 +102,8 @@ impl Established {
             }
             let bound =
                 |tests: [&str; 2]| Some((name(), tests.iter().find_map(|it| field.tests.get(it))?.concat()));
-            report.at_least.extend(bound(["sum_at_least", "at_least"]));
+            let is_reached = !field.may_have_none || field.tests.contains_key("sum_at_least");
+            report.at_least.extend(bound(["sum_at_least", "at_least"]).filter(|_| is_reached));
             report.at_most.extend(bound(["sum_at_most", "at_most"]));
         }
         let ignored = self.ignored.iter().cloned();

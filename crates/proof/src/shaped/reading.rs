@@ -1,11 +1,15 @@
 //! The verifier's reading of a claim: every check that needs neither a trust root nor the zero-knowledge part, and the
 //! relations that this part must then prove.
 
-use std::{borrow::Cow, collections::BTreeMap, fmt::Display};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+};
 
 use blindnotary_template::{
     Located, Template,
-    shape::{Compiled, Escapes, Fields, Header, Page, Shape, Shown},
+    shape::{Compiled, Escapes, Fields, Header, NewName, Page, Shape, Shown},
 };
 use blindnotary_zk::relation::{self as zk, ByteSet, Plain, Relation};
 
@@ -58,6 +62,21 @@ fn malformed(error: impl Display) -> Error {
     Kind::Format.error(error)
 }
 
+/// The readers of a template's shape once it ignores these names. Any error is of this `kind`.
+pub(super) fn compiled<'t>(
+    template: &'t Template,
+    ignored: &BTreeSet<NewName>,
+    kind: Kind,
+) -> Result<Cow<'t, Compiled>> {
+    template.check_shape().map_err(|mistakes| kind.error(mistakes))?;
+    match template.shape().filter(|_| !ignored.is_empty()) {
+        Some(shape) => {
+            shape.ignoring(ignored).and_then(|it| it.compile()).map(Cow::Owned).map_err(|it| kind.error(it))
+        }
+        None => template.compiled().map(Cow::Borrowed).map_err(|mistakes| kind.error(mistakes)),
+    }
+}
+
 impl Claim {
     /// `template` is the claim's own, as parsed.
     pub fn read(&self, template: &Template) -> Result<Reading> {
@@ -74,10 +93,7 @@ impl Claim {
 
         let ignored = self.ignored()?;
         let shape = declared.ignoring(&ignored).map_err(malformed)?;
-        let compiled = match ignored.is_empty() {
-            true => Cow::Borrowed(template.compiled().map_err(malformed)?),
-            false => Cow::Owned(shape.compile().map_err(malformed)?),
-        };
+        let compiled = compiled(template, &ignored, Kind::Format)?;
         let mut reader = Reader {
             claim: self,
             template,
@@ -176,7 +192,11 @@ impl<'a> Reader<'a> {
             fetched.relation.require(zk::Shape::Without(ByteSet::of(b"\r\n")), lines);
         }
         let mut shaped_runs = Vec::from_iter(layout.last_end.clone());
-        for misses in layout.responses.iter().filter_map(|response| response.misses(&texts.received)) {
+        for misses in layout
+            .responses
+            .iter()
+            .filter_map(|response| response.misses(&texts.received, self.shape.edition()))
+        {
             fetched.reports.push((misses.reader.clone(), misses.lines));
             shaped_runs.extend(misses.trailers);
         }

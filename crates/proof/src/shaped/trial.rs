@@ -73,7 +73,7 @@ impl Pages<'_> {
 
     /// Notes whether a proof would have to admit that a cache held this `response` to request `index`.
     pub(super) fn note_cache(&mut self, index: usize, response: &mut Response, stream: &[u8]) {
-        response.admit_reports(stream);
+        response.admit_reports(stream, self.shape.edition());
         self.cached.extend(response.stated.may_be_cached.then_some(index));
     }
 

@@ -32,9 +32,15 @@ pub(super) fn shortfall(template: &Template, unmet: &Unmet) -> Error {
             let error = mismatch(unmet).because("link");
             field_of(shape, unmet).into_iter().fold(error, |error, field| error.of_field(&field.name))
         }
-        Fault::TooManyRows | Fault::SameRow | Fault::Cursor | Fault::TooManyNames => {
-            mismatch(unmet).because("changed")
-        }
+        Fault::Unread
+        | Fault::Section
+        | Fault::Quotes
+        | Fault::Hidden
+        | Fault::Elsewhere
+        | Fault::TooManyRows
+        | Fault::SameRow
+        | Fault::Cursor
+        | Fault::TooManyNames => mismatch(unmet).because("changed"),
         // A row that a word could have left out needs no layout until that word is tested.
         Fault::Missing | Fault::Type | Fault::TooWide
             if shape.fields().any(|it| it.tests.contains_key("skip")) =>

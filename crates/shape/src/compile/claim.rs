@@ -1,16 +1,16 @@
 //! The public claim about some pages: their readers, and the room and the checks for each field.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_zk::relation::reading::{self, Check, Reading, ReadingError, Room};
+use blindnotary_zk::relation::reading::{self, Check, MAX_COUNT, Reading, ReadingError, Room};
 
-use super::layout::Per;
+use super::layout::{Per, Rereading};
 use super::machine::Out;
-use super::{Compiled, lone, slot, spelling};
+use super::{Compiled, json, lone, slot, spelling};
 use crate::head::public_values;
 use crate::language::{End, Field, Home, Kind, Take};
-use crate::like::{DateLike, Piece};
-use crate::{Escapes, Fields, Found, Header, Page};
+use crate::like::DateLike;
+use crate::{Escapes, Fields, Found, Header, Page, Pages, Pick};
 
 /// What a proof states of the shown fields: by their names, each value as the page spells it.
 pub type Shown = BTreeMap<String, Vec<String>>;
@@ -73,14 +73,21 @@ impl Compiled {
             let mut found = Vec::new();
             let mut values = Vec::new();
             for spelling in spellings {
-                found.push(field.read(spelling, field.escapes).map_err(|_| wrong())?);
                 let text = field.escapes.unclosed(spelling);
+                let read = field.read(spelling, field.escapes).map_err(|_| wrong())?;
+                found.push(Found { spelling: text.to_owned(), ..read });
                 let mut value = machine.run(text.as_bytes()).ok_or_else(wrong)?;
                 value
                     .resize(spelling.len(), if spelling::of_escapes(field) == Out::Copy { b'\\' } else { 0 });
+                if field.is_in_string && matches!(field.escapes, Escapes::Json | Escapes::JsonTwice) {
+                    json::mark_escapes(&mut value);
+                }
                 values.extend(vec![value; copies]);
             }
-            claim.reading.checks.push(Check::Are { field: slot(index), values });
+            claim.reading.checks.push(match field.is_in_string {
+                true => Check::Spell { field: slot(index), values },
+                false => Check::Are { field: slot(index), values },
+            });
             claim.shown.insert(field.name.clone(), found);
         }
         Ok(claim)
@@ -100,8 +107,16 @@ impl Compiled {
         Ok(())
     }
 
-    /// The texts that a claim's reading takes: all bodies, all heads, and then the cursors that it follows.
-    pub fn texts<T>(&self, pages: Vec<Vec<Page<T>>>) -> Vec<T> {
+    /// The texts that a claim's reading takes: all bodies, the copies of those that it reads again, all
+    /// heads, and then the cursors that it follows.
+    pub fn texts<T: Clone>(&self, pages: Vec<Vec<Page<T>>>) -> Vec<T> {
+        let copies = self
+            .layout
+            .copies
+            .iter()
+            .flat_map(|copy| &pages[copy.request])
+            .map(|page| page.body.clone())
+            .collect();
         let [mut bodies, mut heads, mut cursors] = [const { Vec::new() }; 3];
         for (pages, reader) in pages.into_iter().zip(&self.cursors) {
             for (index, page) in pages.into_iter().enumerate() {
@@ -110,7 +125,48 @@ impl Compiled {
                 cursors.extend((index > 0 && reader.is_some()).then_some(page.cursor));
             }
         }
-        [bodies, heads, cursors].into_iter().flatten().collect()
+        [bodies, copies, heads, cursors].into_iter().flatten().collect()
+    }
+
+    /// The picks of a proof: those with which the pages were [read](crate::Shape::read), and those in their copies.
+    pub fn picks(&self, pages: &Pages, picks: &[Pick]) -> Vec<Pick> {
+        let counts = Vec::from_iter(pages.iter().map(Vec::len));
+        let picked = BTreeSet::from_iter(picks);
+        let mut all = picks.to_vec();
+        for (copy, [first, first_copy]) in self.copies(&counts) {
+            for (index, page) in pages[copy.request].iter().enumerate() {
+                let is_picked = |offset: usize| picked.contains(&Pick { page: first + index, offset });
+                let values = self.bodies[copy.request].locate(page.body, is_picked).into_iter().flatten();
+                let values = values.filter(|(field, ..)| copy.fields.contains(field));
+                all.extend(values.map(|(_, offset, _)| Pick { page: first_copy + index, offset }));
+            }
+        }
+        all
+    }
+
+    /// Each further reader, with the indices among the texts of its request's first body and of that one's copy.
+    fn copies(&self, counts: &[usize]) -> impl Iterator<Item = (&Rereading, [usize; 2])> {
+        self.layout.copies.iter().scan(counts.iter().sum(), |next: &mut usize, copy| {
+            let first_copy = std::mem::replace(next, *next + counts[copy.request]);
+            Some((copy, [counts[..copy.request].iter().sum(), first_copy]))
+        })
+    }
+
+    /// Gives the copies of bodies their readers, and ties their picks to the bodies' values.
+    fn add_copies(&self, reading: &mut Reading, counts: &[usize]) {
+        for (copy, pages) in self.copies(counts) {
+            reading.readers[pages[1]..][..counts[copy.request]].fill(copy.reader.clone());
+            let pages = pages.map(|index| index as u8);
+            reading.checks.extend(copy.fields.iter().map(|&field| Check::Twinned {
+                field,
+                twin: copy.twin,
+                pages,
+            }));
+        }
+        // A borrower seldom needs them all, so a shape isn't refused for want of these picks.
+        let twins = BTreeSet::from_iter(self.layout.copies.iter().map(|copy| usize::from(copy.twin.0)));
+        let picks: usize = twins.into_iter().map(|twin| reading.fields[twin].values.end()).sum();
+        reading.most_picks += picks.min(MAX_COUNT.saturating_sub(reading.most_picks));
     }
 
     /// Checks the limits that hold whatever the pages' lengths, with room for the checks that show fields.
@@ -178,6 +234,7 @@ impl Compiled {
                 reading.checks.push(Check::Are { field, values: flags.collect() });
             }
         }
+        self.add_copies(&mut reading, counts);
         reading
     }
 }
@@ -187,8 +244,8 @@ const UNBOUNDED: std::ops::RangeInclusive<i128> = i128::MIN..=i128::MAX;
 /// The check for a field's tests, if it has any that its reader doesn't make.
 fn test(declared: &Field, field: reading::Field) -> Option<Check> {
     match &declared.kind {
-        Kind::Date { like: DateLike::Calendar(calendar), within } => {
-            let first_year = if calendar.pieces.contains(&Piece::ShortYear) { 2000 } else { 0 };
+        Kind::Date { like: like @ DateLike::Calendar(calendar), within } => {
+            let (first_year, within) = (calendar.first_year(), like.passing(within));
             let date = |date: &jiff::civil::Date| match u16::try_from(date.year() - first_year) {
                 Ok(year) => {
                     reading::Date { year, month: date.month().unsigned_abs(), day: date.day().unsigned_abs() }
@@ -201,7 +258,12 @@ fn test(declared: &Field, field: reading::Field) -> Option<Check> {
             Some(Check::Amounts { field, decimals: 0, each: epoch.numbers(within), total: UNBOUNDED })
         }
         Kind::Amount { like, each, total } if *each != UNBOUNDED || *total != UNBOUNDED => {
-            Some(Check::Amounts { field, decimals: like.decimals, each: each.clone(), total: total.clone() })
+            let (decimals, each, total) = (like.decimals, each.clone(), total.clone());
+            Some(if like.minds_cut {
+                Check::CutAmounts { field, decimals, each, total }
+            } else {
+                Check::Amounts { field, decimals, each, total }
+            })
         }
         _ => None,
     }

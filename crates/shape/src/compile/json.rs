@@ -5,11 +5,23 @@
 use blindnotary_zk::relation::reading::{Label, Reader, ReadingError};
 
 use super::layout::Layout;
-use super::machine::kinds;
+use super::machine::{Out, kinds};
 use super::parts::{END, Expects, Part, Parts, Token, Way};
 use crate::language::{Node, Shape};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// The bit that a slot's byte has if it follows a backslash which became a filler.
+const ESCAPED: u8 = 0x80;
+
+/// Makes a copy of a text what its slot has, if its field [is in a string](crate::language::Field::is_in_string).
+pub fn mark_escapes(mut text: &mut [u8]) {
+    while let Some(at) = text.iter().position(|&byte| byte == b'\\') {
+        text[at] = 0;
+        text = &mut text[at + 1..];
+        text.iter_mut().take(1).for_each(|byte| *byte |= ESCAPED);
+    }
+}
 
 /// Reads one JSON value, with white space around it.
 pub struct Automaton {
@@ -133,7 +145,14 @@ impl Automaton {
             (_, At::Quoted(_) | At::Bare(_) | At::Free(..)) if picked => None,
             (Expects::Token(token), At::Quoted(at)) => {
                 let (at, out) = token.quoted.step(at, byte)?;
-                token.quoted.accepts(at).map_or(to(At::Quoted(at), token.label(out)), |it| token.end(it))
+                let (escape, out) = match (state.escape, byte) {
+                    _ if !token.marks_escapes || out != Out::Copy => (Escape::None, out),
+                    (Escape::Backslash, _) => (Escape::None, Out::Write(byte | ESCAPED)),
+                    (_, b'\\') => (Escape::Backslash, Out::FILLER),
+                    _ => (Escape::None, out),
+                };
+                let next = State { at: At::Quoted(at), escape, ..state };
+                token.quoted.accepts(at).map_or(Some((next, token.label(out))), |it| token.end(it))
             }
             (Expects::Token(token), At::Bare(at)) if is_bare(byte) => {
                 token.bare.step(at, byte).and_then(|(at, out)| to(At::Bare(at), token.label(out)))
@@ -216,7 +235,7 @@ impl Automaton {
 }
 
 impl Token {
-    fn label(&self, out: super::machine::Out) -> Label {
+    fn label(&self, out: Out) -> Label {
         self.field.map_or(Label::None, |field| out.label(field))
     }
 

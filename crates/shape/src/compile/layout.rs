@@ -1,8 +1,8 @@
 //! The fields that a proof has besides the shape's own, and the checks on them.
 
-use blindnotary_zk::relation::reading::{Check, Field, Room};
+use blindnotary_zk::relation::reading::{Check, Field, Reader, Room};
 
-use crate::language::{End, Shape, Take};
+use crate::language::{End, Home, Shape, Take};
 
 /// How often something occurs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +28,8 @@ impl Per {
 enum Values {
     One(Per),
     UpTo(usize),
+    /// Up to one for each value of a watched field.
+    Twins,
     /// One for each page but the last of a request, and this many more at most.
     BeforeLast {
         request: usize,
@@ -44,6 +46,16 @@ pub struct Cursors {
     pub sent: Field,
 }
 
+/// A further reader of a request's bodies. In its copies of them, the prover picks wherever a value of `fields` starts.
+#[derive(Clone)]
+pub struct Rereading {
+    pub request: usize,
+    pub reader: Reader,
+    pub fields: Vec<Field>,
+    /// Gets an empty value at each pick.
+    pub twin: Field,
+}
+
 #[derive(Clone)]
 pub struct Layout {
     /// How many fields the shape has.
@@ -57,12 +69,16 @@ pub struct Layout {
     pub counts: Vec<Option<Field>>,
     /// For each request.
     pub cursors: Vec<Option<Cursors>>,
+    /// The fields whose values a browser must show, each after its request's index.
+    pub watched: Vec<(usize, Field)>,
+    pub copies: Vec<Rereading>,
 }
 
 impl Layout {
     pub fn of(shape: &Shape) -> Self {
-        let (rooms, checks, tallies, counts, cursors) = Default::default();
-        let mut layout = Self { first: shape.fields.len(), rooms, checks, tallies, counts, cursors };
+        let (rooms, checks, tallies, counts, cursors, watched, copies) = Default::default();
+        let mut layout =
+            Self { first: shape.fields.len(), rooms, checks, tallies, counts, cursors, watched, copies };
         for list in &shape.lists {
             let tally = list.most_tallied().map(|most| layout.add(0, Values::UpTo(most)));
             let width = match list.take {
@@ -102,6 +118,29 @@ impl Layout {
         self.add(0, Values::One(per))
     }
 
+    /// A new field for the twins of the watched fields' values, if there are any.
+    pub fn twin(&mut self) -> Option<Field> {
+        (!self.watched.is_empty()).then(|| self.add(0, Values::Twins))
+    }
+
+    /// The most values of the watched fields, if the requests have `counts` pages.
+    fn most_twins(&self, shape: &Shape, counts: &[usize]) -> usize {
+        let most = |&(request, field): &(usize, Field)| match shape
+            .fields
+            .get(usize::from(field.0))
+            .map(|it| &it.home)
+        {
+            Some(&Home::List(list)) => shape.lists[list].most,
+            _ => counts[request],
+        };
+        self.watched.iter().map(most).sum()
+    }
+
+    /// A new field for up to this many empty values.
+    pub fn marks(&mut self, most: usize) -> Field {
+        self.add(0, Values::UpTo(most))
+    }
+
     /// Requires one value of `field` after each of `lead`, and before the next.
     pub fn follows(&mut self, lead: Field, field: Field) {
         self.checks.push(Check::Follows { lead, field, but_last: false });
@@ -113,6 +152,7 @@ impl Layout {
             let values = match values {
                 Values::One(per) => per.times(shape, counts),
                 Values::UpTo(most) => 0..=most,
+                Values::Twins => 0..=self.most_twins(shape, counts),
                 Values::BeforeLast { request, more } => counts[request] - 1..=counts[request] - 1 + more,
             };
             Room { width, values }

@@ -68,6 +68,16 @@ impl Pattern {
         Self::Either(vec![self, other])
     }
 
+    /// The same texts, with no output.
+    pub fn silent(self) -> Self {
+        match self {
+            Self::Byte(bytes) => Self::byte(bytes.into_iter().map(|(byte, _)| byte), Out::Nothing),
+            Self::InTurn(parts) => Self::InTurn(parts.into_iter().map(Self::silent).collect()),
+            Self::Either(parts) => Self::Either(parts.into_iter().map(Self::silent).collect()),
+            Self::Repeated(part) => part.silent().repeated(),
+        }
+    }
+
     pub fn optional(self) -> Self {
         self.or(Self::InTurn(Vec::new()))
     }

@@ -27,6 +27,7 @@ pub struct Compiled {
     layout: Layout,
     /// For each request, the reader of its bodies.
     bodies: Vec<Reader>,
+
     /// For each request, the reader of its heads.
     heads: Vec<Reader>,
     /// For each request that follows a cursor, the reader of what it sends.
@@ -68,6 +69,7 @@ impl Compiled {
             let cursor = request.cursor.as_ref().zip(layout.cursors[index]);
             cursors.push(cursor.map(|(it, fields)| lone(&it.field, it.escapes, fields.sent)).transpose()?);
         }
+        markup::compile::sight::add(&mut layout)?;
         let heads = shape.requests.iter().map(|request| request.head.reader(shape, layout.next()));
         let heads = heads.collect::<Result<_, _>>()?;
         let shown = shape.fields.iter().filter(|field| field.show);

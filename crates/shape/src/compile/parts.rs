@@ -50,6 +50,8 @@ pub struct Token {
     pub bare: Machine,
     /// What gets the machines' output.
     pub field: Option<Field>,
+    /// See [`mark_escapes`](super::json::mark_escapes).
+    pub marks_escapes: bool,
     /// For each of the machines' patterns, the label at its end, and the next part.
     pub ends: Vec<(Label, usize)>,
 }
@@ -144,8 +146,15 @@ impl<'a> Parts<'a> {
     ) -> Added {
         let (patterns, ends): (Vec<_>, Vec<_>) = choices.into_iter().unzip();
         let (quoted, bare): (Vec<_>, Vec<_>) = patterns.into_iter().map(<(_, _)>::from).unzip();
-        let token =
-            Token { quoted: Machine::choosing(&quoted)?, bare: Machine::choosing(&bare)?, field, ends };
+        let marks_escapes =
+            field.and_then(|it| self.shape.fields.get(usize::from(it.0))).is_some_and(|it| it.is_in_string);
+        let token = Token {
+            quoted: Machine::choosing(&quoted)?,
+            bare: Machine::choosing(&bare)?,
+            field,
+            marks_escapes,
+            ends,
+        };
         self.states += token.quoted.states() + token.bare.states();
         if self.states > 2 * MAX_STATES {
             return Err(ReadingError::TooMany { of: "states", limit: MAX_STATES });

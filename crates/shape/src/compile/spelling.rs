@@ -182,7 +182,7 @@ fn amount(like: &AmountLike, sign: &Sign, escapes: Escapes) -> Pattern {
     Pattern::InTurn(outline.char_indices().map(piece).collect())
 }
 
-/// A decimal that is cut off becomes a letter, which adds nothing but can be shown.
+/// A decimal that is cut off becomes a letter, from `a` for zero on.
 fn fraction(like: &AmountLike, escapes: Escapes) -> Pattern {
     let fraction = |mark: char| {
         let decimals = usize::from(like.decimals);
@@ -196,8 +196,19 @@ fn fraction(like: &AmountLike, escapes: Escapes) -> Pattern {
 /// Tags each digit with its part, and fits only days that exist. A time is kept only if it `is_shown`.
 fn date(like: &Calendar, is_shown: bool, escapes: Escapes) -> Pattern {
     let years = |first: u8, step: usize| numbered(DatePart::Year, (first..100).step_by(step), 2);
-    let any_year = || [years(10, 1).then(years(0, 1)), years(0, 1)];
-    let leap_year = [years(10, 1).then(years(4, 4)).or(years(12, 4).then(years(0, 100))), years(0, 4)];
+    // The slot of a short year counts from the first of its hundred, which starts a decade.
+    let short_years = |step: usize| {
+        let year = |year: u8| {
+            let tens = (i16::from(year) - like.first_year()).rem_euclid(100) as u8 / 10;
+            let digit = |spelled: u8, written: u8| {
+                Pattern::byte([b'0' + spelled], Out::digit(DatePart::Year, written))
+            };
+            digit(year / 10, tens).then(digit(year % 10, year % 10))
+        };
+        Pattern::Either((0..100).step_by(step).map(year).collect())
+    };
+    let any_year = || [years(10, 1).then(years(0, 1)), short_years(1)];
+    let leap_year = [years(10, 1).then(years(4, 4)).or(years(12, 4).then(years(0, 100))), short_years(4)];
     let cases = [
         (any_year(), &[1, 3, 5, 7, 8, 10, 12][..], 1..=31),
         (any_year(), &[4, 6, 9, 11], 1..=30),
@@ -252,6 +263,8 @@ fn numbered(part: DatePart, numbers: impl Iterator<Item = u8>, fewest: usize) ->
 fn named(name: &str, names: &[(u8, String)], escapes: Escapes) -> Pattern {
     let letter = |(at, c): (usize, char)| {
         let ended = names.iter().find(|(_, other)| *other == name[..at + c.len_utf8()]);
+        // A month with two names has one slot.
+        let ended = ended.filter(|(month, _)| !names.iter().any(|it| it.0 == *month && it.1 == name[..at]));
         escapes.char(
             c,
             Out::FILLER,

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::offers::Offer;
 use self::rows::Taken;
-pub use self::value::{Found, Value};
+pub use self::value::{Found, Value, is_letter};
 use crate::changed::are_within_limits;
 use crate::language::{Body, Request, Shape};
 use crate::markup::{self, csv};

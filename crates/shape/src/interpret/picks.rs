@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use super::{Found, Matched, Row, Value};
 use crate::language::{Shape, Take};
-use crate::{Fault, Pages, Pick, Unmet};
+use crate::{Fault, Pages, Pick, Spot, Unmet};
 
 /// The most owners of joint lists that are tried, since each costs a pass over all rows.
 const MAX_OWNERS: usize = 256;
@@ -63,12 +63,39 @@ impl Shape {
     /// What is behind the error of [`Shape::pick`]. If no row of a list even reaches its tests, the bank has
     /// probably changed, and this is the fault of the row that got furthest.
     pub fn cause(&self, pages: &Pages, unmet: Unmet) -> Unmet {
-        let (Unmet::At { place, fault: Fault::NoRow, .. }, Ok(matched)) =
+        let (Unmet::At { place, fault: Fault::NoRow | Fault::Total, .. }, Ok(matched)) =
             (&unmet, self.match_pages(pages, None))
         else {
             return unmet;
         };
-        self.furthest_fault(place, &matched).unwrap_or(unmet)
+        self.furthest_fault(place, &matched)
+            .or_else(|| self.unread_row(place, pages, &matched))
+            .unwrap_or(unmet)
+    }
+
+    /// A row that the list or the sum at `place` had to leave out, since a number in it is spelled unlike its field's.
+    fn unread_row(&self, place: &str, pages: &Pages, matched: &[Matched]) -> Option<Unmet> {
+        let is_needed = |list: usize| {
+            self.lists[list].place == place || self.fields_of(list).any(|(_, it)| it.place == place)
+        };
+        let mut unread: Vec<(usize, &Matched)> = matched.iter().enumerate().collect();
+        while let Some((page, matched)) = unread.pop() {
+            let body = pages.iter().flatten().nth(page)?.body;
+            for row in &matched.rows {
+                match &row.taken {
+                    Ok(inner) => unread.push((page, inner)),
+                    Err(Unmet::At { place, fault: Fault::Type | Fault::TooWide, spot: Some(spot) })
+                        if is_needed(row.list) && has_number(&body[spot.offset..]) =>
+                    {
+                        return Some(
+                            Unmet::at(place, Fault::Unread).moved(|it| *it = Spot { page, ..*spot }),
+                        );
+                    }
+                    Err(_) => {}
+                }
+            }
+        }
+        None
     }
 
     /// The fault of the row that got furthest, if no row of the list at `place` reaches its tests.
@@ -184,6 +211,12 @@ impl Shape {
         }
         taking(&taken)
     }
+}
+
+/// Whether the value that `text` starts with has a digit. Without one it is a blank, such as `null` or a dash.
+fn has_number(text: &[u8]) -> bool {
+    let value = text.strip_prefix(b"\"").unwrap_or(text);
+    value.iter().take_while(|byte| !b"\"<,|}]".contains(byte)).take(64).any(u8::is_ascii_digit)
 }
 
 struct Chooser<'a> {

@@ -62,11 +62,29 @@ impl Field {
         let passes = match (&self.kind, &value) {
             _ if !self.has_tests => true,
             (Kind::Word { take, .. }, Value::Text(text)) => take.is_empty() || is_one_of(take, text),
-            (Kind::Date { within, .. }, Value::Date(date)) => within.contains(date),
-            (Kind::Amount { each, .. }, Value::Amount(units)) => each.contains(units),
+            (Kind::Date { like, within }, Value::Date(date)) => like.passing(within).contains(date),
+            (Kind::Amount { each, .. }, _) => {
+                self.extremes(spelling, escapes).iter().all(|it| each.contains(it))
+            }
             _ => true,
         };
+        let spelling = if self.is_in_string { escapes.unclosed(spelling) } else { spelling };
         passes.then(|| Found { spelling: spelling.to_owned(), value, has_secret: false }).ok_or(Fault::Test)
+    }
+
+    /// Whether a reader of the field accepts `spelling`. That tests a word, and no bound or width.
+    pub(crate) fn is_spelled(&self, spelling: &str, escapes: Escapes) -> bool {
+        escapes.decode(spelling).is_some_and(|text| match &self.kind {
+            Kind::Word { take, .. } => is_one_of(take, &text),
+            _ => self.meaning(text).is_some(),
+        })
+    }
+
+    /// The least and the most that an amount may be, given that decimals were cut off.
+    fn extremes(&self, spelling: &str, escapes: Escapes) -> [i128; 2] {
+        let Kind::Amount { like, .. } = &self.kind else { return [0; 2] };
+        let [one, other] = escapes.decode(spelling).and_then(|text| like.readings(&text)).unwrap_or_default();
+        [one.min(other), one.max(other)]
     }
 
     /// Reads the word of a skipped row, and returns it if the field lists it neither way.
@@ -114,8 +132,10 @@ impl Field {
                 return Err(Fault::Varies);
             }
         }
+        let sums =
+            [0, 1].map(|end| values.iter().map(|it| self.extremes(&it.spelling, self.escapes)[end]).sum());
         match &self.kind {
-            Kind::Amount { total, .. } if !total.contains(&values.iter().map(Found::units).sum()) => {
+            Kind::Amount { total, .. } if !sums.iter().all(|sum: &i128| total.contains(sum)) => {
                 Err(Fault::Total)
             }
             _ => Ok(values),
@@ -130,7 +150,7 @@ fn is_one_of(words: &[Word], text: &str) -> bool {
 /// Whether `c` is an ASCII letter, or lies outside ASCII and the blocks of spaces, punctuation and symbols.
 ///
 /// Stored proofs depend on this, so it can't follow Unicode's growing tables.
-fn is_letter(c: char) -> bool {
+pub fn is_letter(c: char) -> bool {
     c.is_ascii_alphabetic()
         || !matches!(c, '\0'..='\u{bf}' | '\u{2000}'..='\u{303f}' | '\u{fe00}'..='\u{feff}')
 }

@@ -15,6 +15,8 @@ pub struct AmountLike {
     pub decimals: u8,
     /// Whether more decimals may follow. They are cut off.
     pub cuts: bool,
+    /// Whether those that are cut off count against each bound.
+    pub minds_cut: bool,
 }
 
 /// What may stand around the number.
@@ -26,6 +28,14 @@ pub struct Sign {
 }
 
 impl Sign {
+    /// Whether it has a dash, other than one that stands for no decimals, as in `1.234,-`.
+    pub fn has_dash(&self) -> bool {
+        let is_dash = |c: char| matches!(c, '-' | '\u{2010}'..='\u{2015}' | '−' | '\u{fe63}' | '\u{ff0d}');
+        let suffix =
+            self.suffix.strip_prefix(['.', ',']).map_or(&*self.suffix, |it| it.trim_start_matches(is_dash));
+        self.prefix.contains(is_dash) || suffix.contains(is_dash)
+    }
+
     /// Both texts, with a `0` for the number.
     pub fn outline(&self) -> String {
         format!("{}0{}", self.prefix, self.suffix)
@@ -66,7 +76,7 @@ impl AmountLike {
             prefixes.map(|prefix| Sign { prefix, suffix: suffix.to_owned(), is_negative })
         });
         let (decimals, cuts) = (decimals.len() as u8, suffix != after);
-        is_valid.then(|| Self { signs: signs.collect(), group, mark, decimals, cuts })
+        is_valid.then(|| Self { signs: signs.collect(), group, mark, decimals, cuts, minds_cut: false })
     }
 
     /// Adds another way to spell the example below zero, such as `($1,234.56)`.
@@ -89,9 +99,18 @@ impl AmountLike {
 
     /// The amount in units of the last decimal.
     pub fn read(&self, text: &str) -> Option<i128> {
+        self.readings(text).map(|[cut, _]| cut)
+    }
+
+    /// The amount, and what it is if any decimals that were cut off make a whole unit. A bound must hold of both.
+    pub fn readings(&self, text: &str) -> Option<[i128; 2]> {
         self.signs.iter().find_map(|sign| {
-            let units = self.units(text.strip_prefix(&sign.prefix)?.strip_suffix(&sign.suffix)?)?;
-            Some(if sign.is_negative { -units } else { units })
+            let number = text.strip_prefix(&sign.prefix)?.strip_suffix(&sign.suffix)?;
+            let units = self.units(number)?;
+            let fraction = self.mark.and_then(|mark| number.split_once(mark)).unwrap_or_default().1;
+            let is_cut =
+                self.minds_cut && fraction.bytes().skip(self.decimals.into()).any(|digit| digit != b'0');
+            Some([units, units.checked_add(is_cut.into())?].map(|it| if sign.is_negative { -it } else { it }))
         })
     }
 

@@ -5,9 +5,16 @@ use std::ops::RangeInclusive;
 use jiff::civil::Date;
 use jiff::{Timestamp, tz::Offset};
 
+use crate::Edition;
 use crate::escapes::forms;
 
 const MONTHS: &str = "January February March April May June July August September October November December";
+
+/// The short names that some English locales spell with four letters.
+const LONGER_SHORT_MONTHS: [(u8, &str); 3] = [(6, "June"), (7, "July"), (9, "Sept")];
+
+/// The days on which a date with a year of two digits can pass a test. The years 50 to 69 could be of either century.
+const SHORT_YEARS: RangeInclusive<Date> = jiff::civil::date(1970, 1, 1)..=jiff::civil::date(2049, 12, 31);
 
 /// How a page spells the last day of 2026.
 #[derive(Clone, Debug)]
@@ -21,13 +28,14 @@ pub enum DateLike {
 pub struct Calendar {
     /// Has one year, one month and one day.
     pub pieces: Vec<Piece>,
+    edition: Edition,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Piece {
     /// From 1000 on.
     Year,
-    /// From 2000 to 2099, in two digits.
+    /// In two digits, from [`Calendar::first_year`] on.
     ShortYear,
     Month,
     /// Months' names, each with its number.
@@ -53,7 +61,7 @@ pub fn is_in_time(c: char) -> bool {
 
 impl DateLike {
     /// `months` has the page's twelve names for them, unless those are English.
-    pub fn parse(like: &str, months: Option<Vec<String>>) -> Option<Self> {
+    pub fn parse(like: &str, months: Option<Vec<String>>, edition: Edition) -> Option<Self> {
         let epoch =
             [("1798675200000", 1000), ("1798675200", 1)].into_iter().find_map(|(number, per_second)| {
                 let (prefix, suffix) = like.split_once(number)?;
@@ -64,7 +72,7 @@ impl DateLike {
                     per_second,
                 })
             });
-        epoch.map(Self::Epoch).or_else(|| Calendar::parse(like, months).map(Self::Calendar))
+        epoch.map(Self::Epoch).or_else(|| Calendar::parse(like, months, edition).map(Self::Calendar))
     }
 
     /// Whether a JSON number can be spelled so.
@@ -73,6 +81,15 @@ impl DateLike {
             Self::Calendar(calendar) => calendar.pieces == [Piece::Year, Piece::Month, Piece::Day],
             Self::Epoch(epoch) => epoch.prefix.is_empty() && epoch.suffix.is_empty(),
         }
+    }
+
+    /// The days that pass the test of being `within` these.
+    pub fn passing(&self, within: &RangeInclusive<Date>) -> RangeInclusive<Date> {
+        let has_window = matches!(self, Self::Calendar(it) if it.first_year() == SHORT_YEARS.start().year());
+        if !has_window || *within == (Date::ZERO..=Date::MAX) {
+            return within.clone();
+        }
+        *within.start().max(SHORT_YEARS.start())..=*within.end().min(SHORT_YEARS.end())
     }
 
     /// The date, if it exists.
@@ -100,7 +117,18 @@ impl Epoch {
 }
 
 impl Calendar {
-    fn parse(like: &str, months: Option<Vec<String>>) -> Option<Self> {
+    /// The year from which a slot counts. A short year is one of the hundred that start there.
+    pub fn first_year(&self) -> i16 {
+        match self.edition {
+            _ if !self.pieces.contains(&Piece::ShortYear) => 0,
+            Edition::V5 => 2000,
+            Edition::V6 => SHORT_YEARS.start().year(),
+        }
+    }
+
+    fn parse(like: &str, months: Option<Vec<String>>, edition: Edition) -> Option<Self> {
+        let is_current = edition > Edition::V5;
+        let longer = if is_current && months.is_none() { &LONGER_SHORT_MONTHS[..] } else { &[] };
         let english: [fn(&str) -> String; 3] =
             [str::to_owned, |name| name[..3].to_owned(), |name| name[..3].to_uppercase()];
         let english = english.map(|spell| MONTHS.split(' ').map(spell).collect());
@@ -108,7 +136,12 @@ impl Calendar {
         let named = names.iter().map(|names| {
             let all =
                 (1..).zip(names).flat_map(|(month, name)| forms(name).into_iter().map(move |it| (month, it)));
-            (names[11].as_str(), 1, Piece::Named(all.collect()))
+            let longer = longer.iter().filter_map(|&(month, name)| match names[11].as_str() {
+                "Dec" => Some((month, name.to_owned())),
+                "DEC" => Some((month, name.to_uppercase())),
+                _ => None,
+            });
+            (names[11].as_str(), 1, Piece::Named(all.chain(longer).collect()))
         });
         let numbered = [
             ("2026", 0, Piece::Year),
@@ -134,8 +167,13 @@ impl Calendar {
             pieces.push(piece);
             rest = &rest[len..];
         }
-        (counts == [1; 3] && pieces.windows(2).filter_map(<[_]>::as_array).all(are_parted))
-            .then_some(Self { pieces })
+        let calendar = Self { pieces, edition };
+        // A day that needs its leading zero ends by itself, as in OFX's `20261231120000`.
+        let ends_itself = |pair: &[Piece; 2]| {
+            is_current && *pair == [Piece::Day, Piece::Any] && calendar.fewest_digits() == 2
+        };
+        let mut pairs = calendar.pieces.windows(2).filter_map(<[_]>::as_array);
+        (counts == [1; 3] && pairs.all(|pair| are_parted(pair) || ends_itself(pair))).then_some(calendar)
     }
 
     /// The fewest digits of a day or a month. Numbers that touch need their leading zeros.
@@ -154,7 +192,9 @@ impl Calendar {
         let (parts, rest) = match (piece, later.first()) {
             (Piece::Year, _) => number(text, 4, 4).map(|(year, rest)| ([year, month, day], rest))?,
             (Piece::ShortYear, _) => {
-                number(text, 2, 2).map(|(year, rest)| ([2000 + year, month, day], rest))?
+                let first = self.first_year();
+                number(text, 2, 2)
+                    .map(|(year, rest)| ([first + (year - first).rem_euclid(100), month, day], rest))?
             }
             (Piece::Month, _) => number(text, fewest, 2).map(|(month, rest)| ([year, month, day], rest))?,
             (Piece::Day, _) => number(text, fewest, 2).map(|(day, rest)| ([year, month, day], rest))?,

@@ -1,6 +1,6 @@
 //! A valid shape of a page of markup.
 
-use super::{Dialect, HEADINGS};
+use super::{Dialect, Grammar, HEADINGS};
 use crate::language::{Kind, Node};
 use crate::like::{DateLike, Piece};
 use crate::{Edition, NewName};
@@ -15,6 +15,9 @@ pub const MAX_KINDS_OF_ROW: usize = 16;
 pub const MAX_CAPTIONS: usize = 4;
 
 pub const MAX_COLUMNS: usize = 32;
+
+/// How often a page may enter the places of its lists of all, and those that they except.
+pub const MAX_STRETCHES: usize = 16;
 
 /// The most ancestors that a unit names.
 pub const MAX_ANCESTORS: usize = 4;
@@ -43,6 +46,10 @@ pub struct Markup {
 }
 
 impl Markup {
+    pub fn grammar(&self) -> Grammar {
+        Grammar { dialect: self.dialect, edition: self.edition }
+    }
+
     /// Whether a heading or title with this element fits nothing, which saves the element's states at each space.
     /// A list of all can't afford that, since it would miss the rows there.
     pub fn spoils_caption(&self, name: &str) -> bool {
@@ -90,6 +97,15 @@ impl Markup {
         self.units.iter().filter(|unit| unit.list.is_none()).map(Unit::picks).sum()
     }
 
+    /// Every place that the units name.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.units.iter().map(Unit::position).chain(self.exceptions())
+    }
+
+    pub fn exceptions(&self) -> impl Iterator<Item = Position> {
+        self.units.iter().flat_map(|unit| unit.exceptions.iter().copied())
+    }
+
     /// The ancestor with this index, and then those around it.
     pub fn chain(&self, innermost: Option<usize>) -> impl Iterator<Item = usize> {
         std::iter::successors(innermost, |&index| self.ancestors[index].parent)
@@ -111,6 +127,9 @@ pub struct Unit {
     pub takes_all: bool,
     pub row: Row,
     pub skips: Vec<Row>,
+    /// If it takes all rows, what the page can't have outside its place and `exceptions`.
+    pub likeness: Option<Row>,
+    pub exceptions: Vec<Position>,
     /// Tells it from the other units whose rows start with the same two letters.
     pub rank: usize,
     /// The classes that its tags may have besides their own.
@@ -118,6 +137,10 @@ pub struct Unit {
 }
 
 impl Unit {
+    pub fn position(&self) -> Position {
+        Position { inside: self.inside, heading: self.heading, table: self.table }
+    }
+
     /// The offsets from a row's `<` that are picked to take it: 0, and one for each bit of the rank.
     pub fn opening_picks(&self) -> impl Iterator<Item = usize> {
         (0..4).filter(|offset| (2 * self.rank + 1) >> offset & 1 == 1)
@@ -139,6 +162,14 @@ impl Unit {
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         [&self.row].into_iter().chain(&self.skips)
     }
+}
+
+/// A place in a page. Its members are like a [`Unit`]'s.
+#[derive(Clone, Copy, Debug)]
+pub struct Position {
+    pub inside: Option<usize>,
+    pub heading: Option<usize>,
+    pub table: Option<usize>,
 }
 
 /// An element that a unit is inside.
@@ -300,6 +331,12 @@ impl Text {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Hole {
     Any,
+    /// One or more digits.
+    Digits,
+    /// One or more letters or digits.
+    Word,
+    /// A value of the field with this index, which is neither tested nor kept.
+    Like(usize),
     Field(usize),
     /// A word for which a row is skipped, of the field with this index. It is its text's last hole.
     Skip(usize),

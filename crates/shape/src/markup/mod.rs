@@ -8,12 +8,21 @@ pub(crate) mod language;
 pub(crate) mod parse;
 pub(crate) mod read;
 pub(crate) mod references;
+pub(crate) mod sight;
 mod tokens;
 
 pub use self::tokens::{Spelled, Tag, Token, tokens};
+use crate::Edition;
 
 /// The elements of HTML whose content has no tags.
 const RAW: [&str; 4] = ["script", "style", "textarea", "title"];
+
+/// The byte with which ISO 2022's charsets switch to characters whose bytes spell any delimiter.
+const ESCAPE: u8 = 0x1b;
+
+/// The elements of HTML that have no content and no end tag.
+const VOID: [&str; 13] =
+    ["area", "base", "br", "col", "embed", "hr", "img", "input", "link", "meta", "source", "track", "wbr"];
 
 /// The elements of HTML that are headings.
 pub const HEADINGS: [&str; 6] = ["h1", "h2", "h3", "h4", "h5", "h6"];
@@ -36,11 +45,48 @@ pub enum Dialect {
     Xml,
 }
 
+/// How a page is cut into tags and texts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Grammar {
+    pub dialect: Dialect,
+    pub edition: Edition,
+}
+
+impl Grammar {
+    /// Whether it refuses what a parser of its dialect would read in another way.
+    fn is_strict(self) -> bool {
+        self.edition > Edition::V5
+    }
+
+    /// Whether XML's own rules say what a `<` starts, and where that ends.
+    fn is_strict_xml(self) -> bool {
+        self.is_strict() && self.dialect == Dialect::Xml
+    }
+
+    fn starts_name(self, byte: u8) -> bool {
+        byte.is_ascii_alphabetic() || self.is_strict_xml() && matches!(byte, b'_' | b':' | 0x80..)
+    }
+
+    /// Whether raw text follows this element's start tag even after `/>`, as in a browser. SVG has empty titles.
+    fn ignores_slash(self, name: &str) -> bool {
+        self.is_strict() && self.dialect.is_raw(name) && name != "title"
+    }
+}
+
 impl Dialect {
-    /// The dialect of a page with this `Content-Type`.
+    /// The dialect that a `Content-Type` names, or else HTML.
     pub fn of(content_type: &str) -> Self {
+        Self::named_by(content_type).unwrap_or(Self::Html)
+    }
+
+    /// The dialect that a `Content-Type` names. With any other type, a shape must say its `dialect`.
+    pub fn named_by(content_type: &str) -> Option<Self> {
         let essence = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
-        if essence.ends_with("xml") { Self::Xml } else { Self::Html }
+        if essence.ends_with("xml") {
+            Some(Self::Xml)
+        } else {
+            (essence == "text/html").then_some(Self::Html)
+        }
     }
 
     /// Whether the content of an element with this name is raw text, such as a script.
@@ -50,10 +96,7 @@ impl Dialect {
 
     /// Whether an element with this name never has content or an end tag.
     pub fn is_void(self, name: &str) -> bool {
-        self == Self::Html
-            && "area base br col embed hr img input link meta source track wbr"
-                .split(' ')
-                .any(|it| it == name)
+        self == Self::Html && VOID.contains(&name)
     }
 
     /// The elements that only group rows.

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use html5gum::{Emitter, Error, State, Tokenizer};
 
-use super::{Dialect, references};
+use super::{Dialect, ESCAPE, Grammar, references};
+use crate::Edition;
 
 /// A tag, and the text between it and the next one.
 #[derive(Clone, Debug)]
@@ -130,21 +131,24 @@ impl Spelled {
         span.for_each(|offset| self.push(page[offset], offset, Some(page[offset]) == late));
     }
 
-    /// Adds what stands between two tags or comments of XML.
-    fn extend_xml(&mut self, page: &[u8], mut span: Range<usize>) {
+    /// Adds what stands between two tags or comments of XML, and returns the offset of any `<` outside CDATA.
+    fn extend_xml(&mut self, page: &[u8], mut span: Range<usize>) -> Option<usize> {
+        let mut bare = None;
         let find = |span: Range<usize>, mark: &[u8]| {
             Some(span.start + page[span].windows(mark.len()).position(|bytes| bytes == mark)?)
         };
         while let Some(open) = find(span.clone(), CDATA)
             && let Some(close) = find(open + CDATA.len()..span.end, b"]]>")
         {
+            bare = bare.or(find(span.start..open, b"<"));
             self.extend(page, span.start..open, Some(b'<'));
             self.follows_comment = true;
             self.extend(page, open + CDATA.len()..close, Some(b']'));
             self.follows_comment = true;
             span.start = close + b"]]>".len();
         }
-        self.extend(page, span, Some(b'<'));
+        self.extend(page, span.clone(), Some(b'<'));
+        bare.or(find(span, b"<"))
     }
 
     pub(super) fn end(mut self, offset: usize) -> Self {
@@ -167,14 +171,38 @@ pub(super) fn is_continuation(byte: u8) -> bool {
     matches!(byte, 0x80..=0xbf)
 }
 
-/// The page's tokens, unless it ends inside a tag, a comment, CDATA or an element of raw text.
+/// The page's tokens, unless it ends inside a tag, a comment, CDATA or an element of raw text, or has markup that its
+/// dialect lacks.
 pub fn tokens(page: &[u8], dialect: Dialect) -> Option<Vec<Token>> {
-    let (tokens, is_closed) = tokens_so_far(page, dialect);
-    is_closed.then_some(tokens)
+    tokens_so_far(page, Grammar { dialect, edition: Edition::V6 }).whole()
 }
 
-/// The page's tokens, and whether it leaves nothing open.
-pub(super) fn tokens_so_far(page: &[u8], dialect: Dialect) -> (Vec<Token>, bool) {
+pub(super) struct Tokenized {
+    pub tokens: Vec<Token>,
+    /// Whether the page leaves nothing open.
+    pub is_closed: bool,
+    /// Where it first has something that its grammar lacks.
+    pub foreign: Option<usize>,
+}
+
+impl Tokenized {
+    pub fn whole(self) -> Option<Vec<Token>> {
+        (self.is_closed && self.foreign.is_none()).then_some(self.tokens)
+    }
+}
+
+/// Whether a parser of `dialect` would also end a comment or the like where the tokenizer of HTML has ended this one.
+fn is_whole_comment(text: &[u8], dialect: Dialect) -> bool {
+    match text {
+        _ if dialect == Dialect::Html => !text.starts_with(b"<![C"),
+        [b'<', b'!', b'-', b'-', .., b'-', b'-', b'>'] | [b'<', b'?', .., b'?', b'>'] => true,
+        [b'<', b'!', b'-', ..] => false,
+        [b'<', b'!', rest @ ..] => !rest.contains(&b'<') && !rest.contains(&b'['),
+        _ => false,
+    }
+}
+
+pub(super) fn tokens_so_far(page: &[u8], grammar: Grammar) -> Tokenized {
     // The tokenizer would replace these bytes with more or fewer. A tag after the page is read as one only
     // if the page left nothing open.
     let mask = |&byte: &u8| match byte {
@@ -182,18 +210,30 @@ pub(super) fn tokens_so_far(page: &[u8], dialect: Dialect) -> (Vec<Token>, bool)
         b'\r' => b' ',
         _ => byte,
     };
-    let masked: Vec<u8> = page.iter().map(mask).chain(*b"<i>").collect();
+    let mut masked: Vec<u8> = page.iter().map(mask).chain(*b"<i>").collect();
+    // It starts a name only at an ASCII letter.
+    for at in (0..page.len()).filter(|&at| page[at] == b'<') {
+        let first = at + 1 + usize::from(masked[at + 1] == b'/');
+        if grammar.starts_name(masked[first]) && !masked[first].is_ascii_alphabetic() {
+            masked[first] = b'x';
+        }
+    }
     let mut tokens = Vec::new();
-    let collector = Collector { page, dialect, tokens: &mut tokens, at: Position::default() };
+    let mut foreign = Vec::from_iter(page.iter().position(|&byte| byte == ESCAPE));
+    let collector =
+        Collector { page, grammar, tokens: &mut tokens, foreign: &mut foreign, at: Position::default() };
     let Ok(()) = Tokenizer::new_with_emitter(&masked[..], collector).finish();
     let last = tokens.pop_if(|last| last.span.start > page.len());
-    (tokens, last.is_some_and(|last| last.offset == page.len()) && !page.ends_with(b"<"))
+    let is_closed = last.is_some_and(|last| last.offset == page.len()) && !page.ends_with(b"<");
+    Tokenized { tokens, is_closed, foreign: foreign.into_iter().min().filter(|_| grammar.is_strict()) }
 }
 
 struct Collector<'a> {
     page: &'a [u8],
-    dialect: Dialect,
+    grammar: Grammar,
     tokens: &'a mut Vec<Token>,
+    /// The offsets of what the grammar lacks.
+    foreign: &'a mut Vec<usize>,
     at: Position,
 }
 
@@ -216,12 +256,20 @@ impl Collector<'_> {
     fn keep_text(&mut self) {
         let at = &mut self.at;
         let span = at.closed.min(self.page.len())..at.opened.min(self.page.len());
-        match self.dialect {
+        match self.grammar.dialect {
             Dialect::Html => at.text.extend(self.page, span, Some(b'<')),
-            Dialect::Xml => at.text.extend_xml(self.page, span),
+            Dialect::Xml => self.foreign.extend(at.text.extend_xml(self.page, span)),
         }
         at.text.follows_comment = true;
         at.closed = at.offset;
+    }
+
+    /// Keeps the text before the comment or the like that has just ended.
+    fn pass_comment(&mut self) {
+        let [start, end] = [self.at.opened, self.at.offset].map(|it| it.min(self.page.len()));
+        self.foreign
+            .extend((!is_whole_comment(&self.page[start..end], self.grammar.dialect)).then_some(start));
+        self.keep_text();
     }
 
     fn start_tag(&mut self, is_end: bool) {
@@ -290,8 +338,15 @@ impl Emitter for Collector<'_> {
         let name = |name: &[u8]| String::from_utf8_lossy(name).into_owned();
         let value = |span: &Range<usize>| Spelled::of(page, span.start..span.end.min(page.len()));
         let attributes = at.attributes.iter().map(|(key, span)| (name(key), value(span))).collect();
-        let tag = Tag { name: name(&at.name), is_end: at.is_end, is_empty: at.is_empty, attributes };
-        let is_raw = !tag.is_end && !tag.is_empty && self.dialect.is_raw(&tag.name);
+        if let Some(first) = page.get(at.opened + 1 + usize::from(at.is_end))
+            && self.grammar.is_strict_xml()
+        {
+            at.name[0] = first.to_ascii_lowercase();
+        }
+        let name = name(&at.name);
+        let is_empty = at.is_empty && !self.grammar.ignores_slash(&name);
+        let tag = Tag { name, is_end: at.is_end, is_empty, attributes };
+        let is_raw = !tag.is_end && !tag.is_empty && self.grammar.dialect.is_raw(&tag.name);
         let raw = if tag.name == "script" { State::ScriptData } else { State::RawText };
         self.tokens.push(Token {
             offset: at.opened,
@@ -307,27 +362,27 @@ impl Emitter for Collector<'_> {
     }
 
     fn adjusted_current_node_present_but_not_in_html_namespace(&mut self) -> bool {
-        self.dialect == Dialect::Xml
+        self.grammar.dialect == Dialect::Xml
     }
 
     fn emit_current_comment(&mut self) {
         self.at.text.has_broken_tag |= self.page[self.at.opened..].starts_with(b"</");
-        self.keep_text();
+        self.pass_comment();
     }
 
     fn emit_current_doctype(&mut self) {
-        self.keep_text();
+        self.pass_comment();
     }
 
     fn emit_current_processing_instruction(&mut self) {
-        self.keep_text();
+        self.pass_comment();
     }
 
     fn emit_error(&mut self, error: Error) {
         // `</>` gives no token.
         if error == Error::MissingEndTagName {
             self.at.text.has_broken_tag = true;
-            self.keep_text();
+            self.pass_comment();
         }
     }
 

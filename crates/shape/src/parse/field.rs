@@ -3,10 +3,10 @@
 use jiff::civil::Date;
 
 use super::source::{Object, Source};
-use crate::ShapeError;
 use crate::escapes::{Escapes, forms};
 use crate::language::{Field, Home, Kind, Word};
 use crate::like::{AmountLike, DateLike, IdPattern, Piece};
+use crate::{Edition, ShapeError};
 
 /// The most words in `take`, and likewise in `skip`.
 const MAX_WORDS: usize = 32;
@@ -14,8 +14,11 @@ const MAX_WORDS: usize = 32;
 /// The most bytes of an amount, and of a bound on one.
 const MAX_AMOUNT: usize = 30;
 
+/// The most bytes of a time since 1970, which a proof checks as a number.
+const MAX_EPOCH: usize = 36;
+
 /// Parses a field that no page has yet.
-pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
+pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, ShapeError> {
     let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
     source.require(
         is_name && (1..=32).contains(&name.len()) && name != "any",
@@ -28,8 +31,8 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
         "text" => (Kind::Text, 256, 256),
         "id" => (Kind::Id, 48, 256),
         "word" => (words_to_take(source, &mut object)?, 128, 256),
-        "date" => date(&mut object).map(|(kind, usual)| (kind, usual, 64))?,
-        "amount" => amount(&mut object).map(|(kind, usual)| (kind, usual, MAX_AMOUNT))?,
+        "date" => date(&mut object, edition)?,
+        "amount" => amount(&mut object, edition).map(|(kind, usual)| (kind, usual, MAX_AMOUNT))?,
         _ => return Err(declared.error("expected name, text, id, word, date or amount")),
     };
     let can_pass = match &kind {
@@ -40,7 +43,7 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
     source.require(can_pass, "its lower bound is above its upper bound")?;
     let show = object.optional("show", Source::flag)?.unwrap_or(false);
     let longest = object.optional("longest", |it| it.number(1..=widest))?;
-    let [longest, longest_in_markup] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
+    let [longest, longest_escaped] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
     let pattern = if let Kind::Id = kind { object.optional("pattern", pattern)? } else { None };
     object.finish()?;
     let home = Home::Requests(Vec::new());
@@ -51,9 +54,10 @@ pub fn parse(name: &str, source: &Source) -> Result<Field, ShapeError> {
         home,
         show,
         longest,
-        longest_in_markup,
+        longest_escaped,
         pattern,
         is_link: false,
+        is_in_string: false,
         has_tests: true,
         is_picked: false,
         escapes: Escapes::None,
@@ -115,18 +119,18 @@ fn months(source: &Source) -> Result<Vec<String>, ShapeError> {
     Ok(names)
 }
 
-/// The type, and the width that its values usually fit.
-fn date(object: &mut Object) -> Result<(Kind, usize), ShapeError> {
+/// The type, the width that its values usually fit, and the most that they may have.
+fn date(object: &mut Object, edition: Edition) -> Result<(Kind, usize, usize), ShapeError> {
     let source = object.needed("like")?;
     let (text, len) = example(&source)?;
-    let like = DateLike::parse(&text, object.optional("months", months)?).ok_or_else(|| {
+    let like = DateLike::parse(&text, object.optional("months", months)?, edition).ok_or_else(|| {
         source.error(
             "expected 31 December 2026 as the page spells it, such as 12/31/26, 2026-12-31T* or 1798675200",
         )
     })?;
     let bound = |source: &Source| {
         let text = source.text()?;
-        let date = DateLike::parse("2026-12-31", None).and_then(|like| like.read(&text));
+        let date = DateLike::parse("2026-12-31", None, edition).and_then(|like| like.read(&text));
         date.ok_or_else(|| source.error("expected a date such as 2026-12-31"))
     };
     let from = object.optional("from", bound)?.unwrap_or(Date::ZERO);
@@ -141,17 +145,25 @@ fn date(object: &mut Object) -> Result<(Kind, usize), ShapeError> {
         DateLike::Calendar(calendar) => len + calendar.pieces.iter().map(more).sum::<usize>(),
         DateLike::Epoch(_) => len,
     };
-    Ok((Kind::Date { like, within: from..=to }, usual))
+    let can_pass = from > to || !like.passing(&(from..=to)).is_empty();
+    source.require(can_pass, "a year of two digits passes a test only from 1970 to 2049")?;
+    let widest = if matches!(like, DateLike::Epoch(_)) && edition > Edition::V5 { MAX_EPOCH } else { 64 };
+    Ok((Kind::Date { like, within: from..=to }, usual, widest))
 }
 
 /// The type, and a width with room for a sign and billions.
-fn amount(object: &mut Object) -> Result<(Kind, usize), ShapeError> {
+fn amount(object: &mut Object, edition: Edition) -> Result<(Kind, usize), ShapeError> {
     let source = object.needed("like")?;
     let (text, mut len) = example(&source)?;
     let like = AmountLike::parse(&text).filter(|like| !like.signs[0].prefix.contains(['-', '−', '(']));
     let mut like = like.ok_or_else(|| {
         source.error("expected 1234, 1234.5, 1234.56 or so on as the page spells it, such as $1,234.56")
     })?;
+    source.require(
+        edition == Edition::V5 || !like.signs[0].has_dash(),
+        "`like` is above zero, so it has no dash. Give that spelling as `negative`",
+    )?;
+    like.minds_cut = like.cuts && edition > Edition::V5;
     if let Some(source) = object.members.remove("negative") {
         let (text, negative_len) = example(&source)?;
         len = len.max(negative_len);

@@ -117,7 +117,8 @@ pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
     let skips = count(|kind| !kind.skip().is_empty());
     let picks_freely = list.take == Take::Some;
     let has_list = shape.lists.iter().any(|inner| inner.parent == Some(index));
-    let may_omit = |field: &Field| shape.may_omit(list) || field.is_picked && shape.edition > Edition::V5;
+    let is_current = shape.edition > Edition::V5;
+    let may_omit = |field: &Field| shape.may_omit(list) || field.is_picked && is_current;
     let cause = if count(|_| true) == 0 && !has_list && list.take != Take::One {
         "its row has no field"
     } else if list.least > 1 && list.distinct.is_none() {
@@ -129,6 +130,10 @@ pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
     } else if shape.fields_of(index).any(|(_, it)| may_omit(it) && it.kind.caps_total()) {
         "a cap on a sum needs `\"take\": \"all\"`, also in any list around it, or the borrower \
          could leave rows out"
+    } else if is_current && matches!(list.take, Take::All(_)) && shape.may_omit(list) {
+        "a list of `all` needs `\"take\": \"all\"` in every list around it, or the borrower could leave rows out"
+    } else if list.least > list.most {
+        "this list needs a row, unless it says `\"least\": 0`"
     } else if picks_freely && skips > 0 {
         "`skip` needs `\"take\": \"all\"`"
     } else if picks_freely && floors > 1 {

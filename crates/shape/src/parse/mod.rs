@@ -5,6 +5,8 @@ pub mod list;
 pub mod skeleton;
 pub mod source;
 
+use blindnotary_page::charset;
+
 use self::source::{Object, Source};
 use crate::head::Head;
 use crate::json::Json;
@@ -34,7 +36,8 @@ impl Shape {
         if declared.len() > MAX_FIELDS {
             return Err(ShapeError::new("/fields", format!("expected at most {MAX_FIELDS} fields")));
         }
-        let fields = declared.iter().map(|(name, it)| field::parse(name, it)).collect::<Result<_, _>>()?;
+        let fields =
+            declared.iter().map(|(name, it)| field::parse(name, it, edition)).collect::<Result<_, _>>()?;
         let text = serde_json::from_str::<serde_json::Value>(text)
             .map_err(|error| ShapeError::new("", error))?
             .into();
@@ -59,6 +62,11 @@ impl Shape {
         let rows: usize = shape.lists.iter().map(|list| list.most).sum();
         requests.require(rows <= MAX_ROWS, format!("their lists may take {MAX_ROWS} rows together"))?;
         shape.fields.iter().try_for_each(check_home)?;
+        for index in 0..shape.lists.len() {
+            if edition > Edition::V5 && list::needs_row(&shape, index) {
+                shape.lists[index].least = 1;
+            }
+        }
         (0..shape.lists.len()).try_for_each(|index| list::check(&shape, index))?;
 
         if link.is_some() && !(0..shape.requests.len()).all(|request| shape.is_linked(request)) {
@@ -82,22 +90,27 @@ impl Shape {
     fn add_request(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
         let most_pages = object.optional("pages", |it| it.number(1..=MAX_PAGES))?.unwrap_or(1);
-        let content_type = object.members.get("content_type").map(Source::text).transpose()?;
+        let content_type =
+            object.members.get("content_type").map(Source::text).transpose()?.unwrap_or_default();
         let head = Head::parse(self, &source.place, &mut object)?;
         let mut paging = Paging { most_pages, cursor: cursor(&mut object, self)? };
         let earlier = self.lists.len();
         let body = if let Some(units) = object.members.remove("markup") {
-            let dialect = Dialect::of(&content_type.unwrap_or_default());
+            let dialect = dialect(&mut object, source, &content_type, self.edition)?;
             Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
         } else if let Some(label) = object.members.remove("document") {
-            Body::Document(Document::parse(&label, &content_type.unwrap_or_default(), most_pages)?)
+            Body::Document(Document::parse(&label, &content_type, most_pages)?)
         } else if let Some(csv) = object.members.remove("csv") {
-            Body::Csv(Csv::parse(self, &csv)?)
+            Body::Csv(Csv::parse(self, &csv, &content_type)?)
         } else {
             let lists = object.optional("lists", Source::object)?.unwrap_or_default();
             let node = skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?;
             Body::Json(skeleton::guarded(node, &mut object)?)
         };
+        if self.edition > Edition::V5 {
+            let checked = check_charset(&content_type, &body);
+            checked.map_err(|cause| ShapeError::new(&format!("{}/content_type", source.place), cause))?;
+        }
         let cursor = paging.cursor;
         let spans_pages = |take: Take| match take {
             Take::One | Take::Some => true,
@@ -168,8 +181,9 @@ impl Shape {
         if is_first {
             field.escapes = escapes;
         }
-        if escapes == Escapes::Markup {
-            field.longest = field.longest_in_markup;
+        field.is_in_string |= escapes == Escapes::JsonTwice && self.edition > Edition::V5;
+        if escapes == Escapes::Markup || field.is_in_string {
+            field.longest = field.longest_escaped;
         }
         match (&mut field.home, list) {
             (Home::Requests(requests), None) if !requests.contains(&request) => requests.push(request),
@@ -177,6 +191,41 @@ impl Shape {
             _ => return Err("a field stands in one list, or at most once in each request"),
         }
         Ok(index)
+    }
+}
+
+/// The grammar of a request's markup. Reading one grammar by the other's rules lets a memo spell a row.
+fn dialect(
+    request: &mut Object,
+    source: &Source,
+    content_type: &str,
+    edition: Edition,
+) -> Result<Dialect, ShapeError> {
+    if edition == Edition::V5 {
+        return Ok(Dialect::of(content_type));
+    }
+    let declared = request.optional("dialect", |source| match source.text()?.as_str() {
+        "html" => Ok(Dialect::Html),
+        "xml" => Ok(Dialect::Xml),
+        _ => Err(source.error("expected html or xml")),
+    })?;
+    declared
+        .or(Dialect::named_by(content_type))
+        .ok_or_else(|| source.error("markup of this `content_type` needs a `dialect`: html or xml"))
+}
+
+/// Refuses a charset in which a character can have the byte of one of the body's delimiters.
+fn check_charset(content_type: &str, body: &Body) -> blindnotary_page::error::Result<()> {
+    if matches!(body, Body::Document(_)) {
+        return Ok(());
+    }
+    match (charset::of_content_type(content_type)?, body) {
+        (None, _) => Ok(()),
+        (Some(encoding), Body::Markup(markup)) if markup.dialect == Dialect::Html => {
+            charset::for_html(encoding).map(drop)
+        }
+        (Some(encoding), Body::Csv(csv)) if csv.separator < b'@' => charset::for_html(encoding).map(drop),
+        (Some(encoding), _) => charset::check_ascii(encoding),
     }
 }
 
@@ -206,7 +255,8 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         home,
         show: false,
         longest,
-        longest_in_markup: longest,
+        longest_escaped: longest,
+        is_in_string: false,
         pattern: None,
         is_link: false,
         has_tests: true,

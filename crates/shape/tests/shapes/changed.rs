@@ -15,7 +15,7 @@ fn bets(list: serde_json::Value, kind: serde_json::Value) -> Rig {
 
 fn all_bets() -> Rig {
     let kind = json!({"type": "word", "take": ["Café*"], "skip": ["SHOP"]});
-    bets(json!({"take": "all", "most": 4, "end": {"fewer_than": 9}}), kind)
+    bets(json!({"take": "all", "least": 0, "most": 4, "end": {"fewer_than": 9}}), kind)
 }
 
 fn names<const N: usize>(names: [(&str, &str); N]) -> BTreeSet<NewName> {

@@ -49,8 +49,8 @@ fn a_cap_covers_every_row_of_every_day() {
     let mut text = json!({
         "requests": [{
             "json": [{"more": false, "tx": [["{kind}", "{any}", "{bet}"]]}],
-            "lists": {"": {"take": "all", "most": 4, "end": {"fewer_than": 9}},
-                      "/0/tx": {"take": "all", "most": 4, "end": {"flag": "/0/more"}}}}],
+            "lists": {"": {"take": "all", "least": 0, "most": 4, "end": {"fewer_than": 9}},
+                      "/0/tx": {"take": "all", "least": 0, "most": 4, "end": {"flag": "/0/more"}}}}],
         "fields": {"kind": {"type": "word", "take": ["7995"], "skip": ["5411", "null"]},
                    "bet": {"type": "amount", "like": "1234", "sum_at_most": "100"}}});
     let rig = Rig::new(text.clone());
@@ -69,7 +69,7 @@ fn a_cap_covers_every_row_of_every_day() {
 fn an_object_lists_rows_by_identifier() {
     let rig = Rig::new(json!({
         "requests": [{"json": {"n": "{any}", "by": {"{account}": {"sum": "{funds}"}}, "rates": {"{any}": "{rate}"}},
-                      "lists": {"/by": {"take": "all", "most": 4, "distinct": "account", "end": {"count": "/n"}},
+                      "lists": {"/by": {"take": "all", "least": 0, "most": 4, "distinct": "account", "end": {"count": "/n"}},
                                 "/rates": {"take": "some", "most": 1}}}],
         "fields": {"account": {"type": "id"}, "funds": sum_at_least("100"), "rate": {"type": "id"}}}));
     let page = r#"{"by": {"a/1": {"sum": 50}, "a\/2": {"sum": 50}}, "n": 2, "rates": {"x": [1], "y": 5}}"#;
@@ -146,8 +146,8 @@ fn income_below_zero_is_summed_over_different_days() {
 fn rows_without_fields_are_counted_too() {
     let rig = Rig::new(json!({
         "requests": [{"json": [{"{any}": "{bet}"}],
-                      "lists": {"": {"take": "all", "most": 9, "end": {"fewer_than": 3}},
-                                "/0": {"take": "all", "most": 4, "end": {"fewer_than": 9}}}}],
+                      "lists": {"": {"take": "all", "least": 0, "most": 9, "end": {"fewer_than": 3}},
+                                "/0": {"take": "all", "least": 0, "most": 4, "end": {"fewer_than": 9}}}}],
         "fields": {"bet": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}));
     rig.vary(r#"[{"a":1},[]]"#);
     rig.refuses(r#"[{"a":1},[],{}]"#, "/requests/0/lists/", Fault::NoEnd);
@@ -159,7 +159,7 @@ pub fn paged(end: serde_json::Value, more: serde_json::Value) -> Rig {
         "link": "owner",
         "requests": [{"pages": 3, "cursor": "next", "cursor_longest": 24,
                       "json": {"of": "{owner}", "next": "{next}", "more": more, "rows": [{"owed": "{debt}"}]},
-                      "lists": {"/rows": {"take": "all", "most": 4, "end": end}}}],
+                      "lists": {"/rows": {"take": "all", "least": 0, "most": 4, "end": end}}}],
         "fields": {"owner": {"type": "id", "pattern": "[A-Za-z0-9/&-]+"}, "debt": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}))
 }
 
@@ -260,7 +260,7 @@ fn nothing_goes_unread_in_a_list_of_all() {
     let rig = Rig::new(json!({
         "requests": [{
             "json": {"loans": [{"state": "{state}", "owed": "{debt}"}]},
-            "lists": {"/loans": {"take": "all", "most": 2, "end": {"fewer_than": 9}}}}],
+            "lists": {"/loans": {"take": "all", "least": 0, "most": 2, "end": {"fewer_than": 9}}}}],
         "fields": {"state": {"type": "word", "take": ["open"], "skip": ["paid"]},
                    "debt": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}));
     rig.accepts(r#"{"loans":[]}"#);
@@ -293,7 +293,7 @@ fn nothing_goes_unread_in_a_list_of_all() {
 
 #[test]
 fn nothing_is_said_of_all_rows_if_the_borrower_picks_in_an_outer_or_inner_list() {
-    let all = json!({"take": "all", "most": 4, "end": {"fewer_than": 9}});
+    let all = json!({"take": "all", "least": 0, "most": 4, "end": {"fewer_than": 9}});
     let [one, some] = [json!({"take": "one"}), json!({"take": "some", "most": 2})];
     let said = |outer, inner, test: &str| {
         let shape = parse(&json!({
@@ -303,8 +303,8 @@ fn nothing_is_said_of_all_rows_if_the_borrower_picks_in_an_outer_or_inner_list()
     };
     for (outer, inner) in [(&all, &one), (&one, &all), (&some, &all)] {
         assert!(said(outer, inner, "sum_at_most").unwrap_err().cause.contains("leave rows out"));
-        assert_eq!(said(outer, inner, "at_most").unwrap(), "debt is at most 100, in 0 to 4 rows");
     }
+    assert_eq!(said(&all, &one, "at_most").unwrap(), "debt is at most 100, in 0 to 4 rows");
     let total = said(&all, &all, "sum_at_most").unwrap();
     assert_eq!(total, "debt totals at most 100, in all rows, which are 0 to 4");
 }

@@ -8,6 +8,7 @@ mod language;
 mod lists;
 mod lying;
 mod markup;
+mod meaning;
 mod mend;
 mod pages;
 mod properties;

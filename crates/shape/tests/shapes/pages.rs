@@ -13,7 +13,7 @@ fn debts(holder: serde_json::Value) -> Rig {
     Rig::new(json!({
         "requests": [{
             "json": {"holder": holder, "rows": [{"owed": "{debt}"}], "ads": "{any}"},
-            "lists": {"/rows": {"take": "all", "most": 8, "end": {"fewer_than": 50}}}}],
+            "lists": {"/rows": {"take": "all", "least": 0, "most": 8, "end": {"fewer_than": 50}}}}],
         "fields": {"holder": {"type": "name"}, "debt": {"type": "amount", "like": "1234", "sum_at_most": "10000"}}}))
 }
 
@@ -22,7 +22,7 @@ fn bets(end: serde_json::Value, more: serde_json::Value) -> Rig {
     Rig::new(json!({
         "requests": [{
             "json": {"more": more, "rows": [{"kind": "{kind}", "amount": "{bet}", "holds": []}]},
-            "lists": {"/rows": {"take": "all", "most": 4, "end": end}}}],
+            "lists": {"/rows": {"take": "all", "least": 0, "most": 4, "end": end}}}],
         "fields": {
             "kind": {"type": "word", "take": ["CASINO"], "skip": ["SHOP"]},
             "bet": {"type": "amount", "like": "1234", "sum_at_most": "100"}}}))

@@ -154,14 +154,14 @@ impl Rig {
             Value::Text(text) if kind == "id" => {
                 slot.iter().copied().filter(|&byte| byte != 0).eq(text.bytes())
             }
-            Value::Text(_) => slot == found.spelling.as_bytes() || kind == "word" && slot.is_empty(),
+            Value::Text(_) => is_spelling(slot, &found.spelling) || kind == "word" && slot.is_empty(),
             Value::Amount(units) => *units == self.units(name, slot),
             Value::Date(_) if slot.is_ascii() => {
                 found.spelling.contains(str::from_utf8(slot).unwrap().trim_matches('\0'))
             }
             Value::Date(date) => {
                 let month = slot.iter().rfind(|&byte| byte >> 4 == 0xa).map(|byte| (byte & 15) as i8);
-                [0, 2000].contains(&(date.year() - part(slot, 0x9)))
+                [0, 1970].contains(&(date.year() - part(slot, 0x9)))
                     && (month, part(slot, 0xb)) == (Some(date.month()), date.day().into())
             }
         }
@@ -240,6 +240,14 @@ impl Rig {
     pub fn refuses(&self, page: &str, place: &str, fault: Fault) {
         assert_eq!(self.verdict(page), Err(at(place, fault)), "{page}");
     }
+}
+
+/// Whether `slot` has this spelling. If a string's JSON has its field, a filler and a high bit stand for a backslash.
+fn is_spelling(slot: &[u8], spelling: &str) -> bool {
+    let mut pieces = slot.strip_suffix(b"\0").unwrap_or(slot).split(|&byte| byte == 0);
+    let first = pieces.next().unwrap().to_vec();
+    let text = pieces.fold(first, |text, piece| [&text[..], &[b'\\', piece[0] ^ 0x80], &piece[1..]].concat());
+    text == spelling.as_bytes()
 }
 
 fn part(slot: &[u8], tag: u8) -> i16 {

@@ -13,6 +13,8 @@ fn a_caches_report_of_a_hit_counts_and_cannot_be_denied() {
         page_with("X-Cache: HIT from secret\r\n", FUNDED),
         page_with("Age: 0\r\nCache-Control: no-store\r\nCache-Status: secret; hit\r\n", FUNDED),
         page_with("X-Cache: warm\r\n", FUNDED),
+        page_with("Cache-Control: no-store, must-understand, max-age=30\r\nX-Cache: warm\r\n", FUNDED),
+        page_with("Cache-Control: max-age=0, max-age=30\r\nX-Cache: warm\r\n", FUNDED),
         chunked("", "Server-Timing: cdn-cache; desc=HIT\r\n"),
         chunked("", "Server-Timing: 5\r\nAGE: 2592000\r\n"),
     ] {

@@ -161,14 +161,14 @@ fn a_shortfall_names_its_condition_even_beside_a_row_of_another_currency() {
 fn an_odd_row_that_a_proof_could_leave_out_is_not_reported_when_a_bound_fails() {
     let mut request = request("/", json!({"sum": "{funds}", "cards": [{"holds": [{"on": "{planted}"}]}]}));
     request["lists"] = json!({"/cards": {"take": "some", "most": 1},
-        "/cards/0/holds": {"take": "all", "most": 2, "end": {"fewer_than": 3}}});
+        "/cards/0/holds": {"take": "one"}});
     let fields =
         json!({"planted": {"type": "name"}, "funds": {"type": "amount", "like": "1234", "at_least": "5000"}});
     let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": fields}));
     let mut outcome = |sum: u32, cards: &Value| {
         loan.only(&page(&json!({"sum": sum, "cards": cards}).to_string())).proof().err().map(|it| it.mismatch)
     };
-    let (mixed, odd) = (json!([{"holds": []}, {"holds": [{}]}]), json!([{"holds": [{}]}]));
+    let (mixed, odd) = (json!([{"holds": [{"on": "Ann"}]}, {"holds": [{}]}]), json!([{"holds": [{}]}]));
     assert_eq!([outcome(8200, &mixed), outcome(12, &mixed)], [None, Some(None)]);
     assert_eq!(outcome(8200, &odd).unwrap().unwrap(), outcome(12, &odd).unwrap().unwrap());
 }

@@ -102,12 +102,12 @@ fn a_picked_account_without_loans_proves_no_absence_of_debts() {
         request["lists"] = json!({"": outer, "/0/loans": all});
         let fields = json!({"debt": {"type": "amount", "like": "1234", "show": true}});
         let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": fields}));
-        let report = loan.only(&page(body)).prove().unwrap().report().unwrap();
-        Vec::from_iter(report.findings.into_iter().map(|it| (it.text, it.picked)))
+        let report = loan.only(&page(body)).prove().and_then(|it| it.report());
+        report.map(|report| Vec::from_iter(report.findings.into_iter().map(|it| (it.text, it.picked))))
     };
     let picked = said(&json!({"take": "one"}), r#"[{"loans":[]},{"loans":[{"late":900}]}]"#);
-    assert_eq!(picked, [("debt is absent, in the picked rows".to_owned(), true)]);
-    assert_eq!(said(&all, r#"[{"loans":[]}]"#), [("debt is absent".to_owned(), false)]);
+    refused(picked, Kind::Usage, "in every list around it");
+    assert_eq!(said(&all, r#"[{"loans":[]}]"#).unwrap(), [("debt is absent".to_owned(), false)]);
 }
 
 #[test]
@@ -210,4 +210,16 @@ fn a_mask_or_a_placeholder_links_no_pages() {
         template["fields"]["owner"]["pattern"] = pattern.into();
         linked_by(&template, json!(whole)).assert_valid();
     }
+}
+
+#[test]
+fn a_report_has_no_lower_bound_of_a_list_that_may_be_empty() {
+    let bounds = |least: u8, rows: &str| {
+        let mut request = request("/", json!([["{funds}"]]));
+        request["lists"] = json!({"": {"take": "all", "least": least, "most": 2, "end": {"fewer_than": 9}}});
+        let mut loan = Loan::new(&json!({"version": 3, "requests": [request],
+            "fields": {"funds": {"type": "amount", "like": "1234", "at_least": "5000"}}}));
+        loan.only(&page(rows)).prove().unwrap().report().unwrap().at_least.len()
+    };
+    assert_eq!([bounds(0, "[]"), bounds(1, "[[6000]]")], [0, 1]);
 }

@@ -195,7 +195,7 @@ fn no_bound_decides_whether_fetching_goes_on_after_a_skipped_row_with_an_odd_lis
             let skeleton =
                 json!({"funds": "{funds}", "rows": [{"kind": "{kind}", "parts": [{"sum": "{sum}"}]}]});
             let mut request = request("/", skeleton);
-            request["lists"] = json!({"/rows": {"take": "all", "most": 2, "end": {"fewer_than": 9}}, "/rows/0/parts": inner});
+            request["lists"] = json!({"/rows": {"take": "all", "least": 0, "most": 2, "end": {"fewer_than": 9}}, "/rows/0/parts": inner});
             let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": {
                 "funds": {"type": "amount", "like": "1234", "at_least": bound},
                 "kind": {"type": "word", "take": ["PAY"], "skip": ["FEE"]},

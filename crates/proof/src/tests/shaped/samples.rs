@@ -15,14 +15,14 @@ const FOLDER: &str = "v5-shapes";
 const SAMPLES: [(&str, &str, Option<&str>); 14] = [
     ("json", "funds is at least 5000.00", None),
     ("amended", "funds is at least 5000.00", None),
-    ("quoted", "funds is \"8200.50", None),
+    ("quoted", "funds is \"8200.50\"", None),
     ("paging", "debt totals at most 1000.00, in all rows", None),
     ("html", "funds is at least 5000.00", None),
     ("script", "funds is at least 5000.00", None),
     ("xml", "funds is at least 5000.00", None),
     ("document", "PDF", None),
     ("nested", "debt totals at most 1000.00", Some("may have had no row")),
-    ("picked-outer", "holder is", None),
+    ("picked-outer", "holder is", Some("in every list around it")),
     ("spellings", "ends is on or after 2027-01-01", Some("counted as 2098")),
     ("html-all", "debt totals at most 1000.00", Some("left unread")),
     ("html-open", "debt totals at most 1000.00", Some("needs a container")),
@@ -56,6 +56,8 @@ fn each_stored_proof_opens_and_is_valid_unless_its_readers_leave_a_doubt() {
         let documents = report.documents.iter().map(|it| &it.summary);
         let said = Vec::from_iter(report.findings.iter().map(|it| &it.text).chain(documents));
         assert!(said[0].starts_with(first), "{name}: {said:?}");
+        let is_cautioned = report.cautions.concat().contains("hides or strikes out");
+        assert_eq!(is_cautioned, name.starts_with("html") || name == "script", "{name}");
         match (verify(&proof, &lender(name), 0), doubt) {
             (Ok(verified), None) => assert!(verified.is_valid(), "{name}"),
             (Err(error), Some(doubt)) => {

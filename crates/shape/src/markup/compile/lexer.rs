@@ -1,9 +1,11 @@
 //! The HTML standard's tokenizer as a finite automaton. It keeps no names, and reports what each byte is.
 
+use std::sync::LazyLock;
+
 use super::kinds::{ByteSet, Kinds, SPACES, split_each, split_letters};
 use super::names::Prefix;
 use crate::markup::tokens::CDATA;
-use crate::markup::{Dialect, RAW};
+use crate::markup::{Dialect, ESCAPE, Grammar, RAW};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -47,6 +49,8 @@ pub enum Lexer {
     /// After this many bytes of [`CDATA`], which are at least `<!`.
     Declaration(u8),
     Comment(InComment),
+    /// In a processing instruction of XML, perhaps after a `?`.
+    Instruction(bool),
     /// In CDATA, after this many `]`.
     Cdata(u8),
     Raw {
@@ -103,12 +107,14 @@ pub enum InRaw {
     End(u8),
 }
 
+static BEYOND_ASCII: LazyLock<ByteSet> = LazyLock::new(|| ByteSet::such(|byte| !byte.is_ascii()));
+
 /// Takes each event, and may refuse the page.
 pub trait Sink: FnMut(Event) -> Option<()> {}
 
 impl<T: FnMut(Event) -> Option<()>> Sink for T {}
 
-fn ends_name(byte: u8) -> bool {
+pub fn ends_name(byte: u8) -> bool {
     byte.is_ascii_whitespace() || matches!(byte, b'/' | b'>')
 }
 
@@ -116,10 +122,16 @@ impl Lexer {
     /// Parts the bytes that the lexer itself tells apart.
     pub fn split(self, kinds: &mut Kinds) {
         const LETTERS: ByteSet = ByteSet::of(b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ");
+        const ONLY_XML: ByteSet = ByteSet::of(b"_:");
+        kinds.split(ByteSet::of(&[ESCAPE]));
         let punctuation: &[u8] = match self {
+            Self::Instruction(_) => b"?>",
+            Self::Comment(InComment::Bogus) => b"<[>",
             Self::Text => b"<",
             Self::Open | Self::EndOpen => {
                 kinds.split(LETTERS);
+                kinds.split(ONLY_XML);
+                kinds.split(*BEYOND_ASCII);
                 split_letters(kinds, Prefix::default().next(&RAW));
                 if self == Self::Open { b"</!?" } else { b">" }
             }
@@ -133,7 +145,7 @@ impl Lexer {
                 kinds.split(SPACES);
                 if at == InTag::BeforeValue { b">'\"" } else { b"/>=" }
             }
-            Self::Declaration(len) => &[b'-', b'>', CDATA[usize::from(len)]],
+            Self::Declaration(len) => &[b'-', b'<', b'>', CDATA[usize::from(len)]],
             Self::Comment(at) => {
                 if at == InComment::End {
                     b"->!"
@@ -164,12 +176,12 @@ impl Lexer {
     }
 
     /// Whether `byte` shows that there is more than white space between two tags.
-    pub fn finds_text(self, dialect: Dialect, byte: u8) -> bool {
+    pub fn finds_text(self, grammar: Grammar, byte: u8) -> bool {
         let mut blank = |event| match event {
             Event::Text(byte) | Event::Late(byte) if !byte.is_ascii_whitespace() => None,
             _ => Some(()),
         };
-        !matches!(self, Self::Tag(..)) && self.step(dialect, byte, &mut blank).is_none()
+        !matches!(self, Self::Tag(..)) && self.step(grammar, byte, &mut blank).is_none()
     }
 
     /// Whether the next byte can end an attribute that has no value, and start another.
@@ -177,31 +189,60 @@ impl Lexer {
         matches!(self, Self::Tag(InTag::AfterName, _))
     }
 
-    pub fn step(self, dialect: Dialect, byte: u8, sink: &mut impl Sink) -> Option<Self> {
+    /// Whether `byte` shows that the page is of another grammar, in which a memo could spell tags.
+    fn is_foreign(self, grammar: Grammar, byte: u8) -> bool {
+        match (self, byte) {
+            _ if !grammar.is_strict() => false,
+            (_, ESCAPE) => true,
+            (Self::Declaration(3), b'C') if grammar.dialect == Dialect::Html => true,
+            _ if grammar.dialect == Dialect::Html => false,
+            (Self::Open, b'/' | b'!' | b'?') => false,
+            (Self::Open | Self::EndOpen, _) => !grammar.starts_name(byte),
+            (Self::Declaration(2), _) => byte == b'<',
+            (Self::Declaration(len), _) => CDATA[usize::from(len)] != byte,
+            (Self::Instruction(false), b'>') | (Self::Comment(InComment::Bogus), b'<' | b'[') => true,
+            (Self::Comment(InComment::Opening), _) => byte != b'-',
+            (Self::Comment(InComment::Start | InComment::StartDash | InComment::EndBang), b'>') => true,
+            _ => false,
+        }
+    }
+
+    pub fn step(self, grammar: Grammar, byte: u8, sink: &mut impl Sink) -> Option<Self> {
         let mut after = |event: Event, next: Self| sink(event).map(|()| next);
         match (self, byte) {
+            _ if self.is_foreign(grammar, byte) => None,
             (Self::Text, b'<') => Some(Self::Open),
             (Self::Text, _) => after(Event::Text(byte), self),
-            (Self::Open | Self::EndOpen, b'a'..=b'z' | b'A'..=b'Z') => {
+            (Self::Open | Self::EndOpen, _) if grammar.starts_name(byte) => {
                 let is_end = self == Self::EndOpen;
-                let raw = if is_end || dialect == Dialect::Xml { Prefix::UNKNOWN } else { Prefix::default() };
-                after(Event::Open { is_end }, Self::Name(raw))?.step(dialect, byte, sink)
+                let raw = if is_end || grammar.dialect == Dialect::Xml {
+                    Prefix::UNKNOWN
+                } else {
+                    Prefix::default()
+                };
+                after(Event::Open { is_end }, Self::Name(raw))?.step(grammar, byte, sink)
             }
             (Self::Open, b'/') => Some(Self::EndOpen),
             (Self::Open, b'!') => after(Event::Comment, Self::Declaration(2)),
+            (Self::Open, b'?') if grammar.is_strict_xml() => after(Event::Comment, Self::Instruction(false)),
+            (Self::Instruction(_), b'>') => Some(Self::Text),
+            (Self::Instruction(_), _) => Some(Self::Instruction(byte == b'?')),
             (Self::Open, b'?') | (Self::EndOpen, _) => after(Event::Comment, InComment::Bogus.step(byte)),
-            (Self::Open, _) => after(Event::Late(b'<'), Self::Text)?.step(dialect, byte, sink),
+            (Self::Open, _) => after(Event::Late(b'<'), Self::Text)?.step(grammar, byte, sink),
             (Self::Name(raw), _) if ends_name(byte) => {
                 sink(Event::TagNamed)?;
-                InTag::Between.step(raw.whole(&RAW).map(|index| index as u8), byte, sink)
+                InTag::Between.step(grammar, raw.whole(&RAW).map(|index| index as u8), byte, sink)
             }
             (Self::Name(raw), _) => {
                 let byte = byte.to_ascii_lowercase();
                 after(Event::Name(byte), Self::Name(raw.step(&RAW, byte)))
             }
-            (Self::Tag(at, raw), _) => at.step(raw, byte, sink),
+            (Self::Tag(at, raw), _) => at.step(grammar, raw, byte, sink),
             (Self::Declaration(2), b'-') => Some(Self::Comment(InComment::Opening)),
-            (Self::Declaration(len), _) if dialect == Dialect::Xml && CDATA[usize::from(len)] == byte => {
+            (Self::Declaration(len), _)
+                if (grammar.dialect == Dialect::Xml || grammar.is_strict())
+                    && CDATA[usize::from(len)] == byte =>
+            {
                 Some(if usize::from(len + 1) == CDATA.len() {
                     Self::Cdata(0)
                 } else {
@@ -214,12 +255,12 @@ impl Lexer {
             (Self::Cdata(brackets @ 0..2), b']') => Some(Self::Cdata(brackets + 1)),
             (Self::Cdata(0), _) => after(Event::Text(byte), self),
             (Self::Cdata(brackets), _) => {
-                after(Event::Late(b']'), Self::Cdata(brackets - 1))?.step(dialect, byte, sink)
+                after(Event::Late(b']'), Self::Cdata(brackets - 1))?.step(grammar, byte, sink)
             }
             (Self::Raw { element, escaping, at }, _) => {
                 match at.step(RAW[usize::from(element)], escaping, byte) {
                     Some((escaping, at)) => after(Event::Raw(byte), Self::Raw { element, escaping, at }),
-                    None => after(Event::RawEnd, Self::Tag(InTag::Between, None))?.step(dialect, byte, sink),
+                    None => after(Event::RawEnd, Self::Tag(InTag::Between, None))?.step(grammar, byte, sink),
                 }
             }
         }
@@ -227,12 +268,13 @@ impl Lexer {
 }
 
 impl InTag {
-    fn step(self, raw: Option<u8>, byte: u8, sink: &mut impl Sink) -> Option<Lexer> {
+    fn step(self, grammar: Grammar, raw: Option<u8>, byte: u8, sink: &mut impl Sink) -> Option<Lexer> {
         let is_space = byte.is_ascii_whitespace();
         let mut after = |event: Event, next: Self| sink(event).map(|()| next);
         let next = match (self, byte) {
             (Self::Between | Self::Slash, b'>') => {
-                let is_empty = self == Self::Slash;
+                let is_empty =
+                    self == Self::Slash && !raw.is_some_and(|it| grammar.ignores_slash(RAW[usize::from(it)]));
                 sink(Event::Close { is_empty })?;
                 let enter = |element| Lexer::Raw { element, escaping: Escaping::No, at: InRaw::Plain };
                 return Some(raw.filter(|_| !is_empty).map_or(Lexer::Text, enter));
@@ -240,7 +282,7 @@ impl InTag {
             (Self::Between | Self::Slash, b'/') => Self::Slash,
             (Self::Between | Self::Slash, _) if is_space => Self::Between,
             (Self::Name, _) if ends_name(byte) || byte == b'=' => {
-                return after(Event::AttributeNamed, Self::AfterName)?.step(raw, byte, sink);
+                return after(Event::AttributeNamed, Self::AfterName)?.step(grammar, raw, byte, sink);
             }
             (Self::Between | Self::Slash | Self::Name, _) => {
                 after(Event::Name(byte.to_ascii_lowercase()), Self::Name)?
@@ -254,7 +296,7 @@ impl InTag {
                 after(Event::Text(byte), Self::Unquoted)?
             }
             (Self::AfterName | Self::BeforeValue | Self::Unquoted, _) => {
-                return after(Event::AttributeEnd, Self::Between)?.step(raw, byte, sink);
+                return after(Event::AttributeEnd, Self::Between)?.step(grammar, raw, byte, sink);
             }
         };
         Some(Lexer::Tag(next, raw))

@@ -3,9 +3,11 @@
 mod context;
 pub(super) mod kinds;
 pub(super) mod lexer;
-mod names;
+mod lookout;
+pub(super) mod names;
 mod row;
 mod script;
+pub(crate) mod sight;
 pub(super) mod text;
 
 use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
@@ -13,9 +15,12 @@ use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
 use self::context::{Context, Follower, Outside};
 use self::kinds::{ByteSet, Inner, Kinds, explore, split_each};
 use self::lexer::Lexer;
+
 use self::row::RowMachine;
 use super::language::{MAX_KINDS_OF_ROW, Markup, Row, Unit};
+use super::sight::Watched;
 use crate::compile::layout::{Layout, Per};
+use crate::compile::slot;
 use crate::language::Shape;
 
 /// The request whose reader is being built.
@@ -51,9 +56,14 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
     for (index, unit) in markup.units.iter().enumerate() {
         needed |= u8::from(unit.takes_all) << index;
         let tally = target.tally(unit.list, lead);
+        let watched = markup.watched(target.shape, unit).and_then(|watched| match watched {
+            Watched::Field(field) => Some(slot(field)),
+            Watched::Row => tally,
+        });
+        target.layout.watched.extend(watched.map(|field| (target.request, field)));
         for (number, row) in unit.rows().enumerate() {
             let is_taken = number == 0;
-            let machine = RowMachine::of(&mut target, markup.dialect, unit, row, is_taken, tally)?;
+            let machine = RowMachine::of(&mut target, markup.grammar(), unit, row, is_taken, tally)?;
             rows.push(RowReader {
                 unit,
                 row,
@@ -67,11 +77,19 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
         }
     }
     let page = Page { markup, follower, rows, needed, lead };
+    let edge = lookout::add(&mut target, markup)?;
+    // Beside the state stands whether the last edge has told the lookout to expect rows.
     explore(
-        |state, is_picked, kinds| page.split(state, is_picked, kinds),
-        State::Start,
-        |state, byte, is_picked| page.step(state, byte, is_picked),
-        |state| page.may_end(state).then_some(Label::None),
+        |(state, _), is_picked, kinds| page.split(state, is_picked, kinds),
+        (State::Start, false),
+        |&(state, is_told), byte, is_picked| {
+            let (next, label) = page.step(&state, byte, is_picked)?;
+            Some(match edge.filter(|_| label == Label::None && page.expects_rows(&next) != is_told) {
+                Some(edge) => ((next, !is_told), Label::End(edge)),
+                None => ((next, is_told), label),
+            })
+        },
+        |(state, _)| page.may_end(state).then_some(Label::None),
     )
 }
 
@@ -138,11 +156,22 @@ impl Page<'_> {
         self.follower.is_closed(context) && context.seen == self.needed
     }
 
+    fn expects_rows(&self, state: &State) -> bool {
+        match state {
+            State::Outside { outside, .. } | State::Row(Around { unpicked: Some(outside), .. }, _) => {
+                self.follower.expects_rows(&outside.context)
+            }
+            State::Row(around, _) => self.follower.expects_rows(&around.context),
+            State::Start | State::End(_) => false,
+        }
+    }
+
     fn may_end(&self, state: &State) -> bool {
         match state {
             State::Outside { outside, .. } if self.markup.last_tag.is_none() => {
                 outside.lexer == Lexer::Text && self.is_complete(&outside.context)
             }
+
             _ => *state == State::End(Lexer::Text),
         }
     }
@@ -153,7 +182,7 @@ impl Page<'_> {
             active.for_each(|(&state, it)| it.reader.split(state, is_picked, kinds));
         };
         match state {
-            State::Start => split_each(kinds, *b"<"),
+            State::Start => Lexer::Text.split(kinds),
             State::Outside { .. } if is_picked => kinds.keep(ByteSet::of(b"<")),
             State::Outside { outside, rows, .. } => {
                 self.follower.split(outside, kinds);
@@ -199,7 +228,7 @@ impl Page<'_> {
             State::End(_) if is_picked => None,
             State::End(Lexer::Text) => Some((*state, Label::None)),
             State::End(lexer) => {
-                Some((State::End(lexer.step(self.markup.dialect, byte, &mut |_| Some(()))?), Label::None))
+                Some((State::End(lexer.step(self.markup.grammar(), byte, &mut |_| Some(()))?), Label::None))
             }
         }
     }
@@ -216,7 +245,7 @@ impl Page<'_> {
         let is_closed = self.markup.closes_containers();
         if is_closed
             && self.follower.list_of_all(&outside.context).is_some()
-            && outside.lexer.finds_text(self.markup.dialect, byte)
+            && outside.lexer.finds_text(self.markup.grammar(), byte)
         {
             return None;
         }
@@ -245,9 +274,8 @@ impl Page<'_> {
             let is_last =
                 named.name.strip_prefix('/').is_some_and(|it| self.markup.last_tag.as_deref() == Some(it));
             if is_last && self.follower.is_closed(&outside.context) {
-                return self
-                    .is_complete(&outside.context)
-                    .then_some((State::End(outside.lexer), Label::None));
+                let end = State::End(outside.lexer);
+                return self.is_complete(&outside.context).then_some((end, Label::None));
             }
         }
         let may_be_tag = matches!(outside.lexer, Lexer::EndOpen | Lexer::Name(_));

@@ -1,7 +1,7 @@
 //! Recognises one of some names a byte at a time.
 
 /// The bytes read so far, as the start of the first name that starts with them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Prefix {
     name: u8,
     len: u8,

@@ -11,10 +11,10 @@ use super::script::{InScript, ScriptMachine};
 use super::text::{Effect, TextMachine, TextState};
 use crate::Escapes;
 use crate::markup::language::{Classes, Content, Held, MAX_REMEMBERED_CLASSES, Part, Row, Unit};
-use crate::markup::{Dialect, INLINE};
+use crate::markup::{Grammar, INLINE};
 
 pub struct RowMachine<'a> {
-    dialect: Dialect,
+    grammar: Grammar,
     row: &'a Row,
     parts: Vec<PartMachine<'a>>,
     /// Whether each of the row's first bytes must be picked.
@@ -89,7 +89,7 @@ enum At {
 impl<'a> RowMachine<'a> {
     pub fn of(
         target: &mut Target,
-        dialect: Dialect,
+        grammar: Grammar,
         unit: &'a Unit,
         row: &'a Row,
         is_taken: bool,
@@ -103,7 +103,7 @@ impl<'a> RowMachine<'a> {
         let len = if row.name().len() == 1 { 3 } else { 4 };
         let opening =
             (0..len).map(|offset| is_taken && unit.opening_picks().any(|it| it == offset)).collect();
-        Ok(Self { dialect, row, parts, opening, tally })
+        Ok(Self { grammar, row, parts, opening, tally })
     }
 
     /// The reader accepts the row up to its last `>`. If the row's end tag is left out, it accepts it up to
@@ -201,7 +201,7 @@ impl<'a> RowMachine<'a> {
         let filler = text.map_or(Label::None, |(text, at)| text.filler(at));
         let mut effect = Effect { is_picked, label: state.ending.map_or(filler, Label::End), ending: None };
         state.lexer =
-            state.lexer.step(self.dialect, byte, &mut |event| self.on(&mut state, event, &mut effect))?;
+            state.lexer.step(self.grammar, byte, &mut |event| self.on(&mut state, event, &mut effect))?;
         state.ending = effect.ending;
         // The page's reader takes over at a closer, and a script's value ends before its end tag starts.
         let is_beyond = match state.at {
@@ -279,7 +279,7 @@ impl<'a> RowMachine<'a> {
             ContentMachine::Inline(_) => At::Inline,
             ContentMachine::Script(script) => At::Script(script.start()),
         };
-        if !is_empty || part.is_end || self.dialect.is_void(&part.name) {
+        if !is_empty || part.is_end || self.grammar.dialect.is_void(&part.name) {
             return Some(());
         }
         // `<a/>` is `<a></a>`.

@@ -101,6 +101,10 @@ impl TextMachine {
         let mut segments = vec![exact(None, &text.start)?];
         for (index, (hole, after)) in text.holes.iter().enumerate() {
             let search = || Inner::of(anything().then(constant(after)), None);
+            let passed = |pattern: Pattern| {
+                let rest = Inner::of(pattern.silent().then(constant(after)), None);
+                rest.map(|rest| Segment { value: None, rest, start: 0, is_free: true })
+            };
             segments.push(match hole {
                 Hole::Any => {
                     let rest = search()?;
@@ -110,15 +114,14 @@ impl TextMachine {
                         .map_or(0, |step| step.0);
                     Segment { value: None, rest, start, is_free: true }
                 }
-                Hole::Skip(field) => {
-                    let words = spelling::one_of(shape.fields[*field].kind.skip(), escapes);
-                    Segment {
-                        value: None,
-                        rest: Inner::of(words.then(constant(after)), None)?,
-                        start: 0,
-                        is_free: true,
-                    }
+                Hole::Digits => passed(spelling::digits())?,
+                Hole::Word => {
+                    let one =
+                        Escapes::None.any_letter(Out::Nothing).or(Pattern::byte(b'0'..=b'9', Out::Nothing));
+                    passed(one.clone().then(one.repeated()))?
                 }
+                Hole::Like(field) => passed(spelling::value(&shape.fields[*field], escapes))?,
+                Hole::Skip(field) => passed(spelling::one_of(shape.fields[*field].kind.skip(), escapes))?,
                 Hole::Field(index) => {
                     let field = &shape.fields[*index];
                     let machine = Inner::of(spelling::value(field, escapes), Some(slot(*index)))?;

@@ -2,13 +2,15 @@
 
 use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
 
-use super::{Csv, MAX_SKIPS};
-use crate::Escapes;
+use super::section::{Scan, Section};
+use super::{Csv, MAX_SKIPS, Quoted, Quotes};
+use crate::markup::ESCAPE;
 use crate::markup::compile::Target;
-use crate::markup::compile::kinds::{Kinds, explore, split_each};
+use crate::markup::compile::kinds::{ByteSet, Kinds, SPACES, explore, split_each};
 use crate::markup::compile::lexer::Event;
 use crate::markup::compile::text::{Effect, TextMachine, TextState};
 use crate::markup::language::Text;
+use crate::{Edition, Escapes};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -25,10 +27,14 @@ pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
     explore(
         |state, _, kinds| file.split(state, kinds),
         State { at: At::Mark(0), ending: lead, ..before(first(csv.preamble)) },
-        |&state, byte, is_picked| file.step(state, byte, is_picked),
+        |&state, byte, is_picked| {
+            file.step(state, byte, is_picked).filter(|_| byte != ESCAPE || shape.edition == Edition::V5)
+        },
         |&state| {
             let (end, label) = file.step(state, b'\n', false)?;
-            (end == before(if file.last.is_empty() { Line::Unpicked } else { Line::Beyond })).then_some(label)
+            let is_whole =
+                if file.last.is_empty() { is_among_rows(end) } else { end == before(Line::Beyond) };
+            is_whole.then_some(label)
         },
     )
 }
@@ -55,6 +61,8 @@ struct State {
     ending: Option<Field>,
     /// The tally, until a byte of the row has been free to count it.
     owed: Option<Field>,
+    quoted: Quoted,
+    scan: Scan,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -64,6 +72,8 @@ enum Line {
     Titles,
     Picked,
     Unpicked,
+    /// A free line after the section's end, which can't be picked.
+    Later,
     Last,
     /// Nothing fits after the last line.
     Beyond,
@@ -86,7 +96,21 @@ fn first(preamble: usize) -> Line {
 }
 
 fn before(line: Line) -> State {
-    State { line, at: At::BeforeLine, cell: 0, texts: [None; MAX_SKIPS], ending: None, owed: None }
+    State {
+        line,
+        at: At::BeforeLine,
+        cell: 0,
+        texts: [None; MAX_SKIPS],
+        ending: None,
+        owed: None,
+        quoted: Quoted::default(),
+        scan: Scan::default(),
+    }
+}
+
+/// Whether a line starts next, between the titles and the last line.
+fn is_among_rows(state: State) -> bool {
+    [Line::Unpicked, Line::Later].map(before).contains(&state)
 }
 
 impl File<'_> {
@@ -95,7 +119,7 @@ impl File<'_> {
         match line {
             Line::Titles => Some(&self.titles),
             Line::Picked => Some(&self.row),
-            Line::Unpicked if self.csv.takes_all => Some(&self.skips),
+            Line::Unpicked if self.csv.takes_all || !self.skips.is_empty() => Some(&self.skips),
             Line::Last => Some(&self.last),
             Line::Beyond => Some(&[]),
             _ => None,
@@ -103,7 +127,11 @@ impl File<'_> {
     }
 
     fn split(&self, state: &State, kinds: &mut Kinds) {
-        split_each(kinds, [self.csv.separator, b'"', b'\r', b'\n']);
+        split_each(kinds, [self.csv.separator, b'"', b'\r', b'\n', ESCAPE]);
+        if let Some(section) = &self.csv.section {
+            kinds.split(SPACES);
+            section.sets(state.scan).into_iter().for_each(|set| kinds.split(ByteSet::of(set)));
+        }
         if matches!(state.at, At::Mark(_) | At::BeforeLine) {
             split_each(kinds, 0..=u8::MAX);
         }
@@ -113,7 +141,7 @@ impl File<'_> {
     }
 
     fn step(&self, mut state: State, byte: u8, mut is_picked: bool) -> Option<(State, Label)> {
-        if is_picked && state == before(Line::Unpicked) && !matches!(byte, b'\r' | b'\n') {
+        if is_picked && is_among_rows(state) && !matches!(byte, b'\r' | b'\n') {
             (state, is_picked) = (before(Line::Last), false);
         }
         let text = state.texts[0].filter(|_| state.line == Line::Picked);
@@ -142,20 +170,28 @@ impl File<'_> {
             (At::Mark(0 | 3) | At::BeforeLine, _) => {
                 state.texts = std::array::from_fn(|index| Some(alternatives?.get(index)?[0].start()));
                 state.owed = self.tally.filter(|_| {
-                    alternatives.is_some() && matches!(state.line, Line::Picked | Line::Unpicked)
+                    state.line == Line::Picked || state.line == Line::Unpicked && self.csv.takes_all
                 });
                 state.at = At::BeforeCell;
                 return self.read(state, byte, effect);
             }
-            (At::BeforeCell, b'"') => At::Quoted,
+            (At::BeforeCell, b'"') if self.csv.quotes != Quotes::Never => At::Quoted,
             (At::Quoted, b'"') => At::Quote,
-            (At::Quoted, _) | (At::Quote, b'"') => self.text(state, byte, effect).map(|()| At::Quoted)?,
+            (At::Quoted, _) | (At::Quote, b'"') => {
+                if matches!(state.line, Line::Picked | Line::Unpicked) {
+                    state.quoted.step(self.csv, byte);
+                }
+                self.text(state, byte, effect).map(|()| At::Quoted)?
+            }
             _ if is_break => return self.end_line(state),
             _ if byte == self.csv.separator => {
                 self.update(state, |cells, at| {
                     cells.get(1).filter(|_| cells[0].may_end(at)).map(TextMachine::start)
                 })?;
-                state.cell += u8::from(alternatives.is_some());
+                state.cell = if state.texts.iter().any(Option::is_some) { state.cell + 1 } else { 0 };
+                if let Some(section) = self.section(state) {
+                    state.scan = section.end_cell(state.scan);
+                }
                 At::BeforeCell
             }
             _ => self.text(state, byte, effect).map(|()| At::Bare)?,
@@ -163,15 +199,30 @@ impl File<'_> {
         Some(())
     }
 
+    /// What follows this line, if it only needs to be a row of some kind.
+    fn section(&self, state: &State) -> Option<&Section> {
+        self.csv.section.as_ref().filter(|_| state.line == Line::Unpicked)
+    }
+
     fn text(&self, state: &mut State, byte: u8, effect: &mut Effect) -> Option<()> {
+        if let Some(section) = self.section(state) {
+            state.scan = section.step(state.scan, byte);
+        }
         self.update(state, |cells, at| cells[0].step(at, Event::Text(byte), effect))
     }
 
     fn end_line(&self, state: &mut State) -> Option<()> {
         self.update(state, |cells, at| (cells.len() == 1 && cells[0].may_end(at)).then_some(at))?;
+        let ends_section = self.section(state).is_some_and(|section| {
+            let is_skipped = state.texts.iter().any(Option::is_some);
+            state.quoted.may_hide_rows() || !is_skipped && !section.goes_on(section.end_cell(state.scan))
+        });
         let next = match state.line {
+            _ if ends_section => Line::Later,
+            _ if state.quoted.may_hide_rows() => return None,
             Line::Preamble(more) => first(more),
             Line::Last => Line::Beyond,
+            Line::Later => Line::Later,
             _ => Line::Unpicked,
         };
         *state = State { owed: state.owed, ..before(next) };
@@ -188,6 +239,6 @@ impl File<'_> {
         for (text, cells) in state.texts.iter_mut().zip(alternatives) {
             *text = text.and_then(|at| step(&cells[state.cell.into()..], at));
         }
-        state.texts.iter().any(Option::is_some).then_some(())
+        (self.section(state).is_some() || state.texts.iter().any(Option::is_some)).then_some(())
     }
 }

@@ -2,7 +2,9 @@
 
 pub mod compile;
 pub mod read;
+mod section;
 
+use self::section::Section;
 use super::language::{MAX_COLUMNS, Text};
 use super::parse::text::{self, Place};
 use crate::language::{End, Shape, Take};
@@ -16,7 +18,10 @@ const MAX_SKIPS: usize = 4;
 #[derive(Clone, Debug)]
 pub struct Csv {
     pub place: String,
-    separator: u8,
+    pub separator: u8,
+    quotes: Quotes,
+    /// What tells whether a line that isn't picked is still under the titles.
+    section: Option<Section>,
     /// How many free lines stand before the titles.
     preamble: usize,
     titles: Vec<Text>,
@@ -31,9 +36,41 @@ pub struct Csv {
     pub constants: Vec<(String, String)>,
 }
 
+/// What a quote at a cell's start means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Quotes {
+    /// It is text.
+    Never,
+    /// It quotes the cell, as in RFC 4180.
+    Always,
+    /// It does, but in a file that never quotes, two memos could then make one line of several.
+    Unknown,
+}
+
+/// What a line has between quotes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Quoted {
+    has_break: bool,
+    has_separator: bool,
+}
+
+impl Quoted {
+    fn step(&mut self, csv: &Csv, byte: u8) {
+        if csv.quotes == Quotes::Unknown {
+            self.has_break |= matches!(byte, b'\r' | b'\n');
+            self.has_separator |= byte == csv.separator || csv.titles.len() == 1;
+        }
+    }
+
+    /// Several lines have the cells of one only if quotes take a line break and a separator.
+    fn may_hide_rows(self) -> bool {
+        self.has_break && self.has_separator
+    }
+}
+
 impl Csv {
     /// Parses the `csv` of the next request of `shape`.
-    pub fn parse(shape: &mut Shape, source: &Source) -> Result<Self, ShapeError> {
+    pub fn parse(shape: &mut Shape, source: &Source, content_type: &str) -> Result<Self, ShapeError> {
         let mut object = source.object()?;
         let held = ["columns", "row", "skip"].iter().filter_map(|&key| object.members.get(key));
         let constants = held.map(|it| (it.place.clone(), it.json.raw.to_owned())).collect();
@@ -41,6 +78,14 @@ impl Csv {
             &[separator @ (b',' | b';' | b'\t' | b'|')] => Ok(separator),
             _ => Err(source.error("expected a comma, a semicolon, a tab or a bar")),
         })?;
+        let is_current = shape.edition > Edition::V5;
+        let quotes = match if is_current { object.optional("quotes", Source::flag)? } else { Some(true) } {
+            Some(true) => Quotes::Always,
+            None if !content_type.to_ascii_lowercase().contains("text/tab-separated-values") => {
+                Quotes::Unknown
+            }
+            _ => Quotes::Never,
+        };
         let preamble = object.optional("preamble", |it| it.number(0..=32))?.unwrap_or(0);
         let titles = line(&object.needed("columns")?, &mut text::no_field)?;
 
@@ -57,8 +102,12 @@ impl Csv {
         let row = line(&cells, &mut |name| shape.place_field(name, list, Escapes::Csv))?;
         cells.require(row.len() == titles.len(), "expected a cell for each of `columns`")?;
         row.iter().try_for_each(|cell| text::check(shape, cell)).map_err(|cause| cells.error(cause))?;
-        let skips = if takes_all { skips(shape, &mut object, &cells, &row)? } else { Vec::new() };
-        if takes_all && shape.edition > Edition::V5 {
+        let skips = if takes_all || is_current {
+            skips(shape, &mut object, &cells, &row, takes_all)?
+        } else {
+            Vec::new()
+        };
+        if takes_all && is_current {
             text::check_titles(shape, source, titles.iter().zip(&row))?;
             source.require(
                 last_line.iter().all(|last| skips.iter().chain([&row]).all(|line| differ(shape, last, line))),
@@ -67,10 +116,23 @@ impl Csv {
             )?;
         }
         let (place, separator) = (source.place.clone(), separator.unwrap_or(b','));
-        let csv =
-            Self { place, separator, preamble, titles, row, skips, last_line, list, takes_all, constants };
+        let section = (is_current && !takes_all).then(|| Section::of(shape, &row));
+        let csv = Self {
+            place,
+            separator,
+            quotes,
+            section,
+            preamble,
+            titles,
+            row,
+            skips,
+            last_line,
+            list,
+            takes_all,
+            constants,
+        };
         if let Some(list) = list {
-            shape.lists[list].skips = !csv.skips.is_empty();
+            shape.lists[list].skips = takes_all && !csv.skips.is_empty();
             shape.lists[list].own_picks = csv.row_picks();
         }
         let is_counted = list.is_none_or(|list| shape.lists[list].most_tallied().is_some());
@@ -108,12 +170,13 @@ fn skips(
     object: &mut Object,
     source: &Source,
     row: &[Text],
+    takes_all: bool,
 ) -> Result<Vec<Vec<Text>>, ShapeError> {
     let mut skips = Vec::new();
     for source in object.optional("skip", |it| it.items(MAX_SKIPS - 1))?.unwrap_or_default() {
         let cells = line(&source, &mut text::no_field)?;
         source.require(
-            differ(shape, &cells, row),
+            !takes_all || differ(shape, &cells, row),
             "it must differ from `row` in its length or a constant, or the borrower could skip any row",
         )?;
         skips.push(cells);

@@ -1,12 +1,13 @@
 //! From a request's `markup` to valid units.
 
+mod amounts;
 mod rivals;
 mod row;
 pub(super) mod text;
 
 use super::language::{
-    Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, MAX_COLUMNS, MAX_KINDS_OF_ROW, MAX_UNITS, Markup, Part, Row, Text,
-    Unit,
+    Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, MAX_COLUMNS, MAX_KINDS_OF_ROW, MAX_UNITS, Markup, Part, Position,
+    Row, Text, Unit,
 };
 use super::{Dialect, INLINE, Tag, tokens};
 use crate::language::{End, Kind, Node, Shape, Take};
@@ -99,18 +100,13 @@ struct Parser<'a> {
 impl Parser<'_> {
     fn add_unit(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
-        let held = ["inside", "heading", "caption", "columns", "row", "skip"]
+        let held = ["inside", "heading", "caption", "columns", "row", "skip", "except"]
             .iter()
             .filter_map(|&key| object.members.get(key));
         self.markup.constants.extend(held.map(|it| (it.place.clone(), it.json.raw.to_owned())));
 
-        let caption = |source: &Source| text::of(source, Escapes::Markup, &mut text::no_field);
-        let inside = self.ancestors(&mut object)?;
-        let heading = object.optional("heading", caption)?.map(|it| index_in(&mut self.markup.headings, it));
-        let titles = object.optional("columns", |it| it.items(MAX_COLUMNS)?.iter().map(caption).collect())?;
         let is_current = self.shape.edition > Edition::V5;
-        let own_caption = if is_current { object.optional("caption", caption)? } else { None };
-        let table = self.table(own_caption, titles.clone());
+        let (Position { inside, heading, table }, titles) = self.position(&mut object)?;
 
         let is_declared = object.members.contains_key("take");
         let list = self.list(source, &mut object)?;
@@ -142,6 +138,8 @@ impl Parser<'_> {
             self.shape.lists[list].skips = !skips.is_empty();
         }
         let (place, ignored) = (source.place.clone(), Vec::new());
+        let likeness = (takes_all && is_current).then(|| row::likeness(self.shape, &row));
+        let exceptions = if likeness.is_some() { self.exceptions(&mut object)? } else { Vec::new() };
         self.markup.units.push(Unit {
             place,
             inside,
@@ -151,10 +149,39 @@ impl Parser<'_> {
             takes_all,
             row,
             skips,
+            likeness,
+            exceptions,
             rank: 0,
             ignored,
         });
         object.finish()
+    }
+
+    /// Takes the keys that say where rows stand. Any titles of columns come with it.
+    fn position(&mut self, object: &mut Object) -> Result<(Position, Option<Vec<Text>>), ShapeError> {
+        let caption = |source: &Source| text::of(source, Escapes::Markup, &mut text::no_field);
+        let inside = self.ancestors(object)?;
+        let heading = object.optional("heading", caption)?.map(|it| index_in(&mut self.markup.headings, it));
+        let titles = object.optional("columns", |it| it.items(MAX_COLUMNS)?.iter().map(caption).collect())?;
+        let is_current = self.shape.edition > Edition::V5;
+        let own_caption = if is_current { object.optional("caption", caption)? } else { None };
+        let table = self.table(own_caption, titles.clone());
+        Ok((Position { inside, heading, table }, titles))
+    }
+
+    /// The other places in which a list of all leaves rows like its own unread.
+    fn exceptions(&mut self, object: &mut Object) -> Result<Vec<Position>, ShapeError> {
+        let mut exceptions = Vec::new();
+        for source in object.optional("except", |it| it.items(MAX_UNITS))?.unwrap_or_default() {
+            let mut object = source.object()?;
+            source.require(
+                !object.members.is_empty(),
+                "expected `inside`, `heading`, `caption` or `columns`",
+            )?;
+            exceptions.push(self.position(&mut object)?.0);
+            object.finish()?;
+        }
+        Ok(exceptions)
     }
 
     /// Adds the table that a unit names to the page's.
@@ -194,7 +221,7 @@ impl Parser<'_> {
         self.markup.constants.extend(json.iter().flat_map(Node::constants));
         let source = object.needed("row")?;
         let mut place = |name: &str| self.shape.place_field(name, list, Escapes::Markup);
-        let row = row::parse(&source, self.markup.dialect, &mut place, &mut json)?;
+        let row = row::parse(&source, self.markup.grammar(), &mut place, &mut json)?;
         source.require(json.is_none(), "a unit with `json` needs a script with {json}")?;
         source.require(
             self.shape.edition == Edition::V5
@@ -209,7 +236,7 @@ impl Parser<'_> {
     fn skips(&self, object: &mut Object, taken: &Row) -> Result<Vec<Row>, ShapeError> {
         let mut skips = Vec::new();
         for source in object.optional("skip", |it| it.items(MAX_KINDS_OF_ROW))?.unwrap_or_default() {
-            let row = row::parse(&source, self.markup.dialect, &mut text::no_field, &mut None)?;
+            let row = row::parse(&source, self.markup.grammar(), &mut text::no_field, &mut None)?;
             source.require(
                 row::differ(self.shape, &row, taken),
                 "it must differ from `row` in a tag, a class or a constant, or the borrower could skip any row",

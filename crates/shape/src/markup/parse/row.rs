@@ -1,11 +1,12 @@
 //! A row of markup, as a shape gives it.
 
 use super::text::{self, Place};
-use crate::language::{Node, Shape};
-use crate::markup::language::{Classes, Content, Held, Part, Row, Script, Text};
-use crate::markup::{ANY_TAGS, Dialect, INLINE, Spelled, Tag, tokens};
+use crate::language::{Kind, Node, Shape};
+use crate::markup::language::{Classes, Content, Held, Hole, Part, Row, Script, Text};
+use crate::markup::tokens::tokens_so_far;
+use crate::markup::{ANY_TAGS, Dialect, Grammar, INLINE, Spelled, Tag};
 use crate::parse::source::Source;
-use crate::{Escapes, ShapeError};
+use crate::{Edition, Escapes, ShapeError};
 
 /// The most bytes of a row.
 const MAX_ROW: usize = 4096;
@@ -22,25 +23,27 @@ const MAX_ATTRIBUTES: usize = 7;
 /// Parses a row. Its `{json}`, if it has one, takes `json`.
 pub fn parse(
     source: &Source,
-    dialect: Dialect,
+    grammar: Grammar,
     place: &mut Place,
     json: &mut Option<Node>,
 ) -> Result<Row, ShapeError> {
     let written = source.json.quoted().and_then(crate::json::unescape).filter(|text| text.len() <= MAX_ROW);
     let written =
         written.ok_or_else(|| source.error(format!("expected a string of up to {MAX_ROW} bytes")))?;
-    let parts = parts(written.trim(), dialect, place, json).map_err(|cause| source.error(cause))?;
-    let closers = closers(&parts, dialect).map_err(|cause| source.error(cause))?;
+    let parts = parts(written.trim(), grammar, place, json).map_err(|cause| source.error(cause))?;
+    let closers = closers(&parts, grammar).map_err(|cause| source.error(cause))?;
     Ok(Row { place: source.place.clone(), parts, closers })
 }
 
 fn parts(
     written: &str,
-    dialect: Dialect,
+    grammar: Grammar,
     place: &mut Place,
     json: &mut Option<Node>,
 ) -> Result<Vec<Part>, &'static str> {
-    let tokens = tokens(written.as_bytes(), dialect).ok_or("a tag, a comment or a script isn't closed")?;
+    let dialect = grammar.dialect;
+    let tokens = tokens_so_far(written.as_bytes(), grammar).whole();
+    let tokens = tokens.ok_or("a tag, a comment or a script isn't closed, or is of another dialect")?;
     if !tokens.first().is_some_and(|first| first.offset == 0 && !first.tag.is_end) {
         return Err("a row starts with a start tag");
     }
@@ -154,7 +157,9 @@ pub fn left_open(parts: &[Part], name: &str) -> Option<usize> {
     named.try_fold(0_usize, |open, part| if part.is_end { open.checked_sub(1) } else { Some(open + 1) })
 }
 
-fn closers(parts: &[Part], dialect: Dialect) -> Result<&'static [&'static str], String> {
+fn closers(parts: &[Part], grammar: Grammar) -> Result<&'static [&'static str], String> {
+    let dialect = grammar.dialect;
+    let takes_spares = dialect == Dialect::Html && grammar.edition > Edition::V5;
     // A row may be the start of a `div`, as far as some end tag.
     let is_start_of_div = parts[0].name == "div" && left_open(&parts[1..], "div") == Some(0);
     for Part { name, .. } in &parts[usize::from(is_start_of_div && parts[parts.len() - 1].is_end)..] {
@@ -162,7 +167,7 @@ fn closers(parts: &[Part], dialect: Dialect) -> Result<&'static [&'static str], 
         let is_paired = match left_open(parts, name) {
             Some(open) => open == 0 || may_stay_open,
             // Pages have spare end tags, as in `</a></a>`. An inline one can't end a cell or a row.
-            None => dialect == Dialect::Html && INLINE.contains(&&**name) && parts[0].name == "tr",
+            None => takes_spares && INLINE.contains(&&**name) && parts[0].name == "tr",
         };
         if !is_paired {
             return Err(format!("<{name}> and </{name}> must come in pairs"));
@@ -191,6 +196,35 @@ pub fn skipped(shape: &Shape, row: &Row) -> Result<Row, &'static str> {
         }
     }
     Ok(row)
+}
+
+/// What looks like the row, whatever its values, its style and its further classes.
+pub fn likeness(shape: &Shape, row: &Row) -> Row {
+    let loosen = |text: &mut Text| {
+        for (hole, _) in &mut text.holes {
+            let Hole::Field(field) = *hole else { continue };
+            *hole = match &shape.fields[field].kind {
+                Kind::Amount { .. } | Kind::Date { .. } => Hole::Like(field),
+                Kind::Word { take, .. } if !take.is_empty() => Hole::Like(field),
+                _ => Hole::Any,
+            };
+        }
+    };
+    let mut row = row.clone();
+    for part in &mut row.parts {
+        part.attributes.retain(|(_, held)| held.is_needed());
+        for (_, held) in &mut part.attributes {
+            match held {
+                Held::Value(value) => loosen(value),
+                Held::Classes(classes) => classes.is_open = true,
+                Held::Absent | Held::Blank => {}
+            }
+        }
+        if let Content::Text(content) = &mut part.content {
+            loosen(content);
+        }
+    }
+    row
 }
 
 /// Whether it is plain that nothing fits both.

@@ -1,13 +1,14 @@
 //! Texts with holes, as a shape gives them.
 
 use crate::escapes::forms;
+use crate::interpret::is_letter;
 use crate::language::{Kind, Shape};
 use crate::like::{DateLike, Piece};
 use crate::markup::language::{Hole, Text, ends_itself};
 use crate::markup::read::text::fit;
 use crate::markup::{Spelled, references};
 use crate::parse::source::Source;
-use crate::{Escapes, ShapeError};
+use crate::{Edition, Escapes, ShapeError};
 
 /// The most holes in one text.
 const MAX_HOLES: usize = 8;
@@ -41,8 +42,13 @@ pub fn parse(written: &Spelled, escapes: Escapes, place: &mut Place) -> Result<T
         if after.is_empty() || text.holes.len() == MAX_HOLES {
             return Err("a text may have 8 holes, with some constant between each two");
         }
-        text.holes
-            .push((if name == "any" { Hole::Any } else { Hole::Field(place(name)?) }, constant(after)?));
+        let hole = match name {
+            "any" => Hole::Any,
+            "any digits" => Hole::Digits,
+            "any word" => Hole::Word,
+            _ => Hole::Field(place(name)?),
+        };
+        text.holes.push((hole, constant(after)?));
     }
     Ok(text)
 }
@@ -51,19 +57,26 @@ pub fn parse(written: &Spelled, escapes: Escapes, place: &mut Place) -> Result<T
 pub fn check(shape: &Shape, text: &Text) -> Result<(), &'static str> {
     check_ends(shape, text)?;
     check_starts(shape, text)?;
-    check_signs(shape, text)
+    check_signs(shape, text)?;
+    match shape.edition {
+        Edition::V5 if text.holes.iter().any(|it| matches!(it.0, Hole::Digits | Hole::Word)) => {
+            Err("this hole is newer than format 5")
+        }
+        Edition::V5 => Ok(()),
+        Edition::V6 => super::amounts::check(shape, text),
+    }
 }
 
-fn kind_of<'s>(shape: &'s Shape, hole: &Hole) -> Option<&'s Kind> {
+pub fn kind_of<'s>(shape: &'s Shape, hole: &Hole) -> Option<&'s Kind> {
     match hole {
-        Hole::Any => None,
-        Hole::Field(field) | Hole::Skip(field) => Some(&shape.fields[*field].kind),
+        Hole::Any | Hole::Digits | Hole::Word => None,
+        Hole::Like(field) | Hole::Field(field) | Hole::Skip(field) => Some(&shape.fields[*field].kind),
     }
 }
 
 /// Whether the hole takes whatever a customer writes, such as a nickname.
-fn is_free(shape: &Shape, hole: &Hole) -> bool {
-    let (Hole::Field(field) | Hole::Skip(field)) = *hole else { return true };
+pub fn is_free(shape: &Shape, hole: &Hole) -> bool {
+    let (Hole::Field(field) | Hole::Skip(field)) = *hole else { return *hole == Hole::Any };
     match &shape.fields[field].kind {
         Kind::Name | Kind::Text => true,
         Kind::Id => shape.fields[field].pattern.is_none(),
@@ -74,7 +87,12 @@ fn is_free(shape: &Shape, hole: &Hole) -> bool {
 
 /// Whether two values of the hole may differ in how often they have `c`.
 fn varies_in(shape: &Shape, hole: &Hole, c: char) -> bool {
-    let (Hole::Field(field) | Hole::Skip(field)) = *hole else { return true };
+    let field = match *hole {
+        Hole::Any => return true,
+        Hole::Digits => return c.is_ascii_digit(),
+        Hole::Word => return is_letter(c) || c.is_ascii_digit(),
+        Hole::Like(field) | Hole::Field(field) | Hole::Skip(field) => field,
+    };
     let has = |text: &str| forms(text).iter().any(|form| form.contains(c));
     match &shape.fields[field].kind {
         Kind::Id => shape.fields[field].pattern.as_ref().is_none_or(|pattern| pattern.allows(c)),

@@ -72,6 +72,16 @@ impl<'a> Context<'a> {
             })
     }
 
+    /// Whether this is the place of a list of all, or one that it excepts.
+    pub fn expects_rows(&self) -> bool {
+        self.list_of_all().is_some()
+            || self.markup.exceptions().any(|place| {
+                place.inside.is_none_or(|it| self.open.iter().any(|open| open.0 == it))
+                    && place.heading.is_none_or(|it| self.headings.contains(&it))
+                    && place.table.is_none_or(|it| self.tables.contains(&it) && !self.is_nested)
+            })
+    }
+
     /// The unit that takes all rows here.
     pub fn list_of_all(&self) -> Option<&'a Unit> {
         self.markup.units.iter().find(|unit| unit.takes_all && self.lacks(unit).is_none())
@@ -79,8 +89,8 @@ impl<'a> Context<'a> {
 
     /// Whether some unit has this table under the last heading, or under none.
     fn wants(&self, table: usize) -> bool {
-        let mut units = self.markup.units.iter().filter(|unit| unit.table == Some(table));
-        units.any(|unit| unit.heading.is_none_or(|index| self.headings.contains(&index)))
+        let mut places = self.markup.positions().filter(|place| place.table == Some(table));
+        places.any(|place| place.heading.is_none_or(|index| self.headings.contains(&index)))
     }
 
     pub fn is_closed(&self) -> bool {

@@ -4,11 +4,14 @@ mod context;
 mod row;
 pub(super) mod text;
 
+use std::ops::Range;
+
 use self::context::Context;
 use self::row::{Fit, Fitter};
 use super::Token;
-use super::language::{Markup, Row, Unit};
-use super::tokens::tokens_so_far;
+use super::language::{MAX_STRETCHES, Markup, Row, Unit};
+use super::sight::{self, Watched};
+use super::tokens::{Tokenized, tokens_so_far};
 use crate::interpret::{self, Matched};
 use crate::language::Shape;
 use crate::{Fault, Unmet};
@@ -19,11 +22,23 @@ const KEYS: [&str; 4] = ["inside", "heading", "columns", "row"];
 /// Reads a page under `picks`. Without any, it chooses each single row as an honest borrower would, and
 /// offers every row of the lists.
 pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>) -> Result<Matched, Unmet> {
-    let (tokens, is_closed) = tokens_so_far(page, markup.dialect);
+    let tokenized = tokens_so_far(page, markup.grammar());
+    let hidden = &sight::hidden_parts(page, &tokenized.tokens);
     let walk = |progress: &mut [Progress]| {
         let context = Context::new(shape, markup);
-        Walk { shape, markup, page, picks, context, progress, matched: Matched::default() }
-            .run(&tokens, is_closed)
+        Walk {
+            shape,
+            markup,
+            page,
+            picks,
+            context,
+            progress,
+            hidden,
+            likenesses: Vec::new(),
+            edges: 0,
+            matched: Matched::default(),
+        }
+        .run(&tokenized)
     };
     let mut progress = vec![Progress::default(); markup.units.len()];
     walk(&mut progress).or_else(|unmet| {
@@ -52,12 +67,25 @@ struct Walk<'a> {
     context: Context<'a>,
     /// For each unit.
     progress: &'a mut [Progress],
+    /// The parts of the page that a browser hides or strikes out.
+    hidden: &'a [Range<usize>],
+    /// What looks like a row of a list of all: its unit, its offset, and that of its last token.
+    likenesses: Vec<(&'a Unit, usize, usize)>,
+    /// How often rows of such a list have started or ceased to be expected.
+    edges: usize,
     matched: Matched,
 }
 
 impl<'a> Walk<'a> {
-    fn run(mut self, mut tokens: &[Token], is_closed: bool) -> Result<Matched, Unmet> {
+    fn run(mut self, page: &Tokenized) -> Result<Matched, Unmet> {
         let markup = self.markup;
+        let mut tokens = &page.tokens[..];
+        let cut = Unmet::at(&markup.place, Fault::Cut).near(self.page.len());
+        let check_grammar = |end: usize| {
+            page.foreign
+                .filter(|&at| at < end)
+                .map_or(Ok(()), |at| Err(Unmet::at(&markup.place, Fault::Grammar).near(at)))
+        };
         self.settle().map_err(|fault| Unmet::at(&markup.place, fault))?;
         // How many tokens are left of a row whose tags the context follows.
         let mut in_row: usize = 0;
@@ -65,6 +93,7 @@ impl<'a> Walk<'a> {
         let mut ends_in_text = false;
         while let Some(token @ Token { tag, text, offset, .. }) = tokens.first() {
             let unmet = |fault| Unmet::at(&markup.place, fault).near(*offset);
+            check_grammar(token.span.start)?;
             self.context.before(tag);
             self.settle().map_err(unmet)?;
             if in_row == 0
@@ -73,6 +102,7 @@ impl<'a> Walk<'a> {
                 ends_in_text = !row.closers.is_empty();
                 if unit.takes_all || !markup.takes_all() {
                     self.context.pass_row(row.has_heading());
+                    self.likenesses.clear();
                     if !ends_in_text {
                         self.check_text(&tokens[len - 1])?;
                     }
@@ -86,8 +116,14 @@ impl<'a> Walk<'a> {
             }
             self.context.pass(tag, text).and_then(|()| self.settle()).map_err(unmet)?;
             self.context.after(tag).map_err(unmet)?;
+            self.look_out(tokens, false)?;
             let is_last = in_row == 0 && tag.is_end && markup.last_tag.as_ref() == Some(&tag.name);
             if is_last && self.context.is_closed() {
+                if markup.closes_containers() {
+                    (1..tokens.len()).try_for_each(|index| self.look_out(&tokens[index..], true))?;
+                    page.is_closed.then_some(()).ok_or(cut)?;
+                    check_grammar(usize::MAX)?;
+                }
                 return self.finish();
             }
             if in_row == 0 || in_row == 1 && !ends_in_text {
@@ -96,10 +132,47 @@ impl<'a> Walk<'a> {
             in_row = in_row.saturating_sub(1);
             tokens = &tokens[1..];
         }
-        if markup.last_tag.is_some() || !is_closed || !self.context.is_closed() {
-            return Err(Unmet::at(&markup.place, Fault::Cut).near(self.page.len()));
+        if markup.last_tag.is_some() || !page.is_closed || !self.context.is_closed() {
+            return Err(cut);
         }
+        check_grammar(usize::MAX)?;
         self.finish()
+    }
+
+    /// Notes the likenesses that start at the first of `tokens`, and refuses one that ends there and that no list reads.
+    fn look_out(&mut self, tokens: &[Token], is_after_end: bool) -> Result<(), Unmet> {
+        let offset = tokens[0].offset;
+        for unit in &self.markup.units {
+            let likeness = unit.likeness.as_ref().filter(|row| row.name() == tokens[0].tag.name);
+            match likeness.map(|row| self.fitter(unit).fit(row, tokens)) {
+                Some(Ok(fit)) => self.likenesses.push((unit, offset, tokens[fit.len - 1].offset)),
+                Some(Err(unmet @ Unmet::At { fault: Fault::Secret { .. }, .. })) => return Err(unmet),
+                _ => {}
+            }
+        }
+        for (unit, start, _) in self.likenesses.extract_if(.., |(.., last)| *last == offset) {
+            if is_after_end || !self.context.expects_rows() {
+                return Err(Unmet::at(&unit.place, Fault::Elsewhere).near(start));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a browser hides the byte by which a proof judges the row that starts with `first`.
+    fn is_hidden(&self, unit: &Unit, first: &Token, row: &Matched) -> bool {
+        let offset = self.markup.watched(self.shape, unit).and_then(|watched| match watched {
+            Watched::Row => Some(first.offset + 1 + first.tag.name.len()),
+            Watched::Field(field) => {
+                let ((_, found), last) =
+                    row.values.iter().zip(&row.picks).find(|(value, _)| value.0 == field)?;
+                Some(last + 1 - if self.shape.fields[field].is_copied() { found.spelling.len() } else { 0 })
+            }
+        });
+        offset.is_some_and(|offset| {
+            self.hidden
+                .get(self.hidden.partition_point(|part| part.end <= offset))
+                .is_some_and(|part| part.start <= offset)
+        })
     }
 
     /// Refuses an element that is in no row where a list takes all rows, since it might be one.
@@ -117,6 +190,10 @@ impl<'a> Walk<'a> {
     fn settle(&mut self) -> Result<(), Fault> {
         if self.context.covers_list() {
             return Err(Fault::Covered);
+        }
+        self.edges += usize::from(self.context.expects_rows() == self.edges.is_multiple_of(2));
+        if self.edges > 2 * MAX_STRETCHES && self.markup.closes_containers() {
+            return Err(Fault::TooManyRows);
         }
         let mut lists_of_all = 0;
         for (unit, progress) in self.markup.units.iter().zip(&mut *self.progress) {
@@ -160,6 +237,9 @@ impl<'a> Walk<'a> {
         if self.markup.takes_all() && !unit.takes_all && self.context.would_hide_row(unit, &tokens[..fit.len])
         {
             return Err(Unmet::at(&unit.row.place, Fault::Differs).near(tokens[0].offset));
+        }
+        if self.is_hidden(unit, &tokens[0], &fit.matched) {
+            return Err(Unmet::at(&unit.row.place, Fault::Hidden).near(tokens[fit.len - 1].span.start));
         }
         // A list's row has its first pick as its offset.
         let opening = unit.opening_picks().skip(unit.list.is_some().into());

@@ -4,11 +4,14 @@ use std::ops::Range;
 
 use crate::Fault;
 use crate::escapes::Escapes;
-use crate::interpret::Matched;
+use crate::interpret::{Matched, is_letter};
 use crate::language::{Field, Kind, Shape};
 use crate::markup::language::{Hole, Text, ends_itself};
 use crate::markup::{Spelled, references};
 use crate::veil::{Veil, Veiled};
+
+/// No value that needs a later place has the constant after it more often than this.
+const MAX_TRIES: usize = 256;
 
 /// Every index at which a spelling of `constant` that starts at `start` can end, in ascending order. A secret's letter
 /// or digit stands for any, so that where a constant is found doesn't depend on it.
@@ -88,6 +91,24 @@ pub fn fit_guessing<'s>(
                 let shared = text.shares_space(index).then(|| place(index + 1, &constant[1..], at));
                 let place = shared.flatten().or_else(|| places(at).next());
                 place.map(|place| pass(place.clone()).unwrap_or(place.end))
+            }
+            Hole::Digits | Hole::Word => {
+                let is_inside = |c: char| c.is_ascii_digit() || *hole == Hole::Word && is_letter(c);
+                let rest = bytes[at..].utf8_chunks().next().map_or("", |chunk| chunk.valid());
+                let last = at + rest.find(|c| !is_inside(c)).unwrap_or(rest.len());
+                let place = places(at + 1).next().filter(|place| place.start <= last);
+                place.map(|place| pass(place.clone()).unwrap_or(place.end))
+            }
+            &Hole::Like(field) => {
+                // A secret might be spelled so, and `pass` then notes the guess.
+                let is_alike = |place: &Range<usize>| {
+                    veil.within(page.span(at..place.start)).is_some()
+                        && matches!(shape.fields[field].kind, Kind::Word { .. })
+                        || str::from_utf8(&bytes[at..place.start])
+                            .is_ok_and(|it| shape.fields[field].is_spelled(it, escapes))
+                };
+                let place = places(at).take(MAX_TRIES).find(is_alike);
+                place.map(|place| pass(at..place.end).unwrap_or(place.end))
             }
             &Hole::Skip(field) => {
                 let place = places(at).next().ok_or(Fault::Differs)?;

@@ -47,7 +47,8 @@ fn a_caption_holds_for_its_own_table_only() {
 
 #[test]
 fn a_list_of_all_has_every_table_with_its_caption() {
-    let unit = all(json!({"caption": "Loans", "columns": ["Sum"], "row": "<tr><td>{debt}</td></tr>"}));
+    let unit = all(json!({"caption": "Loans", "columns": ["Sum"], "row": "<tr><td>{debt}</td></tr>",
+        "except": [{"caption": "Savings", "columns": ["Sum"]}]}));
     let rig = Rig::new(json!({"markup": [unit]}));
     let page = |second| table(LOANS, PICKED) + &table(second, "<tr><td>$9,000</td></tr>") + "</html>";
     assert!(rig.proves(&page(SAVINGS)));
@@ -80,7 +81,7 @@ fn the_reader_finds_the_captions_that_the_interpreter_does() {
 const TEXTLESS: [&str; 8] = [
     "<script>sort('<td>')</script>",
     "<script><!-- <script></script>x--></script>",
-    "<script/>",
+    "<script/></script>",
     "<textarea>x</textarea>",
     "<style>th {}</style>",
     "<svg><title>Sort</title></svg>",
@@ -152,8 +153,7 @@ fn known_issue_a_row_after_the_last_titles_text_can_be_picked() {
 }
 
 #[test]
-#[should_panic(expected = "left: [true, true]")]
-fn known_issue_a_heading_or_table_among_titles_hides_no_table_from_a_list_of_all() {
+fn a_heading_or_table_among_titles_hides_no_table_from_a_list_of_all() {
     let unit = all(json!({"caption": "Loans", "columns": ["Sum"], "row": "<tr><td>{debt}</td></tr>"}));
     let rig = Rig::new(json!({"markup": [unit, {"heading": "Me", "row": "<em>{holder}</em>"}]}));
     let proves = |caption| {

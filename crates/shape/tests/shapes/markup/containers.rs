@@ -156,7 +156,8 @@ fn another_units_ancestor_cannot_hide_a_second_container() {
     }
     for (rig, heading) in &rigs {
         let unnamed = "<section class=card><section><p>$900,000</p></section></section>";
-        assert!(rig.proves(&page(heading, unnamed)));
+        assert!(!rig.proves(&page(heading, unnamed)));
+        assert!(rig.proves(&page(heading, unnamed).replace("$900,000", "Offers")));
         let offers = "<section class='card loans'><h2>Offers</h2></section>";
         assert_eq!(rig.proves(&page(heading, offers)), !heading.is_empty());
     }
@@ -271,8 +272,7 @@ fn known_issue_an_odd_debt_cannot_pass_for_a_loose_units_row() {
 }
 
 #[test]
-#[should_panic(expected = "a debt went unseen")]
-fn known_issue_a_debt_outside_the_container_counts() {
+fn a_debt_outside_the_container_refuses_the_page() {
     let rig = Rig::new(json!({"markup": [all(loans())]}));
     let page = section("") + "<section id=late><p><b>$900,000</b></p></section></html>";
     assert!(!rig.proves(&page), "a debt went unseen");

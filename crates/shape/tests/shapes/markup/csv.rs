@@ -16,7 +16,7 @@ fn the_title_line_is_held_and_no_row_hides_in_a_cell() {
     assert!(!rig.shape.shows_end(0));
     rig.refuses(&file.replace("\"Credit\",Debit", "Debit,Credit"), "csv/columns/2", Fault::Differs);
     rig.refuses(&file.replace("Debit", "Debit,Reversed"), "csv/columns", Fault::Differs);
-    rig.refuses("Id,Memo,Credit,Debit\n1,\"\n2,,5000,\n\",,1\n", "csv/row/2", Fault::Differs);
+    rig.refuses("Id,Memo,Credit,Debit\n1,\"\n2,,5000,\n\",,1\n", "csv", Fault::Quotes);
     rig.refuses("Id,Memo,Credit,Debit\n1,,5000,\n2,\"cut", "csv", Fault::Cut);
 }
 
@@ -41,4 +41,40 @@ fn a_single_row_gives_fields_of_the_page() {
         Rig::new(json!({"csv": {"columns": ["Key", "Value"], "row": ["Holder", "{named}"], "take": "one"}}));
     assert_eq!(rig.accepts("Key,Value\nPayee,Eve\nHolder,\"A \"\"B\"\" &amp; C\""), "named=A \"B\" &amp; C");
     rig.refuses("Key,Value\nPayee,Eve\n", "csv/row/0", Fault::Differs);
+}
+
+#[test]
+fn a_row_counts_only_under_the_nearest_titles() {
+    let mut csv = json!({"columns": ["Savings", "Kind", "Balance"], "row": ["{any}", "{any}", "{funds}"], "take": "one"});
+    let file = |between: &str| format!("Savings,Kind,Balance\na,b,$3\n{between}\nc,d,$90000\n");
+    let rig = Rig::new(json!({"csv": csv}));
+    for titles in ["\nLoan,Kind,Amount owed", "Loans", "Loans,,", "Loan,Kind,Owed 2026", "Loan,Kind,$"] {
+        rig.newly_refuses(&file(titles));
+    }
+    for row in ["", "e,f,", "e,f,-", "e,f,($4.00)", ",,$4"] {
+        assert_eq!(rig.accepts(&file(row)), "funds=9000000");
+    }
+    csv["skip"] = json!([["Opened in {any}"]]);
+    let rig = Rig::new(json!({"csv": csv}));
+    rig.accepts(&file("Opened in May"));
+    assert!(rig.verdict(file("Loans").as_bytes()).is_err());
+}
+
+#[test]
+fn two_quotation_marks_hide_no_rows() {
+    let request = |content_type: &str| {
+        json!({"content_type": content_type, "csv": {"separator": "\t", "columns": ["Memo", "Sum"],
+            "row": ["{any}", "{debt}"], "take": "all", "most": 3, "end": {"fewer_than": 9}}})
+    };
+    let file = |sum: &str| format!("Memo\tSum\n\"Tea\t$3\nCasino\t{sum}\nPizza 12\"\t$9\n");
+    let unquoted = Rig::new(request("text/tab-separated-values"));
+    assert_eq!(unquoted.newly_refuses(&file("$90,000")).kind(), "total");
+    assert_eq!(unquoted.accepts(&file("$1")), "debt=300 debt=100 debt=900");
+
+    let mut request = request("text/csv");
+    let unknown = Rig::new(request.clone());
+    assert_eq!(unknown.newly_refuses(&file("$90,000")).kind(), "quotes");
+    assert_eq!(unknown.accepts("Memo\tSum\n\"a\nb\"\t$1\n\"a\tb\"\t$2"), "debt=100 debt=200");
+    request["csv"]["quotes"] = true.into();
+    assert_eq!(Rig::new(request).accepts(&file("$90,000")), "debt=900");
 }

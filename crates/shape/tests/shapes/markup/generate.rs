@@ -118,7 +118,7 @@ impl Case {
         let (csv, outline) = if rng.one_in(2) {
             (
                 json!({"columns": ["Id", "Day", "Memo", "Sum"], "row": ["{tx}", "{day}", "{any}", "{pay} USD"],
-                       "take": "some", "most": 3, "distinct": "tx"}),
+                       "quotes": true, "take": "some", "most": 3, "distinct": "tx"}),
                 "Id,\"Day\",Memo,Sum¶7,\"Oct 1, 2026\",\"a\n9,\"\"Oct 1, 2026\"\",,9000 USD\n\",\"1,500 USD\"¶x¶",
             )
         } else {
@@ -240,9 +240,9 @@ impl Speller<'_> {
             "",
             "",
             "\n",
-            "1 < 2 <",
+            if self.is_xml { "1 > 0" } else { "1 < 2 <" },
             "<!--#-->",
-            "<!-- -- > </div> #--!>",
+            if self.is_xml { "<!-- > </div> #-->" } else { "<!-- -- > </div> #--!>" },
             "<p x=\"#\">Ad</p>",
             "<div><hr/></div>",
         ];

@@ -44,19 +44,19 @@ fn free_text_can_neither_spell_a_field_nor_hide_a_sign() {
     let csv =
         |text: &str| shape_of(json!({"csv": {"columns": ["A"], "row": [text], "take": "some", "most": 1}}));
     for (text, cause, twin) in [
-        ("{any}: {funds} as of {any}", "could spell", "Balance: {funds} as of {any}"),
-        ("{any}: {funds} for {holder}", "could spell", "{any}: {funds} on {day}"),
+        ("{any}: {funds} as of {any}", "could spell", "Balance: {funds} as of {any digits}"),
+        ("{any}: {funds} for {holder}", "could spell", "{named}: {funds} on {day}"),
         ("{any} for {holder} and {any}", "could spell", "For {holder} and {any}"),
         ("{any} for {holder}", "could spell", "{day} for {holder}"),
         ("{any}, {any} #{tx}", "could spell", "{any}, {any} #{owner}"),
         ("{any}-{owner}", "could spell", "{any} - {owner}"),
         ("{any} {owner} {tx}", "could spell", "{any} {owner} {day}"),
-        ("{holder}: {funds} as of {any}", "could spell", "{holder}: {funds}"),
-        ("{kind}: {funds} as of {any}", "could spell", "{owner}: {funds} as of {any}"),
+        ("{holder}: {funds} as of {any}", "could spell", "{named}: {funds}"),
+        ("{kind}: {funds} as of {any}", "could spell", "{owner}: {funds} as of {any digits}"),
         ("{any}: {kind}", "could spell", "{kind}: {any}"),
-        ("{funds} {any}", "hide its sign", "{funds} in {any}"),
+        ("{funds} {any}", "hide its sign", "{funds} in {named}"),
         ("{funds} USD {any}", "hide its sign", "{funds} USD"),
-        ("{any} {euros}", "hide its sign", "{any}: {euros}"),
+        ("{any} {euros}", "hide its sign", "{any word}: {euros}"),
     ] {
         for shape in [markup, csv] {
             refused(&shape(text), cause);

@@ -1,16 +1,21 @@
 //! Shapes of HTML, XML and CSV.
 
+mod amounts;
 mod captions;
 mod containers;
 mod csv;
+mod elsewhere;
 mod generate;
+mod grammar;
+mod hidden;
 mod language;
 mod omissions;
 mod pages;
+mod parsers;
 mod properties;
 
 use blindnotary_shape::{
-    Claim, Compiled, Fault, Fields, Page, Pick, Shape, Shown, Unmet, Value, public_headers,
+    Claim, Compiled, Edition, Fault, Fields, Page, Pick, Shape, Shown, Unmet, Value, public_headers,
 };
 use blindnotary_zk::relation::reading::Reader;
 use serde_json::json;
@@ -29,6 +34,7 @@ fn fields() -> serde_json::Value {
         "pay": {"type": "amount", "like": "1,234.56", "sum_at_least": "900"},
         "debt": {"type": "amount", "like": "$1,234.56", "sum_at_most": "10000"},
         "day": {"type": "date", "like": "Dec 31, 2026", "from": "2026-10-01"},
+        "time": {"type": "date", "like": "2026-12-31 *"},
         "kind": {"type": "word", "take": ["SALARY", "PAYROLL*"]},
         "state": {"type": "word", "take": ["Open", "Late*"], "skip": ["Paid off", "R&D*"]},
     })
@@ -82,7 +88,10 @@ impl Rig {
         let fields = reported(self.shape.read(&self.pages(bodies), picks));
         let shown = fields.as_ref().map(|fields| self.compiled.shown(fields)).unwrap_or_default();
         let Some(claim) = self.claim(bodies.len(), &shown) else { return Err(fields.unwrap_err()) };
-        let slots = claim.reading.interpret(&self.compiled.texts(self.pages(bodies)), picks);
+        let slots = claim.reading.interpret(
+            &self.compiled.texts(self.pages(bodies)),
+            &self.compiled.picks(&self.pages(bodies), picks),
+        );
         let agree = match (&fields, &slots) {
             (Ok(fields), Ok(slots)) => fields.iter().zip(slots).all(|((name, found), slots)| {
                 let agrees = |(found, slot): (&blindnotary_shape::Found, &Vec<u8>)| match &found.value {
@@ -90,7 +99,9 @@ impl Rig {
                         slot.iter().copied().filter(|&byte| byte != 0).eq(text.bytes())
                     }
                     Value::Text(_) => {
-                        slot == found.spelling.as_bytes() || ["kind", "state"].contains(&name.as_str())
+                        slot == found.spelling.as_bytes()
+                            || slot.strip_suffix(b"\0") == Some(found.spelling.as_bytes())
+                            || ["kind", "state"].contains(&name.as_str())
                     }
                     Value::Amount(units) => *units == cents(slot),
                     Value::Date(day) => {
@@ -129,6 +140,14 @@ impl Rig {
     #[track_caller]
     fn accepts(&self, body: &str) -> String {
         listed(&self.verdict(body.as_bytes()).unwrap_or_else(|unmet| panic!("{unmet}: {body}")))
+    }
+
+    /// Checks that `body` is refused, though the readers of format 5 accept it.
+    #[track_caller]
+    fn newly_refuses(&self, body: &str) -> Unmet {
+        Self::of(self.text.clone(), self.head.clone(), Shape::parse_as(&self.text, Edition::V5).unwrap())
+            .accepts(body);
+        self.verdict(body.as_bytes()).expect_err(body)
     }
 
     /// `place` is within the request.

@@ -25,6 +25,7 @@ impl Rig {
 /// A list of all debts, which total at most 10,000.
 pub fn all(mut unit: Value) -> Value {
     unit["take"] = "all".into();
+    unit["least"] = 0.into();
     unit["most"] = 2.into();
     unit["end"] = json!({"fewer_than": 9});
     unit

@@ -118,9 +118,9 @@ fn a_new_class_is_named_and_can_be_ignored() {
 }
 
 #[test]
-fn streamed_parts_and_hidden_tabs_are_read() {
+fn parts_that_a_click_or_a_style_sheet_shows_are_read() {
     let rig = Rig::new(json!({"markup": [{"row": "<p>Checking: <b id='sum'>{funds}</b></p>"}]}));
-    for around in ["<template id='B:0'></template><div hidden id='S:0'>#</div>", "<details>#</details>"] {
+    for around in ["<template id='B:0'></template><div class=tab>#</div>", "<details>#</details>"] {
         let page =
             around.replace('#', "<p>Checking<!-- -->: <b id=\"sum\">$<!-- -->8,200.50</b></p>") + "</html>";
         assert_eq!(rig.accepts(&page), "funds=820050");
@@ -157,7 +157,7 @@ fn a_value_ends_at_the_first_occurrence_of_the_constant_after_it() {
 
 #[test]
 fn a_nickname_before_an_amount_cannot_spell_it() {
-    let rig = Rig::new(json!({"markup": [{"row": "<p>{any}: {funds}</p>"}]}));
+    let rig = Rig::new(json!({"markup": [{"row": "<p>{named}: {funds}</p>"}]}));
     rig.accepts("<p>Rainy day: $6,000</p></html>");
     rig.refuses("<p>Mine: $6,000 : $1</p></html>", "markup/0/row", Fault::Type);
 }
@@ -196,7 +196,7 @@ fn one_page_cannot_give_the_link_for_another() {
 #[test]
 fn a_list_of_all_rows_leaves_none_out() {
     let rig = Rig::new(json!({"markup": [
-        {"inside": ["<ul id='loans'>"], "take": "all", "most": 4, "end": {"flag": "/1"},
+        {"inside": ["<ul id='loans'>"], "take": "all", "least": 0, "most": 4, "end": {"flag": "/1"},
          "row": "<li>{state}: <b>{debt}</b></li>", "skip": ["<li class='ad'>{any}</li>"]},
         {"row": "<a class='next disabled'>Next</a>"}]}));
     let page = |rows: &str| format!("<ul id=loans>{rows}</ul><a class='disabled next'>Next</a></html>");
@@ -212,7 +212,7 @@ fn a_list_of_all_rows_leaves_none_out() {
     ));
     assert!(matches!(rig.verdict(page(&loan.replace("Open", "Sold")).as_bytes()), Err(Unmet::NewNames(_))));
     rig.refuses(&page(&format!("{loan}<li><i>In default</i></li>")), "markup/0/row", Fault::Differs);
-    rig.refuses(&page(loan).replace("loans", "offers"), "markup/0/inside", Fault::Missing);
+    rig.refuses(&page("").replace("loans", "offers"), "markup/0/inside", Fault::Missing);
     rig.refuses(&page(loan).replace(">Next</a>", "/>"), "markup/1/row", Fault::Differs);
     rig.refuses(&page(loan).replace("disabled", ""), "markup/1/row", Fault::Missing);
 }
@@ -220,7 +220,7 @@ fn a_list_of_all_rows_leaves_none_out() {
 #[test]
 fn a_row_without_its_end_tag_runs_up_to_a_closer() {
     let rig = Rig::new(
-        json!({"markup": [{"columns": ["Owed"], "take": "all", "most": 3, "end": {"fewer_than": 4},
+        json!({"markup": [{"columns": ["Owed"], "take": "all", "least": 0, "most": 3, "end": {"fewer_than": 4},
                                           "row": "<tr><td>{debt}", "skip": ["<tr><td>None", "<tr><td>None<td>yet"]}]}),
     );
     let page = |rows: &str| format!("<table><tr><th>Owed{rows}</table></html>");
@@ -252,7 +252,7 @@ fn many_classes_keep_their_order_and_none_may_be_dropped_or_replaced() {
 fn xml_has_namespaces_cdata_and_empty_elements() {
     let rig = Rig::new(json!({"content_type": "text/xml", "last_tag": "</a:account>", "markup": [
         {"inside": ["<a:account>"], "row": "<a:holder>{named}</a:holder>"},
-        {"inside": ["<a:account>", "<loans>"], "take": "all", "most": 0, "end": {"fewer_than": 9}, "row": "<loan>{debt}</loan>"}]}));
+        {"inside": ["<a:account>", "<loans>"], "take": "all", "least": 0, "most": 0, "end": {"fewer_than": 9}, "row": "<loan>{debt}</loan>"}]}));
     let page = "<?xml version='1.0'?><a:account xmlns:a='urn:a'><a:holder><![CDATA[Ann Lee]]></a:holder><loans/></a:account>";
     assert_eq!(rig.accepts(page), "named=Ann Lee");
     rig.refuses(&page.replace("a:holder", "b:holder"), "markup/0/row", Fault::Missing);
@@ -310,7 +310,7 @@ fn free_tags_are_inline_and_hide_no_cell_or_row() {
     for end in ["</td>", ""] {
         let row = format!("<tr><td>{{any tags}}{end}<td>{{debt}}</td></tr>");
         let rig = Rig::new(
-            json!({"markup": [{"inside": ["<main>"], "row": row, "take": "all", "most": 3, "end": {"fewer_than": 9},
+            json!({"markup": [{"inside": ["<main>"], "row": row, "take": "all", "least": 0, "most": 3, "end": {"fewer_than": 9},
             "skip": [format!("<tr><td>{{any tags}}{end}<th>{{any}}</th></tr>")]}]}),
         );
         let page = |cell: &str| {

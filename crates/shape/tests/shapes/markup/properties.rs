@@ -1,5 +1,6 @@
 //! Truth, tolerance and privacy, on seeded shapes and pages.
 
+use blindnotary_shape::{Edition, Shape};
 use serde_json::json;
 
 use super::generate::Case;
@@ -60,6 +61,7 @@ fn pages_with_one_length_and_one_shown_name_give_one_statement() {
         assert_eq!(listed(&claim.shown), "named=Ada");
         let reading = format!("{:?}", claim.reading);
         let proof = is_proved.then(|| {
+            let picks = rig.compiled.picks(&pages, &picks);
             let relation = relation(claim, &rig.compiled.texts(pages));
             let proof = prove(&relation, &picks).unwrap();
             relation.verify(&CONTEXT, &proof).unwrap();
@@ -74,9 +76,11 @@ fn pages_with_one_length_and_one_shown_name_give_one_statement() {
 
 /// Stored proofs verify only as long as their shapes give the same readers and rooms.
 #[test]
-fn readings_stay_the_same() {
+fn the_readings_of_format_5_stay_the_same() {
     let pinned = |seed: usize| {
-        let reading = Rig::new(Case::new(seed).request).claim(1, &Default::default()).unwrap().reading;
+        let Rig { text, head, .. } = Rig::new(Case::new(seed).request);
+        let shape = Shape::parse_as(&text.replace(r#""quotes":true,"#, ""), Edition::V5).unwrap();
+        let reading = Rig::of(text, head, shape).claim(1, &Default::default()).unwrap().reading;
         let widths = Vec::from_iter(reading.fields.iter().map(|room| room.width));
         format!("{} {} {widths:?}", hex::encode(&reading.readers[0].digest()[..8]), reading.most_picks)
     };
@@ -84,10 +88,10 @@ fn readings_stay_the_same() {
         Vec::from_iter((0..6).map(pinned)),
         [
             "fc6b7feba7b51df3 5 [30, 256, 72, 0, 3]",
-            "1e0fedc5360f363a 11 [30, 256, 0, 0, 0, 3]",
+            "df5ce32646ff81a7 11 [30, 256, 0, 0, 0, 3]",
             "ce70da72d5d7988b 17 [39, 256, 0, 30, 72, 0, 3]",
-            "e9299231cf7360a1 7 [30, 256, 72, 0, 3]",
-            "67e31396a58a4282 15 [30, 256, 0, 0, 0, 3]",
+            "cacd70471bcb694a 7 [30, 256, 72, 0, 3]",
+            "a2fe16ceb9b262d3 15 [30, 256, 0, 0, 0, 3]",
             "87b0fa437123696b 12 [15, 18, 48, 3]"
         ]
     );

@@ -11,6 +11,9 @@ const MAX_DIGITS: usize = 36;
 /// The most values that are added up, or compared with each other.
 pub(super) const MAX_COMPARED: usize = 64;
 
+/// See [`Check::CutAmounts`].
+pub(super) const CUT_DIGITS: &[u8] = b"bcdefghij";
+
 /// The most bytes of a date.
 const MAX_DATE_WIDTH: usize = 64;
 
@@ -25,6 +28,25 @@ pub enum Check {
         field: Field,
         /// Its values.
         values: Vec<Vec<u8>>,
+    },
+    /// Like [`Check::Are`], but for zero bytes.
+    Spell {
+        /// The field.
+        field: Field,
+        /// Its values.
+        values: Vec<Vec<u8>>,
+    },
+    /// Wherever a value of `field` starts, one of `twin` starts in a copy of that page. So two readers can judge one place
+    /// without a product of their states.
+    ///
+    /// The pages that give `field` stand in a row, and their copies must stand in a later row, in the same order.
+    Twinned {
+        /// The field of the pages.
+        field: Field,
+        /// The field of their copies.
+        twin: Field,
+        /// The index of the first of those pages, and that of its copy.
+        pages: [u8; 2],
     },
     /// Both fields' values alternate in the text, so each of `lead` is followed by one of `field`.
     ///
@@ -60,6 +82,18 @@ pub enum Check {
         /// The field.
         field: Field,
         /// The most decimals that a value may have. The bounds count in units of the last of them.
+        decimals: u8,
+        /// The bounds of each amount.
+        each: RangeInclusive<i128>,
+        /// The bounds of the sum.
+        total: RangeInclusive<i128>,
+    },
+    /// Like [`Check::Amounts`], where a value with a letter from `b` to `j` has lost decimals other than zeros. The bounds
+    /// must hold whether or not such values are one unit further from zero.
+    CutAmounts {
+        /// The field.
+        field: Field,
+        /// The most decimals that a value keeps.
         decimals: u8,
         /// The bounds of each amount.
         each: RangeInclusive<i128>,
@@ -140,10 +174,13 @@ impl Check {
             Self::Same(left, right)
             | Self::Starts(left, right)
             | Self::Follows { lead: left, field: right, .. }
+            | Self::Twinned { field: left, twin: right, .. }
             | Self::Counted { field: left, count: right } => vec![left, right],
             Self::Are { field, .. }
             | Self::Distinct(field)
             | Self::Amounts { field, .. }
+            | Self::CutAmounts { field, .. }
+            | Self::Spell { field, .. }
             | Self::Dates { field, .. } => vec![field],
         }
     }
@@ -154,14 +191,14 @@ impl Check {
         let compared =
             |field: &Field| limit("values to add or compare", rooms[field.index()].slots(), MAX_COMPARED);
         match self {
-            Self::Are { values, .. } => {
+            Self::Are { values, .. } | Self::Spell { values, .. } => {
                 limit("texts in a check", values.len(), MAX_VALUES)?;
                 limit("bytes in a value", values.iter().map(Vec::len).max().unwrap_or(0), MAX_WIDTH)
             }
-            Self::Same(..) | Self::Starts(..) | Self::Follows { .. } => Ok(()),
+            Self::Same(..) | Self::Starts(..) | Self::Follows { .. } | Self::Twinned { .. } => Ok(()),
             Self::Counted { count, .. } => limit("bytes in a count", rooms[count.index()].width, MAX_DIGITS),
             Self::Distinct(field) => compared(field),
-            Self::Amounts { field, decimals, .. } => {
+            Self::Amounts { field, decimals, .. } | Self::CutAmounts { field, decimals, .. } => {
                 compared(field)?;
                 let digits = rooms[field.index()].width + usize::from(*decimals);
                 limit("bytes and decimals in an amount", digits, MAX_DIGITS)
@@ -183,6 +220,24 @@ impl Check {
         let closed = |field: &Field| of(field).iter().map(|value| gaps::without(value)).collect::<Vec<_>>();
         match self {
             Self::Are { field, values } => of(field) == values,
+            Self::Spell { field, values } => {
+                values.iter().map(|value| gaps::without(value)).eq(closed(field))
+            }
+            Self::Twinned { field, twin, pages: [first, copy] } => {
+                starts[field.index()].iter().all(|start| {
+                    starts[twin.index()]
+                        .contains(&Pick { page: start.page + usize::from(copy - first), ..*start })
+                })
+            }
+            Self::CutAmounts { field, decimals, each, total } => [false, true].into_iter().all(|is_lowest| {
+                let bounded = |value: &Vec<u8>| {
+                    let grows =
+                        value.iter().any(|it| CUT_DIGITS.contains(it)) && value.contains(&b'-') == is_lowest;
+                    let step = i128::from(grows) * if is_lowest { -1 } else { 1 };
+                    Some(amount(value, *decimals)? + step).filter(|units| each.contains(units))
+                };
+                of(field).iter().map(bounded).sum::<Option<i128>>().is_some_and(|sum| total.contains(&sum))
+            }),
             Self::Follows { lead, field, but_last } => {
                 let [leads, partners] = [lead, field].map(|field| &starts[field.index()]);
                 (partners.len()..=partners.len() + usize::from(*but_last)).contains(&leads.len())
@@ -216,8 +271,8 @@ impl Check {
             out.extend(text);
         };
         match self {
-            Self::Are { field, values } => {
-                out.extend([0, field.0]);
+            Self::Are { field, values } | Self::Spell { field, values } => {
+                out.extend([if matches!(self, Self::Are { .. }) { 0 } else { 8 }, field.0]);
                 out.extend((values.len() as u16).to_le_bytes());
                 values.iter().for_each(|value| text(out, value));
             }
@@ -226,8 +281,12 @@ impl Check {
             Self::Same(left, right) => out.extend([2, left.0, right.0]),
             Self::Starts(left, right) => out.extend([3, left.0, right.0]),
             Self::Distinct(field) => out.extend([4, field.0]),
-            Self::Amounts { field, decimals, each, total } => {
-                out.extend([5, field.0, *decimals]);
+            Self::Twinned { field, twin, pages: [first, copy] } => {
+                out.extend([10, field.0, twin.0, *first, *copy])
+            }
+            Self::Amounts { field, decimals, each, total }
+            | Self::CutAmounts { field, decimals, each, total } => {
+                out.extend([if matches!(self, Self::Amounts { .. }) { 5 } else { 9 }, field.0, *decimals]);
                 let bounds = [each.start(), each.end(), total.start(), total.end()];
                 out.extend(bounds.into_iter().flat_map(|bound| bound.to_le_bytes()));
             }

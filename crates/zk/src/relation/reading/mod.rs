@@ -83,7 +83,7 @@ pub(super) use self::verifier::verify;
 pub const MAX_STATES: usize = 1 << 16;
 
 /// The most bytes of a [`Reading`]'s pages together.
-pub const MAX_TEXT: usize = 1 << 21;
+pub const MAX_TEXT: usize = 1 << 22;
 
 /// The most pages of a [`Reading`], and likewise the most fields, checks and picks.
 pub const MAX_COUNT: usize = 255;
@@ -209,6 +209,10 @@ impl Reading {
         let mut named = labelled.chain(self.checks.iter().flat_map(Check::fields));
         if let Some(field) = named.find(|field| field.index() >= self.fields.len()) {
             return Err(ReadingError::NoRoom(field));
+        }
+        let lacks_copy = |check: &Check| matches!(*check, Check::Twinned { pages: [first, copy], .. } if first >= copy || usize::from(copy) >= self.readers.len());
+        if self.checks.iter().any(lacks_copy) {
+            return Err(ReadingError::Pages);
         }
         self.checks.iter().try_for_each(|check| check.validate(&self.fields))?;
         self.validate_dates(&readers)

@@ -183,7 +183,7 @@ impl Reader {
     }
 
     /// Like [`Reader::read`], with the offset at which each value starts.
-    pub(super) fn locate(
+    pub fn locate(
         &self,
         page: &[u8],
         is_picked: impl Fn(usize) -> bool,

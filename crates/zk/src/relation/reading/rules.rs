@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use super::check::CUT_DIGITS;
 use super::slot::Slot;
 use super::{Check, Date, DatePart, Field, Plan, gaps};
 use crate::relation::algebra::{Octet, Ring};
@@ -75,6 +76,20 @@ impl Rule {
                         values.iter().map(|value| Slot::holding(Vec::new(), value.len(), Some(value)));
                     same_lists(slots(*field), shown, checker);
                 }
+                Check::Spell { field, values } => {
+                    let shown =
+                        values.iter().map(|value| Slot::holding(Vec::new(), value.len(), Some(value)));
+                    starts(shown, slots(*field), checker);
+                    plan.heads(*field, bit)
+                        .skip(values.len())
+                        .for_each(|slot| checker.require_zero(slot.is_used()));
+                }
+                Check::Twinned { field, twin, pages } => {
+                    let [first, copy] =
+                        pages.map(|page| plan.stretch_len * plan.pages[usize::from(page)].stretches.start);
+                    let twins = Vec::from_iter(plan.heads(*twin, bit));
+                    plan.heads(*field, bit).for_each(|slot| twinned(&slot, copy - first, &twins, checker));
+                }
                 Check::Follows { lead, field, but_last } => {
                     let [leads, partners] = [lead, field].map(|it| plan.heads(*it, bit).collect::<Vec<_>>());
                     follows(&leads, &partners, *but_last, checker);
@@ -91,13 +106,15 @@ impl Rule {
                 Check::Starts(left, right) => starts(slots(*left), slots(*right), checker),
                 // Comparing them needs a challenge, so that is proved with the messages.
                 Check::Distinct(field) => slots(*field).for_each(|slot| drop(gaps::close(&slot, checker))),
-                Check::Amounts { field, decimals, each, total } => {
+                check @ (Check::Amounts { field, decimals, each, total }
+                | Check::CutAmounts { field, decimals, each, total }) => {
                     let room = &plan.reading.fields[field.index()];
                     // No sum of these amounts reaches the top bit but one, so none wraps around.
                     let bits = bits_of(room.width + usize::from(*decimals))
                         + room.slots().next_power_of_two().ilog2() as usize
                         + 2;
-                    amounts(slots(*field), (*decimals).into(), bits, [each, total], checker);
+                    let is_cut = matches!(check, Check::CutAmounts { .. });
+                    amounts(slots(*field), ((*decimals).into(), is_cut), bits, [each, total], checker);
                 }
                 Check::Dates { field, within } => slots(*field).for_each(|slot| date(&slot, within, checker)),
             },
@@ -204,16 +221,30 @@ fn starts<C: Checker>(
     }
 }
 
+/// If `slot` is used, so is one of `twins` that starts `shift` positions later.
+fn twinned<C: Checker>(slot: &Slot<C::Bit>, shift: usize, twins: &[Slot<C::Bit>], checker: &mut C) {
+    let shift = Vec::from_iter((0..slot.position.len()).map(|at| Ring::bit(shift >> at & 1 == 1)));
+    let wanted = add_signed(&slot.position, &shift, C::Bit::zero(), checker);
+    let mut is_missing = slot.is_used();
+    for twin in twins {
+        let differences = Vec::from_iter(wanted.iter().zip(&twin.position).map(|(&one, &other)| one ^ other));
+        let is_there = running(twin.is_used(), &differences, checker, |same, differs| same * differs.not());
+        is_missing = checker.commit(is_missing * is_there.not());
+    }
+    checker.require_zero(is_missing);
+}
+
 /// Adds in two's complement of `bits` bits. An unused slot has no digits, and adds zero.
 fn amounts<C: Checker>(
     slots: impl Iterator<Item = Slot<C::Bit>>,
-    decimals: usize,
+    (decimals, is_cut): (usize, bool),
     bits: usize,
     [each, total]: [&RangeInclusive<i128>; 2],
     checker: &mut C,
 ) {
     let zero = vec![C::Bit::zero(); bits];
-    let mut sum = zero.clone();
+    // The highest sum, and if decimals may have been cut off, the lowest.
+    let mut sums = vec![zero.clone(); 1 + usize::from(is_cut)];
     for slot in slots {
         let mut is_negative = C::Bit::zero();
         for byte in &slot.bytes {
@@ -221,10 +252,30 @@ fn amounts<C: Checker>(
         }
         let digits = [&slot.bytes[..], &missing_decimals(&slot.bytes, decimals, checker)].concat();
         let amount = add_signed(&zero, &magnitude(&digits, checker), is_negative, checker);
-        bounded_signed(slot.is_used(), amount.clone(), each, checker);
-        sum = add_signed(&sum, &amount, C::Bit::zero(), checker);
+        let ends = if is_cut { extremes(&slot, &amount, is_negative, checker).into() } else { vec![amount] };
+        for (sum, amount) in sums.iter_mut().zip(ends) {
+            bounded_signed(slot.is_used(), amount.clone(), each, checker);
+            *sum = add_signed(sum, &amount, C::Bit::zero(), checker);
+        }
     }
-    bounded_signed(Ring::bit(true), sum, total, checker);
+    sums.into_iter().for_each(|sum| bounded_signed(Ring::bit(true), sum, total, checker));
+}
+
+/// The most and the least that the `amount` in `slot` may have been before its decimals were cut off.
+fn extremes<C: Checker>(
+    slot: &Slot<C::Bit>,
+    amount: &[C::Bit],
+    is_negative: C::Bit,
+    checker: &mut C,
+) -> [Vec<C::Bit>; 2] {
+    let mut is_cut = C::Bit::zero();
+    for byte in &slot.bytes {
+        is_cut = checker.commit(is_cut ^ (is_cut.not() * is_among(byte, CUT_DIGITS)));
+    }
+    [(is_negative.not(), false), (is_negative, true)].map(|(has_sign, subtracts)| {
+        let step = checker.commit(is_cut * has_sign);
+        add_signed(amount, &[step], Ring::bit(subtracts), checker)
+    })
 }
 
 /// For each decimal, a `0` if `text` lacks it, and otherwise a byte that is no digit. Refuses more decimals.

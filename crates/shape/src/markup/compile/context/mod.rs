@@ -11,7 +11,7 @@ use super::names::Prefix;
 use super::text::{Effect, TextMachine, TextState};
 use crate::Escapes;
 use crate::language::Shape;
-use crate::markup::language::{MAX_ANCESTORS, MAX_CAPTIONS, Markup, Text, Unit};
+use crate::markup::language::{MAX_ANCESTORS, MAX_CAPTIONS, Markup, Position, Text, Unit};
 use crate::markup::{Dialect, HEADINGS};
 
 /// Where the page has got to, as far as units can tell.
@@ -201,11 +201,21 @@ impl<'a> Follower<'a> {
 
     /// Whether a unit's rows may stand here.
     pub fn holds(&self, context: &Context, unit: &Unit) -> bool {
-        unit.heading.is_none_or(|index| context.headings >> index & 1 == 1)
-            && unit.table.is_none_or(|index| context.tables >> index & 1 == 1 && !context.is_nested)
-            && unit.inside.is_none_or(|index| self.open(context).any(|it| it == index))
+        self.is_in(context, unit.position())
             && (unit.takes_all
                 || unit.inside == self.open(context).next() && unit.table.is_some() == (context.tables != 0))
+    }
+
+    fn is_in(&self, context: &Context, place: Position) -> bool {
+        place.heading.is_none_or(|index| context.headings >> index & 1 == 1)
+            && place.table.is_none_or(|index| context.tables >> index & 1 == 1 && !context.is_nested)
+            && place.inside.is_none_or(|index| self.open(context).any(|it| it == index))
+    }
+
+    /// Whether this is the place of a list of all, or one that it excepts.
+    pub fn expects_rows(&self, context: &Context) -> bool {
+        self.list_of_all(context).is_some()
+            || self.markup.exceptions().any(|place| self.is_in(context, place))
     }
 
     /// The unit that takes all rows here.
@@ -215,9 +225,9 @@ impl<'a> Follower<'a> {
 
     /// A bit for each of the shape's tables that some unit has under one of these headings, or under none.
     fn wanted(&self, headings: u8) -> u8 {
-        let units =
-            self.markup.units.iter().filter(|unit| unit.heading.is_none_or(|it| headings >> it & 1 == 1));
-        units.filter_map(|unit| unit.table).fold(0, |tables, table| tables | 1 << table)
+        let places =
+            self.markup.positions().filter(|place| place.heading.is_none_or(|it| headings >> it & 1 == 1));
+        places.filter_map(|place| place.table).fold(0, |tables, table| tables | 1 << table)
     }
 
     /// Whether no named ancestor or table is open.
@@ -242,21 +252,22 @@ impl<'a> Follower<'a> {
         stops: impl Fn(&str, &Context) -> bool,
     ) -> Option<(Outside, Option<Named<'_>>)> {
         let mut named: Option<Named> = None;
-        state.lexer = state.lexer.step(self.markup.dialect, byte, &mut |event| match (state.tag, event) {
-            (InTag::Name { prefix, is_end }, Event::TagNamed) => {
-                let unknown = if is_end { "/" } else { "" };
-                let name = prefix.whole(&self.tags).map_or(unknown, |index| &self.tags[index]);
-                state.tag = InTag::Passed;
-                let role = self.role(name);
-                if role == Role::RowEdge {
-                    self.end_titles(&mut state)?;
+        state.lexer =
+            state.lexer.step(self.markup.grammar(), byte, &mut |event| match (state.tag, event) {
+                (InTag::Name { prefix, is_end }, Event::TagNamed) => {
+                    let unknown = if is_end { "/" } else { "" };
+                    let name = prefix.whole(&self.tags).map_or(unknown, |index| &self.tags[index]);
+                    state.tag = InTag::Passed;
+                    let role = self.role(name);
+                    if role == Role::RowEdge {
+                        self.end_titles(&mut state)?;
+                    }
+                    let is_stopped = stops(name, &state.context);
+                    named = Some(Named { name, is_stopped });
+                    if is_stopped { Some(()) } else { self.named(&mut state, name, role) }
                 }
-                let is_stopped = stops(name, &state.context);
-                named = Some(Named { name, is_stopped });
-                if is_stopped { Some(()) } else { self.named(&mut state, name, role) }
-            }
-            _ => self.on(&mut state, event),
-        })?;
+                _ => self.on(&mut state, event),
+            })?;
         Some((state, named))
     }
 

@@ -219,3 +219,47 @@ fn dates_of_any_bytes_are_compared_as_in_the_clear() {
         holds(&check, [16, 0], 2, [texts(case, alphabet, 16, 2), Vec::new()])
     });
 }
+
+#[test]
+fn spelled_values_are_the_slots_but_for_zero_bytes() {
+    both_ways(|case| {
+        let check = Check::Spell { field: FIRST, values: texts(case, FEW, 3, 3) };
+        holds(&check, [2, 0], 2, [texts(case, FEW, 2, 2), Vec::new()])
+    });
+}
+
+#[test]
+fn decimals_that_were_cut_off_count_against_each_bound() {
+    let check = |each, total| Check::CutAmounts { field: FIRST, decimals: 0, each, total };
+    let of = |check: &Check, values: &[&str]| {
+        holds(check, [3, 0], 2, [values.iter().map(|it| it.as_bytes().to_vec()).collect(), Vec::new()])
+    };
+    assert!(of(&check(-3..=3, -9..=9), &["3a", "-2j"]));
+    assert!(!of(&check(-3..=3, -9..=9), &["3ab"]));
+    assert!(!of(&check(-3..=3, -9..=9), &["-3b"]));
+    assert!(!of(&check(-3..=3, -9..=5), &["2b", "2b"]));
+    both_ways(|case| {
+        let [each, total] = [(); 2].map(|()| -(case.below(5) as i128)..=case.below(5) as i128);
+        holds(&check(each, total), [3, 0], 2, [texts(case, b"0129-abjk", 3, 2), Vec::new()])
+    });
+}
+
+#[test]
+fn each_value_has_a_twin_at_its_place_in_the_copy() {
+    let check = Check::Twinned { field: FIRST, twin: Field(1), pages: [0, 1] };
+    let fields = vec![Room { width: 0, values: 0..=3 }; 2];
+    let reading = Reading { readers: vec![lines(); 2], fields, most_picks: 0, checks: vec![check.clone()] };
+    let plan = Plan::new(reading, vec![vec![Plain::known(0); 5]; 2]).unwrap();
+    both_ways(|case| {
+        let starts = [0, 1]
+            .map(|page| Vec::from_iter((0..case.below(4)).map(|_| Pick { page, offset: case.below(5) })));
+        let slot = |&pick: &Pick| (plan.position_of(pick).unwrap(), Vec::new().into());
+        let mut trace = Trace::new(&plan, |_| 0, &[]);
+        trace.values = starts.iter().map(|picks| picks.iter().map(slot).collect()).collect();
+        let bits: Vec<Bit> = trace.committed(&plan).to_vec();
+        let mut checker = shape::Trace { hints: &mut Vec::new(), broken: false };
+        Rule::Check(0).constrain(&plan, &|index| bits[index], &mut checker);
+        assert_eq!(!checker.broken, check.holds(&[], &starts), "{starts:?}");
+        !checker.broken
+    });
+}

@@ -1,0 +1,143 @@
+//! The second reader of an HTML page, which lets only [shown](crate::markup::sight) bytes be picked.
+//!
+//! As a part of the first, its states would be copied for each ancestor's depth and each letter of a title.
+
+use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
+
+use super::kinds::{Kinds, SPACES, explore, split_letters};
+use super::lexer::{Event, Lexer};
+use super::names::Prefix;
+use crate::Edition;
+use crate::compile::layout::{Layout, Rereading};
+use crate::markup::sight::{Pending, Sight, Style};
+use crate::markup::{Dialect, Grammar};
+
+const GRAMMAR: Grammar = Grammar { dialect: Dialect::Html, edition: Edition::V6 };
+
+const ATTRIBUTES: [&str; 2] = ["hidden", "style"];
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct State {
+    lexer: Lexer,
+    sight: Sight,
+    pending: Pending,
+    at: At,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum At {
+    Elsewhere,
+    TagName { prefix: Prefix, is_end: bool },
+    AttributeName(Prefix),
+    Style(Style),
+}
+
+const START: State =
+    State { lexer: Lexer::Text, sight: Sight::Shown, pending: Pending::Nothing, at: At::Elsewhere };
+
+const LOST: State = State { sight: Sight::Lost, ..START };
+
+/// Has each request with a watched field read again.
+pub fn add(layout: &mut Layout) -> Result<(), ReadingError> {
+    let Some(twin) = layout.twin() else { return Ok(()) };
+    let reader = reader(twin)?;
+    for watched in layout.watched.chunk_by(|one, other| one.0 == other.0) {
+        let fields = watched.iter().map(|(_, field)| *field).collect();
+        layout.copies.push(Rereading { request: watched[0].0, reader: reader.clone(), fields, twin });
+    }
+    Ok(())
+}
+
+/// Accepts any page, and gives `twin` an empty value at each pick.
+fn reader(twin: Field) -> Result<Reader, ReadingError> {
+    let names = Sight::names();
+    explore(
+        |state: &State, _, kinds| state.split(&names[state.sight.index()], kinds),
+        START,
+        |state, byte, is_picked| {
+            let next = state.step(&names[state.sight.index()], byte);
+            if is_picked {
+                (next.sight == Sight::Shown).then_some((next, Label::End(twin)))
+            } else {
+                Some((next, Label::None))
+            }
+        },
+        |_| Some(Label::None),
+    )
+}
+
+impl State {
+    fn split(&self, names: &[String], kinds: &mut Kinds) {
+        self.lexer.split(kinds);
+        let start = Prefix::default();
+        match (self.at, self.lexer) {
+            (_, Lexer::Open) => split_letters(kinds, start.next(names)),
+            (_, Lexer::EndOpen) => split_letters(kinds, start.step(names, b'/').next(names)),
+            _ if self.lexer.is_after_attribute() => split_letters(kinds, start.next(&ATTRIBUTES)),
+            (At::TagName { prefix, .. }, _) => split_letters(kinds, prefix.next(names)),
+            (At::AttributeName(prefix), _) => split_letters(kinds, prefix.next(&ATTRIBUTES)),
+            (At::Style(style), _) => {
+                kinds.split(SPACES);
+                split_letters(kinds, style.next());
+            }
+            (At::Elsewhere, _) => {}
+        }
+    }
+
+    fn step(mut self, names: &[String], byte: u8) -> Self {
+        let lexer = self.lexer.step(GRAMMAR, byte, &mut |event| {
+            self.on(names, event);
+            Some(())
+        });
+        lexer.filter(|_| self.sight != Sight::Lost).map_or(LOST, |lexer| Self { lexer, ..self })
+    }
+
+    fn on(&mut self, names: &[String], event: Event) {
+        let start = Prefix::default();
+        // There is no next place once an attribute hides the element.
+        let at = match (self.at, event) {
+            (_, Event::Open { is_end }) => {
+                Some(At::TagName { prefix: if is_end { start.step(names, b'/') } else { start }, is_end })
+            }
+            (At::TagName { prefix, is_end }, Event::Name(byte)) => {
+                Some(At::TagName { prefix: prefix.step(names, byte), is_end })
+            }
+            (At::TagName { prefix, is_end }, _) => {
+                let unknown = if is_end { "/" } else { "" };
+                (self.sight, self.pending) =
+                    self.sight.named(prefix.whole(names).map_or(unknown, |it| &names[it]));
+                Some(self.between_attributes())
+            }
+            (_, Event::Close { is_empty }) => {
+                self.sight =
+                    self.sight.closed(std::mem::replace(&mut self.pending, Pending::Nothing), is_empty);
+                Some(At::Elsewhere)
+            }
+            (_, Event::AttributeEnd) => Some(self.between_attributes()),
+            (At::AttributeName(prefix), Event::Name(byte)) => {
+                Some(At::AttributeName(prefix.step(&ATTRIBUTES, byte)))
+            }
+            (At::AttributeName(prefix), _) => {
+                match prefix.whole(&ATTRIBUTES).map(|index| ATTRIBUTES[index]) {
+                    Some("hidden") => None,
+                    Some(_) => Some(At::Style(Style::default())),
+                    None => Some(At::Elsewhere),
+                }
+            }
+            (At::Style(style), Event::Text(byte)) => style.step(byte).map(At::Style),
+            (at, _) => Some(at),
+        };
+        if let (None, Pending::Starts(family)) = (at, self.pending) {
+            self.pending = Pending::Hides(family);
+        }
+        self.at = at.unwrap_or(At::Elsewhere);
+    }
+
+    fn between_attributes(&self) -> At {
+        if let Pending::Starts(_) = self.pending {
+            At::AttributeName(Prefix::default())
+        } else {
+            At::Elsewhere
+        }
+    }
+}
