@@ -155,15 +155,19 @@ impl Shape {
         choice.open.iter().flat_map(of_row).collect()
     }
 
+    /// The nearest list around `list` that takes `some`.
+    fn outer_of(&self, list: usize) -> Option<usize> {
+        std::iter::successors(self.lists[list].parent, |&it| self.lists[it].parent)
+            .find(|&it| self.lists[it].take == Take::Some)
+    }
+
     /// Selects among the open rows of `around`, which are taken rows of the list `outer`, or else pages. It leaves out
     /// those with another link than `owner`.
     fn select(&self, outer: Option<usize>, around: &[&Choice], owner: &str) -> Selection {
         let takes_some = |list: &usize| self.lists[*list].take == Take::Some;
-        let outer_of = |list: usize| {
-            std::iter::successors(self.lists[list].parent, |&it| self.lists[it].parent).find(takes_some)
-        };
+
         let mut all = Selection::default();
-        for list in (0..self.lists.len()).filter(takes_some).filter(|&list| outer_of(list) == outer) {
+        for list in (0..self.lists.len()).filter(takes_some).filter(|&list| self.outer_of(list) == outer) {
             let rows = around.iter().flat_map(|choice| &choice.open).filter(|(of, _)| *of == list);
             let (own, others): (Vec<_>, Vec<_>) =
                 rows.map(|(_, row)| row).partition(|row| self.owner_of(row).is_none_or(|it| it == owner));
@@ -241,7 +245,11 @@ impl<'a> Chooser<'a> {
         }
         for list in &matched.ones {
             let rows = choice.open.extract_if(.., |(of, _)| of == list).map(|(_, row)| row);
-            let best = rows.min_by_key(|row| Reverse((self.worth(row), row.open.len())));
+            let best = rows.min_by_key(|row| {
+                let owner = self.shape.owners_in(row).first().copied().unwrap_or_default();
+                let inner = self.shape.select(self.shape.outer_of(*list), &[row], owner);
+                Reverse((self.worth(row), Reverse(inner.misses), inner.total, row.open.len()))
+            });
             choice.absorb(best.unwrap_or(Choice { fails: true, ..Choice::default() }));
         }
         choice

@@ -56,6 +56,9 @@ impl Field {
     /// Reads a value, and applies the tests that concern it alone.
     pub(crate) fn read(&self, spelling: &str, escapes: Escapes) -> Result<Found, Fault> {
         let value = escapes.decode(spelling).and_then(|text| self.meaning(text)).ok_or(Fault::Type)?;
+        if self.has_escaped_digit(spelling) {
+            return Err(Fault::Type);
+        }
         if self.is_copied() && spelling.len() > self.longest {
             return Err(Fault::TooWide);
         }
@@ -70,6 +73,12 @@ impl Field {
         };
         let spelling = if self.is_in_string { escapes.unclosed(spelling) } else { spelling };
         passes.then(|| Found { spelling: spelling.to_owned(), value, has_secret: false }).ok_or(Fault::Test)
+    }
+
+    /// Whether a number has a digit in JSON's escapes, which no reader follows.
+    fn has_escaped_digit(&self, spelling: &str) -> bool {
+        matches!(self.kind, Kind::Amount { .. } | Kind::Date { .. })
+            && spelling.split(r"\u003").skip(1).any(|rest| rest.starts_with(|c: char| c.is_ascii_digit()))
     }
 
     /// Whether a reader of the field accepts `spelling`. That tests a word, and no bound or width.

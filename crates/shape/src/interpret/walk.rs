@@ -82,6 +82,16 @@ impl<'a> Walk<'a> {
         start..start + self.spelling(json).0.len()
     }
 
+    /// Refuses a string in a string whose last quote is `\u0022`, which a reader follows only in free parts.
+    fn check_quotes(&self, json: &Json) -> Result<(), Fault> {
+        let end = self.start(json.raw) + json.raw.len();
+        if json.quoted().is_some() && self.source(end) - self.source(end - 1) > 2 {
+            Err(Fault::Differs)
+        } else {
+            Ok(())
+        }
+    }
+
     fn matched(&self, pairs: &[(&Node, &Json)], depth: usize) -> Result<Matched, Unmet> {
         let mut matched = Matched::default();
         pairs.iter().try_for_each(|(node, json)| self.value(node, json, depth, &mut matched))?;
@@ -132,6 +142,7 @@ impl<'a> Walk<'a> {
     }
 
     fn scalar(&self, form: &Form, json: &Json, out: &mut Matched) -> Result<(), Fault> {
+        self.check_quotes(json)?;
         let is_bare = json.quoted().is_none();
         let (spelling, escapes) = self.spelling(json);
         let text = || json.quoted().and_then(unescape);
@@ -165,6 +176,12 @@ impl<'a> Walk<'a> {
             }
             Form::Count(list) => out.counts.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
             Form::Flag(list) => out.flags.push((*list, json.raw.parse().map_err(|_| Fault::Differs)?)),
+            // A reader takes its last backslash for the start of a value.
+            Form::Cursor(cursor)
+                if cursor.is_proved && escapes == Escapes::JsonTwice && json.raw == "\"\"" =>
+            {
+                return Err(Fault::Type);
+            }
             Form::Cursor(_) if ["null", "false", "\"\""].contains(&json.raw) => {}
             Form::Cursor(cursor) if cursor.is_proved && out.cursor.is_some() => return Err(Fault::Repeated),
             Form::Cursor(cursor) if cursor.parameter.is_some() => {
@@ -202,6 +219,8 @@ impl<'a> Walk<'a> {
     ) -> Result<(), Unmet> {
         let mut seen: BTreeSet<&str> = BTreeSet::new();
         for (key, value) in json.members() {
+            self.check_quotes(key)
+                .map_err(|fault| Unmet::at(&object.place, fault).near(self.offset(key.raw)))?;
             let name = key.quoted().and_then(unescape).expect("a key is a string");
             let known = expected.binary_search_by(|(key, _)| key.cmp(&name));
             // A header's value, such as `mobile`, may well be one of the page's keys. A PIN isn't.

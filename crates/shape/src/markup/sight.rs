@@ -43,7 +43,13 @@ const FAMILIES: [Family; 11] = [
     Family::paired(&[], 6),
     Family::paired(&["div"], 16),
     Family::paired(&["span"], 3),
-    Family::paired(&["table", "ul", "ol", "dl", "section", "nav", "form", "svg"], 3),
+    Family::paired(
+        &[
+            "table", "ul", "ol", "dl", "section", "nav", "form", "svg", "aside", "article", "header",
+            "footer", "main", "dialog",
+        ],
+        3,
+    ),
     Family::paired(HIDING, 2),
     Family {
         names: &["tr"],

@@ -1,6 +1,6 @@
 //! Lists and values mean what their author reads in them.
 
-use blindnotary_shape::{Edition, Shape};
+use blindnotary_shape::{Edition, Fault, Shape};
 use serde_json::{Value, json};
 
 use crate::support::{CONTEXT, Rig, parse, plain, prove, relation};
@@ -150,4 +150,46 @@ fn a_strings_json_gives_the_values_that_plain_json_gives() {
             relation.verify(&CONTEXT, &prove(&relation, &[]).unwrap()).unwrap();
         }
     }
+}
+
+/// The rig fails a page that only the interpreter accepts, for which a prover's error would have no place.
+#[test]
+fn the_interpreter_refuses_the_spellings_that_no_reader_follows() {
+    let plain = Rig::new(single(json!({"type": "amount", "like": "1234"})));
+    plain.refuses(r#"["1\u0032"]"#, "/requests/0/json/0", Fault::Type);
+    let quoted = Rig::new(json!({"fields": {"it": {"type": "name"}}, "requests": [{"cursor": "next",
+        "json": [{"{json}": {"next": "{next}", "rows": ["{it}"]}}],
+        "lists": {"/0/{json}/rows": {"take": "all", "most": 1, "end": {"cursor": true}}}}]}));
+    let page = r#"["{\"next\":null,\"rows\":[\"Ann\"]}"]"#;
+    quoted.accepts(page);
+    quoted.refuses(&page.replace(r#"rows\""#, r"rows\u0022"), "/requests/0/json/0/{json}", Fault::Differs);
+    quoted.refuses(
+        &page.replace(r#"Ann\""#, r"Ann\u0022"),
+        "/requests/0/json/0/{json}/rows/0",
+        Fault::Differs,
+    );
+    quoted.refuses(&page.replace("null", r#"\"\""#), "/requests/0/json/0/{json}/next", Fault::Type);
+}
+
+fn payments(outer: Value) -> Rig {
+    Rig::new(
+        json!({"fields": {"tx": {"type": "id"}, "pay": {"type": "amount", "like": "1234", "sum_at_least": "9"}},
+        "requests": [{"json": [[["{tx}", "{pay}"]]], "lists": {"": outer, "/0": {"take": "some", "most": 2, "distinct": "tx"}}}]}),
+    )
+}
+
+#[test]
+fn the_outer_row_is_picked_whose_inner_rows_qualify() {
+    payments(json!({"take": "one"})).accepts("[[[1,2],[2,2]],[[3,9]]]");
+}
+
+#[test]
+#[should_panic(expected = "a choice that exists was missed")]
+fn known_issue_two_outer_rows_qualify_though_neither_is_the_best() {
+    let mut shape = payments(json!({"take": "some", "most": 2})).text;
+    shape["requests"][0]["lists"]["/0"]["most"] = 4.into();
+    let rig = Rig::new(shape);
+    let page = "[[[1,3],[2,3]],^[^[1,3],^[3,2]],^[^[2,3],^[4,2]]]";
+    rig.marked(page).unwrap();
+    assert!(rig.pick(&[page.replace('^', "").as_bytes()]).is_ok(), "a choice that exists was missed");
 }

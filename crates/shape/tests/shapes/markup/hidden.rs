@@ -86,3 +86,12 @@ fn no_pick_in_the_copy_gives_a_proof_of_a_hidden_row() {
         assert!(prove(&lying, &picks).is_none(), "{offset}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the row is still hidden")]
+fn known_issue_a_spare_end_tag_does_not_end_a_hidden_custom_element() {
+    let proves =
+        |name: &str| funds().verdict(format!("<{name} hidden></a>{ROW}</{name}></html>").as_bytes()).is_ok();
+    assert!(!proves("aside"));
+    assert!(!proves("x-card"), "the row is still hidden");
+}
