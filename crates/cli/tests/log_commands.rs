@@ -108,6 +108,20 @@ async fn retired_hosts_that_still_serve_answer_no_command() {
     until("no quorum answers", async || log(&stage, &["dump"]).code == 75).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "retired hosts answer no command")]
+async fn known_issue_retired_hosts_answer_a_caller_that_reaches_no_other() {
+    let stage = Stage::new(1, &[]);
+    let hosts = retired_hosts(&stage).await;
+    let mut config = stage.config.clone();
+    config.replicas = [0, 1, 2].map(|seat| hosts.node(&format!("replica-{seat}")).addr.to_string()).into();
+    stage.write("client.toml", &config.to_toml());
+    let begun = Instant::now();
+    while begun.elapsed() < rig::PATIENCE {
+        assert_ne!(log(&stage, &["dump"]).code, 0, "retired hosts answer no command");
+    }
+}
+
 #[tokio::test]
 async fn one_notarys_attestations_are_listed_between_two_times() {
     let stage = Stage::new(2, &[]);

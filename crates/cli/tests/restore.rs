@@ -331,3 +331,21 @@ async fn a_published_revocation_outlasts_a_restore_and_an_older_trust_file() {
     stage.run(&["revoke", "--dir", ".", "--publish"]).failed(75, "log");
     stage.verify(&[]).refused(1, "compromised");
 }
+
+/// A thief runs copies of the hosts while the true log is down. The operator only retires their keys.
+#[tokio::test]
+#[should_panic(expected = "a forged proof is not recovered")]
+async fn known_issue_a_proof_that_was_forged_during_the_lost_interval_is_recovered() {
+    let mut stage = Stage::new(1, &[]);
+    stop(&mut stage);
+    copy_hosts(&stage, "", "true");
+    start(&mut stage).await;
+    fs::write(stage.cluster.path("forged.proof"), stage.proved().await.proof).unwrap();
+    stage.cluster.kill(NOTARY).unwrap();
+    stop(&mut stage);
+    adopt_everywhere(&stage.cluster, &replicas(&stage)[0].data_dir.with_extension("true"), &[]);
+    start(&mut stage).await;
+    answered(&stage, "revoke --dir . --name notary-0 --retired").await.ok();
+    let recovered = answered(&stage, "log recover --dir . forged.proof").await;
+    assert_ne!(recovered.code, 0, "a forged proof is not recovered");
+}

@@ -417,6 +417,17 @@ async fn before_the_new_keys_sign_each_answer_goes_by_the_old_ones() {
         ran.stdout.contains("would stall")
     })
     .await;
+
+    // The other two still commit, but only one of them signs.
+    stage.cluster.kill(FIRST[2]).unwrap();
+    until("they have a leader", async || run(&stage, "status --dir .").stdout.contains(r#""margin":-1"#))
+        .await;
+    until("the notary reports to it, and admits nobody", async || {
+        let status = run(&stage, "status --dir .");
+        status.code == 0 && status.ok()["notaries"][0]["state"] == "starting"
+    })
+    .await;
+    stage.cluster.restart(FIRST[2]).unwrap();
     complete(&stage, 5).await;
     assert_eq!(keys(&stage).await["quorum"], 3);
 }
@@ -434,6 +445,7 @@ async fn a_machine_that_never_saw_a_restore_begin_signs_a_change_that_completes(
     stage.cluster.restart_all().unwrap();
     until("they serve", async || FIRST.iter().all(|name| stage.cluster.node(name).is_ready())).await;
 
+    fs::remove_file(stage.cluster.path("root.key")).unwrap();
     blindnotary(&vault, "log seats 2 --dir . --offline --json").ok();
     for part in ["rosters", "certificates"] {
         testbed::copy_folder(&vault.path().join(part), &stage.cluster.path(part)).unwrap();

@@ -149,7 +149,8 @@ impl Notary {
         tasks.spawn(door.readiness.clock.clone().keep(door.certificate.name().into()));
         if let Some(lessee) = lessee {
             let log = door.services.log.clone();
-            tasks.spawn(lessee.keep(move || log.now_ms()));
+            let watched = log.clone();
+            tasks.spawn(lessee.keep(move || log.now_ms(), move || watched.is_reachable()));
         }
         if let Some(listener) = http {
             tasks.spawn(http::serve(listener, routes(&door)));

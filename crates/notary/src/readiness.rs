@@ -25,7 +25,11 @@ impl Readiness {
     pub fn check(&self) -> Result<(), Reason> {
         if self.draining.is_cancelled() {
             Err(Reason::Draining)
-        } else if self.log.is_reachable() && self.keys.current().is_some() && self.is_certified() {
+        } else if self.log.is_reachable()
+            && !self.log.lacks_signers()
+            && self.keys.current().is_some()
+            && self.is_certified()
+        {
             Ok(())
         } else {
             Err(Reason::LogUnavailable)

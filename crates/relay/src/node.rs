@@ -75,7 +75,8 @@ async fn run_as(
     tasks.spawn(relay.serve(listen(config.listen)?));
     if let Some(lessee) = lessee {
         let log = log.clone();
-        tasks.spawn(lessee.keep(move || log.now_ms()));
+        let watched = log.clone();
+        tasks.spawn(lessee.keep(move || log.now_ms(), move || watched.is_reachable()));
     }
     if let Some(addr) = config.http {
         tasks.spawn(http::serve(listen(addr)?, routes(&tunnels, credentials.clone(), log.clone())));

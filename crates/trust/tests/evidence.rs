@@ -237,6 +237,14 @@ fn a_merge_moves_a_replicas_date_no_further_than_a_proof_needs() {
 }
 
 #[test]
+#[should_panic(expected = "keys that have left sign for no later session")]
+fn known_issue_retired_keys_sign_for_sessions_of_the_hour_after_they_left() {
+    let (fleet, attestation) = attested();
+    let trust = shut_out(&fleet, &[attestation.session.time_ms() - 59 * 60_000; 3]);
+    assert!(attestation.verify(&trust).is_err(), "keys that have left sign for no later session");
+}
+
+#[test]
 fn only_a_revoked_key_has_a_date() {
     let fleet = Fleet::new();
     let mut file: serde_json::Value = serde_json::from_str(&shut_out(&fleet, &[0]).to_json()).unwrap();

@@ -8,6 +8,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use blindnotary_client::Config;
+use blindnotary_net::{Credentials, lease::Lessee};
+use blindnotary_trust::Role;
 use serde_json::json;
 use testbed::free_address;
 
@@ -376,4 +378,29 @@ async fn a_rotation_retires_the_key_of_a_leased_notary_that_does_not_answer() {
     let entries = stage.entries();
     let key = &entries.iter().find(|entry| entry["notary"] == "pod@east").unwrap()["key_id"];
     assert!(entries.iter().any(|entry| entry["kind"] == "key_retired" && entry["key_id"] == *key));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a revoked credential gets no lease")]
+async fn known_issue_a_registrar_gives_a_lease_to_a_revoked_credential() {
+    let stage = Stage::new(1, &[]);
+    let registrar = stage.registrar(stage.enroll_pool());
+    until("it is revoked", async || {
+        stage.line("revoke --dir . --name notary --compromised-since always").code == 0
+    })
+    .await;
+    let workload = Credentials::load(&stage.cluster.path("nodes/notary"), Role::Workload).unwrap();
+    let joined = Lessee::join(&workload, &registrar.addr.to_string(), "pod").await;
+    assert!(joined.is_err(), "a revoked credential gets no lease");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a registrar's name lists its notaries' proofs")]
+async fn known_issue_the_log_lists_no_proofs_by_their_registrar() {
+    let stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    let _pod = stage.pod_at("notary", "pod", free_address());
+    let list = |name: &str| stage.line(&format!("log list --config client.toml --notary {name}")).code;
+    until("the notary is known", async || list("pod@east") == 0).await;
+    assert_eq!(list("east"), 0, "a registrar's name lists its notaries' proofs");
 }

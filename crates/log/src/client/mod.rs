@@ -59,6 +59,7 @@ struct Inner {
     /// Tells this process's reports from those of another with the same key.
     process: u64,
     verifier: Mutex<ReceiptVerifier>,
+    unsigned_since: Mutex<Option<Instant>>,
     /// The configured addresses.
     replicas: Vec<String>,
 }
@@ -98,6 +99,7 @@ impl LogClient {
             process: rand::random(),
             replicas: replicas.to_vec(),
             window: Semaphore::new(WINDOW),
+            unsigned_since: Mutex::default(),
             verifier: Mutex::new(ReceiptVerifier::new(root)),
         }))
     }
@@ -289,6 +291,16 @@ impl LogClient {
     /// Whether a leader that commits has answered in the last 2 seconds.
     pub fn is_reachable(&self) -> bool {
         self.0.tracker.contact.lock().as_ref().is_some_and(|contact| contact.at.elapsed() < REACHABLE)
+    }
+
+    /// Whether the log has for 2 seconds had too few seats that can sign. It may commit all the same, since a replica votes
+    /// even without a key of the signing roster. Those seconds count from the first call that finds it so.
+    pub fn lacks_signers(&self) -> bool {
+        let lacks =
+            self.0.tracker.contact.lock().as_ref().is_some_and(|contact| contact.status.lacks_signers());
+        let mut since = self.0.unsigned_since.lock();
+        *since = lacks.then(|| since.unwrap_or_else(Instant::now));
+        since.is_some_and(|since| since.elapsed() >= REACHABLE)
     }
 
     /// Why the log isn't reachable.

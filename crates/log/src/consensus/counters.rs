@@ -17,6 +17,11 @@ pub(crate) fn by_clock(now_ms: u64) -> u64 {
     (now_ms.saturating_sub(BEGIN_MS) / 100).min(BEGIN_MS)
 }
 
+/// The time for which [`by_clock`] gives `term`.
+pub(crate) fn time_of(term: u64) -> u64 {
+    BEGIN_MS.saturating_add(term.saturating_mul(100))
+}
+
 /// Refuses a message with this term or number.
 pub(crate) fn check(count: u64, now_ms: u64) -> Result<(), &'static str> {
     (count <= ALWAYS.saturating_add(now_ms)).then_some(()).ok_or("no honest term or claim is that high")

@@ -22,7 +22,7 @@ pub enum State {
     Recovering,
     /// It had caught up, but has seen no commit lately: it is cut off, or the log has no quorum.
     Stalled,
-    /// It follows a leader, but its vote doesn't count in full yet.
+    /// It follows a leader, but its vote doesn't count in full yet, or it has no key that signs.
     Learner,
     /// It follows a leader.
     Follower,
@@ -165,6 +165,13 @@ impl Status {
             from != to && seat.holder.as_ref().is_some_and(|holder| !holder.reaches.contains(to))
         };
         links.filter(is_cut).map(|(from, _, to)| (from, to)).collect()
+    }
+
+    /// Whether a quorum would need a [learner](State::Learner). Under a leader that commits, that one votes and has no key.
+    pub(crate) fn lacks_signers(&self) -> bool {
+        let states = || self.members.iter().filter_map(|seat| seat.state);
+        let signers = states().filter(|state| state.is_current() && *state != State::Learner).count();
+        states().any(|state| state == State::Learner) && (signers as u32) < self.quorum()
     }
 
     fn quorum(&self) -> u32 {

@@ -42,14 +42,25 @@ pub(super) fn carried_forward(time_ms: u64, then: Option<Instant>) -> u64 {
 pub(super) struct Timekeeper {
     time_ms: u64,
     at: Option<Instant>,
+    /// What the operator's clock read, and when. It is used once.
+    operators: Option<(u64, Instant)>,
 }
 
 impl Timekeeper {
+    /// Notes the time of a word that seats are gone. The log's own is from before the outage, and so would break a tie
+    /// between the remaining clocks in favour of a slow one.
+    pub fn hear_operator(&mut self, time_ms: u64) {
+        self.operators = Some((time_ms, Instant::now()));
+    }
+
     pub fn propose(&mut self, clocks: Vec<u64>, quorum: usize, logged: u64) -> u64 {
         let own = carried_forward(self.time_ms, self.at);
-        let time_ms = agree(clocks, quorum, own.max(logged));
+        // Among a quorum of clocks it can only break a tie.
+        let operators = self.operators.take_if(|_| clocks.len() >= quorum);
+        let operators = operators.map_or(0, |(time_ms, at)| carried_forward(time_ms, Some(at)));
+        let time_ms = agree(clocks, quorum, own.max(logged).max(operators));
         if time_ms != own {
-            *self = Self { time_ms, at: Some(Instant::now()) };
+            *self = Self { time_ms, at: Some(Instant::now()), ..*self };
         }
         time_ms
     }
@@ -88,6 +99,17 @@ mod tests {
             tokio::time::advance(std::time::Duration::from_millis(1)).await;
             assert_eq!(keeper.propose(vec![now, 0], 2, 1000), now);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_operators_clock_only_breaks_a_tie() {
+        let after = |operators: u64, clocks: &[u64]| {
+            let mut keeper = Timekeeper::default();
+            keeper.hear_operator(operators);
+            keeper.propose(clocks.to_vec(), 2, 1000)
+        };
+        assert_eq!([0, 5000, 1 << 50].map(|wrong| after(9000, &[wrong, 9000])), [9000; 3]);
+        assert_eq!((after(1 << 50, &[9000, 9000]), after(1 << 50, &[9000])), (9000, 1000));
     }
 
     #[test]

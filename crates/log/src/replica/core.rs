@@ -134,7 +134,7 @@ pub(super) struct Core {
     pub has_judged_damaged: AtomicBool,
     /// Once this is set, the replica answers nothing.
     pub halted: watch::Sender<Option<Halt>>,
-    timekeeper: Mutex<Timekeeper>,
+    pub timekeeper: Mutex<Timekeeper>,
 }
 
 impl Core {
@@ -241,15 +241,8 @@ impl Core {
     /// The key with which it signs checkpoints now, unless it has none, or that is revoked. The key that it shows on
     /// connections may be of a roster that has yet to begin.
     pub fn signing_key(&self) -> Option<Credentials> {
-        self.key_in_roster().filter(|key| !self.ledger.is_revoked(key.certificate().key()))
-    }
-
-    pub fn is_signing_key_revoked(&self) -> bool {
-        self.key_in_roster().is_some() && self.signing_key().is_none()
-    }
-
-    fn key_in_roster(&self) -> Option<Credentials> {
-        self.keyring.key(self.signing_roster().max(self.peers.epochs.seats().roster))
+        let key = self.keyring.key(self.signing_roster().max(self.peers.epochs.seats().roster));
+        key.filter(|key| !self.ledger.is_revoked(key.certificate().key()))
     }
 
     /// A majority of the seats. Raft counts its votes by itself.

@@ -28,8 +28,8 @@ fn readiness(core: &Core) -> Result<(), String> {
         _ if core.is_disk_stuck() => Err("a read or write on its disk has hung for over 2 s"),
         State::Recovering => Err(restore::missed(core).unwrap_or("recovering")),
         State::Stalled => Err("the log has committed nothing lately, as seen from here"),
-        State::Learner if core.is_signing_key_revoked() => {
-            Err("its signing key is revoked; complete the change of seats")
+        State::Learner if core.signing_key().is_none() => {
+            Err("waiting for its seat: it has no key that signs until `log seats` has completed")
         }
         State::Learner => Err("waiting for its seat"),
         State::Lagging => Err("lagging: more than a second behind the other replicas"),

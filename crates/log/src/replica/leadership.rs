@@ -154,6 +154,12 @@ impl Symptoms {
     }
 }
 
+/// Whether it has no key that signs, and a follower has. As the leader it would pass for a seat that serves.
+fn keyless(core: &Core) -> Option<Handover> {
+    let is_keyless = core.signing_key().is_none() && !plan::is_changing(&core.members());
+    (is_keyless && voters(core, GREETED).any(|health| could_lead(&health))).then_some(Handover::Cosignatures)
+}
+
 /// The health of each other voter that has answered less than `age` ago.
 fn voters(core: &Core, age: Duration) -> impl Iterator<Item = Health> {
     core.other_voters().into_iter().filter_map(move |id| core.peers.health_within(id, age))
@@ -169,7 +175,11 @@ pub(super) async fn run(core: Arc<Core>, board: Arc<Mutex<Board>>) {
     let mut announced = None;
     for look in 0u64.. {
         sleep(LOOK).await;
-        let fault = symptoms.fault(&core).or(symptoms.unreached(&core)).filter(|_| core.is_elected());
+        let fault = symptoms
+            .fault(&core)
+            .or(symptoms.unreached(&core))
+            .or_else(|| keyless(&core))
+            .filter(|_| core.is_elected());
         if let Some(vote) = symptoms.unheeded(&core) {
             if announced.replace(vote) != Some(vote) {
                 tracing::warn!(

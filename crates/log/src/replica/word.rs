@@ -94,6 +94,7 @@ pub(super) fn hear(core: &Core, word: GoneWord) -> Result<(), String> {
         ));
     }
     tracing::info!(seats = ?gone.seats, "the operator has declared seats gone");
+    core.timekeeper.lock().hear_operator(counters::time_of(gone.term));
     waiting.word = Some(word);
     Ok(())
 }

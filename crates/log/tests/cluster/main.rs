@@ -13,6 +13,7 @@ mod leases;
 mod limits;
 mod losses;
 mod monitor;
+mod open_epochs;
 mod origins;
 mod peers;
 mod polls;

@@ -1,6 +1,6 @@
 //! Peers that can't be reached, that have moved, that run twice, or that send what they shouldn't.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use blindnotary_log::{Reader, ReplicaError, State};
 use blindnotary_net::{read_frame, tls::Clients, write_frame};
@@ -134,6 +134,28 @@ async fn a_replica_that_returns_with_an_older_release_fails_no_session() {
     let session = notary.session(0);
     notary.log.commit(session, [1; 32], deadline()).await.unwrap();
     notary.log.append(&notary.key.attest_with(session, [1; 32], Some([2; 32])), deadline()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_slow_clock_of_two_does_not_hold_log_time_at_the_start_of_an_outage() {
+    const HOUR: i64 = 3_600_000;
+    let mut cluster = Cluster::enroll(3).await;
+    let set_clocks = |cluster: &Cluster, skews: [i64; 3]| {
+        cluster.nodes.iter().zip(skews).for_each(|(node, skew)| node.skew.store(skew, Relaxed));
+    };
+    set_clocks(&cluster, [-3 * HOUR; 3]);
+    for seat in 0..3 {
+        blindnotary_log::create(&cluster.nodes[seat].config).unwrap();
+        cluster.boot(seat);
+    }
+    cluster.notary().await;
+    cluster.await_leader().await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    set_clocks(&cluster, [0, -24 * HOUR, 0]);
+    (0..2).for_each(|seat| cluster.boot(seat));
+    cluster.declare_gone(&[2]).await;
+    let time_ms = cluster.notary().await.log.now_ms().unwrap();
+    assert!(time_ms.abs_diff(cluster.nodes[0].clock().now_ms()) < HOUR as u64);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

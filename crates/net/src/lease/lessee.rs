@@ -66,19 +66,26 @@ impl Lessee {
         &self.credentials
     }
 
-    /// Renews the lease for ever. Sessions are dated by `log_time`, so this machine's clock only stands in for that.
-    pub async fn keep(self, log_time: impl Fn() -> Option<u64>) {
+    /// Renews the lease for ever. Sessions are dated by `log_time`, so this machine's clock counts only while the log isn't
+    /// `reachable`. Log time may have been reset meanwhile, and the log tells nothing to a node whose lease has run out.
+    pub async fn keep(self, log_time: impl Fn() -> Option<u64>, reachable: impl Fn() -> bool) {
         let now_ms = || log_time().unwrap_or_else(own_clock_ms);
+        let times_ms = || [now_ms()].into_iter().chain((!reachable()).then(own_clock_ms));
         let mut pause = TICK;
         loop {
             sleep(pause).await;
             let identity = self.credentials.latest();
-            let Some(held) = identity.certificate().lease().filter(|held| is_due(held, now_ms())) else {
+            let Some(held) =
+                identity.certificate().lease().filter(|held| times_ms().any(|now_ms| is_due(held, now_ms)))
+            else {
                 pause = TICK;
                 continue;
             };
             let renewed = self.line.apply().await.and_then(|offered| {
-                if !offered.lease().is_some_and(|offered| is_better(offered, held, now_ms())) {
+                if !offered
+                    .lease()
+                    .is_some_and(|offered| times_ms().any(|now_ms| is_better(offered, held, now_ms)))
+                {
                     let why = "its dates are off, so check the registrar's clock";
                     return Err(blindnotary_trust::Error::Invalid(why).into());
                 }
@@ -151,6 +158,28 @@ mod tests {
         let held = lease(NOW, 24);
         let times = [NOW - HOUR, NOW, NOW + 6 * HOUR, NOW + 6 * HOUR + 1, NOW + 25 * HOUR];
         assert_eq!(times.map(|now_ms| is_due(&held, now_ms)), [true, false, false, true, true]);
+    }
+
+    #[tokio::test]
+    async fn a_node_that_last_heard_a_wrong_log_time_renews_its_lease() {
+        let root = Fleet::new().root;
+        let registrar = root.enroll("east", Role::Registrar, None).unwrap();
+        let workload = root.enroll_workload("pods", Role::Notary, registrar.certificate()).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(
+            super::super::Registrar::new(registrar.into(), Duration::from_millis(HOUR)).serve(listener),
+        );
+        let lessee = Lessee::join(&workload.into(), &address, "pod").await.unwrap();
+        let credentials = lessee.credentials().clone();
+        let first = credentials.latest().certificate().clone();
+        tokio::spawn(lessee.keep(|| Some(own_clock_ms() + 48 * HOUR), || false));
+        let renewed = async {
+            while *credentials.latest().certificate() == first {
+                sleep(TICK / 20).await;
+            }
+        };
+        timeout(Duration::from_secs(120), renewed).await.expect("it takes no lease");
     }
 
     #[test]

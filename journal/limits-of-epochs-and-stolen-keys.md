@@ -1,0 +1,39 @@
+# What epochs and revocations leave open
+
+Each case has a `known_issue_` test. The first group has no fix, by the argument that two runs look the same to everyone who is asked, and call for different answers.
+
+## No fix
+
+**Hosts that never heard of a restore, a change of seats or their retirement.** They hold the same bytes as in a run where none of it happened, and so does a caller who hasn't heard either. There they must serve. Waiting longer for silent addresses only moves the limit, and treating silence as an error would fail every command while one replica is down. Only a permit that expires would tell the runs apart, and the offline root would have to renew it for the log to run at all. The first witness of the later history stops those hosts.
+
+**Every seat goes back to just after `--describe` or `--adopt`.** That is a rollback of every holder. A host could refuse a folder that still waits for an epoch in which it has served. But a backup from a second later would pass, and so would any snapshot that includes the host. A notary that ran on stops such a log.
+
+**A rehearsal with the real root key.** It yields the very record and pledges of a true restore onto new hosts, whose purpose is to end the old ones. Only the operator knows which was meant, and `replica --compare` tests a backup without signing anything.
+
+**An unused record with the number of an epoch that began.** A command that signed a record doesn't see it begin. So to its holder an unused one looks like one whose hosts now serve a fork. Ignoring it would let that fork run in silence. The halt deletes nothing.
+
+**A proof that was forged inside the lost interval.** It has the signatures of an honest lost proof, and the log that could tell them apart is what was lost. Revoking the key as compromised refuses both.
+
+**A lender with an old trust file.** Verifying needs no network, so the same file and proof give the same verdict. The hour in which retired keys still count is the allowance for clocks, and a thief chooses the session's date.
+
+**Retired keys that add up with a stolen one.** Such a receipt is also what an honest restored log signs before it has the retirement back. Revoking the old key as compromised from after it stopped ends that.
+
+**A stolen registrar's key or workload credential.** Its holder does just what an honest new process does.
+
+## Left as they are, since the fix costs more
+
+**A folder of an earlier epoch answers for its seat.** A host can often tell that it has held a later one, and the log could wait for that. This was begun and dropped. One rolled-back disk would then need the root key after a power cut, which the simulation's restores rule out. And an entry is lost only if every other holder has gone back too.
+
+**Pledges don't expire.** An expiry needs a clock, and a proof that an epoch began must count years later. A seat could instead sign a second time once it has seen a majority, but those signatures can be kept and joined in the same way.
+
+**Shrinking away from two dead seats of five.** Each restart is a third seat down, after which the log waits for all five sooner than risk an entry. `safe-to-stop` refuses it. Loading the new key without a restart would avoid it. `known_issue_one_dead_replica_and_one_restart_halt_a_log_of_three` shows the wait.
+
+## Possible, and not done
+
+Only the designs were thought through. None was built.
+
+- **A stolen replica key logs commitments in a notary's name.** Having the notary sign forwarded requests stops a follower, but a thief who leads writes batches directly. Each commitment and retirement would need the notary's signature in its batch, checked by every replica. That is a new format of batches, and one more signature a session.
+- **A stolen replica key halts the log.** Raft believes a leader. Ending that takes Byzantine agreement, which with five seats bears one fault instead of two.
+- **A late registration passes for a thief's, and a thief's during downtime for the notary's own.** Either needs a notary that remembers its keys across a restart, and notaries keep no data.
+- **The registrar answers a revoked credential.** It would have to read the log. The log and verifiers refuse such leases, but borrowers don't know of revocations when they dial.
+- **`log list` takes no registrar's name.** The index has only hashes of whole names.
