@@ -57,7 +57,7 @@ struct Origin {
 impl Spelled {
     pub(super) fn of(page: &[u8], span: Range<usize>) -> Self {
         let mut text = Self::default();
-        text.extend(page, span.clone(), None);
+        text.extend(page, span.clone(), b"");
         text.end(span.end)
     }
 
@@ -127,12 +127,12 @@ impl Spelled {
         self.follows_comment = false;
     }
 
-    fn extend(&mut self, page: &[u8], span: Range<usize>, late: Option<u8>) {
-        span.for_each(|offset| self.push(page[offset], offset, Some(page[offset]) == late));
+    fn extend(&mut self, page: &[u8], span: Range<usize>, late: &[u8]) {
+        span.for_each(|offset| self.push(page[offset], offset, late.contains(&page[offset])));
     }
 
     /// Adds what stands between two tags or comments of XML, and returns the offset of any `<` outside CDATA.
-    fn extend_xml(&mut self, page: &[u8], mut span: Range<usize>) -> Option<usize> {
+    fn extend_xml(&mut self, page: &[u8], mut span: Range<usize>, grammar: Grammar) -> Option<usize> {
         let mut bare = None;
         let find = |span: Range<usize>, mark: &[u8]| {
             Some(span.start + page[span].windows(mark.len()).position(|bytes| bytes == mark)?)
@@ -141,13 +141,13 @@ impl Spelled {
             && let Some(close) = find(open + CDATA.len()..span.end, b"]]>")
         {
             bare = bare.or(find(span.start..open, b"<"));
-            self.extend(page, span.start..open, Some(b'<'));
+            self.extend(page, span.start..open, b"<");
             self.follows_comment = true;
-            self.extend(page, open + CDATA.len()..close, Some(b']'));
+            self.extend(page, open + CDATA.len()..close, if grammar.is_strict() { b"];" } else { b"]" });
             self.follows_comment = true;
             span.start = close + b"]]>".len();
         }
-        self.extend(page, span.clone(), Some(b'<'));
+        self.extend(page, span.clone(), b"<");
         bare.or(find(span, b"<"))
     }
 
@@ -257,8 +257,8 @@ impl Collector<'_> {
         let at = &mut self.at;
         let span = at.closed.min(self.page.len())..at.opened.min(self.page.len());
         match self.grammar.dialect {
-            Dialect::Html => at.text.extend(self.page, span, Some(b'<')),
-            Dialect::Xml => self.foreign.extend(at.text.extend_xml(self.page, span)),
+            Dialect::Html => at.text.extend(self.page, span, b"<"),
+            Dialect::Xml => self.foreign.extend(at.text.extend_xml(self.page, span, self.grammar)),
         }
         at.text.follows_comment = true;
         at.closed = at.offset;

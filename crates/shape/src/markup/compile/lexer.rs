@@ -11,7 +11,7 @@ use crate::markup::{Dialect, ESCAPE, Grammar, RAW};
 pub enum Event {
     /// This byte is part of a text, or of an attribute's value.
     Text(u8),
-    /// An earlier `<` or `]` was text after all.
+    /// Text that no value can have, such as an earlier `<` or `]` that was text after all.
     Late(u8),
     /// A comment starts, or CDATA starts or ends.
     Comment,
@@ -153,7 +153,7 @@ impl Lexer {
                     b"->"
                 }
             }
-            Self::Cdata(_) => b"]>",
+            Self::Cdata(_) => b"]>;",
             Self::Raw { element, at: InRaw::Start(len) | InRaw::End(len), .. } => {
                 kinds.split(ByteSet::of(b" \t\n\x0c\r/>"));
                 split_letters(kinds, RAW[usize::from(element)].as_bytes().get(usize::from(len)).copied());
@@ -253,6 +253,8 @@ impl Lexer {
             (Self::Comment(at), _) => Some(at.step(byte)),
             (Self::Cdata(2), b'>') => after(Event::Comment, Self::Text),
             (Self::Cdata(brackets @ 0..2), b']') => Some(Self::Cdata(brackets + 1)),
+            // CDATA has no references, but a value's slot would seem to.
+            (Self::Cdata(0), b';') if grammar.is_strict() => after(Event::Late(byte), self),
             (Self::Cdata(0), _) => after(Event::Text(byte), self),
             (Self::Cdata(brackets), _) => {
                 after(Event::Late(b']'), Self::Cdata(brackets - 1))?.step(grammar, byte, sink)

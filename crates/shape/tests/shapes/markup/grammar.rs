@@ -63,3 +63,10 @@ fn no_row_of_xml_stands_in_an_instruction_a_doctype_or_a_comment() {
     }
     rig.accepts("<?xml version='1.0'?><!DOCTYPE Sum SYSTEM 'a.dtd'><!-- > --><Sum>$9,000</Sum>");
 }
+
+#[test]
+fn no_value_in_cdata_is_read_as_a_reference() {
+    let rig = Rig::new(json!({"content_type": "text/xml", "markup": [{"row": "<N>{named}</N>"}]}));
+    rig.newly_refuses("<N><![CDATA[A&amp;B]]></N>");
+    assert_eq!(rig.accepts("<N><![CDATA[A & B]]></N>"), "named=A & B");
+}

@@ -124,7 +124,7 @@ fn the_most_states_read_the_longest_text() {
     let fields = vec![Room { width: 1, values: 2..=2 }];
     let reading = Reading { readers: vec![reader], fields, most_picks: 2, checks: Vec::new() };
     let case = hidden(&reading, &[&vec![b'x'; MAX_TEXT]]);
-    assert_eq!((plan(&case).stretch_len, case.layout().degree), (64, 23));
+    assert_eq!((plan(&case).stretch_len, case.layout().degree), (64, 24));
     let picks = [0, MAX_TEXT - 1].map(|offset| Pick { page: 0, offset });
     assert_eq!(case.relation.verify(&CONTEXT, &prove(&case, &picks).unwrap()), Ok(()));
 }
