@@ -6,10 +6,12 @@
 
 **Cause.** The client counted a checkpoint as shown once it was sent. The replica gave the benefit of each doubt to the log.
 
-**Fix.** A call gives no result until the leader has acknowledged the checkpoint, in this term and on this connection. Through a follower, each call asks. A leader that lacks the checkpoint doesn't acknowledge it. One signer in good standing is enough. An origin counts as given up only if the log once had it, or if the tree is too short to follow the last declaration.
+**Fix.** A call gives no result until the leader has acknowledged the checkpoint, in this term and on this connection. Through a follower, each call asks. A leader that lacks the checkpoint doesn't acknowledge it. One signer in good standing is enough. An origin counts as given up only if the log once had it, or if the tree is too short or too old to follow the last declaration. A new request, of level 6, gives the checkpoint's age.
 
 What is left is in [what no replica can know](../what-no-replica-can-know.md).
 
-**Cost.** No round trip, since the checkpoint leaves just ahead of the request. A detour carries two requests for each call. A thief with a replica's key in use and enough retired ones can now force a restore, and that key alone could already halt the log. If a declaration gives up a history that had a declaration of its own, a notary that remembers that history may stop the log.
+**A wrong guess.** We first did without the age, and thought it rare for a declaration to give up a history that had a declaration of its own. An existing test does just that, and the log stopped for nothing.
+
+**Cost.** No round trip, since the checkpoint leaves just ahead of the request. A detour carries two requests for each call. A thief with a replica's key in use and enough retired ones can now force a restore, and that key alone could already halt the log.
 
 **Tests.** `no_reply_counts_until_the_checkpoint_is_acknowledged`, and the last three in `tests/cluster/remembered.rs`. The test of who may stop the log used to require that a good key and a retired one can't. It now requires that of two retired keys.

@@ -5,8 +5,10 @@ use std::{borrow::Cow, io, pin::pin, sync::Arc, time::Duration};
 use blindnotary_trust::{Receipt, Revocation, Signature, canonical};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
+    judge::Refusal,
     protocol::{
         level,
         message::{Obstacle, Reply, Request},
@@ -32,22 +34,29 @@ pub(super) struct Route {
 
 /// The checkpoint of a client's latest receipt. It outlasts a rollback of the replicas' disks, and proves it to them.
 #[derive(Clone, Default)]
-pub(super) struct Confirmed(Arc<Mutex<Option<Signed>>>);
+pub(super) struct Confirmed(Arc<Mutex<Option<(Signed, Instant)>>>);
 
 impl Confirmed {
-    /// The request that shows it, once there has been a receipt.
-    fn request(&self) -> Option<Request> {
-        self.0.lock().clone().map(|signed| Request::Confirmed(signed.into()))
+    /// The request that shows it to a replica of this `level`, once there has been a receipt.
+    fn request(&self, level: u8) -> Option<Request> {
+        let (signed, at) = self.0.lock().clone()?;
+        Some(match level >= level::CONFIRMED_AGO {
+            true => Request::ConfirmedAgo(signed.into(), at.elapsed().as_millis() as u64),
+            false => Request::Confirmed(signed.into()),
+        })
     }
 
     /// Notes a receipt that has been verified.
     pub fn note(&self, Receipt { checkpoint, cosignatures, .. }: &Receipt) {
         let mut latest = self.0.lock();
-        let is_older = |last: &Signed| {
+        let is_older = |(last, _): &(Signed, Instant)| {
             last.cosignatures.origin != cosignatures.origin || last.checkpoint.size < checkpoint.size
         };
         if latest.as_ref().is_none_or(is_older) {
-            *latest = Some(Signed { checkpoint: *checkpoint, cosignatures: cosignatures.clone() });
+            *latest = Some((
+                Signed { checkpoint: *checkpoint, cosignatures: cosignatures.clone() },
+                Instant::now(),
+            ));
         }
     }
 }
@@ -59,6 +68,8 @@ struct Showing {
     /// That replica's term, if it can read the request and has ever led. Retries go to a former leader too.
     term: Option<u64>,
     shown_in: Option<u64>,
+    /// That replica's level.
+    level: u8,
 }
 
 /// What one address has told this client, on either route.
@@ -124,8 +135,10 @@ impl Route {
         if acknowledged.as_deref() == Some(&occasion) {
             return Ok(None);
         }
-        if let Some(request) = self.confirmed.request() {
+        if let Some(request) = self.confirmed.request(self.level()) {
             match self.remote.call(&self.routed(&request), patience).await? {
+                // A detour has come to end at another leader.
+                Reply::Refused(Refusal::Outdated) => return Ok(Some(Obstacle::NotLeader)),
                 // The log takes no checkpoint from a stranger, or from a node that it has revoked.
                 Reply::Reminded | Reply::Refused(_) => {}
                 Reply::Retry(obstacle) => return Ok(Some(obstacle)),
@@ -139,8 +152,13 @@ impl Route {
 
     /// The term of the replica at the end, if it has ever led and can judge a checkpoint.
     fn judging_term(&self) -> Option<u64> {
-        let is_downgraded = self.heard.lock().level < level::CONFIRMED && !self.detour;
-        self.showing.lock().term.filter(|_| !is_downgraded)
+        let term = self.showing.lock().term;
+        term.filter(|_| self.level() >= level::CONFIRMED)
+    }
+
+    /// The level of the replica at the end, as far as that is known since its last failure.
+    fn level(&self) -> u8 {
+        if self.detour { self.showing.lock().level } else { self.heard.lock().level }
     }
 
     fn routed<'a>(&self, request: &'a Request) -> Cow<'a, Request> {
@@ -157,7 +175,7 @@ impl Route {
         if term.is_none() || term == self.showing.lock().shown_in {
             return Ok(());
         }
-        if let Some(request) = self.confirmed.request() {
+        if let Some(request) = self.confirmed.request(self.level()) {
             self.remote.send(&self.routed(&request)).await?;
         }
         self.showing.lock().shown_in = term;
@@ -185,7 +203,8 @@ impl Route {
         match &reply {
             Ok(Reply::Status(status) | Reply::ShortStatus(status)) => {
                 let leads = status.taking_over || status.state == State::Leader;
-                let term = &mut self.showing.lock().term;
+                let Showing { term, level, .. } = &mut *self.showing.lock();
+                *level = status.level;
                 *term =
                     ((leads || term.is_some()) && status.level >= level::CONFIRMED).then_some(status.term);
             }
@@ -274,8 +293,8 @@ mod tests {
                 request
             };
             std::future::ready(match request {
-                Request::Confirmed(_) if turns_away.load(Relaxed) => Reply::Retry(Obstacle::Busy),
-                Request::Confirmed(_) => Reply::Reminded,
+                Request::ConfirmedAgo(..) if turns_away.load(Relaxed) => Reply::Retry(Obstacle::Busy),
+                Request::ConfirmedAgo(..) => Reply::Reminded,
                 _ => Reply::Count(1),
             })
         };
@@ -285,7 +304,7 @@ mod tests {
         });
         for route in Route::both(remote.into(), &confirmed) {
             route.heard.lock().level = level::CURRENT;
-            route.showing.lock().term = Some(1);
+            *route.showing.lock() = Showing { term: Some(1), shown_in: None, level: level::CURRENT };
             for busy in [true, true, false] {
                 is_busy.store(busy, Relaxed);
                 let reply = route.call(&Request::KeysRegistered, Duration::from_secs(90)).await.unwrap();

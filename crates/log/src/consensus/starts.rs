@@ -94,6 +94,8 @@ pub(crate) struct Register {
     is_blank: bool,
     /// The last term of such a disk, which it contests only if it has to testify.
     doubted: Option<u64>,
+    /// Whether it has heard a word that gave its seat up, and that its terms would override.
+    defies_word: bool,
     /// Gives the term of this disk's last batch.
     last_term: Box<dyn Fn() -> u64 + Send>,
 }
@@ -105,6 +107,7 @@ impl Register {
             id,
             is_blank: known.0.is_empty(),
             doubted: None,
+            defies_word: false,
             known,
             own: None,
             term: None,
@@ -120,7 +123,21 @@ impl Register {
         &self.known
     }
 
+    /// Whether the log went on without this disk, which would yet pass for the longest. Clocks that were ahead have then
+    /// given it later terms than the word's. It must count for nothing until its folder is set aside.
+    pub fn defies_word(&self) -> bool {
+        self.defies_word
+    }
+
     pub fn learn(&mut self, starts: &Starts) {
+        // A disk that has followed a leader since the word has that among its claims, unless it has lost them all.
+        let word = starts.given_up_at(self.id.seat());
+        let is_news = word > self.given_up_at(self.id.seat()) && !self.is_blank;
+        self.defies_word |= is_news && word < Some((self.last_term)());
+        if self.defies_word {
+            // Without the word it gets no vote, and a restart finds the same.
+            return;
+        }
         if let Some(resumed) = starts.0.get(&RaftId::RESUMED)
             && Some(resumed) > self.known.0.get(&RaftId::RESUMED)
             && !self.witnessed.contains(&resumed.token)
@@ -196,7 +213,7 @@ impl Register {
     }
 
     pub fn is_superseded(&self) -> bool {
-        self.own != self.holding()
+        self.own != self.holding() || self.defies_word
     }
 
     /// Claims the id, unless it holds it. Only a process that has yet to take part may, since a recovery must follow.

@@ -21,5 +21,7 @@ pub(crate) const ROSTERS: u8 = 5;
 pub(crate) const HOLDERS: u8 = 6;
 /// From this level on, a leader lists the signing keys that aren't retired.
 pub(crate) const UNRETIRED_KEYS: u8 = 6;
+/// From this level on, a replica reads the age of a caller's checkpoint.
+pub(crate) const CONFIRMED_AGO: u8 = 6;
 /// This release's level.
 pub(crate) const CURRENT: u8 = 6;

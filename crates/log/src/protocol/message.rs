@@ -110,6 +110,8 @@ pub(crate) enum Request {
     Holders,
     /// Some of the signing keys that were registered before this index, and aren't retired.
     UnretiredKeys(u64),
+    /// [`Self::Confirmed`], with the milliseconds since that receipt.
+    ConfirmedAgo(Box<Signed>, u64),
 }
 
 impl Request {
@@ -131,6 +133,7 @@ impl Request {
             }
             Self::Poll(_) => level::POLLS,
             Self::Confirmed(_) => level::CONFIRMED,
+            Self::ConfirmedAgo(..) => level::CONFIRMED_AGO,
             Self::Reseated(..) | Self::Roster(_) | Self::Reseat(_) | Self::HasErased => level::ROSTERS,
             Self::Holder | Self::Holders => level::HOLDERS,
             Self::UnretiredKeys(_) => level::UNRETIRED_KEYS,

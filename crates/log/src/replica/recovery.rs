@@ -97,6 +97,9 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
         }
         core.metrics.wait_for(&missing, core.credentials.certificate().cluster().replicas);
         core.waiting.lock().missing = missing;
+        if core.peers.register.lock().defies_word() {
+            return salvage::fork(&core);
+        }
         if core.peers.register.lock().is_superseded() {
             if parts.is_none() {
                 tracing::warn!("another process has claimed this replica's seat; recovering anew");

@@ -200,9 +200,13 @@ impl Desk {
                 Ok(Reply::Needs(Needs { kept, ..word::needs(core) }))
             }
             Request::Confirmed(signed) => {
+                // Another replica shows only what it has found to be lost. A notary of an earlier release gives no age.
+                let age_ms = if self.member(caller)?.role() == Role::Replica { 0 } else { u64::MAX };
+                Ok(Box::pin(rollback::answer(core, &self.issuer, &self.folder, *signed, age_ms)).await?)
+            }
+            Request::ConfirmedAgo(signed, age_ms) => {
                 self.member(caller)?;
-                Box::pin(rollback::hear(core, &self.issuer, &self.folder, *signed)).await;
-                if core.rollback.is_noticed() { Err(Obstacle::NoQuorum.into()) } else { Ok(Reply::Reminded) }
+                Ok(Box::pin(rollback::answer(core, &self.issuer, &self.folder, *signed, age_ms)).await?)
             }
             Request::HasErased => Ok(Reply::Count(Box::pin(rosters::has_erased(core)).await.into())),
             Request::Holder => Ok(Reply::Holder(Box::pin(gossip::holder(core)).await.into())),

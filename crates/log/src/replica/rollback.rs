@@ -5,12 +5,13 @@
 //! The proof of a change of seats is such a checkpoint too, and outlasts every restart.
 
 use std::{
+    io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use blindnotary_trust::LossCause;
+use blindnotary_trust::{Epoch, LossCause, Origin};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{
@@ -27,17 +28,21 @@ use crate::{
     judge::{History, Subject},
     protocol::{
         level,
-        message::Request,
+        message::{Obstacle, Reply, Request},
         needs::ROLLED_BACK,
         peer::{PeerReply, PeerRequest},
         status::Signed,
     },
-    store::lacked,
+    store::{lacked, ledger::Ledger},
 };
 
 const RETRY: Duration = Duration::from_millis(20);
 /// How often a replica that has stopped confirming tells the others, and looks whether it still must.
 const AGAIN: Duration = Duration::from_secs(1);
+/// The date of a checkpoint that may be from before any declaration.
+const LONG_AGO: u64 = 0;
+/// The date of one that has been found lost before, and so came after them all.
+const LATELY: u64 = u64::MAX;
 
 /// What a replica has made of the checkpoints that it was shown.
 #[derive(Default)]
@@ -61,10 +66,24 @@ impl Rollback {
     }
 }
 
-/// Judges a checkpoint that a caller has had a receipt under. `folder` is the data folder.
-pub(super) async fn hear(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed) {
+/// Acknowledges a checkpoint that a caller had a receipt under `age_ms` ago, unless the log has stopped. `folder` is the
+/// data folder.
+pub(super) async fn answer(
+    core: &Core,
+    issuer: &Issuer,
+    folder: &Path,
+    shown: Signed,
+    age_ms: u64,
+) -> Result<Reply, Obstacle> {
+    let now_ms = core.batch_time().unwrap_or_else(|| core.clock.now_ms()).max(core.ledger.time_ms());
+    hear(core, issuer, folder, shown, now_ms.saturating_sub(age_ms)).await;
+    if core.rollback.is_noticed() { Err(Obstacle::NoQuorum) } else { Ok(Reply::Reminded) }
+}
+
+/// Judges a checkpoint that was signed at about the log time `signed_ms`.
+async fn hear(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed, signed_ms: u64) {
     let _judging = core.rollback.judging.read().await;
-    judge(core, issuer, folder, shown).await;
+    judge(core, issuer, folder, shown, signed_ms).await;
 }
 
 /// Judges each proof that a roster has begun.
@@ -79,8 +98,8 @@ pub(super) async fn check_rosters(core: Arc<Core>, issuer: Issuer, folder: PathB
                 sleep(RETRY).await;
             }
             // The proof may be years old, and damage to a file of that age must hold up no receipt.
-            if lacks(&core, &proof).await == Some(true) {
-                judge(&core, &issuer, &folder, Signed::clone(&proof)).await;
+            if lacks(&core, &proof, LONG_AGO).await == Some(true) {
+                judge(&core, &issuer, &folder, Signed::clone(&proof), LONG_AGO).await;
             }
             judged = Some(proof);
         }
@@ -88,8 +107,8 @@ pub(super) async fn check_rosters(core: Arc<Core>, issuer: Issuer, folder: PathB
     }
 }
 
-async fn judge(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed) {
-    if core.rollback.is_noticed() || !is_lost(core, issuer, &shown).await {
+async fn judge(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed, signed_ms: u64) {
+    if core.rollback.is_noticed() || !is_lost(core, issuer, &shown, signed_ms).await {
         return;
     }
     if core.rollback.lacked.lock().replace(shown.clone()).is_none() {
@@ -102,7 +121,7 @@ async fn judge(core: &Core, issuer: &Issuer, folder: &Path, shown: Signed) {
 /// Judges the checkpoint that the folder has kept, and shows the other replicas any that the log lacks.
 pub(super) async fn watch(core: Arc<Core>, issuer: Issuer, folder: PathBuf, kept: Option<Signed>) {
     if let Some(kept) = kept {
-        hear(&core, &issuer, &folder, kept).await;
+        hear(&core, &issuer, &folder, kept, LATELY).await;
         if !core.rollback.is_noticed() {
             save(&core, &folder, None).await;
         }
@@ -114,7 +133,7 @@ pub(super) async fn watch(core: Arc<Core>, issuer: Issuer, folder: PathBuf, kept
             peers.retain(|peer| core.peers.level(peer.id) >= level::CONFIRMED);
             let request = Request::Confirmed(Box::new(lacked.clone()));
             join_all(peers.iter().map(|peer| peer.ask(request.clone(), AGAIN))).await;
-            if !is_lost(&core, &issuer, &lacked).await {
+            if !is_lost(&core, &issuer, &lacked, LATELY).await {
                 tracing::warn!(
                     "the log has regained the entries that it lacked, or noted a loss; it goes on"
                 );
@@ -134,7 +153,7 @@ async fn save(core: &Core, folder: &Path, signed: Option<Signed>) {
 }
 
 /// Whether a quorum has signed `shown`, and the log has gone on without it and noted no loss. It waits until it can tell.
-async fn is_lost(core: &Core, issuer: &Issuer, shown: &Signed) -> bool {
+async fn is_lost(core: &Core, issuer: &Issuer, shown: &Signed, signed_ms: u64) -> bool {
     // Every notary is a little ahead of a new leader. This spares it their signatures, in the middle of an election.
     if core.is_taking_over() && shown.checkpoint.size > core.ledger.size() {
         catch_up(core, issuer).await;
@@ -142,12 +161,12 @@ async fn is_lost(core: &Core, issuer: &Issuer, shown: &Signed) -> bool {
     while core.caught_up.get().is_none() {
         sleep(RETRY).await;
     }
-    if lacks(core, shown).await == Some(false) || !is_genuine(core, shown) {
+    if lacks(core, shown, signed_ms).await == Some(false) || !is_genuine(core, shown) {
         return false;
     }
     loop {
         if catch_up(core, issuer).await.is_some()
-            && let Some(lacks) = lacks(core, shown).await
+            && let Some(lacks) = lacks(core, shown, signed_ms).await
         {
             return lacks && is_genuine(core, shown);
         }
@@ -196,7 +215,11 @@ pub(super) async fn catch_up(core: &Core, issuer: &Issuer) -> Option<()> {
 }
 
 /// Whether the tree that this replica has applied ought to begin with `shown`, and doesn't. `None` if it can't tell.
-async fn lacks(core: &Core, Signed { checkpoint: theirs, cosignatures }: &Signed) -> Option<bool> {
+async fn lacks(
+    core: &Core,
+    Signed { checkpoint: theirs, cosignatures }: &Signed,
+    signed_ms: u64,
+) -> Option<bool> {
     let (size, epoch) = (core.progress.borrow().head.checkpoint.size, core.epoch_number());
     if cosignatures.origin.epoch() != epoch
         || theirs.size <= size && core.root_at(theirs.size).await.ok()? == theirs.root
@@ -206,9 +229,36 @@ async fn lacks(core: &Core, Signed { checkpoint: theirs, cosignatures }: &Signed
     if origin::of_tree(core, size).await? == cosignatures.origin {
         return Some(true);
     }
-    // Once a seat was declared gone, any other tree of the epoch may be one that the operator has given up.
-    let restore = Subject::Loss(LossCause::Restore { epoch });
-    core.read(move |ledger| Ok(ledger.last_loss(size)? == ledger.find(restore)?.map(|(index, _)| index)))
+    let (record, origin, theirs) = (core.epoch.clone(), cosignatures.origin, theirs.size);
+    core.read(move |ledger| Ok(!is_given_up(ledger, record.as_ref(), size, (origin, theirs, signed_ms))?))
         .await
         .ok()
+}
+
+/// Whether a declaration among the first `size` entries has given up the tree of this epoch with that origin and size.
+///
+/// An origin that the log never had may be that of a later declaration, which a rollback has undone.
+fn is_given_up(
+    ledger: &Ledger,
+    epoch: Option<&Epoch>,
+    size: u64,
+    (origin, theirs, signed_ms): (Origin, u64, u64),
+) -> io::Result<bool> {
+    let restore =
+        ledger.find(Subject::Loss(LossCause::Restore { epoch: origin.epoch() }))?.map(|(index, _)| index);
+    let Some(mut loss) = ledger.last_loss(size)?.filter(|last| Some(*last) != restore) else {
+        return Ok(false);
+    };
+    let declared_ms = ledger.lost_intervals()?.last().map_or(0, |last| last.until_ms);
+    // A tree that went on from the last declaration would be later than that, and longer.
+    if origin == Origin::Founded || signed_ms < declared_ms || theirs <= loss + 1 {
+        return Ok(true);
+    }
+    while let Some(earlier) = ledger.last_loss(loss)? {
+        if Origin::after_loss(epoch, ledger.root_at(earlier + 1)?) == origin {
+            return Ok(true);
+        }
+        loss = earlier;
+    }
+    Ok(false)
 }

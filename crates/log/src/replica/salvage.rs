@@ -306,7 +306,7 @@ fn give_way(core: &Core, leader: LeaderId, own: Seen) {
     }
 }
 
-fn fork(core: &Core) {
+pub(super) fn fork(core: &Core) {
     core.halt(Halt::Flawed(Flaw::Forked, format!("{FORKED}; log them again with `blindnotary log recover`")));
 }
 

@@ -343,3 +343,26 @@ async fn a_power_cut_while_a_moved_folder_asks_for_its_seat_needs_no_operator() 
     power_cut(&mut cluster, |_| is_deaf.store(false, Relaxed));
     cluster.verify(&issued).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_was_declared_gone_gives_way_though_wrong_clocks_gave_it_later_terms() {
+    let mut cluster = snapshotted_log().await;
+    cluster.await_leader().await;
+    power_cut(&mut cluster, |cluster| set_clocks(cluster, HOUR_MS));
+    cluster.await_leader().await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    set_clocks(&cluster, 0);
+    for seat in 0..2 {
+        revert(&cluster, "first", seat);
+        cluster.boot(seat);
+    }
+    cluster.declare_gone(&[2]).await;
+    let issued = cluster.notary().await.in_touch().await.issue(1).await;
+    power_cut(&mut cluster, |cluster| {
+        // No replica then knows that its last batches were confirmed.
+        cluster.nodes.iter().for_each(|node| drop(fs::remove_file(node.config.data_dir.join("seen"))));
+    });
+    until("it is set aside", async || cluster.reader(2).needs().await.ok()?.kept.pop()).await;
+    cluster.declare_gone(&[2]).await;
+    cluster.verify(&issued).await;
+}

@@ -188,8 +188,7 @@ async fn is_noticed_after(cluster: &mut Cluster, meanwhile: impl AsyncFnOnce(&mu
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "Refused(KeyNotActive)")]
-async fn known_issue_a_rollback_that_undoes_only_the_later_of_two_declarations_is_noticed() {
+async fn a_rollback_that_undoes_only_the_later_of_two_declarations_is_noticed() {
     let mut cluster = snapshotted_log().await;
     for is_first in [true, false] {
         cluster.await_leader().await;
