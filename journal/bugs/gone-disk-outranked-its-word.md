@@ -8,6 +8,8 @@
 
 **Fix.** A disk that first hears of a word for its own seat, and has a batch of a later term, can't have got that batch from the log. It takes no more claims, so it gets no vote, and it answers nothing that counts. Its folder goes to `forked/`.
 
-**Cost.** If that happens during an outage, the seat is empty, and the log needs another declaration. A disk whose `starts` is damaged too can't tell, and contests its terms as before.
+**A wrong guess.** The first fix also obeyed a word from a history that a later word had given up. An existing test showed two sound seats setting their folders aside.
+
+**Cost.** If a disk gives way during an outage, its seat is empty, and the log needs another declaration. It also gives way if every disk had forgotten the word, and one then goes forward and brings it back: the disk can't tell that from wrong clocks. A disk whose `starts` is damaged too can't tell, and contests its terms as before.
 
 **Test.** `a_disk_that_was_declared_gone_gives_way_though_wrong_clocks_gave_it_later_terms`.

@@ -118,8 +118,5 @@ impl Keyring {
 fn a_folder_of_keys_that_cannot_be_listed_is_an_error() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let error = Keyring::load(file.path()).err().unwrap().to_string();
-    assert!(
-        !error.contains(Credentials::KEY_FILE) && error.contains(&*file.path().to_string_lossy()),
-        "{error}"
-    );
+    assert!(error.contains(&format!("{}:", file.path().display())), "{error}");
 }

@@ -130,9 +130,10 @@ impl Register {
     }
 
     pub fn learn(&mut self, starts: &Starts) {
-        // A disk that has followed a leader since the word has that among its claims, unless it has lost them all.
+        // A disk that has followed a leader since the word has that among its claims, unless it has lost them all. One
+        // that knows a later word is of the history that came after.
         let word = starts.given_up_at(self.id.seat());
-        let is_news = word > self.given_up_at(self.id.seat()) && !self.is_blank;
+        let is_news = word > self.latest_word() && !self.is_blank;
         self.defies_word |= is_news && word < Some((self.last_term)());
         if self.defies_word {
             // Without the word it gets no vote, and a restart finds the same.

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fmt::Display,
     fs::{self, File},
-    io::{self, ErrorKind, Seek, SeekFrom, Write},
+    io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -51,19 +51,37 @@ pub(super) fn check_sum(path: &Path, fits: bool) -> io::Result<()> {
 /// A file that is gone, cut short or on a bad sector is damage. Any other failure, such as a lack of permission, is not.
 pub(super) fn unreadable(path: &Path, error: io::Error) -> io::Error {
     use ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound, UnexpectedEof};
-    const EIO: i32 = 5;
     let lost = matches!(error.kind(), NotFound | UnexpectedEof | InvalidData | NotADirectory | IsADirectory);
     let text = format!("{}: {error}", path.display());
-    if lost || cfg!(unix) && error.raw_os_error() == Some(EIO) {
-        damaged(text)
-    } else {
-        io::Error::new(error.kind(), text)
-    }
+    if lost || is_bad_sector(&error) { damaged(text) } else { io::Error::new(error.kind(), text) }
 }
 
-/// Reads a file that must be there.
+fn is_bad_sector(error: &io::Error) -> bool {
+    const EIO: i32 = 5;
+    cfg!(unix) && error.raw_os_error() == Some(EIO)
+}
+
+/// Reads a file that must be there. A block that the disk can't read comes as zeros, so that checksums decide whether it
+/// matters: it may lie in a write that failed, and was never acknowledged.
 pub(super) fn read(path: &Path) -> io::Result<Vec<u8>> {
-    fs::read(path).map_err(|error| unreadable(path, error))
+    let bytes = match fs::read(path) {
+        Err(error) if is_bad_sector(&error) => File::open(path).and_then(read_around_bad_sectors),
+        outcome => outcome,
+    };
+    bytes.map_err(|error| unreadable(path, error))
+}
+
+fn read_around_bad_sectors(mut file: impl Read + Seek) -> io::Result<Vec<u8>> {
+    const BLOCK: usize = 4096;
+    let mut bytes = vec![0; file.seek(SeekFrom::End(0))? as usize];
+    for (offset, block) in (0..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
+        file.seek(SeekFrom::Start(offset))?;
+        match file.read_exact(block) {
+            Err(error) if is_bad_sector(&error) => block.fill(0),
+            outcome => outcome?,
+        }
+    }
+    Ok(bytes)
 }
 
 /// The names in a folder that must be there.
@@ -237,4 +255,23 @@ fn the_folder_of_each_link_on_the_way_to_a_data_folder_is_synced() {
     std::os::unix::fs::symlink("log", host.join("volume/data")).unwrap();
     assert_eq!(holders_of_links(&host.join("lib/data/")), [host.join("lib"), host.clone()]);
     assert!(holders_of_links(&host.join("volume/log")).is_empty());
+}
+
+/// A real bad sector takes root and a device of its own.
+#[cfg(unix)]
+#[test]
+fn a_bad_sector_hides_no_other_block_of_its_file() {
+    struct Scratched(io::Cursor<Vec<u8>>);
+    impl Read for Scratched {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            if self.0.position() == 4096 { Err(io::Error::from_raw_os_error(5)) } else { self.0.read(buffer) }
+        }
+    }
+    impl Seek for Scratched {
+        fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+            self.0.seek(to)
+        }
+    }
+    let bytes = read_around_bad_sectors(Scratched(io::Cursor::new(vec![1; 9000]))).unwrap();
+    assert!(bytes == [&[1; 4096][..], &[0; 4096], &[1; 808]].concat());
 }

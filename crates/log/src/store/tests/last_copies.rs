@@ -156,6 +156,17 @@ async fn a_recovery_reads_the_last_batch_whichever_other_part_is_damaged() {
 
 #[tokio::test]
 async fn a_recovery_takes_no_commitment_whose_rival_lies_in_the_damage() {
+    leaves_out_the_second_commitment(|first, at| first[at] ^= 1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the refused commitment is left out")]
+async fn known_issue_a_recovery_takes_a_second_commitment_if_damage_has_wiped_out_the_first() {
+    leaves_out_the_second_commitment(|first, _| first.fill(0)).await;
+}
+
+/// `spoil` harms the bytes of a session's first commitment, given each place in turn.
+async fn leaves_out_the_second_commitment(spoil: fn(&mut [u8], usize)) {
     let fleet = Fleet::new();
     let (dir, entries) = acknowledged(&fleet).await;
     let Entry::Commitment { session, .. } = entries[1] else { panic!("{entries:?}") };
@@ -165,12 +176,13 @@ async fn a_recovery_takes_no_commitment_whose_rival_lies_in_the_damage() {
     drop(log);
     let sound = fs::read(dir.path().join(JOURNAL)).unwrap();
     let first = sound.windows(32).position(|window| window == session.to_bytes()).unwrap();
-    for at in first..first + 64 {
+    for at in 0..64 {
         let mut bytes = sound.clone();
-        bytes[at] ^= 1;
+        spoil(&mut bytes[first..first + 64], at);
         fs::write(dir.path().join(JOURNAL), bytes).unwrap();
         await_closed(dir.path());
-        assert_eq!(read_all(dir.path(), fleet.root.key()).await.0, [entries[0].clone(), entries[2].clone()]);
+        let (found, _) = read_all(dir.path(), fleet.root.key()).await;
+        assert_eq!(found, [entries[0].clone(), entries[2].clone()], "the refused commitment is left out");
     }
 }
 
