@@ -11,7 +11,7 @@ use crate::{
     interview::{Interview, shortened},
     lists::take_of,
     pointer::{Occurrence, locate},
-    wording::{ANY, Texts, decodable, likeness, spoiled},
+    wording::{ANY, Texts, decodable, likeness, spoiled, without_figures},
 };
 
 type Line = Vec<String>;
@@ -128,6 +128,11 @@ pub fn draft<'p>(
     }
     let placed = Vec::from_iter(located.iter().map(|it| it.0));
     let mut csv = interview.taking(&Vec::from_iter(placed.iter().map(|it| it.name.as_str())))?;
+    let skipped = placed.iter().flat_map(|it| interview.rows_to_skip(&it.name, &csv));
+    let skipped = Vec::from_iter(skipped.map(|line| Vec::from_iter(line.split(char::from(separator)))));
+    if !skipped.is_empty() {
+        csv["skip"] = json!(skipped);
+    }
     csv["separator"] = json!(char::from(separator));
     csv["preamble"] = json!(preamble);
     csv["columns"] = json!(columns);
@@ -161,6 +166,7 @@ impl Meant for File {
     fn review(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
         let field = self.fields.iter().find(|it| it.kind == Kind::Amount).unwrap_or(&self.fields[0]);
         let mut rivals = Vec::new();
+        let mut own_label = Vec::new();
         for (customer, page) in samples.pages.iter().enumerate() {
             let (lines, spans) = (lines(page.body, self.separator), spans(page.body, self.separator));
             let offered = |field: &Pointer| {
@@ -179,10 +185,27 @@ impl Meant for File {
                 !rows.contains_key(&index) && (lines[index].len() != lines[twin].len() || !has_digit)
             };
             let labels = Vec::from_iter((0..lines.len()).filter(is_label));
-            let section = |row: usize| labels[..labels.partition_point(|&label| label < row)].last();
-            for &row in rows.keys().filter(|&&row| section(row) != section(twin)) {
-                let label = section(row).map(|&label| lines[label].join(" ")).unwrap_or_default();
-                rivals.push(format!("{label:.60}: {}", lines[row].join(" ")));
+            let section = |row: usize| &labels[..labels.partition_point(|&label| label < row)];
+            // A section's name may stand before its titles. The lines before a file's only titles are the customer's own.
+            let has_several = rows.keys().any(|&row| section(row) != section(first));
+            let label = |row: usize| {
+                let last = section(row).last().copied().unwrap_or(0);
+                let named =
+                    section(row).iter().filter(|&&it| it + 1 >= last && (has_several || it >= self.titles));
+                Vec::from_iter(named.rev().map(|&it| lines[it].join(" ")))
+            };
+            if customer == 0 {
+                own_label = label(twin);
+            }
+            for &row in rows.keys() {
+                let mut label = label(row);
+                let differs =
+                    own_label.iter().zip(&label).any(|(own, it)| without_figures(own) != without_figures(it));
+                let is_unknown = customer > 0 && has_several && label.len() > own_label.len();
+                if differs || is_unknown || section(row) != section(twin) {
+                    label.reverse();
+                    rivals.push(format!("{:.60}: {}", label.join(" "), lines[row].join(" ")));
+                }
             }
             for name in self.fields.iter().filter(|it| it.kind == Kind::Name && self.take == "one") {
                 let names = offered(name);

@@ -15,7 +15,7 @@ pub fn take_of(list: &Value) -> String {
     take.unwrap_or("one").to_owned()
 }
 
-impl Interview<'_> {
+impl<'a> Interview<'a> {
     /// What a list says about taking rows, if they have these `fields`.
     pub fn taking(&mut self, fields: &[&str]) -> Result<Value> {
         let of_type = |kind: &str| {
@@ -54,7 +54,19 @@ impl Interview<'_> {
     pub fn taking_around(&mut self, fields: &[&str], capped: &str, levels: usize) -> Value {
         fields.iter().for_each(|field| self.ask_for_skipped(field, capped));
         let end = self.end(format!("{capped}.end{}", levels + 1), capped, "the list around its list");
-        json!({"take": "all", "most": MOST_OUTER_ROWS, "least": 1, "end": end})
+        let name = format!("{capped}.least{}", levels + 1);
+        let least = self.setting(&name).map(|text| text.parse().unwrap_or_else(|_| Value::from(text)));
+        if least.is_none() {
+            let note = "A page with no row that has such a list is refused. If that means no debts, add";
+            self.notes.push(format!("{note} --set {name}=0."));
+        }
+        json!({"take": "all", "most": MOST_OUTER_ROWS, "least": least.unwrap_or(json!(1)), "end": end})
+    }
+
+    /// The rows that the author has typed for `field`'s `list` to skip, such as a total.
+    pub fn rows_to_skip(&mut self, field: &str, list: &Value) -> Vec<&'a str> {
+        let rows = (list["take"] == "all").then(|| self.setting(&format!("{field}.skip_rows"))).flatten();
+        rows.into_iter().flat_map(|rows| rows.split("||")).collect()
     }
 
     /// A field's bound under `key`. An input is never below zero, and counts as 1.

@@ -7,7 +7,7 @@ use blindnotary_shape::Offer;
 use super::{
     rows::{Part, Spot},
     sections::{Sections, has_figure},
-    spoil::{self, Held},
+    spoil::{self, Aspect, Held},
     tree::Tree,
 };
 use crate::{
@@ -16,8 +16,11 @@ use crate::{
     interview::Interview,
     json::meant::Skeleton,
     spelling::outline_of_amount,
-    wording::likeness,
+    wording::{likeness, without_figures},
 };
+
+/// How many labels around a row are compared between customers. Further out, most texts are a customer's own.
+const MAX_LABELS: usize = 2;
 
 /// What was decided while a page's units were drafted.
 pub struct Units {
@@ -34,7 +37,7 @@ pub struct Drafted {
     pub fields: Vec<(Pointer, Spot)>,
     /// Its `take`.
     pub take: String,
-    /// Whether the author has left out its table's last row.
+    /// Whether the author has named rows to leave out, as its table's last may be.
     pub skips_total: bool,
     /// For each customer, the first tokens of the rows with the same tags. The one most like `span` is first.
     pub alike: Vec<Vec<usize>>,
@@ -129,7 +132,7 @@ impl Units {
                 let mut sections =
                     Sections::new(tree, rows.into_iter().map(|it| self.row(unit, customer, it)));
                 rivals.extend(self.elsewhere(unit, (customer, &mut sections), twin, &offered));
-                labels.push(sections.label(twin).map(|label| (label, read(twin))));
+                labels.push((sections.last_texts(twin), read(twin)));
             } else {
                 rivals
                     .extend(self.forgeable(samples, unit, customer).difference(&offered).copied().map(read));
@@ -154,16 +157,21 @@ impl Units {
         interview.doubt_place(name, self.trees[0].read(&unit.span), rivals, &remedy)
     }
 
-    /// In words, the rows of customers who may have only loans. `labels` has each customer's row after its label.
-    fn under_other_labels(&self, labels: &[Option<(String, String)>]) -> Vec<String> {
-        let Some(Some((own, _))) = labels.first() else { return Vec::new() };
-        let is_personal = self.units.iter().flat_map(|unit| &unit.fields).any(|it| own.contains(&it.0.text));
-        let unlike =
-            labels[1..].iter().flatten().filter(|(label, _)| !is_personal && likeness(own, label) == 0);
-        unlike.map(|(label, row)| format!("{label:.60}: {row}")).collect()
+    /// In words, the other customers' rows that follow another label than the author's, and so can't vouch for those
+    /// beside them. `labels` has each customer's row after the texts before it.
+    fn under_other_labels(&self, labels: &[(Vec<String>, String)]) -> Vec<String> {
+        let names = || self.units.iter().flat_map(|unit| &unit.fields).filter(|it| it.0.kind == Kind::Name);
+        let differs = |(own, other): &(&String, &String)| {
+            without_figures(own) != without_figures(other) && names().all(|it| likeness(&it.0.text, own) == 0)
+        };
+        let describe = |(texts, row): &(Vec<String>, String)| {
+            let (_, label) = labels[0].0.iter().zip(texts).take(MAX_LABELS).find(differs)?;
+            Some(format!("{label:.60}: {row}"))
+        };
+        labels.iter().filter_map(describe).collect()
     }
 
-    /// In words, each of the `offered` rows that stands in another kind of place than `twin`.
+    /// In words, each of the `offered` rows that stands in another kind of place than `twin`, or has further tags.
     fn elsewhere(
         &self,
         unit: &Drafted,
@@ -180,11 +188,13 @@ impl Units {
         // Only their order may tell two lists apart, or two cells.
         let is_in_list = is_item || parents.len() < offered.len();
         let is_cell = !is_item && self.trees[0].read(&unit.span) == unit.field().text;
+        let alike = BTreeSet::from_iter(&unit.alike[customer]);
+        let has_badge = |start: usize| !alike.contains(&start);
         let describe = |&start: &usize| {
             let around = sections.around(start);
             let is_apart =
                 is_in_list && parent(start) != parent(twin) || is_cell && parents.len() < offered.len();
-            (start != twin && (around != own || is_apart)).then(|| {
+            (has_badge(start) || start != twin && (around != own || is_apart)).then(|| {
                 let row = tree.read(&self.row(unit, customer, start));
                 match sections.difference(&around, &own) {
                     place if place.is_empty() => row,
@@ -217,7 +227,8 @@ impl Units {
             (tree.attribute(start, "class"), Vec::from_iter(tags))
         };
         let first = markup(rows[0]);
-        let says_its_kind = unit.fields.iter().any(|it| matches!(it.0.kind, Kind::Word | Kind::Date));
+        let says_its_kind = unit.fields.iter().any(|it| matches!(it.0.kind, Kind::Word | Kind::Date))
+            || alike.contains(&rows[0]) && unit.held.iter().any(|it| matches!(it.aspect, Aspect::Text(None)));
         if !says_its_kind && offered.iter().all(|&start| markup(start) != first) {
             rows.retain(|&start| markup(start) != first);
         }

@@ -128,12 +128,16 @@ fn entry(interview: &mut Interview, unit: &Unit) -> Result<(Value, Option<Skelet
     if matches!(unit.fields[0].1.part, Part::Json(_)) {
         return script(interview, unit).map(|(entry, skeleton)| (entry, Some(skeleton)));
     }
+    let row = unit.row(interview)?;
     let mut entry = interview.taking(&Vec::from_iter(unit.fields.iter().map(|it| it.0.name.as_str())))?;
-    entry["row"] = unit.row(interview)?.into();
-    if entry["take"] == "all"
-        && let Some(total) = total::skipped(interview, unit)?
-    {
-        entry["skip"] = json!([total]);
+    entry["row"] = row.into();
+    let typed = interview.rows_to_skip(&unit.fields[0].0.name, &entry);
+    let mut skipped = Vec::from_iter(typed.into_iter().map(str::to_owned));
+    if entry["take"] == "all" {
+        skipped.extend(total::skipped(interview, unit)?);
+    }
+    if !skipped.is_empty() {
+        entry["skip"] = json!(skipped);
     } else if unit.has_amount() {
         interview.notes.extend(unit.alike.twins.iter().find_map(|twin| unlike(unit, twin)));
     }

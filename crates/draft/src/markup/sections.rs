@@ -20,6 +20,8 @@ pub struct Sections<'t> {
     covered: Vec<usize>,
     /// For each element that was asked about, the index in `texts` of what sets it apart.
     labels: BTreeMap<usize, usize>,
+    /// For each of those elements, the last text before it among its siblings.
+    last_texts: BTreeMap<usize, String>,
     texts: Vec<String>,
     indices: BTreeMap<String, usize>,
 }
@@ -31,7 +33,14 @@ impl<'t> Sections<'t> {
         for token in 0..tree.tokens.len() {
             covered.push(covered[token] + usize::from(in_rows.contains(&token)));
         }
-        Self { tree, covered, labels: BTreeMap::new(), texts: Vec::new(), indices: BTreeMap::new() }
+        Self {
+            tree,
+            covered,
+            labels: BTreeMap::new(),
+            last_texts: BTreeMap::new(),
+            texts: Vec::new(),
+            indices: BTreeMap::new(),
+        }
     }
 
     /// All that stands around the row at `start`, the nearest first. Equal texts have equal numbers.
@@ -50,10 +59,10 @@ impl<'t> Sections<'t> {
         around
     }
 
-    /// The nearest words around the row at `start`.
-    pub fn label(&mut self, start: usize) -> Option<String> {
-        let mut texts = self.around(start).into_iter().map(|it| &self.texts[it]);
-        texts.find(|text| !text.starts_with('<') && text.contains(char::is_alphabetic)).cloned()
+    /// The last text before the row at `start` at each level that has one, the nearest first.
+    pub fn last_texts(&mut self, start: usize) -> Vec<String> {
+        self.around(start);
+        self.tree.lineage(start).filter_map(|it| self.last_texts.get(&it).cloned()).collect()
     }
 
     /// In words, what one result of [`Sections::around`] has and the `other` lacks.
@@ -77,6 +86,7 @@ impl<'t> Sections<'t> {
         let mut children: Vec<usize> = Vec::new();
         let mut gap: Vec<String> = Vec::new();
         let mut label = self.index("");
+        let mut last: Option<String> = None;
         let mut token = span.start;
         while token < span.end {
             let inner = tree.span(token);
@@ -85,9 +95,11 @@ impl<'t> Sections<'t> {
                 && self.covered[inner.end] > self.covered[token]
             {
                 if !gap.is_empty() {
+                    last = gap.last().cloned();
                     label = self.index(&std::mem::take(&mut gap).join(" "));
                 }
                 self.labels.insert(token, label);
+                self.last_texts.extend(last.clone().map(|text| (token, text)));
                 children.push(token);
                 // Without an end tag, the text after its last token is its own.
                 token = inner.end - 1;

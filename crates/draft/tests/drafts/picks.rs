@@ -202,6 +202,9 @@ fn a_limit_takes_every_row_of_an_outer_list_but_those_that_a_word_leaves_out() {
         draft(JSON, &[&page(&["120.50"]), &page(&["1.00"])], &format!("{DEBT}; word kind=loans; {said}"))
     };
     assert_eq!(drafted("free rest").asked(), ["kind.skip", "debt.end2"]);
+    let said = "free rest; set kind.skip=savings; set debt.end2=fewer_than:9";
+    drafted(said).judge(&[], &[&page(&[])]);
+    drafted(&format!("{said}; set debt.least2=0")).judge(&[&page(&[])], &[]);
     drafted("free rest; set kind.skip=savings; set debt.end2=fewer_than:9")
         .judge(&[&page(&["1.00", "999.00"])], &[&page(&["1.00", "9000.00"])]);
 }
@@ -251,4 +254,56 @@ fn a_customer_who_has_only_a_loan_is_not_taken_for_a_saver() {
     let page = |label: &str, sum: &str| format!("<p>{label}</p><table><tr><td>{sum}</td></tr></table>");
     draft(HTML, &[&page("Savings", "6000.50"), &page("Loans", "300.00")], FUNDS)
         .doubts("funds.place", "Loans");
+}
+
+#[test]
+fn another_customers_first_section_is_compared_with_the_authors() {
+    for (content_type, start, section) in [
+        ("text/csv", "Product,Balance\n", "KIND accounts\nChecking,SUM\n"),
+        (HTML, "", "<p>KIND accounts</p><table><tr><th>Balance</th></tr><tr><td>SUM</td></tr></table>"),
+    ] {
+        let section = |kind: &str, sum: &str| section.replace("KIND", kind).replace("SUM", sum);
+        let ann = &(start.to_owned() + &section("Active", "6000.50"));
+        let drafted = |rest: String| {
+            draft(content_type, &[ann, &(start.to_owned() + &rest)], &format!("{FUNDS}; free rest"))
+        };
+        drafted(section("Closed", "300.00")).doubts("funds.place", "Closed");
+        drafted(section("Closed", "300.00") + &section("Active", "70.50")).doubts("funds.place", "Closed");
+        drafted(section("Active", "70.50")).judge(&[ann], &[]);
+    }
+}
+
+#[test]
+fn a_samples_badge_in_a_free_cell_is_put_to_the_author() {
+    let [ann, bob] =
+        &samples("<tr><td>1</td><td>@</td></tr><tr><td>2 <b>Closed</b></td><td>300.00</td></tr>");
+    draft(HTML, &[ann, bob], &format!("{FUNDS}; free rest")).doubts("funds.place", "Closed");
+}
+
+#[test]
+fn a_limit_skips_the_words_and_rows_that_its_author_names() {
+    for (content_type, layout, row, notice) in [
+        (
+            HTML,
+            "<table>#</table>",
+            "<tr><td>KIND</td><td>SUM</td><td>1</td></tr>",
+            "<tr><td>That is all</td></tr>",
+        ),
+        ("text/csv", "Kind,Sum,No\n#\n", "KIND,SUM,1\n", "That is all"),
+    ] {
+        let row = |kind: &str, sum: &str| row.replace("KIND", kind).replace("SUM", sum);
+        let page = |sum: &str, end: &str| {
+            layout.replace('#', &(row("Loan", sum) + &row("Savings", "8000.00") + end))
+        };
+        let drafted = |said: &str| {
+            draft(
+                content_type,
+                &[&page("120.50", ""), &page("1.00", notice)],
+                &format!("{DEBT}; word kind=Loan; {said}"),
+            )
+        };
+        assert_eq!(drafted("free rest").asked(), ["kind.skip"]);
+        drafted(&format!("free rest; set kind.skip=Savings; set debt.skip_rows={notice}"))
+            .judge(&[&page("999", notice)], &[&page("1001", notice)]);
+    }
 }
