@@ -52,6 +52,8 @@ class JavaTest {
         same(verdict.getJson().contains("\"time_ms\":" + Unsigned.timeMs(verdict)), true);
         same(thrown(Failure.class, () -> verify(proof, expected.get().bind("loan 2").build())).reason(), "bind");
         same(thrown(Failure.class, () -> verify(proof, expected.get().crl(none).build())).kind(), "usage");
+        Long hint = Unsigned.retryAfterMs(thrown(Failure.class, () -> verify(new byte[0], expected.get().build())));
+        same(hint == null, true);
         same(Unsigned.status(expected.get().status(404).build()), 404L);
         thrown(IllegalArgumentException.class, () -> expected.get().status(65536 + 200));
         thrown(NullPointerException.class, () -> expected.get().cacert(null));

@@ -1,13 +1,29 @@
 # Reads the Kotlin that UniFFI wrote, and writes what Java needs besides. Java has no default arguments, and can't call
-# anything that has an unsigned type. So each record with either gets a builder, and each unsigned field a getter.
+# anything that has an unsigned type. So each record with either gets a builder, and each unsigned field or
+# method a getter.
 
 BEGIN {
     print "@file:JvmName(\"Unsigned\")\npackage blindnotary"
     print "private fun upTo(most: ULong, value: Long): Long ="
     print "    value.also { require(it >= 0 && it.toULong() <= most) { \"$it isn't from 0 to $most\" } }"
     print "fun budget(sessionsLost: Long) = Budget(upTo(UInt.MAX_VALUE.toULong(), sessionsLost).toUInt())"
-    print "fun sessionsLost(of: Budget): Long = of.sessionsLost().toLong()"
     print "fun picks(of: Map<String, Int>) = of.mapValues { upTo(UInt.MAX_VALUE.toULong(), it.value.toLong()).toUInt() }"
+}
+
+/^public interface [A-Za-z]+Interface / {
+    object = $3
+    sub(/Interface$/, "", object)
+}
+
+object && /^ +fun `[A-Za-z]+`\(\): kotlin\.U(Byte|Short|Int|Long)\??$/ {
+    name = $2
+    sub(/\(\):$/, "", name)
+    nullable = $3 ~ /\?$/ ? "?" : ""
+    print "fun " name "(of: " object "): Long" nullable " = of." name "()" nullable ".toLong()"
+}
+
+/^}/ {
+    object = ""
 }
 
 /^data class / {

@@ -267,3 +267,15 @@ fn sessions_with_a_key_digest_verify_and_give_new_proofs() {
     let attestations = blindnotary_proof::attestations(&bytes, &[trust(&dir)]).unwrap();
     assert!(attestations[0].signature.key_digest.is_some());
 }
+
+#[test]
+fn writing_a_body_out_leaves_the_templates_findings_in_the_report() {
+    let dir = copy("v5-shapes");
+    let flags = "verify document.proof --trust trust.json --cacert ca.pem --template document.json --max-age any \
+                 --body-out file.pdf --bind loan-1";
+    let ran = rig::blindnotary(&dir, flags);
+    assert!(ran.stdout.contains("\nDocument  Statement: PDF"), "{}{}", ran.stdout, ran.stderr);
+    assert!(
+        !ran.stdout.contains("%PDF-") && fs::read(dir.path().join("file.pdf")).unwrap().starts_with(b"%PDF-")
+    );
+}

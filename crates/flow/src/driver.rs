@@ -21,6 +21,7 @@ use crate::{
     login::choices,
     machine::{Finished, Input, Machine, News, Order, Output},
     screens::review::Disclosure,
+    trouble::Failure,
 };
 
 /// What a flow needs of the program around it. The flow is locked during each call, so none may call it back.
@@ -216,8 +217,8 @@ impl Job {
             choices: choices(),
             signal,
             preview: Some(Arc::new(move |contents| {
-                // If there can be no report, the finished proof says why.
-                if let Ok(report) = contents.report() {
+                // If there is nothing to share, the finished proof says why.
+                if let Ok(report) = contents.age_when_fetched().and_then(|_| contents.report()) {
                     let disclosure = Disclosure::of(&previewing.1.template, report);
                     previewing.0.handle(Input::Prover(News::Preview(disclosure)));
                 }
@@ -230,12 +231,18 @@ impl Job {
         };
         let proving = pin!(client.prove_template(template, login, &options));
         let Either::Right((proved, _)) = select(leash, proving).await else { return };
+        let has_proof = proved.is_ok();
         let finished = proved.and_then(|proved| {
-            let report =
-                proved.verified.report().map_err(|error| proved.stats.effects.advise(error.into()))?;
-            Ok(Finished { proof: proved.proof, disclosure: Disclosure::of(template, report) })
+            let advised = |error: blindnotary_proof::Error| proved.stats.effects.advise(error.into());
+            let age = proved.verified.age_when_fetched().map_err(advised)?;
+            let report = proved.verified.report().map_err(advised)?;
+            Ok(Finished { proof: proved.proof, disclosure: Disclosure::of(template, report), age })
         });
-        flow.handle(Input::Prover(News::Ended(finished.map_err(Into::into))));
+        let finished = finished.map_err(|error| {
+            let failure = Failure::from(error);
+            Failure { is_after_fetching: failure.is_after_fetching || has_proof, ..failure }
+        });
+        flow.handle(Input::Prover(News::Ended(finished)));
     }
 
     /// Tells the flow that no client could be made.

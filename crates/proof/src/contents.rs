@@ -59,6 +59,11 @@ impl Contents {
         self.findings.as_ref().map(|findings| &findings.template)
     }
 
+    /// All that a template's proof establishes, laid out for a terminal without its requests and responses.
+    pub fn template_findings(&self) -> Option<impl fmt::Display> {
+        Some(TemplateFindings(self, self.findings.as_ref()?))
+    }
+
     /// The text of each match of a template's shown field: none if it is absent, and several only for `all`.
     pub fn field(&self, name: &str) -> Result<&[String]> {
         let is_binary = self.findings.as_ref().is_some_and(|findings| findings.is_binary(name));
@@ -142,12 +147,21 @@ impl Deref for Contents {
 
 impl fmt::Display for Contents {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some(findings) = &self.findings else { return self.views[0].fmt(f) };
+        let Some(findings) = self.template_findings() else { return self.views[0].fmt(f) };
         self.views.iter().try_for_each(|view| writeln!(f, "{view}\n"))?;
+        findings.fmt(f)
+    }
+}
+
+struct TemplateFindings<'a>(&'a Contents, &'a Findings);
+
+impl fmt::Display for TemplateFindings<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(contents, findings) = self;
         findings.fmt(f)?;
-        for (document, _, bytes) in self.documents() {
+        for (document, _, bytes) in contents.documents() {
             write!(f, "\nDocument  {}: {}", quoted(&document.label), summary(document, bytes))?;
         }
-        self.established.iter().try_for_each(|it| it.write(&findings.template, f))
+        contents.established.iter().try_for_each(|it| it.write(&findings.template, f))
     }
 }

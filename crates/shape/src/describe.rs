@@ -6,6 +6,8 @@ use jiff::civil::Date;
 
 use crate::escapes::forms;
 use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Word};
+use crate::rows::{PickedRows, Tie};
+use crate::{Found, Value};
 
 const IN_ONE_ROW: &str = ", in one row";
 
@@ -26,6 +28,10 @@ pub struct Declared {
     pub is_picked: bool,
     /// Whether its list may have no row, so that a bound on each value may be about none.
     pub may_have_none: bool,
+    /// Whether a date, a word or an amount of its row decides which is picked.
+    pub is_picked_by_test: bool,
+    /// Which other fields have the same picked rows and which needn't, such as `, shared with kind`.
+    pub ties: String,
     /// Whether its type is `id`.
     pub is_id: bool,
     /// For an amount, the decimals in whose last a [`Value::Amount`](crate::Value::Amount) counts.
@@ -49,7 +55,8 @@ type Test = (&'static str, Vec<String>, String);
 impl Shape {
     /// The fields, in the order of their names.
     pub fn fields(&self) -> impl Iterator<Item = Declared> {
-        self.fields.iter().map(|field| {
+        let picked = PickedRows::of(self);
+        self.fields.iter().enumerate().map(move |(index, field)| {
             let (requests, list) = match &field.home {
                 Home::Requests(requests) => (requests.clone(), None),
                 Home::List(list) => (vec![self.lists[*list].request], Some(&self.lists[*list])),
@@ -57,23 +64,44 @@ impl Shape {
             let (kind, decimals, tests) = tests(field);
             let claims = Vec::from_iter(tests.iter().map(|test| test.2.as_str())).join(" and ");
             let claims = if claims.is_empty() { "is there" } else { &claims };
+            let is_picked = picked.decide(index);
+            let ties = if is_picked { self.ties(&picked, index) } else { String::new() };
+            let tests_row = |(other, it): (usize, &Field)| {
+                !matches!(it.kind, Kind::Name | Kind::Text | Kind::Id)
+                    && picked.tie(index, other).is_some_and(|tie| tie != Tie::Apart)
+            };
             let rows =
-                list.map(|list| self.rows(list, field)).or(field.is_picked.then(|| IN_ONE_ROW.to_owned()));
+                list.map(|list| self.rows(list, is_picked)).or(is_picked.then(|| IN_ONE_ROW.to_owned()));
             let rows = rows.unwrap_or_default();
             Declared {
-                sentence: format!("{} {claims}{rows}", field.name),
+                sentence: format!("{} {claims}{rows}{ties}", field.name),
                 name: field.name.clone(),
                 kind,
                 show: field.show,
                 requests,
                 in_list: list.is_some(),
-                is_picked: field.is_picked,
                 may_have_none: list.is_some_and(|list| list.least == 0),
+                is_picked,
+                is_picked_by_test: field.is_picked || self.fields.iter().enumerate().any(tests_row),
+                ties,
                 is_id: matches!(field.kind, Kind::Id),
                 decimals,
                 tests: tests.into_iter().map(|(key, values, _)| (key, values)).collect(),
             }
         })
+    }
+
+    /// A value of the field `name` as people read it: decoded, and with nothing that a proof leaves to its prover.
+    pub fn text_of(&self, name: &str, found: &Found) -> String {
+        let field = self.fields.iter().find(|field| field.name == name).expect("the shape gave this value");
+        let text = field.escapes.decode(&found.spelling).unwrap_or_default();
+        let respelled = match (&field.kind, &found.value) {
+            (_, Value::Text(text)) => Some(text.clone()),
+            (Kind::Amount { like, .. }, _) => like.respell(&found.spelling, &text),
+            (Kind::Date { like, .. }, _) => like.respell(&text),
+            _ => None,
+        };
+        respelled.unwrap_or(text)
     }
 
     /// The values that pages must have, each with its place in the shape. A proof confirms them all.
@@ -123,10 +151,35 @@ impl Shape {
         self.requests[request].cursor.as_ref().is_some_and(|cursor| cursor.is_proved)
     }
 
-    fn rows(&self, list: &List, field: &Field) -> String {
+    /// Names the tested or shown fields that share the picked rows of the one with this index, and those that needn't.
+    fn ties(&self, picked: &PickedRows, index: usize) -> String {
+        // Nobody expects the customer's name to stand in an account's row.
+        let is_of_customer = |field: &Field| field.is_link || matches!(field.kind, Kind::Name);
+        let says_something = |field: &Field| field.show || !tests(field).2.is_empty();
+        let own = &self.fields[index];
+        let phrase = |(tie, words): (Tie, &str)| {
+            let tied = self.fields.iter().enumerate().filter(|&(other, field)| {
+                other != index
+                    && says_something(field)
+                    && picked.tie(index, other) == Some(tie)
+                    && (tie != Tie::Apart || !is_of_customer(own) && !is_of_customer(field))
+            });
+            let names = Vec::from_iter(tied.map(|(_, field)| field.name.as_str())).join(" and ");
+            (says_something(own) && !names.is_empty()).then(|| format!(", {words} {names}"))
+        };
+        let wordings = [
+            (Tie::Same, "shared with"),
+            (Tie::Inside, "within that of"),
+            (Tie::Beside, "under the same outer row as"),
+            (Tie::Apart, "picked apart from"),
+        ];
+        wordings.into_iter().filter_map(phrase).collect()
+    }
+
+    fn rows(&self, list: &List, is_picked: bool) -> String {
         let List { least, most, .. } = list;
         let rows = match (least, most) {
-            _ if !field.is_picked => format!(", in all rows, which are {least} to {most}"),
+            _ if !is_picked => format!(", in all rows, which are {least} to {most}"),
             (1, 1) => return IN_ONE_ROW.to_owned(),
             _ => format!(", in {least} to {most} rows"),
         };

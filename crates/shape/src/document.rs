@@ -29,6 +29,16 @@ impl Document {
         Ok(Self { label: source.text()?, extension })
     }
 
+    /// Whether `bytes` start as such a file must. An empty body or an error's text doesn't.
+    pub fn fits(&self, bytes: &[u8]) -> bool {
+        match self.extension {
+            // Viewers allow a kilobyte of anything before a PDF.
+            "pdf" => bytes.windows(5).take(1024).any(|start| start == b"%PDF-"),
+            // They also show a picture of the other of these two types.
+            _ => bytes.starts_with(b"\x89PNG\r\n\x1a\n") || bytes.starts_with(b"\xff\xd8\xff"),
+        }
+    }
+
     /// Accepts any bytes, and no pick.
     pub(crate) fn reader() -> Result<Reader, ReadingError> {
         Reader::explore(

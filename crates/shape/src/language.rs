@@ -283,6 +283,8 @@ pub struct Field {
     pub has_tests: bool,
     /// How the first place that has it spells it.
     pub escapes: Escapes,
+    /// How each later place does.
+    pub later_escapes: Vec<Escapes>,
 }
 
 impl Field {

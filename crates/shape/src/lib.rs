@@ -51,6 +51,7 @@ mod layout;
 mod like;
 pub mod markup;
 mod parse;
+mod rows;
 mod veil;
 
 pub use blindnotary_zk::relation::reading::Pick;

@@ -77,6 +77,7 @@ fn check(proof: &Path, args: &Args, output: &Output) -> Result<(), Failure> {
         output.line(&verified)?;
     } else {
         output.line(page.summary(&policy.get).under(&policy.at_least))?;
+        verified.template_findings().map_or(Ok(()), |findings| output.line(findings))?;
     }
     for threshold in &policy.at_least {
         output.line(format_args!("Met       {}", escape(&threshold.to_string())))?;

@@ -25,11 +25,14 @@ pub(super) struct Delivering {
 }
 
 impl Machine {
-    pub(super) fn share(&mut self, accepted: &Accepted, proof: &[u8]) {
+    /// `made_ms` is the time, by this device's clock, from which a lender counts the proof's age.
+    pub(super) fn share(&mut self, accepted: &Accepted, proof: &[u8], made_ms: u64) {
         let proof = BASE64_STANDARD.encode(proof);
         if self.start.host != HostKind::Extension {
             let lifetime = match accepted.template.max_age() {
-                MaxAge::Limit(limit) => limit.min(LONGEST_KEPT),
+                MaxAge::Limit(limit) => {
+                    limit.saturating_sub(Duration::from_millis(self.now_ms - made_ms)).min(LONGEST_KEPT)
+                }
                 MaxAge::Any => LONGEST_KEPT,
             };
             let expires_ms = self.now_ms + lifetime.as_millis() as u64;

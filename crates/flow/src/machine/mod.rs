@@ -64,6 +64,8 @@ pub(crate) enum Order {
 pub(crate) struct Finished {
     pub proof: Vec<u8>,
     pub disclosure: Disclosure,
+    /// How old a lender would have found it when its last page arrived.
+    pub age: Duration,
 }
 
 /// What the prover has found.

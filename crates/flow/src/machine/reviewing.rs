@@ -1,13 +1,17 @@
 //! The review. It is shown while the proof is still being made, and a press counts only for what was on the screen.
 
+use std::time::Duration;
+
 use super::{Finished, Machine, Phase};
 use crate::{Choice, ask::Accepted, screens::review::Disclosure};
 
 pub(super) struct Review {
     /// The [digest](Disclosure::digest) of what the borrower was shown.
     digest: String,
-    /// The proof of exactly that, once it is made.
-    proof: Option<Vec<u8>>,
+    /// When that was first shown, which is as soon as the last page has arrived.
+    shown_ms: u64,
+    /// The proof of exactly that, once it is made, and its [age](Finished::age).
+    proof: Option<(Vec<u8>, Duration)>,
     /// A press that waits for the proof.
     pending: Option<Choice>,
 }
@@ -17,15 +21,17 @@ impl Machine {
         self.review(disclosure, None, false);
     }
 
-    fn review(&mut self, disclosure: Disclosure, proof: Option<Vec<u8>>, is_repeated: bool) {
+    fn review(&mut self, disclosure: Disclosure, proof: Option<(Vec<u8>, Duration)>, is_repeated: bool) {
         self.show(self.names.review(&disclosure, is_repeated));
-        self.phase = Phase::Reviewing(Review { digest: disclosure.digest, proof, pending: None }.into());
+        self.phase = Phase::Reviewing(
+            Review { digest: disclosure.digest, shown_ms: self.now_ms, proof, pending: None }.into(),
+        );
     }
 
-    pub(super) fn proved(&mut self, accepted: &Accepted, Finished { proof, disclosure }: Finished) {
+    pub(super) fn proved(&mut self, accepted: &Accepted, Finished { proof, disclosure, age }: Finished) {
         match &mut self.phase {
             Phase::Reviewing(review) if review.digest == disclosure.digest => {
-                review.proof = Some(proof);
+                review.proof = Some((proof, age));
                 let pending = review.pending.take();
                 self.amend(|screen| screen.details = disclosure.details());
                 if let Some(choice) = pending {
@@ -35,7 +41,7 @@ impl Machine {
             // A session that took a failed one's place may show otherwise.
             phase => {
                 let is_repeated = matches!(phase, Phase::Reviewing(_));
-                self.review(disclosure, Some(proof), is_repeated);
+                self.review(disclosure, Some((proof, age)), is_repeated);
             }
         }
     }
@@ -45,7 +51,7 @@ impl Machine {
             self.amend(|screen| screen.waiting = Some("One moment".to_owned()));
         }
         let Phase::Reviewing(review) = &mut self.phase else { return };
-        let Some(proof) = &mut review.proof else {
+        let Some((proof, age)) = &mut review.proof else {
             review.pending = Some(choice);
             return;
         };
@@ -53,6 +59,7 @@ impl Machine {
             return self.await_another(accepted);
         }
         let proof = std::mem::take(proof);
-        self.share(accepted, &proof);
+        let made_ms = review.shown_ms.min(self.now_ms).saturating_sub(age.as_millis() as u64);
+        self.share(accepted, &proof, made_ms);
     }
 }

@@ -18,8 +18,10 @@ use crate::{
 pub fn proved_values(template: &Template, report: &Report) -> Vec<Row> {
     let rows_of = |field: Declared| {
         let label = Foreign.of(template.label(&field.name));
-        let scope =
-            [Plain.of(" "), Scope.of("(from some of the rows)")].into_iter().filter(|_| field.is_picked);
+        // To its owner, a name that stands alone is no row.
+        let is_lone_name = field.kind == "name" && !field.in_list && field.ties.is_empty();
+        let scope = [Plain.of(" "), Scope.of("(from some of the rows)")];
+        let scope = scope.into_iter().filter(|_| field.is_picked && !is_lone_name);
         let text =
             report.fields.get(&field.name).map(|value| [shown(value)].into_iter().chain(scope).collect());
         let test = claim(&field).map(|words| match words.rsplit_once(", in ") {

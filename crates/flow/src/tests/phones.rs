@@ -10,7 +10,7 @@ use crate::{
     HostKind,
     ScreenKind::*,
     Sockets, Start, Trouble,
-    machine::{News, Order},
+    machine::{Finished, News, Order},
     trouble::Failure,
 };
 
@@ -162,6 +162,19 @@ fn a_shared_proof_outlives_the_app_and_goes_only_to_its_own_ask() {
     assert_eq!(killed.next_ask(&other).is_at(Consent).parcels.len(), 1);
     killed.now_ms += 24 * 3_600_000;
     assert!(killed.next_ask(&own).is_at(Consent).parcels.is_empty());
+}
+
+#[test]
+fn a_stored_proof_ages_from_its_pages_and_not_from_the_press() {
+    let mut own = template(json!({}));
+    own["max_age"] = "30s".into();
+    for (at_review_ms, is_delivered) in [(0, true), (12_000, false)] {
+        let mut sim = Sim::in_app(&own);
+        sim.is_market_up = false;
+        let finished = Finished { age: std::time::Duration::from_secs(5), ..proof_of("Ann") };
+        sim.log_in(TOKEN).hear(News::Ended(Ok(finished))).wait(at_review_ms).press("Share").wait(14_000);
+        assert_eq!(sim.next_ask(&own).deliveries().len(), usize::from(is_delivered));
+    }
 }
 
 #[test]

@@ -139,7 +139,7 @@ pub fn showing(name: &str) -> Disclosure {
 
 /// A proof whose bytes are the name that it shows.
 pub fn proof_of(name: &str) -> Finished {
-    Finished { proof: name.into(), disclosure: showing(name) }
+    Finished { proof: name.into(), disclosure: showing(name), age: Duration::ZERO }
 }
 
 pub fn delivery_of(name: &str) -> Delivery {

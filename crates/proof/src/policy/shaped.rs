@@ -60,6 +60,7 @@ impl Policy {
             let pin = check_key_pin(template.request(view.fetch.request), view, &self.certificate)?;
             doubts.extend(pin.err().map(|problem| Doubt::new("certificate", problem)));
         }
+        doubts.extend(proof.check_documents().err().map(|error| Doubt::new("document", error.to_string())));
         self.amendments.iter().try_for_each(|amendment| amendment.check(template))?;
         let ignored = proof.established.iter().flat_map(|established| &established.ignored);
         let unknown = ignored.filter(|name| !self.amendments.iter().any(|it| it.names().contains(name)));

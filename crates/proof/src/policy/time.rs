@@ -5,10 +5,11 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use blindnotary_template::MaxAge;
 use jiff::fmt::{rfc2822::DateTimeParser, strtime};
 
 use super::{caching::permitted_ms, expect, roughly, unmet};
-use crate::{HeaderReport, Piece, View, error::Result};
+use crate::{Contents, HeaderReport, Piece, View, error::Result};
 
 /// The longest time between two pages of one template. Money takes longer to change accounts.
 pub const WINDOW_MS: u64 = 60_000;
@@ -60,6 +61,11 @@ impl Stamps {
     /// How long before `time_ms` its `Date` is, less the room for a wrong clock.
     fn dated_before(&self, time_ms: u64) -> u64 {
         self.date_ms.map_or(0, |date_ms| time_ms.saturating_sub(date_ms + CLOCK_ERROR_MS))
+    }
+
+    /// Whether its `Date` is further ahead of `time_ms` than a wrong time zone explains.
+    pub fn is_dated_after(&self, time_ms: u64) -> bool {
+        self.date_ms.is_some_and(|date_ms| date_ms.saturating_sub(time_ms) > MAX_AHEAD_MS)
     }
 
     /// Fails if the page may have been older than `limit` when it left a cache.
@@ -157,6 +163,28 @@ pub(super) fn shown_values<'a>(headers: &'a [HeaderReport], name: &str) -> Resul
 /// Fails unless the session, and the page that it got, are at most `limit` old.
 pub(super) fn check_age(view: &View, limit: Duration, now_ms: u64) -> Result<()> {
     check_stamps(Stamps::of(view)?, limit, (view.session().time_ms(), now_ms))
+}
+
+impl Contents {
+    /// How much of their template's `max_age` the pages had used up when the last one arrived. It fails if a lender
+    /// would already have refused them for their age.
+    pub fn age_when_fetched(&self) -> Result<Duration> {
+        let Some((template, MaxAge::Limit(limit))) = self.template().map(|it| (it, it.max_age())) else {
+            return Ok(Duration::ZERO);
+        };
+        let ended_ms = |view: &View| view.times.as_ref().map_or(view.session().time_ms(), |it| *it.end());
+        let now_ms = self.views().iter().map(ended_ms).max().unwrap_or(0);
+        let mut oldest_ms = 0;
+        for view in self.views() {
+            let stamps = Stamps::of(view)?;
+            stamps.check_readable(template.request(view.fetch.request).allows_unreadable_date())?;
+            check_age(view, limit, now_ms)?;
+            let began_ms = view.session().time_ms();
+            let stale_ms = stamps.dated_before(began_ms).max(stamps.cached_ms).max(stamps.permitted_ms?);
+            oldest_ms = oldest_ms.max(now_ms.saturating_sub(began_ms).saturating_add(stale_ms));
+        }
+        Ok(Duration::from_millis(oldest_ms))
+    }
 }
 
 /// [`check_age`] for a page with these `stamps`, whose session began at `began_ms`.

@@ -3,10 +3,10 @@
 
 use blindnotary_template::{
     Template,
-    shape::{Confirmed, Document, Fields, NewName},
+    shape::{self, Confirmed, Document, Fields, NewName},
 };
 
-use super::{documents::summary, findings::text_of, plan::Plan};
+use super::{documents::summary, plan::Plan};
 use crate::{
     ConsentItem, ConsentKind, Contents,
     consent::{Given, SentValues, digest, files},
@@ -59,6 +59,14 @@ pub(super) fn layout(template: &Template) -> impl Iterator<Item = ConsentItem> {
     })
 }
 
+/// The text of a value in which to look for secrets. A report's own spelling could part their digits.
+fn searchable(found: &shape::Found) -> String {
+    match &found.value {
+        shape::Value::Text(text) => text.clone(),
+        _ => found.spelling.clone(),
+    }
+}
+
 /// What needs consent. It fails if a secret would be shown or tested.
 pub(super) fn items(
     template: &Template,
@@ -82,11 +90,12 @@ pub(super) fn items(
         let values = told.fields.iter().flat_map(|fields| fields.get(&field.name)).flatten();
         if field.show {
             let about = format!("the text of {label}");
-            items.extend(values.clone().map(|it| ConsentItem::new(ConsentKind::Text, &about, text_of(it))));
-            shown.extend(values.map(text_of));
+            let texts = values.clone().map(|found| shape.text_of(&field.name, found));
+            items.extend(texts.map(|text| ConsentItem::new(ConsentKind::Text, &about, text)));
+            shown.extend(values.map(searchable));
         } else if !field.is_id {
             // An id's pattern has met no veiled secret. Any other type is a test in itself.
-            tested.extend(values.map(text_of));
+            tested.extend(values.map(searchable));
         }
         let about = format!("that {label} passes a test");
         if template.holes().iter().any(|hole| hole.name == field.name) {

@@ -4,7 +4,11 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_template::shape::Document;
 use serde::Serialize;
 
-use crate::{Contents, Report, View};
+use crate::{
+    Contents, Report, View,
+    error::{Kind, Result},
+    view::in_quotes,
+};
 
 /// A file that a template's proof shows whole.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -26,7 +30,23 @@ pub(crate) fn summary(document: &Document, bytes: &[u8]) -> String {
     format!("{}, {} KB", document.extension.to_uppercase(), bytes.len().div_ceil(1000))
 }
 
+/// Fails unless each body is a file of its document's kind.
+pub(super) fn check<'a>(mut documents: impl Iterator<Item = (&'a Document, &'a [u8])>) -> Result<()> {
+    let Some((document, _)) = documents.find(|(document, bytes)| !document.fits(bytes)) else {
+        return Ok(());
+    };
+    let (label, kind) = (in_quotes(&document.label), document.extension.to_uppercase());
+    Err(Kind::Response
+        .error(format_args!("what the server sent for {label} is no {kind} file"))
+        .because("document"))
+}
+
 impl Contents {
+    /// Fails unless each document's body is a file of its kind.
+    pub(crate) fn check_documents(&self) -> Result<()> {
+        check(self.documents().map(|(document, _, bytes)| (document, bytes)))
+    }
+
     /// Each document once, with its page and its bytes.
     pub(crate) fn documents(&self) -> impl Iterator<Item = (&Document, &View, &[u8])> {
         self.views.iter().filter(|view| view.copy == 0).filter_map(|view| {

@@ -7,7 +7,7 @@ use std::{
 
 use blindnotary_template::{
     Template,
-    shape::{Declared, Fields, Found, NewName, Value},
+    shape::{Declared, Fields, NewName, Shape},
 };
 use serde::Serialize;
 
@@ -33,18 +33,15 @@ pub struct IgnoredName {
     pub name: String,
 }
 
-/// A value as people read it.
-pub(super) fn text_of(found: &Found) -> String {
-    match &found.value {
-        Value::Text(text) => text.clone(),
-        _ => found.spelling.clone(),
-    }
+/// Each field's values as people read them.
+pub(super) fn texts_of(shape: &Shape, fields: &Fields) -> BTreeMap<String, Vec<String>> {
+    let texts = |name: &str| fields[name].iter().map(|found| shape.text_of(name, found)).collect();
+    fields.keys().map(|name| (name.clone(), texts(name))).collect()
 }
 
 impl Established {
-    pub fn new(shown: Fields, ignored: BTreeSet<NewName>) -> Self {
-        let fields = shown.into_iter().map(|(name, values)| (name, values.iter().map(text_of).collect()));
-        Self { fields: fields.collect(), ignored }
+    pub fn new(shape: &Shape, shown: &Fields, ignored: BTreeSet<NewName>) -> Self {
+        Self { fields: texts_of(shape, shown), ignored }
     }
 
     /// The text of each value of a shown field.
@@ -59,7 +56,9 @@ impl Established {
         let matches = texts.map_or(usize::from(!field.in_list), <[_]>::len);
         let shown = texts.into_iter().flatten().enumerate().map(|(index, text)| {
             let by = if picked { " that the borrower picked" } else { "" };
-            let words = field.in_list.then(|| format!("row {} of {matches}{by}", index + 1));
+            let row = field.in_list.then(|| format!("row {} of {matches}", index + 1));
+            let row = row.or(picked.then(|| "in one row".to_owned()));
+            let words = row.map(|row| format!("{row}{by}{}", field.ties));
             Finding::new(names, FindingKind::Shown, text, Scope { words, matches, picked, is_whole: false })
         });
         let scope = || Scope {

@@ -111,7 +111,7 @@ impl Claim {
 
         let Reader { mut views, findings, fields, .. } = reader;
         views.sort_by_key(|view| (template.request(view.fetch.request).origin(), view.fetch.request));
-        let contents = Contents::shaped(views, findings, Established::new(fields, ignored));
+        let contents = Contents::shaped(views, findings, Established::new(&shape, &fields, ignored));
         Ok(Reading { relations, contents })
     }
 }

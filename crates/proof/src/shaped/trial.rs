@@ -11,8 +11,8 @@ use serde::Serialize;
 use super::{
     Pages,
     consent::{self, Told},
-    documents::summary,
-    findings::text_of,
+    documents::{self, summary},
+    findings::texts_of,
     framing::{Head, Response, Stream, status_of},
     pages::Met,
     sharing, unmet,
@@ -86,15 +86,15 @@ impl Pages<'_> {
     pub fn trial_at(&self, stopped: Option<Error>, fetched_ms: Option<u64>) -> Trial {
         let near = stopped.as_ref().map_or_else(|| self.near_unmet(), |_| self.near_unread());
         let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
+        let met = met.and_then(|met| documents::check(self.documents()).map(|()| met));
         match met
             .and_then(|met| self.check_secrets(&met).and_then(|()| self.check_ages(fetched_ms)).map(|()| met))
         {
             Ok(met) => {
-                let fields =
-                    met.fields.into_iter().map(|(name, found)| (name, found.iter().map(text_of).collect()));
+                let fields = texts_of(&self.shape, &met.fields);
                 let documents =
                     self.documents().map(|(it, bytes)| (it.label.clone(), summary(it, bytes))).collect();
-                Trial { fields: fields.collect(), documents, new_names: met.ignored, ..Trial::default() }
+                Trial { fields, documents, new_names: met.ignored, ..Trial::default() }
             }
             Err(error) => {
                 Trial { problems: vec![error.to_string()], reason: error.reason, near, ..Trial::default() }

@@ -122,7 +122,9 @@ fn step_under<'a>(unmet: &'a Unmet, prefix: &str) -> Option<&'a str> {
 /// that test, and so could any report.
 fn reporting(error: Error, template: &Template, place: &str, kind: &str) -> Error {
     let mut fields = template.shape().into_iter().flat_map(Shape::fields);
-    if fields.any(|field| field.is_picked && template.holes().iter().any(|hole| hole.name == field.name)) {
+    if fields
+        .any(|field| field.is_picked_by_test && template.holes().iter().any(|hole| hole.name == field.name))
+    {
         return error;
     }
     let layout = Vec::from_iter(consent::layout(template).map(|item| item.text)).join(". Also, ");

@@ -10,7 +10,7 @@ use super::{
     display::{marked, render},
     escape, quoted,
 };
-use crate::{Selector, Threshold, error::Error};
+use crate::{Selector, Threshold, error::Error, policy::Stamps};
 
 /// One thing that a proof establishes about a field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -199,6 +199,9 @@ impl View {
         let is_unordered = self.fields.edition == Edition::V3 && self.fetch.position > 0;
         let unordered =
             "The proof is in the format of release 0.3.0, which relies on the server to answer in order.";
-        objections.chain(older.into_iter().chain(is_unordered.then_some(unordered)).map(str::to_owned))
+        let is_ahead = Stamps::of(self).is_ok_and(|stamps| stamps.is_dated_after(self.session.time_ms()));
+        let ahead = "The page's Date is over a day ahead of its session, so it can't show that a cache held the page.";
+        let others = [older, is_unordered.then_some(unordered), is_ahead.then_some(ahead)];
+        objections.chain(others.into_iter().flatten().map(str::to_owned))
     }
 }

@@ -74,7 +74,8 @@ impl Compiled {
             let mut values = Vec::new();
             for spelling in spellings {
                 let text = field.escapes.unclosed(spelling);
-                let read = field.read(spelling, field.escapes).map_err(|_| wrong())?;
+                let read = field.read(spelling, field.escapes).ok();
+                let read = read.filter(|it| field.means_one_thing(it)).ok_or_else(wrong)?;
                 found.push(Found { spelling: text.to_owned(), ..read });
                 let mut value = machine.run(text.as_bytes()).ok_or_else(wrong)?;
                 value

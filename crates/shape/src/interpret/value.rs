@@ -130,6 +130,15 @@ impl Field {
         fits.then_some(Value::Text(text))
     }
 
+    /// Whether a shown text reads alike in every place. Texts are compared as they are spelled, and `&amp;` is one
+    /// character in HTML but five in JSON.
+    pub(crate) fn means_one_thing(&self, found: &Found) -> bool {
+        let reads_alike =
+            |later: &Escapes| later.decode(&found.spelling) == self.escapes.decode(&found.spelling);
+        let is_text = matches!(self.kind, Kind::Name | Kind::Text | Kind::Word { .. });
+        !(self.show && is_text) || self.later_escapes.iter().all(reads_alike)
+    }
+
     /// Checks what concerns all of its values, and keeps one of those that every page repeats.
     pub(super) fn together(&self, mut values: Vec<Found>) -> Result<Vec<Found>, Fault> {
         if let Home::Requests(_) = self.home {
@@ -137,7 +146,7 @@ impl Field {
             values.dedup_by(|later, first| {
                 if is_decoded { later.value == first.value } else { later.spelling == first.spelling }
             });
-            if values.len() > 1 {
+            if values.len() > 1 || !values.iter().all(|found| self.means_one_thing(found)) {
                 return Err(Fault::Varies);
             }
         }

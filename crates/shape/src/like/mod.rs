@@ -3,6 +3,7 @@
 mod amount;
 mod date;
 mod id;
+mod respell;
 
 pub use self::amount::{AmountLike, Sign};
 pub use self::date::{Calendar, DateLike, Piece, is_in_time};

@@ -61,6 +61,7 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
         has_tests: true,
         is_picked: false,
         escapes: Escapes::None,
+        later_escapes: Vec::new(),
     })
 }
 

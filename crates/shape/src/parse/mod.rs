@@ -180,6 +180,8 @@ impl Shape {
         let is_first = field.home == Home::Requests(Vec::new());
         if is_first {
             field.escapes = escapes;
+        } else {
+            field.later_escapes.push(escapes);
         }
         field.is_in_string |= escapes == Escapes::JsonTwice && self.edition > Edition::V5;
         if escapes == Escapes::Markup || field.is_in_string {
@@ -262,6 +264,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         has_tests: true,
         is_picked: false,
         escapes: Escapes::Json,
+        later_escapes: Vec::new(),
     };
     Ok(Some(Cursor {
         field,

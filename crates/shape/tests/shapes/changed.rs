@@ -110,11 +110,15 @@ fn a_mismatch_names_its_cause_and_its_spot_but_no_text() {
 fn fields_are_described_for_consent() {
     let shape = Rig::new(crate::income::example()).shape;
     let tested = shape.fields().filter(|field| field.is_tested()).map(|field| field.sentence);
-    let claims =
-        ["day is on or after 2026-10-01", r#"kind is "SALARY" or "PAYROLL*""#, "pay totals at least 9000.00"];
+    let claims = [
+        ("day is on or after 2026-10-01", "kind and pay"),
+        (r#"kind is "SALARY" or "PAYROLL*""#, "day and pay"),
+        ("pay totals at least 9000.00", "day and kind"),
+    ];
     assert_eq!(
         Vec::from_iter(tested),
-        claims.map(|it| format!("{it}, in 1 to 16 rows, each with its own tx"))
+        claims
+            .map(|(it, others)| format!("{it}, in 1 to 16 rows, each with its own tx, shared with {others}"))
     );
     assert_eq!(shape.constants(), [("/requests/0/json/currency".into(), "\"USD\"".into())]);
 }

@@ -244,6 +244,20 @@ async fn neither_a_report_nor_the_traffic_depends_on_a_bound() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cached_page_that_no_lender_would_take_is_not_offered_for_sharing() {
+    let scene = Scene::new();
+    scene.site.serve(|_| ann());
+    let template = scene.template(json!({}));
+    for stale in ["Age: 900000\r\n", "X-Cache: HIT\r\n"] {
+        *scene.site.headers.lock().unwrap() = stale;
+        let text = scene.fails(&template, Unreadable).await.text();
+        assert!(text.contains("cache") && !text.contains("Tell Ledgerlight"), "{text}");
+    }
+    *scene.site.headers.lock().unwrap() = "Age: 5\r\nX-Cache: HIT\r\n";
+    scene.apply(&template).await.reach(Review).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_template_can_show_an_echoed_login() {
     let scene = Scene::new();
     scene.serve(json!({ "name": LOGIN[3..] }));

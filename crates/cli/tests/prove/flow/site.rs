@@ -50,6 +50,8 @@ pub fn content_type(body: &str) -> &'static str {
 pub struct Site {
     pub port: u16,
     answering: Arc<Mutex<Answering>>,
+    /// Further lines of each response's head.
+    pub headers: Arc<Mutex<&'static str>>,
     visits: Arc<Mutex<Vec<Visit>>>,
     /// How many connections came after the prover had made a request.
     pub later_connections: Arc<AtomicUsize>,
@@ -75,6 +77,7 @@ impl Site {
         let site = Self {
             port,
             answering: Arc::new(Mutex::new(Box::new(|_| None))),
+            headers: Arc::default(),
             visits: Arc::default(),
             later_connections: Arc::default(),
         };
@@ -134,8 +137,9 @@ impl Site {
             let Some((status, body)) = self.answer(visit) else { return Ok(()) };
             let (kind, length) = (content_type(&body), body.len());
             let wait = if status == 429 { "Retry-After: 60\r\n" } else { "" };
+            let headers = *self.headers.lock().unwrap();
             let head = format!(
-                "HTTP/1.1 {status} OK\r\n{wait}Content-Type: {kind}\r\nContent-Length: {length}\r\n\r\n"
+                "HTTP/1.1 {status} OK\r\n{wait}{headers}Content-Type: {kind}\r\nContent-Length: {length}\r\n\r\n"
             );
             stream.write_all((head + &body).as_bytes())?;
             if is_last {

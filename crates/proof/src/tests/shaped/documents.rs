@@ -193,3 +193,13 @@ fn known_issue_a_document_over_four_mebibytes_is_refused() {
     let large = PDF.replace("trailer", &"x".repeat(4 << 20));
     Loan::new(&template()).only(&file(&large)).disclose(&reviewed()).unwrap();
 }
+
+#[test]
+fn an_empty_body_or_an_error_is_no_document() {
+    let mut loan = Loan::new(&template());
+    for body in ["", "Statement not available"] {
+        assert_eq!(reason(loan.only(&file(body)).proof()), "document");
+        refused(loan.lie(|_| {}), Kind::Policy, "is no PDF file");
+    }
+    loan.only(&file(&format!("\u{feff}\n{PDF}"))).assert_valid();
+}

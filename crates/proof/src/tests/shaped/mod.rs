@@ -12,6 +12,7 @@ mod known_issues;
 mod lies;
 mod paging;
 mod policy;
+mod reports;
 mod samples;
 mod secrecy;
 

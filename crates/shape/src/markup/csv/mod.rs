@@ -149,9 +149,14 @@ impl Csv {
         usize::from(self.last_line.is_some()) + if self.list.is_none() { self.row_picks() } else { 0 }
     }
 
+    /// The fields of its row.
+    pub fn fields(&self) -> impl Iterator<Item = usize> {
+        self.row.iter().flat_map(Text::fields)
+    }
+
     /// The picks of a taken row: the line break before it, and the last byte of each value.
     fn row_picks(&self) -> usize {
-        1 + self.row.iter().flat_map(Text::fields).count()
+        1 + self.fields().count()
     }
 }
 
