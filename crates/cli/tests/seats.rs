@@ -523,3 +523,27 @@ async fn a_log_of_one_seat_grows_though_the_added_replica_restarts_just_before_i
     change.join().unwrap();
     until("it is complete", async || blindnotary(cluster.dir(), "log seats 2 --dir .").code == 0).await;
 }
+
+#[tokio::test]
+async fn revocations_during_a_change_reckon_with_the_roster_that_still_signs() {
+    let stage = Stage::new(1, &[]);
+    for seat in 0..2 {
+        run(&stage, &format!("enroll --dir . --role replica --seat {seat} --name former-{seat}")).ok();
+        run(&stage, &format!("revoke --dir . --name former-{seat} --retired --offline")).ok();
+    }
+    seats(&stage, "5 --offline").ok();
+    for seat in 3..5 {
+        run(
+            &stage,
+            &format!(
+                "enroll --dir . --role replica --seat {seat} --name added-{seat} --addr {}",
+                testbed::free_address()
+            ),
+        )
+        .ok();
+    }
+    until("they are published", async || run(&stage, "revoke --dir . --publish").code == 0).await;
+    assert!(fs::read_to_string(stage.cluster.path("trust.json")).unwrap().contains("shut_out"));
+    run(&stage, "revoke --dir . --name seat-2-roster-1 --compromised-since always --offline")
+        .refused(1, "--name replica-2");
+}

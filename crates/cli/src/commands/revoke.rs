@@ -92,7 +92,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let lines: String =
         trust.revocations().iter().map(|it| format!("{} is {}.\n", it.name, it.scope)).collect();
     let named = fleet.certificates(|member| args.name.as_deref() == Some(member.name()));
-    named.iter().try_for_each(|member| check_successors(&fleet, &trust, member))?;
+    named.iter().try_for_each(|member| check_other_keys(&fleet, &trust, member))?;
     // A replica's address stays, since its place in the list is its seat.
     let is_listed =
         |it: &Certificate| matches!(it.role(), Role::Notary | Role::Relay) && it.lease().is_none();
@@ -107,13 +107,13 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     )
 }
 
-/// Fails if a change of seats has given the host of `member` a key that isn't revoked.
-fn check_successors(fleet: &FleetDir, trust: &Trust, member: &Certificate) -> Result<(), Failure> {
-    let is_live = |later: &Certificate| trust.revocations().iter().all(|it| it.key != later.key());
-    let Some(live) = rosters::successors(fleet, member).into_iter().find(is_live) else { return Ok(()) };
+/// Fails if a change of seats has left the host of `member` with another key that isn't revoked.
+fn check_other_keys(fleet: &FleetDir, trust: &Trust, member: &Certificate) -> Result<(), Failure> {
+    let is_live = |other: &Certificate| trust.revocations().iter().all(|it| it.key != other.key());
+    let Some(live) = rosters::keys_beside(fleet, member).into_iter().find(is_live) else { return Ok(()) };
     let message = format!(
-        "{} is revoked, but its seat can still sign, with the key that a change of seats gave it. Unless only a copy \
-         of the old key is in doubt, run revoke --name {} too. Then give lenders the new {TRUST_FILE}",
+        "{} is revoked, but its seat can still sign, with its key in another roster. Unless only a copy of the revoked \
+         key is in doubt, run revoke --name {} too. Then give lenders the new {TRUST_FILE}",
         member.name(),
         live.name()
     );
@@ -330,7 +330,12 @@ fn former_quorum(fleet: &FleetDir, mut logged: Vec<Revocation>, size: u64) -> Ha
     for other in fleet.certificates(|member| member.seat().is_none()) {
         former.remove(&other.key());
     }
-    if former.len() > fleet.replicas.len() / 2 { former } else { HashSet::new() }
+    // The folder's list grows before the log does, and the keys of a smaller roster make a quorum sooner.
+    let sizes = fleet
+        .certificates(|member| member.seat().is_some())
+        .into_iter()
+        .map(|it| it.cluster().replicas.into());
+    if former.len() > sizes.fold(fleet.replicas.len(), usize::min) / 2 { former } else { HashSet::new() }
 }
 
 /// Sends every one, since only a receipt shows that the log has it. The newest, which are the urgent ones, go first.

@@ -60,12 +60,13 @@ pub async fn learn_holders(fleet: &FleetDir) -> Result<Vec<String>, Failure> {
     Ok(seats)
 }
 
-/// The keys that changes of seats have given to the seat of `member` after its own.
-pub fn successors(fleet: &FleetDir, member: &Certificate) -> Vec<Certificate> {
+/// The keys of other rosters that changes of seats have put on one host with that of `member`.
+pub fn keys_beside(fleet: &FleetDir, member: &Certificate) -> Vec<Certificate> {
     let Some(seat) = member.seat() else { return Vec::new() };
-    fleet.certificates(|it| {
-        it.roster().number > member.roster().number && it.name() == key_name(it.roster(), seat)
-    })
+    let follows = |later: &Certificate, earlier: &Certificate| {
+        later.roster().number > earlier.roster().number && later.name() == key_name(later.roster(), seat)
+    };
+    fleet.certificates(|it| it.seat() == Some(seat) && (follows(it, member) || follows(member, it)))
 }
 
 fn key_name(roster: Roster, seat: u8) -> String {
