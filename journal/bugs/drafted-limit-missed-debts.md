@@ -11,3 +11,8 @@ titles' place must be noticed. Amounts elsewhere, and debts below zero, are put 
 
 **Tests.** `a_lists_flag_is_held_as_the_last_page_has_it` in `crates/draft/tests/drafts/answers.rs`, and the tests of
 limits in `picks.rs`.
+
+**Found later** by a model that generated banks' layouts: under a limit we had asked only about rows that go unread, on the
+wrong guess that reading more rows can only hurt the borrower. Deposits in a like container then cancelled debts. Rows that
+are read in another place are now asked about too, and so is a total with both signs
+(`deposits_that_would_cancel_debts_are_put_to_the_author`).

@@ -147,7 +147,10 @@ pub fn run(
     samples.offers =
         (0..pages.len()).map(|customer| samples.offers_of(customer, pages[customer].body)).collect();
     body.meant.review(interview, &samples)?;
-    body.placed.iter().try_for_each(|pointer| review_limit(interview, &samples, pointer))?;
+    body.placed
+        .iter()
+        .filter(|it| it.kind == Kind::Amount)
+        .try_for_each(|pointer| review_limit(interview, &samples, pointer))?;
     if interview.questions.is_empty() {
         body.meant.spoils(&samples).iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
         check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
@@ -155,17 +158,32 @@ pub fn run(
     Ok(readings)
 }
 
-/// Asks about a limit above zero on amounts that the bank writes below zero, since any debt would meet it.
+/// Asks about a limit that any debt could meet, since deposits cancel it or the bank writes it below zero.
 fn review_limit(
     interview: &mut Interview,
     samples: &Samples,
     Pointer { name, text, .. }: &Pointer,
 ) -> Result<()> {
-    let units = samples.offered(0, name).map(|offer| match offer.found.value {
+    let sign = |offer: &Offer| match offer.found.value {
         blindnotary_shape::Value::Amount(units) => units.signum(),
         _ => 0,
-    });
-    if units.sum::<i128>() >= 0 || interview.upper_bound(name) <= Some(0.0) || interview.has_lower_bound(name)
+    };
+    let with_sign = |wanted: i128| {
+        let mut offers = (0..samples.pages.len()).flat_map(|customer| samples.offered(customer, name));
+        offers.find(|offer| sign(offer) == wanted).map(|offer| offer.found.spelling.clone())
+    };
+    if let (true, Some(above), Some(below)) = (interview.limits_total(name), with_sign(1), with_sign(-1)) {
+        let rows = Beside::of_rows(format!("{name}.offset"), text.clone(), vec![above, below]);
+        let problem = format!("the total of {name} has amounts of both signs, so deposits may cancel debts");
+        interview.doubt(
+            rows,
+            &problem,
+            "point at the kind of account with --word, or hold the debts' place",
+        )?;
+    }
+    if samples.offered(0, name).map(sign).sum::<i128>() >= 0
+        || interview.upper_bound(name) <= Some(0.0)
+        || interview.has_lower_bound(name)
     {
         return Ok(());
     }

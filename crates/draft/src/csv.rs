@@ -178,7 +178,7 @@ impl Meant for File {
             if customer == 0 && !rows.contains_key(&self.own) {
                 return Err(unread(&field.name));
             }
-            let Some(&first) = rows.keys().next().filter(|_| self.take != "all") else { continue };
+            let Some(&first) = rows.keys().next() else { continue };
             let twin = if customer == 0 { self.own } else { first };
             let is_label = |&index: &usize| {
                 let has_digit = lines[index].iter().any(|cell| cell.contains(|c: char| c.is_ascii_digit()));
@@ -187,7 +187,7 @@ impl Meant for File {
             let labels = Vec::from_iter((0..lines.len()).filter(is_label));
             let section = |row: usize| &labels[..labels.partition_point(|&label| label < row)];
             // A section's name may stand before its titles. The lines before a file's only titles are the customer's own.
-            let has_several = rows.keys().any(|&row| section(row) != section(first));
+            let has_several = (first..lines.len()).any(|it| !is_label(&it) && section(it) != section(first));
             let label = |row: usize| {
                 let last = section(row).last().copied().unwrap_or(0);
                 let named =

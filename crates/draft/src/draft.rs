@@ -227,6 +227,10 @@ impl Draft {
                 units.into_iter().flatten().zip(nestings).filter(|it| it.0.get("inside").is_some())
             {
                 unit["nesting"] = (nesting + spare).into();
+                let places = unit.get_mut("except").and_then(Value::as_array_mut).into_iter().flatten();
+                places
+                    .filter(|it| it.get("inside").is_some())
+                    .for_each(|it| it["nesting"] = (nesting + spare).into());
             }
         }
     }
@@ -319,7 +323,12 @@ fn response<'p>(
     let body = if essence.ends_with("json") || matches!(start, Some(b'{' | b'[')) {
         json::draft(interview, pointers, &bodies)?
     } else if essence.ends_with("html") || essence.ends_with("xml") || start == Some(&b'<') {
-        markup::draft(interview, pointers, &bodies, Dialect::of(&essence))?
+        let named = Dialect::named_by(&essence);
+        let is_html = bodies[0].windows("<html".len()).any(|it| it.eq_ignore_ascii_case(b"<html"));
+        let (dialect, name) = if is_html { (Dialect::Html, "html") } else { (Dialect::Xml, "xml") };
+        let mut body = markup::draft(interview, pointers, &bodies, named.unwrap_or(dialect))?;
+        body.iter_mut().filter(|_| named.is_none()).for_each(|body| body.keys["dialect"] = name.into());
+        body
     } else if essence.ends_with("csv") || csv::is_likely(bodies[0]) {
         csv::draft(interview, pointers, &bodies)?
     } else {

@@ -79,6 +79,12 @@ impl<'a> Interview<'a> {
         self.upper_bound(field).is_some() || self.bound(field, "sum_at_least").is_some_and(|it| it < 0.0)
     }
 
+    /// Whether a row of the other sign could help the total of `field` to stay within a limit.
+    pub fn limits_total(&self, field: &str) -> bool {
+        self.bound(field, "sum_at_most").is_some()
+            || self.bound(field, "sum_at_least").is_some_and(|it| it < 0.0)
+    }
+
     pub fn upper_bound(&self, field: &str) -> Option<f64> {
         self.bound(field, "sum_at_most").or(self.bound(field, "at_most"))
     }

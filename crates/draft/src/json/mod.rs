@@ -158,8 +158,7 @@ fn doubt(place: &Place, position: usize, mark: Mark, take: &str) -> Option<Doubt
     let letters = |key: &str| key.replace(|c: char| c.is_ascii_digit(), "");
     let keys = place.nodes.iter().flatten().flat_map(|it| it.members()).map(|it| it.0.clone());
     let unlike = Vec::from_iter(keys.filter(|key| letters(key) != letters(own)));
-    (take != "all" && !unlike.is_empty())
-        .then(|| Doubt::Keys(Beside::of_rows(keys_name(place), own.clone(), unlike)))
+    (!unlike.is_empty()).then(|| Doubt::Keys(Beside::of_rows(keys_name(place), own.clone(), unlike)))
 }
 
 struct Drafter<'i, 'a> {

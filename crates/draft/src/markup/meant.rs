@@ -75,9 +75,9 @@ impl Meant for Units {
         self.units.iter().try_for_each(|unit| self.review_tie(interview, samples, unit))?;
         for unit in &self.units {
             unit.skeleton.iter().try_for_each(|skeleton| skeleton.review(interview, samples))?;
-            match &*unit.take {
-                "all" => self.review_unread(interview, samples, unit)?,
-                _ => self.review_rivals(interview, samples, unit)?,
+            self.review_rivals(interview, samples, unit)?;
+            if unit.take == "all" {
+                self.review_unread(interview, samples, unit)?;
             }
         }
         Ok(())
@@ -189,7 +189,7 @@ impl Units {
         let is_in_list = is_item || parents.len() < offered.len();
         let is_cell = !is_item && self.trees[0].read(&unit.span) == unit.field().text;
         let alike = BTreeSet::from_iter(&unit.alike[customer]);
-        let has_badge = |start: usize| !alike.contains(&start);
+        let has_badge = |start: usize| unit.take != "all" && !alike.contains(&start);
         let describe = |&start: &usize| {
             let around = sections.around(start);
             let is_apart =

@@ -1,5 +1,6 @@
 //! Drafting the units of HTML and XML.
 
+mod exceptions;
 mod meant;
 mod place;
 mod rows;

@@ -84,6 +84,24 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         if entry.get("json").is_none() {
             ancestors.extend(guarding_ancestor(interview, unit)?);
         }
+        // React streams parts of a page inside hidden elements.
+        for element in own.tree.lineage(own.start).skip(1).filter(|_| entry.get("json").is_none()) {
+            let Some((key, value)) = own.tree.tag(element).attributes.iter().find(|it| it.0 == "hidden")
+            else {
+                continue;
+            };
+            let Some(tag) = own.tree.attribute(element, "id").and_then(|_| own.tree.start_tag(element))
+            else {
+                continue;
+            };
+            let has_it = |row: &&Row| row.tree.lineage(row.start).any(|it| fits(row.tree, it, &tag));
+            interview.must_write(&tag, unit.alike.twins.iter().filter(has_it).count())?;
+            interview
+                .notes
+                .push(format!("{} is read inside {tag}, though that is hidden.", unit.fields[0].0.name));
+            ancestors.entry(element).or_insert(tag);
+            attributes.insert((element, key), value.written());
+        }
         for (level, element, key, held) in telling_marks(unit) {
             let part = format!("{}.{key}", numbered("around", level));
             let value = |row: &Row| {
@@ -140,7 +158,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
     // A unit that lies in what another names must name it too.
     for (unit, entry) in units.iter().zip(entries) {
         let own = unit.alike.twins[0];
-        let inside = inside(own.tree, own.start, &ancestors);
+        let inside = inside(own.tree, (own.tree, own.start), &ancestors);
         if !inside.is_empty() {
             entry["inside"] = json!(inside);
         }
@@ -150,21 +168,33 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         if let Some(Some(titles)) = own.tree.titles(own.start).and_then(|it| tables.get(&it.0)) {
             entry["columns"] = json!(titles);
         }
+        if entry["take"] == "all" {
+            let places = super::exceptions::of(interview, unit, entry, &ancestors)?;
+            if !places.is_empty() {
+                entry["except"] = places.into();
+            }
+        }
     }
     Ok(())
 }
 
-/// The start tags that a row must name, given those of the named `ancestors`. A reader takes any element that fits a
-/// named one's tag for that one.
-fn inside<'a>(tree: &Tree, row: usize, ancestors: &'a BTreeMap<usize, String>) -> Vec<&'a String> {
-    let outwards = |element: usize| tree.lineage(element).skip(1);
+/// The start tags that a row must name, given those of the named `ancestors` in the author's `own` page. A reader
+/// takes any element that fits a named one's tag for that one.
+pub fn inside<'a>(
+    own: &Tree,
+    (tree, row): (&Tree, usize),
+    ancestors: &'a BTreeMap<usize, String>,
+) -> Vec<&'a String> {
     let mut inside = Vec::new();
-    for element in Vec::from_iter(outwards(row)).into_iter().rev() {
+    for element in Vec::from_iter(tree.lineage(row).skip(1)).into_iter().rev() {
         let is_twin = |&(&named, tag): &(&usize, &String)| {
-            outwards(named).filter_map(|it| ancestors.get(&it)).eq(inside.iter().rev().copied())
+            own.lineage(named).skip(1).filter_map(|it| ancestors.get(&it)).eq(inside.iter().rev().copied())
                 && fits(tree, element, tag)
         };
-        let tag = ancestors.get(&element).or_else(|| ancestors.iter().find(is_twin).map(|it| it.1));
+        let tag = ancestors
+            .get(&element)
+            .filter(|_| std::ptr::eq(own, tree))
+            .or_else(|| ancestors.iter().find(is_twin).map(|it| it.1));
         inside.extend(tag);
     }
     inside
@@ -172,7 +202,8 @@ fn inside<'a>(tree: &Tree, row: usize, ancestors: &'a BTreeMap<usize, String>) -
 
 /// How deep, in an element that a unit's `entry` names as an ancestor, others of that element's name nest.
 pub fn nesting(tree: &Tree, entry: &Value) -> usize {
-    let tags = entry["inside"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    let places = entry["except"].as_array().into_iter().flatten().chain([entry]);
+    let tags = places.filter_map(|place| place["inside"].as_array()).flatten().filter_map(Value::as_str);
     let named = tags.flat_map(|tag| {
         let has_name = move |&it: &usize| tag.trim_start_matches('<').starts_with(&tree.tag(it).name);
         (0..tree.tokens.len()).filter(has_name).filter(move |&it| fits(tree, it, tag))
@@ -185,7 +216,7 @@ pub fn nesting(tree: &Tree, entry: &Value) -> usize {
 }
 
 /// Whether an element has the name, classes and attributes of a start `tag`.
-fn fits(tree: &Tree, element: usize, tag: &str) -> bool {
+pub fn fits(tree: &Tree, element: usize, tag: &str) -> bool {
     tokens(tag.as_bytes(), tree.dialect).into_iter().flatten().all(|token| {
         let has_all = token.tag.attributes.iter().all(|(key, value)| {
             let has = |mark: &str| marks(tree, element, key).iter().any(|it| it == mark);

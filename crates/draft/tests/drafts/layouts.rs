@@ -112,8 +112,7 @@ fn savings_count_and_loans_do_not_whether_or_not_the_samples_have_loans() {
 }
 
 #[test]
-#[should_panic(expected = "too few layouts get a draft")]
-fn known_issue_a_limit_counts_every_loan_and_no_savings() {
+fn a_limit_counts_every_loan_and_no_savings() {
     let mut random = StdRng::seed_from_u64(56);
     let mut written = 0;
     for _ in 0..12 {

@@ -64,3 +64,19 @@ fn a_limit_leaves_out_a_tables_total_on_the_authors_word() {
             .judge(&[&page("99")], &[&page("100"), &page("99").replace("Total", "Card")]);
     }
 }
+
+#[test]
+fn ofx_is_drafted_under_its_own_type_and_with_its_own_dates() {
+    let page = |day: &str| format!("<OFX><DTPOSTED>{day}120000.000[-5:EST]</DTPOSTED></OFX>");
+    let said = "date day=20261213120000.000[-5:EST]; set day.from=2026-10-01; free rest";
+    draft("application/x-ofx", &[&page("20261213"), &page("20261101")], said)
+        .judge(&[&page("20261001")], &[&page("20260930")]);
+}
+
+#[test]
+fn a_streamed_part_is_read_though_it_is_hidden() {
+    let page =
+        |id: &str, sum: &str| format!("<div hidden id='{id}'><table><tr><td>{sum}</td></tr></table></div>");
+    draft(HTML, &[&page("S:0", "6000.50"), &page("S:0", "7.50")], FUNDS)
+        .judge(&[&page("S:0", "9000")], &[&page("old", "9000")]);
+}

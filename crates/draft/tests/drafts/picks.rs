@@ -172,10 +172,6 @@ fn amounts_that_a_limit_leaves_out_are_put_to_the_author() {
         let drafted = |said: &str| {
             draft(HTML, &[&page("120.50"), &page("80.00")], &format!("{DEBT}; hold debt.inside; {said}"))
         };
-        if !cards.contains("Visa") {
-            drafted("free rest").fails("`except`");
-            continue;
-        }
         drafted("free rest").doubts("debt.unread", "Card");
         drafted("hold debt.unread; free rest").fails("leaves out rows");
         drafted("free debt.unread; free rest").judge(&[&page("999")], &[&page("1001")]);
@@ -258,16 +254,16 @@ fn a_customer_who_has_only_a_loan_is_not_taken_for_a_saver() {
 
 #[test]
 fn another_customers_first_section_is_compared_with_the_authors() {
-    for (content_type, start, section) in [
-        ("text/csv", "Product,Balance\n", "KIND accounts\nChecking,SUM\n"),
-        (HTML, "", "<p>KIND accounts</p><table><tr><th>Balance</th></tr><tr><td>SUM</td></tr></table>"),
+    for (content_type, section) in [
+        ("text/csv", "KIND accounts\nProduct,Balance\nChecking,SUM\n"),
+        (HTML, "<p>KIND accounts</p><table><tr><th>Balance</th></tr><tr><td>SUM</td></tr></table>"),
     ] {
         let section = |kind: &str, sum: &str| section.replace("KIND", kind).replace("SUM", sum);
-        let ann = &(start.to_owned() + &section("Active", "6000.50"));
-        let drafted = |rest: String| {
-            draft(content_type, &[ann, &(start.to_owned() + &rest)], &format!("{FUNDS}; free rest"))
-        };
-        drafted(section("Closed", "300.00")).doubts("funds.place", "Closed");
+        let ann = &section("Active", "6000.50");
+        let drafted = |rest: String| draft(content_type, &[ann, &rest], &format!("{FUNDS}; free rest"));
+        if content_type == HTML {
+            drafted(section("Closed", "300.00")).doubts("funds.place", "Closed");
+        }
         drafted(section("Closed", "300.00") + &section("Active", "70.50")).doubts("funds.place", "Closed");
         drafted(section("Active", "70.50")).judge(&[ann], &[]);
     }
@@ -306,4 +302,18 @@ fn a_limit_skips_the_words_and_rows_that_its_author_names() {
         drafted(&format!("free rest; set kind.skip=Savings; set debt.skip_rows={notice}"))
             .judge(&[&page("999", notice)], &[&page("1001", notice)]);
     }
+}
+
+#[test]
+fn deposits_that_would_cancel_debts_are_put_to_the_author() {
+    let group = |label: &str, sum: &str| {
+        format!("<group><label>{label}</label><items><sum>{sum}</sum></items></group>")
+    };
+    let page = |sum: &str| format!("<all>{}{}</all>", group("Deposits", "10.25"), group("Loans", sum));
+    draft("text/xml", &[&page("120.50"), &page("7.10")], &format!("{DEBT}; set debt.row=1; free rest"))
+        .doubts("debt.place", "Deposits");
+    let page =
+        |sum: &str| json!([{"kind": "loan", "sum": sum}, {"kind": "savings", "sum": "-10.25"}]).to_string();
+    draft(JSON, &[&page("120.50"), &page("7.10")], &format!("{DEBT}; free rest"))
+        .doubts("debt.offset", "-10.25");
 }

@@ -58,6 +58,7 @@ impl Shape {
                 for unit in &mut markup.units {
                     unit.list = index;
                     unit.takes_all = false;
+                    unit.likeness = None;
                 }
             }
             Body::Csv(csv) => csv.list = csv.list.or(index),
