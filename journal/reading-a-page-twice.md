@@ -14,7 +14,7 @@ The search for rows elsewhere was first built into the page's reader. The guess 
 | In a `div` under a heading | 17,236 | Over the limit | 24,392 + 2,406 |
 | Under a heading and four titles | 29,314 | Over the limit | 37,152 + 2,568 |
 
-The rest of the growth comes from closed containers. Hidden elements were never tried in one reader: by themselves they take 9,317 states.
+Counting `<html>` tags has since tripled the second reader. The rest of the growth comes from closed containers. Hidden elements were never tried in one reader: by themselves they take 9,317 states.
 
 So each has a reader of its own, which scans a copy of the page. The new check `Twinned` ties a value of the first reader to a pick at the same place in the copy. For hidden rows, that value is the row's amount, and the second reader lets only shown bytes be picked. For rows elsewhere, the first reader marks where a list's place starts and ends, and the second must be given just those picks.
 

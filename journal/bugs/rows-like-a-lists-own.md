@@ -6,7 +6,7 @@
 
 **Cause.** Nothing outside a list's place was read.
 
-**Fix.** [A second reader](../reading-a-page-twice.md) refuses whatever looks like the row elsewhere, unless `except` names that place.
+**Fix.** [A second reader](../reading-a-page-twice.md) refuses whatever looks like the row elsewhere, unless `except` names that place. It also requires an end tag for each `<html>`, or the page could be cut after the included one.
 
 **Test.** `markup/elsewhere.rs` in the tests of shapes.
 

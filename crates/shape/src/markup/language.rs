@@ -19,6 +19,9 @@ pub const MAX_COLUMNS: usize = 32;
 /// How often a page may enter the places of its lists of all, and those that they except.
 pub const MAX_STRETCHES: usize = 16;
 
+/// How many `html` elements may be open, in a page that [balances them](Markup::balances_documents).
+pub const MAX_DOCUMENTS: u8 = 2;
+
 /// The most ancestors that a unit names.
 pub const MAX_ANCESTORS: usize = 4;
 
@@ -59,6 +62,11 @@ impl Markup {
     /// Whether some list takes all rows, and refuses whatever else its container has.
     pub fn closes_containers(&self) -> bool {
         self.takes_all() && self.edition > Edition::V5
+    }
+
+    /// Whether each `<html>` needs its end tag. Otherwise a list of all could be cut after a document that its page includes.
+    pub fn balances_documents(&self) -> bool {
+        self.closes_containers() && self.last_tag.as_deref() == Some("html")
     }
 
     /// Whether a row of XML has a `<` that was taken for text.

@@ -9,12 +9,14 @@ use blindnotary_zk::relation::reading::{Check, Field, Label, ReadingError};
 
 use super::Target;
 use super::kinds::{Inner, Kinds, explore, split_letters};
-use super::lexer::{Lexer, ends_name};
+use super::lexer::{Event, Lexer, ends_name};
 use super::names::Prefix;
 use super::row::RowMachine;
 use crate::compile::layout::Rereading;
 use crate::markup::Grammar;
-use crate::markup::language::{MAX_STRETCHES, Markup};
+use crate::markup::language::{MAX_DOCUMENTS, MAX_STRETCHES, Markup};
+
+const DOCUMENT: [&str; 2] = ["html", "/html"];
 
 /// A unit's [likeness](crate::markup::language::Unit::likeness).
 struct Sought {
@@ -26,6 +28,10 @@ struct Sought {
 struct State {
     lexer: Lexer,
     expects_rows: bool,
+    /// The open `html` elements, if they are counted.
+    documents: Option<u8>,
+    /// How much has come of one of [`DOCUMENT`].
+    tag: Prefix,
     /// The rows that may have started, each after the index of what is sought.
     attempts: BTreeSet<(usize, Attempt)>,
 }
@@ -53,12 +59,18 @@ pub fn add(target: &mut Target, markup: &Markup) -> Result<Option<Field>, Readin
     target.layout.checks.push(Check::Starts(twin, edge));
     let reader = explore(
         |state: &State, _, kinds| state.split(&sought, kinds),
-        State { lexer: Lexer::Text, expects_rows: false, attempts: BTreeSet::new() },
+        State {
+            lexer: Lexer::Text,
+            expects_rows: false,
+            documents: markup.balances_documents().then_some(0),
+            tag: Prefix::UNKNOWN,
+            attempts: BTreeSet::new(),
+        },
         |state, byte, is_picked| {
             let next = state.step(&sought, markup.grammar(), byte, is_picked)?;
             Some((next, if is_picked { Label::End(twin) } else { Label::None }))
         },
-        |state| (state.lexer == Lexer::Text).then_some(Label::None),
+        |state| (state.lexer == Lexer::Text && state.documents.unwrap_or(0) == 0).then_some(Label::None),
     )?;
     target.layout.copies.push(Rereading { request: target.request, reader, fields: vec![edge], twin });
     Ok(Some(edge))
@@ -67,6 +79,9 @@ pub fn add(target: &mut Target, markup: &Markup) -> Result<Option<Field>, Readin
 impl State {
     fn split(&self, sought: &[Sought], kinds: &mut Kinds) {
         self.lexer.split(kinds);
+        if matches!(self.lexer, Lexer::Open | Lexer::EndOpen | Lexer::Name(_)) {
+            split_letters(kinds, DOCUMENT[0].bytes());
+        }
         for &(index, attempt) in &self.attempts {
             match attempt {
                 Attempt::Row(state) => sought[index].reader.split(state, false, kinds),
@@ -77,7 +92,22 @@ impl State {
 
     fn step(&self, sought: &[Sought], grammar: Grammar, byte: u8, is_picked: bool) -> Option<Self> {
         let expects_rows = self.expects_rows != is_picked;
-        let lexer = self.lexer.step(grammar, byte, &mut |_| Some(()))?;
+        let (mut documents, mut tag) = (self.documents, self.tag);
+        let lexer = self.lexer.step(grammar, byte, &mut |event| {
+            let Some(open) = &mut documents else { return Some(()) };
+            match event {
+                Event::Open { is_end: false } => tag = Prefix::default(),
+                Event::Open { is_end: true } => tag = Prefix::default().step(&DOCUMENT, b'/'),
+                Event::Name(byte) => tag = tag.step(&DOCUMENT, byte),
+                Event::TagNamed => match std::mem::replace(&mut tag, Prefix::UNKNOWN).whole(&DOCUMENT) {
+                    Some(0) => *open += 1,
+                    Some(_) => *open = open.saturating_sub(1),
+                    None => {}
+                },
+                _ => {}
+            }
+            (*open <= MAX_DOCUMENTS).then_some(())
+        })?;
         let new = (0..sought.len()).filter(|_| lexer == Lexer::Open).map(|index| (index, Attempt::Row(0)));
         let mut attempts = BTreeSet::new();
 
@@ -105,6 +135,6 @@ impl State {
                 }
             }
         }
-        Some(Self { lexer, expects_rows, attempts })
+        Some(Self { lexer, expects_rows, documents, tag, attempts })
     }
 }

@@ -20,9 +20,18 @@ pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
         |cells: &Vec<Text>| cells.iter().map(|cell| TextMachine::of(shape, cell, Escapes::Csv)).collect();
     let skips = csv.skips.iter().map(line).collect::<Result<_, ReadingError>>()?;
     let last = csv.last_line.iter().map(line).collect::<Result<_, ReadingError>>()?;
+    let preamble = csv.held_preamble.iter().rev().map(line).collect::<Result<_, ReadingError>>()?;
     let lead = target.lead();
     let tally = target.tally(csv.list, lead);
-    let file = File { csv, titles: vec![line(&csv.titles)?], row: vec![line(&csv.row)?], skips, last, tally };
+    let file = File {
+        csv,
+        preamble,
+        titles: vec![line(&csv.titles)?],
+        row: vec![line(&csv.row)?],
+        skips,
+        last,
+        tally,
+    };
 
     explore(
         |state, _, kinds| file.split(state, kinds),
@@ -42,6 +51,8 @@ pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
 /// For each kind of line, the alternatives that it may fit.
 struct File<'a> {
     csv: &'a Csv,
+    /// The held lines before the titles, from the last.
+    preamble: Vec<Vec<TextMachine>>,
     titles: Vec<Vec<TextMachine>>,
     row: Vec<Vec<TextMachine>>,
     skips: Vec<Vec<TextMachine>>,
@@ -117,6 +128,7 @@ impl File<'_> {
     /// `None` if the line is free.
     fn alternatives(&self, line: Line) -> Option<&[Vec<TextMachine>]> {
         match line {
+            Line::Preamble(more) => self.preamble.get(more..=more),
             Line::Titles => Some(&self.titles),
             Line::Picked => Some(&self.row),
             Line::Unpicked if self.csv.takes_all || !self.skips.is_empty() => Some(&self.skips),

@@ -7,6 +7,7 @@ mod section;
 use self::section::Section;
 use super::language::{MAX_COLUMNS, Text};
 use super::parse::text::{self, Place};
+use crate::json::Inside;
 use crate::language::{End, Shape, Take};
 use crate::parse::list;
 use crate::parse::source::{Object, Source};
@@ -15,6 +16,8 @@ use crate::{Edition, Escapes, ShapeError};
 /// The most kinds of line to skip, with the one that a field's `skip` gives.
 const MAX_SKIPS: usize = 4;
 
+const MAX_PREAMBLE: usize = 32;
+
 #[derive(Clone, Debug)]
 pub struct Csv {
     pub place: String,
@@ -22,8 +25,10 @@ pub struct Csv {
     quotes: Quotes,
     /// What tells whether a line that isn't picked is still under the titles.
     section: Option<Section>,
-    /// How many free lines stand before the titles.
+    /// How many lines stand before the titles.
     preamble: usize,
+    /// Their cells, unless they are free.
+    held_preamble: Vec<Vec<Text>>,
     titles: Vec<Text>,
     row: Vec<Text>,
     skips: Vec<Vec<Text>>,
@@ -73,7 +78,7 @@ impl Csv {
     pub fn parse(shape: &mut Shape, source: &Source, content_type: &str) -> Result<Self, ShapeError> {
         let mut object = source.object()?;
         let held = ["columns", "row", "skip"].iter().filter_map(|&key| object.members.get(key));
-        let constants = held.map(|it| (it.place.clone(), it.json.raw.to_owned())).collect();
+        let mut constants: Vec<_> = held.map(|it| (it.place.clone(), it.json.raw.to_owned())).collect();
         let separator = object.optional("separator", |source| match source.text()?.as_bytes() {
             &[separator @ (b',' | b';' | b'\t' | b'|')] => Ok(separator),
             _ => Err(source.error("expected a comma, a semicolon, a tab or a bar")),
@@ -86,7 +91,15 @@ impl Csv {
             }
             _ => Quotes::Never,
         };
-        let preamble = object.optional("preamble", |it| it.number(0..=32))?.unwrap_or(0);
+        let (preamble, held_preamble) = match object.members.remove("preamble") {
+            Some(source) if is_current && matches!(source.json.inside, Inside::Items(_)) => {
+                constants.push((source.place.clone(), source.json.raw.to_owned()));
+                let lines = source.items(MAX_PREAMBLE)?;
+                (lines.len(), lines.iter().map(|it| line(it, &mut text::no_field)).collect::<Result<_, _>>()?)
+            }
+            Some(source) => (source.number(0..=MAX_PREAMBLE)?, Vec::new()),
+            None => (0, Vec::new()),
+        };
         let titles = line(&object.needed("columns")?, &mut text::no_field)?;
 
         let last_line = object.optional("last_line", |it| line(it, &mut text::no_field))?;
@@ -123,6 +136,7 @@ impl Csv {
             quotes,
             section,
             preamble,
+            held_preamble,
             titles,
             row,
             skips,

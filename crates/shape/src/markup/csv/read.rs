@@ -91,6 +91,9 @@ pub fn read(shape: &Shape, csv: &Csv, page: &[u8], picks: Option<&[usize]>) -> R
     let missing = |key: &str| Unmet::at(&format!("{}/{key}", csv.place), Fault::Missing);
     let mut matched =
         fit("columns", &csv.titles, lines.get(csv.preamble).ok_or_else(|| missing("columns"))?)?;
+    for (index, (expected, line)) in csv.held_preamble.iter().zip(&lines).enumerate() {
+        fit(&format!("preamble/{index}"), expected, line)?;
+    }
     matched.picks.extend(last);
     let fit = |key: &str, expected: &[Text], line: &Line| match line.quoted.may_hide_rows() {
         true => Err(Unmet::at(&csv.place, Fault::Quotes).near(line.offset())),

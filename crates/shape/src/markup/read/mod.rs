@@ -9,7 +9,7 @@ use std::ops::Range;
 use self::context::Context;
 use self::row::{Fit, Fitter};
 use super::Token;
-use super::language::{MAX_STRETCHES, Markup, Row, Unit};
+use super::language::{MAX_DOCUMENTS, MAX_STRETCHES, Markup, Row, Unit};
 use super::sight::{self, Watched};
 use super::tokens::{Tokenized, tokens_so_far};
 use crate::interpret::{self, Matched};
@@ -121,7 +121,9 @@ impl<'a> Walk<'a> {
             if is_last && self.context.is_closed() {
                 if markup.closes_containers() {
                     (1..tokens.len()).try_for_each(|index| self.look_out(&tokens[index..], true))?;
-                    page.is_closed.then_some(()).ok_or(cut)?;
+                    let is_whole = page.is_closed
+                        && (!markup.balances_documents() || open_documents(&page.tokens) == Some(0));
+                    is_whole.then_some(()).ok_or(cut)?;
                     check_grammar(usize::MAX)?;
                 }
                 return self.finish();
@@ -360,6 +362,14 @@ impl<'a> Walk<'a> {
         let best = fitting.min_by_key(|fit| (fit.matched.new_names.len(), fit.len));
         best.ok_or_else(|| self.take(unit, tokens).err().unwrap_or(Unmet::Picks))
     }
+}
+
+/// How many `html` elements are left open, unless they nest too deep.
+fn open_documents(tokens: &[Token]) -> Option<u8> {
+    tokens.iter().filter(|it| it.tag.name == "html").try_fold(0_u8, |open, it| match it.tag.is_end {
+        true => Some(open.saturating_sub(1)),
+        false => (open < MAX_DOCUMENTS).then_some(open + 1),
+    })
 }
 
 fn stray(list: Option<&Unit>, offset: usize) -> Result<(), Unmet> {

@@ -78,3 +78,13 @@ fn two_quotation_marks_hide_no_rows() {
     request["csv"]["quotes"] = true.into();
     assert_eq!(Rig::new(request).accepts(&file("$90,000")), "debt=900");
 }
+
+#[test]
+fn the_first_sections_name_can_be_held() {
+    let rig =
+        Rig::new(json!({"csv": {"preamble": [["As of", "{any}"], ["Savings"]], "columns": ["No", "Balance"],
+        "row": ["{any}", "{funds}"], "take": "one"}}));
+    let file = "\u{feff}As of,May\nSavings\nNo,Balance\n1,$9000\n";
+    assert_eq!(rig.accepts(file), "funds=900000");
+    rig.refuses(&file.replace("Savings", "Loans"), "csv/preamble/1/0", Fault::Differs);
+}

@@ -78,3 +78,12 @@ fn a_place_may_occur_16_times() {
     rig.accepts(&("<ul></ul>".repeat(16) + "</html>"));
     rig.refuses(&("<ul></ul>".repeat(17) + "</html>"), "markup", Fault::TooManyRows);
 }
+
+#[test]
+fn a_list_of_all_cannot_be_cut_after_a_document_that_its_page_includes() {
+    let rig = debts(json!({"inside": ["<ul>"], "row": "<b>{debt}</b>"}));
+    let cut = "<HTML lang=en><ul><b>$5</b></ul><html>Offers</html>";
+    assert_eq!(rig.newly_refuses(cut), at("/requests/0/markup", Fault::Cut));
+    rig.accepts(&format!("{cut}<!--<html>--><html-x></html>"));
+    rig.refuses(&format!("<html>{cut}</html></html>"), "markup", Fault::Cut);
+}
