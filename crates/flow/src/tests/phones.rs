@@ -178,6 +178,16 @@ fn a_stored_proof_ages_from_its_pages_and_not_from_the_press() {
 }
 
 #[test]
+#[should_panic(expected = "a proof that is too old was delivered")]
+fn known_issue_a_proof_that_grows_too_old_during_its_review_is_delivered() {
+    let mut own = template(json!({}));
+    own["max_age"] = "30s".into();
+    let mut sim = Sim::in_app(&own);
+    sim.log_in(TOKEN).finish("Ann").wait(31_000).press("Share");
+    assert!(sim.deliveries().is_empty(), "a proof that is too old was delivered");
+}
+
+#[test]
 fn an_expired_proof_leaves_the_disk_during_its_flow_or_at_any_ask() {
     let mut sim = undelivered();
     let refused = Start { host: HostKind::App, parcels: sim.parcels.clone(), ..start(&template(json!({}))) };
