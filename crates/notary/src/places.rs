@@ -1,16 +1,19 @@
 //! The places in line that this notary honours and gives out.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Certificate, PLACE_LIFETIME_MS, Place, PublicKey};
 use blindnotary_wire::Hello;
 use parking_lot::Mutex;
 
+/// How many sessions one place serves here. It belongs to a proof, whose requests may each need a session and a retry.
+const SESSIONS_OF_A_PLACE: u32 = 16;
+
 pub(crate) struct Places {
     credentials: Credentials,
-    /// The places that wait here or have had a session here, by time and key, until they expire.
-    used: Mutex<BTreeSet<(u64, PublicKey)>>,
+    /// How many hellos of each place wait here or have had a session here, by time and key, until it expires.
+    used: Mutex<BTreeMap<(u64, PublicKey), u32>>,
 }
 
 /// Where a hello stands in line.
@@ -59,12 +62,14 @@ impl Places {
             return newcomer(OnRefusal::Issue(claim.holder));
         };
         let mut used = self.used.lock();
-        while used.first().is_some_and(|(since_ms, _)| since_ms + PLACE_LIFETIME_MS <= now_ms) {
+        while used.keys().next().is_some_and(|(since_ms, _)| since_ms + PLACE_LIFETIME_MS <= now_ms) {
             used.pop_first();
         }
-        if !used.insert((place.since_ms, claim.holder)) {
+        let uses = used.entry((place.since_ms, claim.holder)).or_default();
+        if *uses == SESSIONS_OF_A_PLACE {
             return newcomer(OnRefusal::Issue(claim.holder));
         }
+        *uses += 1;
         Standing { since_ms: place.since_ms, on_refusal: OnRefusal::Restore(claim.holder) }
     }
 
@@ -77,7 +82,7 @@ impl Places {
                 Some(Box::new(Place::issue(&self.credentials.latest(), tenant, &holder, since_ms)))
             }
             OnRefusal::Restore(holder) => {
-                self.used.lock().remove(&(since_ms, holder));
+                self.used.lock().entry((since_ms, holder)).and_modify(|uses| *uses = uses.saturating_sub(1));
                 None
             }
         }

@@ -5,6 +5,7 @@
 //! relay    text    "ready", once the ticket and the server are accepted and the name is resolved
 //! browser  binary  the first bytes for the server. Only now is the server dialled
 //! both     binary  the stream
+//! browser  binary  an empty message, to close its half of the server's connection
 //! relay    close   1000 when the server's stream has ended, else a code from 4000 up with a reason
 //! ```
 //!

@@ -196,7 +196,11 @@ impl Tunnels {
             loop {
                 self.metrics.sent.inc_by(bytes.len() as u64);
                 // A server that has stopped reading may still have answered. Its stream's end ends the tunnel.
-                let _ = to_server.write_all(&bytes).await;
+                let _ = if bytes.is_empty() {
+                    to_server.shutdown().await
+                } else {
+                    to_server.write_all(&bytes).await
+                };
                 bytes = receive(&mut from_browser, &mut room_up).await?;
             }
         };

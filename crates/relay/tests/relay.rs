@@ -272,3 +272,18 @@ async fn a_servers_second_address_is_dialled_while_its_first_is_silent() {
         (_, code) = rest(browser) => panic!("the relay closed with {code}"),
     }
 }
+
+#[tokio::test]
+async fn an_empty_message_closes_only_the_browsers_half() {
+    let setup = Setup::new(Limits::default(), true).await;
+    let mut browser = setup.ready("acme").await;
+    for bytes in [&b"hello"[..], b""] {
+        browser.send(Message::binary(bytes)).await.unwrap();
+    }
+    let (mut server, _) = setup.bank.accept().await.unwrap();
+    let mut request = Vec::new();
+    server.read_to_end(&mut request).await.unwrap();
+    server.write_all(&request).await.unwrap();
+    drop(server);
+    assert_eq!(rest(browser).await, (b"hello".to_vec(), 1000));
+}

@@ -106,11 +106,13 @@ pub struct Stream {
     readable: Option<JsFuture>,
     /// The relay that it goes through, and the others.
     relay: Option<(String, Rc<Relays>)>,
+    /// Whether it leads to a server, so that closing it ends only the half that writes.
+    is_to_server: bool,
 }
 
 impl Stream {
     fn new(socket: Socket) -> Self {
-        Self { socket, unread: Cursor::default(), readable: None, relay: None }
+        Self { socket, unread: Cursor::default(), readable: None, relay: None, is_to_server: false }
     }
 
     async fn connected(self) -> io::Result<Self> {
@@ -158,7 +160,10 @@ impl AsyncWrite for Stream {
     }
 
     fn poll_close(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.socket.close();
+        match self.is_to_server {
+            true => self.socket.write(&[]),
+            false => self.socket.close(),
+        }
         Poll::Ready(Ok(()))
     }
 }
@@ -226,7 +231,8 @@ impl Platform for JavaScript {
         relays.open(self, through).await.map_err(io::Error::other)
     }
 
-    async fn dial_server(&self, route: Stream) -> io::Result<Stream> {
+    async fn dial_server(&self, mut route: Stream) -> io::Result<Stream> {
+        route.is_to_server = true;
         route.connected().await
     }
 

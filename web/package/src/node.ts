@@ -34,7 +34,8 @@ class Direct extends Socket {
   }
 
   write(bytes: Uint8Array): void {
-    if (this.#socket?.writable) this.#socket.write(bytes.slice());
+    if (bytes.length === 0) this.#socket?.end();
+    else if (this.#socket?.writable) this.#socket.write(bytes.slice());
   }
 
   close(): void {

@@ -41,7 +41,7 @@ export abstract class Socket {
   async located(): Promise<void> {}
   /** Resolves once bytes may be written. */
   abstract connect(): Promise<void>;
-  /** `bytes` is a view of the module's memory, and is valid only during the call. */
+  /** `bytes` is a view of the module's memory, and is valid only during the call. None closes the half that writes to a server. */
   abstract write(bytes: Uint8Array<ArrayBuffer>): void;
   abstract close(): void;
   /** Whether the first bytes that were written have left. */

@@ -116,7 +116,7 @@ async fn one_tenant_cannot_take_the_last_seats_and_silent_sessions_lose_theirs()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_refusal_carries_a_place_that_another_notary_honours_once_for_its_tenant_and_key() {
+async fn a_refusal_carries_a_place_that_another_notary_honours_for_one_proof_of_its_tenant_and_key() {
     let stage = Stage::new(2, &["max_sessions = 1"]);
     let (key, thief) = (SecretKey::generate(), SecretKey::generate());
     let ask = async |notary: usize, tenant: &str, key: &SecretKey, place: Option<&Place>, is_low: bool| {
@@ -149,8 +149,8 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_once_for_its_tena
     assert_eq!(refusal(1, Some(&place), false).await, None, "a place is never renewed");
     assert_eq!(refusal(1, None, true).await, None, "a place ahead of a login could be saved up");
 
-    for (tenant, key, honoured) in [("b", &key, 0.0), ("a", &thief, 0.0), ("a", &key, 1.0), ("a", &key, 0.0)]
-    {
+    let hellos = [&[("b", &key, 0.0), ("a", &thief, 0.0)][..], &[("a", &key, 1.0); 16], &[("a", &key, 0.0)]];
+    for (tenant, key, honoured) in hellos.concat() {
         until("admission", async || {
             let before = stage.metric("places_total");
             let is_admitted = ask(0, tenant, key, Some(&place), false).await.is_ok();

@@ -41,19 +41,6 @@ async fn known_issue_a_post_waits_at_a_server_that_stays_open_and_drops_the_mark
     }
 }
 
-#[test]
-#[should_panic(expected = "its response was taken to have ended")]
-fn known_issue_a_post_is_lost_if_its_page_pauses_after_two_bytes_that_pass_for_close_notify() {
-    let mut stage = Stage::simulated(1, &[]);
-    stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
-    stage.assert_proves("/api/accounts?end=fin", &[]);
-    let page = stage.bank.exchanges().remove(0);
-    let before_pause = page.response_len - page.body.len().div_ceil(2);
-    stage
-        .prove(&format!("/api/accounts?end=fin&pause_ms=5000&record={}", before_pause - 2), &["-d", "a=1"])
-        .ok();
-}
-
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the download began again after the login")]
 async fn known_issue_a_login_far_above_its_usual_length_needs_a_second_download() {

@@ -19,6 +19,7 @@ mod liar;
 mod library;
 mod logins;
 mod modes;
+mod posts;
 mod puppet;
 mod ready;
 mod real_curl;

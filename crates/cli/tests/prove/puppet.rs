@@ -59,6 +59,8 @@ pub struct World {
     pub read_by_last_dial: usize,
     /// For each connection to a server that has ended: what was written to it, and the bytes read from notaries by then.
     pub hung_up: Vec<(Vec<u8>, usize)>,
+    /// Whether the client has closed its half of a connection to a server.
+    pub has_half_closed: bool,
     wakers: Vec<Waker>,
 }
 
@@ -357,6 +359,7 @@ impl AsyncWrite for Stream {
     }
 
     fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.puppet.world().has_half_closed |= self.line.is_none();
         Pin::new(&mut self.socket).poll_close(context)
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     library::balance,
     rig::{Stage, until},
     tap::{Fate, rewriting_tap, tap},
+    waiting::{creep, tick},
 };
 
 impl Stage {
@@ -161,4 +162,69 @@ async fn a_posts_page_outlives_its_relay_if_it_had_come_whole() {
         assert_eq!(outcome.err().map(|error| error.cause()), failure);
     }
     assert_eq!(stage.bank.exchanges().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sessions_dial_that_the_bank_drops_is_repeated() {
+    let stage = Stage::simulated(1, &[]);
+    let (latest, to_drop) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(usize::MAX)));
+    let (counter, dropped) = (latest.clone(), to_drop.clone());
+    let balancer = tap(stage.bank.addr(), move |chunk| {
+        counter.fetch_max(chunk.connection, Relaxed);
+        if chunk.connection == dropped.load(Relaxed) { Fate::Cut } else { Fate::Pass }
+    });
+    let request = stage.request_through(&balancer);
+    let (client, _) = stage.client_of_any_port(&request);
+    stage.prove_with(&client, request.clone()).await.unwrap();
+    // The client now knows the bank, so its next connection is the session's.
+    to_drop.store(latest.load(Relaxed) + 1, Relaxed);
+    assert_eq!(stage.prove_with(&client, request).await.unwrap().stats.attempts, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_borrower_whose_date_is_set_back_blames_no_notary() {
+    let stage = Stage::simulated(1, &[]);
+    let notaries = vec![stage.notary(0).to_string()];
+    let (client, puppet) =
+        stage.puppet(notaries, "waiting", |world| world.date_lag = Duration::from_secs(20));
+    let mut show = puppet.show(stage.prove_with(&client, stage.request_for("delay_ms=12000")));
+    show.until("the request", |world| world.has("waiting")).await;
+    let began = testbed::clock::now();
+    let following = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            puppet.change(|world| world.now = testbed::clock::now() - began);
+        }
+    };
+    tokio::select! {
+        proved = show.finish() => assert_eq!(proved.unwrap().stats.attempts, 1),
+        () = following => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_borrower_who_was_refused_asks_again_for_the_mode_that_the_survey_has_since_found() {
+    let mut stage = Stage::new(1, &["max_sessions = 1"]);
+    stage.change_bank("--key p256 --only tls13");
+    let (other, slow) = (stage.client(), stage.request_for("delay_ms=200000"));
+    let seated = tokio::spawn(async move { other.prove(&slow, &balance()).await });
+    until("the other request", async || !stage.bank.exchanges().is_empty()).await;
+    let admitted = stage.metric("admitted");
+
+    let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "", |_| {});
+    puppet.change(|world| world.servers_held = true);
+    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+    tokio::select! {
+        () = show.until("a refusal", |world| world.lines.first().is_some_and(|line| line.dropped)) => {}
+        never = creep(&puppet, |_| {}) => never,
+    }
+    puppet.change(|world| world.servers_held = false);
+    show.until("the bank's answer", |world| !world.hung_up.is_empty()).await;
+    seated.abort();
+    tokio::select! {
+        () = show.until("a session", |world| world.has("preparing")) => {}
+        never = tick(&puppet, 50) => never,
+    }
+    show.finish().await.unwrap();
+    assert_eq!(stage.metric("admitted") - admitted, 1.0);
 }

@@ -35,7 +35,7 @@ fn hold_notary(world: &mut World) {
 }
 
 /// Moves the clock on for this long, at the true speed, and never returns.
-async fn tick<T>(puppet: &Puppet, seconds: u32) -> T {
+pub async fn tick<T>(puppet: &Puppet, seconds: u32) -> T {
     const STEP: Duration = Duration::from_millis(100);
     for _ in 0..seconds * 10 {
         tokio::time::sleep(STEP).await;
@@ -45,7 +45,7 @@ async fn tick<T>(puppet: &Puppet, seconds: u32) -> T {
 }
 
 /// Moves the clock on at a tenth of the true speed, with a `change` at each step, and never returns.
-async fn creep<T>(puppet: &Puppet, change: impl Fn(&mut World)) -> T {
+pub async fn creep<T>(puppet: &Puppet, change: impl Fn(&mut World)) -> T {
     loop {
         tokio::time::sleep(Duration::from_millis(100)).await;
         puppet.change(|world| {
@@ -171,7 +171,7 @@ async fn a_post_does_not_outwait_a_server_that_has_said_close_notify_and_keeps_i
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     let clock = async {
         // So slowly that the rehearsal is never late.
-        until("the rehearsal", async || stage.bank.heads().len() == 2).await;
+        until("the rehearsal", async || stage.bank.heads().len() == 1).await;
         for _ in 0..60 {
             tokio::time::sleep(Duration::from_millis(50)).await;
             puppet.change(|world| world.now += Duration::from_millis(5));
@@ -204,7 +204,7 @@ async fn two_bytes_end_a_post_without_a_marker_only_where_close_notify_leaves_th
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
         let mut show = puppet.show(stage.prove_with(&client, stage.request_for(&query).body("a=1")));
         tokio::select! {
-            () = show.until("the question", |world| world.has("receiving") && stage.bank.heads().len() == 2) => {}
+            () = show.until("the question", |world| world.has("receiving") && stage.bank.heads().len() == 2 + usize::from(lingers)) => {}
             never = creep(&puppet, |_| {}) => never,
         }
         let limit = puppet.world().now + Duration::from_secs(if lingers { 25 } else { 5 });
@@ -295,7 +295,7 @@ async fn a_page_that_pauses_gets_the_silence_that_the_other_posts_did_not_need()
         commitments(&puppet.world()) == 2
     };
     assert!(outwait(35).await, "a pause was taken for the page's end");
-    assert!(!outwait(14).await, "it waits for longer than the proof's minute allows");
+    assert!(!outwait(20).await, "it waits for longer than the proof's minute allows");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -344,7 +344,10 @@ async fn silence_ends_a_post(delay: u64, silence: u64, declared_ms: Option<u64>)
     puppet.change(|world| world.servers_held = false);
     show.until("the page", |world| world.has("receiving")).await;
     puppet.change(skip(silence));
-    show.advance_until(100, |world| world.has("attesting")).await;
+    show.advance_until(100, |world| world.has_half_closed || world.has("attesting")).await;
+    if puppet.world().has_half_closed {
+        show.until("the bank's close", |world| world.has("attesting")).await;
+    }
     puppet.world().has("attesting")
 }
 
@@ -360,8 +363,7 @@ async fn tickets_of_unexpected_lengths_do_not_start_the_silence_that_ends_a_post
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the page hadn't begun")]
-async fn known_issue_a_ticket_that_only_a_post_gets_starts_the_silence_that_ends_it() {
+async fn a_ticket_that_only_a_post_gets_does_not_end_it() {
     outwait_tickets("", 1).await;
 }
 
@@ -387,7 +389,7 @@ async fn outwait_tickets(flags: &str, tickets: u32) {
 /// drops a second request gets no marker, and its POST waits a minute.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_answer_is_split() {
-    for (flags, heads) in [("", 3), ("--record 100", 3), ("--pipelined drop", 1)] {
+    for (flags, heads) in [("", 3), ("--record 100", 3), ("--pipelined drop", 2)] {
         let mut stage = Stage::new(1, &[]);
         stage.change_bank(&format!("--key p256 --ignore-close {flags}"));
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
@@ -401,7 +403,7 @@ async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_
         }
         assert!(puppet.world().now > Duration::from_secs(5));
         puppet.change(|world| (world.servers_held, world.byte_time) = (false, Duration::ZERO));
-        show.until("the rehearsal", |_| stage.bank.heads().len() == heads.min(2)).await;
+        show.until("the rehearsal", |_| stage.bank.heads().len() == heads - 1).await;
         tokio::select! {
             () = show.until("the request", |world| world.has("waiting")) => {}
             never = creep(&puppet, |_| {}) => never,
@@ -571,8 +573,7 @@ async fn a_page_that_is_dated_too_long_before_the_others_is_fetched_again_throug
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a pause was taken for the page's end")]
-async fn known_issue_one_of_three_unrepeatable_requests_outwaits_a_long_pause() {
+async fn one_of_three_unrepeatable_requests_outwaits_a_long_pause() {
     let stage = Stage::without_pipelining(1);
     let template = stage.write_three_requests(|request| {
         request["repeatable"] = false.into();
@@ -588,8 +589,7 @@ async fn known_issue_one_of_three_unrepeatable_requests_outwaits_a_long_pause() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a pause was taken for the page's end")]
-async fn known_issue_a_post_outwaits_a_pause_after_a_record_as_long_as_the_markers_answer() {
+async fn a_post_outwaits_a_pause_after_a_record_as_long_as_the_markers_answer() {
     const RECORD_OVERHEAD: usize = 29;
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --ignore-close");

@@ -7,11 +7,12 @@ use blindnotary_tls::{Intermediate, ServerName};
 use zeroize::Zeroizing;
 
 use crate::{
+    Platform,
     context::Context,
     fetch::secrets::Secrets,
     machine::Demand,
     request::MAX_REQUEST,
-    server::{Target, response::Expectation, silence::SharedSilence},
+    server::{Target, habits::Habits, response::Expectation, silence::SharedSilence},
 };
 
 /// What the lender's proof of a lone session is to show.
@@ -93,6 +94,12 @@ impl Order<'_> {
         let helps = self.is_shared() || !self.repeatable;
         let is_safe = expects_body || self.record.ends_with(b"\r\n\r\n");
         self.marked.as_deref().map(Vec::as_slice).filter(|it| helps && is_safe && it.len() <= MAX_REQUEST)
+    }
+
+    /// Its server's habits.
+    pub async fn habits<P: Platform>(&self, context: &Context<P>) -> Habits {
+        let target = self.target(context);
+        if self.is_shared() { context.habits(target).await } else { context.lone_habits(target).await }
     }
 
     /// The server that the requests go to.

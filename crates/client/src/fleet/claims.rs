@@ -11,11 +11,16 @@ use std::{
 use blindnotary_trust::registrar_in;
 use parking_lot::Mutex;
 
+/// How many free notaries are enough to leave for a set that loses its own.
+const SPARED: usize = 2;
+
 /// The names of the notaries of one fleet that are serving a proof, or have served it. Clones share them.
 #[derive(Clone, Default)]
 pub struct Claims {
     holds: Arc<Mutex<Holds>>,
     set: Option<Set>,
+    /// The free notaries that this session has left to the other sets.
+    spared: Vec<String>,
 }
 
 /// For each session, its notary's name and the index of its [`Set`].
@@ -38,19 +43,27 @@ pub struct Claim {
 impl Claims {
     /// Those of a session for the set of pages with this index, `among` so many sets in its fleet.
     pub fn of_set(&self, index: usize, among: usize) -> Self {
-        Self { holds: self.holds.clone(), set: Some(Set { index, among }) }
+        Self { holds: self.holds.clone(), set: Some(Set { index, among }), spared: Vec::new() }
     }
 
-    /// There is none if another set has this notary. One task makes all of a proof's claims.
-    pub fn claim(self, name: &str) -> Option<Claim> {
+    /// There is none if another set has this notary, or may need it. One task makes all of a proof's claims.
+    pub fn claim(&mut self, name: &str) -> Option<Claim> {
         let name = party(name);
         let mut holds = self.holds.lock();
         if !self.is_free(name, &holds) {
             return None;
         }
+        // A set keeps every notary that attests for it. So it takes a second only if others are free too, or if the
+        // search comes back to this one, as it does when the first is lost.
+        let has_one = self.set.is_some_and(|set| holds.iter().any(|(_, holder)| *holder == Some(set.index)));
+        let is_new = holds.iter().map(|(held, _)| held).chain(&self.spared).all(|known| known != name);
+        if has_one && is_new && self.spared.len() < SPARED {
+            self.spared.push(name.to_owned());
+            return None;
+        }
         holds.push((name.to_owned(), self.set.map(|set| set.index)));
         drop(holds);
-        Some(Claim { claims: self, name: name.to_owned(), kept: false.into() })
+        Some(Claim { claims: self.clone(), name: name.to_owned(), kept: false.into() })
     }
 
     /// Ends a hold on this notary, also one that was kept, since its session is being replaced.
@@ -92,5 +105,20 @@ impl Drop for Claim {
         if !*self.kept.get_mut() {
             self.claims.release(&self.name);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_set_leaves_the_third_notary_to_whichever_loses_its_own() {
+        let claims = Claims::default();
+        let _first_pages = [claims.of_set(0, 2).claim("a").unwrap(), claims.of_set(1, 2).claim("b").unwrap()];
+        let mut sound = claims.of_set(0, 2);
+        assert!(sound.claim("c").is_none() && sound.claim("a").is_some());
+        let mut bereft = claims.of_set(1, 2);
+        assert!(bereft.claim("c").or_else(|| bereft.claim("c")).is_some());
     }
 }

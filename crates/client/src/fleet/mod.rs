@@ -12,7 +12,7 @@ pub mod turns;
 use std::{sync::Arc, time::Duration};
 
 use blindnotary_proof::Statement;
-use blindnotary_trust::{Attestation, Place, PlaceClaim, RootKey, SecretKey, SessionId};
+use blindnotary_trust::{Attestation, Place, RootKey, SessionId};
 use blindnotary_wire::{Hello, Lookup, Message, Priority, Refusal};
 use parking_lot::Mutex;
 
@@ -35,9 +35,6 @@ pub struct Fleet {
     pub access: Arc<Access>,
     pub meter: Arc<Meter>,
     pub turns: Turns,
-    /// The key to which notaries give this fetch its place in line, and the place once it has one.
-    key: SecretKey,
-    place: Mutex<Option<Place>>,
 }
 
 /// Why a notary didn't give what it was asked for.
@@ -54,6 +51,8 @@ pub struct Admitted<P: Platform> {
     root: RootKey,
     /// This machine's time when it asked for the session.
     asked: Duration,
+    /// That moment by the monotonic clock.
+    began: Duration,
 }
 
 impl<P: Platform> Admitted<P> {
@@ -64,7 +63,9 @@ impl<P: Platform> Admitted<P> {
 
     /// The time since 1970 that its notary has now, at the latest.
     pub fn time_now(&self, context: &Context<P>) -> Duration {
-        let lasted = context.platform.wall_clock().saturating_sub(self.asked);
+        // The date can be set back, and the monotonic clock stops while the machine sleeps.
+        let by_date = context.platform.wall_clock().saturating_sub(self.asked);
+        let lasted = by_date.max(context.platform.now().saturating_sub(self.began));
         Duration::from_millis(self.id.time_ms()) + lasted
     }
 
@@ -83,7 +84,7 @@ impl<P: Platform> Admitted<P> {
 
 impl Fleet {
     pub fn new(access: Arc<Access>, turns: Turns) -> Self {
-        Self { access, meter: Arc::default(), turns, key: SecretKey::generate(), place: Mutex::default() }
+        Self { access, meter: Arc::default(), turns }
     }
 
     /// Dials an address. One that only a notary has named must be within the borrower's [`Reach`](reach::Reach).
@@ -116,19 +117,20 @@ impl Fleet {
         offer: Vec<u8>,
         priority: Priority,
     ) -> Result<Admitted<P>, Rebuff> {
-        let claim = PlaceClaim::new(&self.key, self.place.lock().clone(), &notary.name, &offer);
+        let claim = self.turns.claim(&notary.name, &offer);
         let ticket = self.access.ticket.clone();
         let hello = Message::Hello(Hello { ticket, offer, priority, claim: Some(Box::new(claim)) });
         let asked = context.platform.wall_clock();
+        let began = context.platform.now();
         let answer = ask(context, (&notary, turn), hello, Phase::ADMISSION).await;
         if let Err(Rebuff::Refused(Refusal { place: Some(place), .. })) = &answer {
-            *self.place.lock() = Some(Place::clone(place));
+            self.turns.keep(Place::clone(place));
         }
         match answer? {
             Message::Admitted(id) => {
                 *context.date_lag.lock() = Some(Duration::from_millis(id.time_ms()).saturating_sub(asked));
                 context.date_lag.wake();
-                Ok(Admitted { notary, id, root: self.access.trust.root(), asked })
+                Ok(Admitted { notary, id, root: self.access.trust.root(), asked, began })
             }
             _ => Err(Rebuff::Failed(
                 notary.misbehaved(Phase::ADMISSION, "it neither admitted nor refused the session"),

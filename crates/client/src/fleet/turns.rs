@@ -1,7 +1,10 @@
+//! How the sessions of one proof stand in line. They share every refusal, and so the place that it earns.
+//!
 //! A notary is asked one thing at a time, or a hello could cross a refusal and ignore its hint.
 
 use std::{collections::HashMap, sync::Arc};
 
+use blindnotary_trust::{Place, PlaceClaim, SecretKey};
 use futures::lock;
 use parking_lot::Mutex;
 
@@ -10,15 +13,56 @@ use crate::machine::Refused;
 /// Held from a hello or a lookup to its answer. It keeps the notary's last refusal.
 pub type Turn = lock::OwnedMutexGuard<Option<Refused>>;
 
-/// By the notary's name. Clones share them, and all the sessions of a proof have one.
-#[derive(Clone, Default)]
-pub struct Turns(Arc<Mutex<HashMap<String, Queue>>>);
+/// Clones share the turns and the place, and all the sessions of a proof have one.
+#[derive(Clone)]
+pub struct Turns {
+    /// By the notary's name.
+    queues: Arc<Mutex<HashMap<String, Queue>>>,
+    /// The key to which notaries give the place.
+    key: Arc<SecretKey>,
+    place: Arc<Mutex<Option<Place>>>,
+}
 
 type Queue = Arc<lock::Mutex<Option<Refused>>>;
 
+impl Default for Turns {
+    fn default() -> Self {
+        Self { queues: Arc::default(), key: SecretKey::generate().into(), place: Arc::default() }
+    }
+}
+
 impl Turns {
     pub fn take(&self, notary: &str) -> impl Future<Output = Turn> {
-        let mut turns = self.0.lock();
-        turns.entry(notary.to_owned()).or_default().clone().lock_owned()
+        let mut queues = self.queues.lock();
+        queues.entry(notary.to_owned()).or_default().clone().lock_owned()
+    }
+
+    /// What a hello with this `offer` says about the proof's place.
+    pub fn claim(&self, notary: &str, offer: &[u8]) -> PlaceClaim {
+        PlaceClaim::new(&self.key, self.place.lock().clone(), notary, offer)
+    }
+
+    /// Keeps the place that came with a refusal.
+    pub fn keep(&self, place: Place) {
+        *self.place.lock() = Some(place);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_trust::{Role, testing::Fleet};
+
+    use super::*;
+
+    #[test]
+    fn a_place_that_one_session_earned_is_shown_by_its_sibling() {
+        const NOW_MS: u64 = 1_800_000_000_000;
+        let fleet = Fleet::new();
+        let notary = fleet.root.enroll("first", Role::Notary, None).unwrap();
+        let refused = Turns::default();
+        let sibling = refused.clone();
+        refused.keep(Place::issue(&notary, "acme", &refused.claim("first", b"one").holder, NOW_MS));
+        let claim = sibling.claim("first", b"other");
+        assert!(claim.verify(&fleet.root.key(), "acme", "first", b"other", NOW_MS).is_some());
     }
 }

@@ -19,7 +19,7 @@ use crate::{Error, choice::Purpose};
 pub struct Admission {
     finding: Box<Finding>,
     plan: Plan,
-    /// Whether the plan must be confirmed once a notary is ready to be asked.
+    /// Whether the plan must be confirmed whenever a notary is ready to be asked, since the survey may end late.
     is_guess: bool,
     phase: Phase,
 }
@@ -58,8 +58,7 @@ impl Admission {
                 Phase::Confirming(link) => {
                     let Event::Planned(plan) = event else { return Poll::Pending };
                     self.plan = plan.clone()?;
-                    self.is_guess = false;
-                    self.ask(state, *link)
+                    Phase::Asking(Asking::new(state, *link, self.plan, false))
                 }
                 Phase::Asking(asking) => {
                     match ready!(asking.step(state, event)) {

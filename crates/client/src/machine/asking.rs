@@ -11,7 +11,7 @@ use super::{
     finding::await_turn,
     state::State,
 };
-use crate::{Error, Kind, Party, choice::hint_of};
+use crate::{Error, Kind, Party, choice::hint_of, fleet::claims::Claims};
 
 pub struct Asking {
     link: Link,
@@ -82,7 +82,7 @@ impl Asking {
         {
             return Some(Answer::Refused(roster.note_refusal(peer, refusal, *at)));
         }
-        let Some(claim) = roster.siblings.clone().unwrap_or_default().claim(&peer.name) else {
+        let Some(claim) = roster.siblings.as_mut().unwrap_or(&mut Claims::default()).claim(&peer.name) else {
             roster.chooser.mark_taken(&peer.address, &peer.name, now);
             let message = "the template asks for more different notaries than the fleet has in service \
                            (all of one registrar's count as one)";

@@ -64,7 +64,7 @@ pub trait Platform: 'static {
     /// Does whatever can be done towards reaching a server without the server's noticing.
     async fn locate_server(&self, host: &str, port: u16) -> io::Result<Self::Route>;
 
-    /// Connects to the server.
+    /// Connects to the server. Closing this stream should end only the half that writes, as TCP's `shutdown` does.
     async fn dial_server(&self, route: Self::Route) -> io::Result<Self::Stream>;
 
     /// How many messages have come from the relay under this connection, heartbeats included. There is no count

@@ -44,13 +44,30 @@ pub struct Remembered(Option<(Habits, Duration)>);
 
 impl Remembered {
     const FOR: Duration = Duration::from_secs(600);
+    /// For [`Habits::OneAtATime`], which one slow answer can bring about.
+    const BRIEFLY: Duration = Duration::from_secs(10);
 
     pub fn recall(&self, now: Duration) -> Option<Habits> {
         self.0.filter(|(_, until)| now < *until).map(|(habits, _)| habits)
     }
 
     pub fn note(&mut self, habits: Habits, now: Duration) -> Habits {
-        self.0 = Some((habits, now + Self::FOR));
+        self.0 = Some((habits, now + if habits.pipelines() { Self::FOR } else { Self::BRIEFLY }));
         habits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_a_server_did_is_remembered_for_long() {
+        for (habits, is_kept) in [(Habits::Closes, true), (Habits::OneAtATime, false)] {
+            let mut remembered = Remembered::default();
+            remembered.note(habits, Duration::ZERO);
+            assert_eq!(remembered.recall(Duration::from_secs(5)), Some(habits));
+            assert_eq!(remembered.recall(Duration::from_secs(30)).is_some(), is_kept);
+        }
     }
 }

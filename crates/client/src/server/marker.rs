@@ -52,11 +52,11 @@ impl MarkerAnswer {
         None
     }
 
-    /// Whether these whole `records` end as the answer does.
+    /// Whether these whole `records` end as the answer does. A server that splits it may cut it elsewhere each time.
     pub fn ends(self, records: &[u8]) -> bool {
         let Some(start) = records.len().checked_sub(self.wire_len) else { return false };
         let end = &records[start..];
-        end.starts_with(&DATA_HEADER) && first_record_len(end) == Some(self.first_len)
+        end.starts_with(&DATA_HEADER) && (self.is_split || first_record_len(end) == Some(self.first_len))
     }
 }
 
@@ -87,7 +87,8 @@ mod tests {
     fn an_answer_in_several_records_is_recognised_only_whole() {
         let answer = answer(&[100, 100, 30, 100, 100, 30], 230).unwrap();
         assert!(answer.is_split && answer.ends(&wire(&[100, 7, 100, 100, 30])));
-        for other in [&[7, 100, 100][..], &[7, 30, 100, 100], &[7, 230], &[100; 9]] {
+        assert!(answer.ends(&wire(&[7, 30, 100, 100])));
+        for other in [&[7, 100, 100][..], &[7, 230], &[100; 9]] {
             assert!(!answer.ends(&wire(other)), "{other:?}");
         }
     }

@@ -287,6 +287,12 @@ impl<'a, P: Platform> Server<'a, P> {
         }
     }
 
+    /// Closes the client's half of the connection. A server that has finished then closes its own.
+    pub(crate) async fn half_close(&mut self) {
+        // If the connection has broken, the next read finds that.
+        _ = within(self.platform, WRITE, self.stream.close()).await;
+    }
+
     /// The next bytes, or none at the end of the stream. A reset is an end like any other, since
     /// TLS and HTTP framing decide whether the page is whole.
     pub(crate) async fn receive(&mut self) -> Result<&[u8], Error> {

@@ -3,7 +3,8 @@
 //! An alert or a close ends it for certain. A server that ignores `Connection: close` looks like one that is
 //! pausing, so silence after a whole record counts too. If that guess was wrong, the keys show it, and what
 //! the rest of that response looked like tells the next session how long to wait. Where there can be no next
-//! session, the marker's answer takes the guess's place: see [`habits`](super::habits).
+//! session, a guess ends nothing: the client closes its half of the connection, and waits for the server to close
+//! the other. The marker's answer tells it when to do that: see [`habits`](super::habits).
 
 use std::{
     future::{pending, ready},
@@ -101,13 +102,10 @@ impl<'a, P: Platform> Response<'a, P> {
         })
     }
 
-    /// Whether silence could now be the response's end.
-    fn may_end(&self) -> bool {
-        let has_grown = match self.seen {
-            Some(seen) => self.collector.records().len() > seen && self.collector.data_len() > 0,
-            None => self.collector.data_len() > 0 || self.collector.may_have_answered_early(),
-        };
-        has_grown && self.collector.at_record_boundary()
+    /// The most silence that can be waited out from now on.
+    fn longest_silence(&self) -> Duration {
+        let now = self.server.platform.now();
+        self.shared_silence.as_ref().map_or(STALL, |shared| shared.at_most(self.began, now))
     }
 
     async fn read_without_limit(
@@ -121,7 +119,7 @@ impl<'a, P: Platform> Response<'a, P> {
         while !self.collector.alerted() {
             let length = self.collector.data_len();
             let sure_length = if expectation.is_once { self.collector.sure_data_len() } else { length };
-            let may_end = self.may_end();
+            let may_end = can_end(&self.collector, self.seen);
             // A page's own head is the likeliest thing to look like the answer, and nothing comes before that.
             let marked = (expectation.marker_answer)
                 .filter(|answer| {
@@ -133,11 +131,10 @@ impl<'a, P: Platform> Response<'a, P> {
                 false => STALL,
                 true if length < expectation.length.max(1) && marked.is_none() => {
                     shared = self.shared_silence.as_deref();
-                    let at_most = shared.map(|shared| shared.at_most(self.began, platform.now()));
                     // The page may not have begun.
                     let patience =
                         if expectation.is_once && sure_length == 0 { STALL } else { expectation.patience };
-                    patience.min(at_most.unwrap_or(Duration::MAX))
+                    patience.min(self.longest_silence())
                 }
                 // A server that splits the answer splits pages too, and a part of one may end alike.
                 true if marked.is_some_and(|answer| answer.is_split) => BRIEF_AT_MOST,
@@ -166,9 +163,22 @@ impl<'a, P: Platform> Response<'a, P> {
                 }
             };
             let silence = race(silence, closed);
-            let Some(bytes) = race(self.server.receive().map(Some), silence.map(|()| None)).await else {
+            let latest = platform.now() + self.longest_silence();
+            let heard = match race(self.server.receive().map(Some), silence.map(|()| None)).await {
+                Some(bytes) => Some(bytes),
+                None if expectation.is_once
+                    && may_end
+                    && can_end(&self.collector, self.seen)
+                    && platform.now() < latest =>
+                {
+                    self.server.half_close().await;
+                    within(platform, latest.saturating_sub(platform.now()), self.server.receive()).await
+                }
+                None => None,
+            };
+            let Some(bytes) = heard else {
                 // What seemed to be the response has meanwhile turned out to be tickets.
-                if may_end && !self.may_end() {
+                if may_end && !can_end(&self.collector, self.seen) {
                     continue;
                 }
                 let message = format!(
@@ -205,6 +215,15 @@ impl<'a, P: Platform> Response<'a, P> {
             _ => Ok(End::Closed),
         }
     }
+}
+
+/// Whether silence could now be the response's end. `seen` is the length at which it last seemed to end.
+fn can_end(collector: &Collector, seen: Option<usize>) -> bool {
+    let has_grown = match seen {
+        Some(seen) => collector.records().len() > seen && collector.data_len() > 0,
+        None => collector.data_len() > 0 || collector.may_have_answered_early(),
+    };
+    has_grown && collector.at_record_boundary()
 }
 
 /// A server that won't answer Finished may have other keys than the session's. The release shows why.

@@ -17,6 +17,8 @@ use crate::{
 const INQUIRY: Duration = Duration::from_secs(2);
 /// The least time that it gets in a second survey. A server that is overloaded is as slow the second time as the first.
 const LAST_INQUIRY: Duration = Duration::from_secs(8);
+/// The pause between connections to a server that has dropped one, since it may allow an address only a few at once.
+const SPACING: Duration = Duration::from_millis(100);
 /// How many relays may fail under one survey, each giving way to another.
 const MAX_RELAYS_LOST: usize = 3;
 /// How many servers a client remembers.
@@ -41,6 +43,8 @@ pub(super) struct Notes {
     surveying: lock::Mutex<()>,
     /// Held during a rehearsal, for the same reason.
     pub habits: lock::Mutex<Remembered>,
+    /// As much of the habits as matters to a lone request.
+    pub lone_habits: lock::Mutex<Remembered>,
     /// With the time until which they hold.
     pub tickets: Mutex<(TicketLengths, Duration)>,
     /// Held during the handshake that shows them.
@@ -122,6 +126,23 @@ impl Surveys {
         self.finding(target).is_some()
     }
 
+    /// Makes a connection while the client has no survey, rehearsal or handshake for tickets under way at this server.
+    pub async fn alone<T>(
+        &self,
+        platform: &impl Platform,
+        target: Target<'_>,
+        dial: impl Future<Output = T>,
+    ) -> T {
+        let notes = self.notes(target);
+        // In the order in which a rehearsal takes them.
+        let _lone = notes.lone_habits.lock().await;
+        let _rehearsing = notes.habits.lock().await;
+        let _surveying = notes.surveying.lock().await;
+        let _learning = notes.learning_tickets.lock().await;
+        platform.sleep(SPACING).await;
+        dial.await
+    }
+
     /// The known terms, or else those that a survey finds.
     pub async fn terms(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
         match self.known(target) {
@@ -182,6 +203,7 @@ impl Surveys {
         let began = platform.now();
         target.in_time(platform, ask(platform, target, &mut inquiries[0])).await?;
         let limit = patience.max(4 * (platform.now() - began));
+        let spacing = SPACING + (platform.now() - began).min(INQUIRY);
         let mut mishap = None;
         let terms = loop {
             if let Some(terms) = survey.conclude(&inquiries) {
@@ -190,8 +212,12 @@ impl Surveys {
             self.note(target, survey.likely().map_or(Finding::Hardened, Finding::Suggests));
             inquiries = survey.inquiries(random);
             // Each connection is dropped at its answer, so a server that takes one at a time gets to all.
-            let asked =
-                inquiries.iter_mut().map(|inquiry| within(platform, limit, ask(platform, target, inquiry)));
+            let asked = inquiries.iter_mut().zip(0..).map(|(inquiry, number)| async move {
+                if number > 0 && patience == LAST_INQUIRY {
+                    platform.sleep(spacing * number).await;
+                }
+                within(platform, limit, ask(platform, target, inquiry)).await
+            });
             let outcomes = join_all(asked).await;
             mishap = mishap.or(outcomes.into_iter().flatten().find_map(Result::err));
         };

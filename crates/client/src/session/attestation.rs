@@ -31,6 +31,9 @@ use crate::{
 const BRIEF_LOOKUP: Duration = Duration::from_millis(300);
 /// How much longer the last of those lookups may take.
 const LOOKUP_GRACE: Duration = Duration::from_secs(2);
+/// The least time for lookups after an irreplaceable session's notary has failed, however late. A notary that went
+/// silent needs less, since they ran all through its silence.
+const LATE_LOOKUP: Duration = Duration::from_secs(6);
 
 /// An attestation, and how its notary misbehaved if it did.
 type Attested = (Attestation, Option<Error>);
@@ -106,16 +109,20 @@ impl<P: Platform> Session<'_, P> {
         let Self { context, fleet, admitted, .. } = *self;
         let sent = context.platform.now();
         let lookup = pin!(async {
-            let (wait, grace) = match admitted.notary.is_irreplaceable() {
-                true => (LAST_SILENCE, Duration::ZERO),
-                false => (BRIEF_LOOKUP, LOOKUP_GRACE),
-            };
-            let until = sent + wait;
-            let limit = until.saturating_sub(context.platform.now()) + grace;
             let (reply, found) = oneshot::channel();
+            if admitted.notary.is_irreplaceable() {
+                self.lookups.unbounded_send(Wanted { sought, until: Duration::MAX, reply }).ok()?;
+                return found.await.ok();
+            }
+            let until = sent + BRIEF_LOOKUP;
+            let limit = until.saturating_sub(context.platform.now()) + LOOKUP_GRACE;
             self.lookups.unbounded_send(Wanted { sought, until, reply }).ok()?;
             within(&*context.platform, limit, found).await?.ok()
         });
+        let time_left = |failure: &Error| {
+            let least = if failure.cause() == Kind::NotarySilent { BRIEF_LOOKUP } else { LATE_LOOKUP };
+            (sent + LAST_SILENCE).saturating_sub(context.platform.now()).max(least)
+        };
         let mut reply = pin!(maybe_done(admitted.notary.receive(Phase::ATTESTATION).map(|reply| {
             match reply? {
                 Message::Attestation(attestation) if sought.is(&attestation, &fleet.access.trust) => {
@@ -132,12 +139,14 @@ impl<P: Platform> Session<'_, P> {
             Either::Left((Ok(attestation), _)) | Either::Right((Some(attestation), _)) => {
                 Ok((attestation, None))
             }
-            Either::Left((Err(failure), lookup)) => match lookup.await {
-                Some(attestation) => {
-                    Ok((attestation, Some(failure).filter(|it| it.cause() == Kind::NotaryMisbehaved)))
+            Either::Left((Err(failure), lookup)) => {
+                match within(&*context.platform, time_left(&failure), lookup).await.flatten() {
+                    Some(attestation) => {
+                        Ok((attestation, Some(failure).filter(|it| it.cause() == Kind::NotaryMisbehaved)))
+                    }
+                    None => Err(failure),
                 }
-                None => Err(failure),
-            },
+            }
             Either::Right((None, reply)) => Ok((reply.await?, None)),
         }
     }

@@ -1,5 +1,7 @@
 //! Dialling the server and checking its hello, beside whatever is left of the set-up.
 
+use std::time::Duration;
+
 use blindnotary_session::borrower::{ClientValues, NotaryPoint};
 use blindnotary_tls as tls;
 
@@ -9,10 +11,14 @@ use super::{
     set_up::Dialling,
 };
 use crate::{
-    Error, Platform, Progress,
+    Error, Party, Platform, Progress,
     fleet::notary::Phase,
+    platform::on_heap,
     server::{ClientHello, Greeting, Said, Server, direct::refuses_terms},
 };
+
+/// A dial that takes longer than this to fail has timed out, and wasn't turned away.
+const DROPPED_WITHIN: Duration = Duration::from_secs(5);
 
 impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Dials the server and checks its hello, beside whatever is left of the set-up. There is no result if
@@ -58,8 +64,24 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         Ok(Some(Greeted { server, prepared, client, greeting }))
     }
 
-    /// Greets the server on a new connection, with a random and a key share that no other connection has.
+    /// Greets the server. One that drops the connection may be counting the client's others, so it is dialled again alone.
     async fn dial(
+        &self,
+        point: &NotaryPoint,
+        terms: tls::Terms,
+    ) -> Result<Said<(Server<'a, P>, Greeting, ClientValues)>, Error> {
+        let platform = &*self.context.platform;
+        let began = platform.now();
+        match on_heap(|| self.dial_once(point, terms)).await {
+            Err(error) if error.party() == Party::Server && platform.now() < began + DROPPED_WITHIN => {}
+            Ok(Err(tls::Error::Refused(_, None) | tls::Error::Closed)) => {}
+            said => return said,
+        }
+        self.context.surveys.alone(platform, self.target, on_heap(|| self.dial_once(point, terms))).await
+    }
+
+    /// Greets the server on a new connection, with a random and a key share that no other connection has.
+    async fn dial_once(
         &self,
         point: &NotaryPoint,
         terms: tls::Terms,

@@ -170,7 +170,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let Self { context, order, expectation, .. } = *self;
         let marked = order.marked().filter(|marked| marked.len() <= capacity);
         let answer = match marked {
-            Some(_) => within(&*context.platform, REHEARSAL_GRACE, context.habits(order.target(context)))
+            Some(_) => within(&*context.platform, REHEARSAL_GRACE, order.habits(context))
                 .await
                 .and_then(Habits::marker_answer),
             None => None,
