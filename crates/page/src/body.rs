@@ -77,6 +77,18 @@ impl Page {
         Err(Kind::Selector.error(problem).because("changed"))
     }
 
+    /// Whether all of a `body` shows by its own text that it is whole.
+    pub fn shows_own_end(&self, body: &[u8]) -> bool {
+        match self.is_html() {
+            true => self.read_html(&mut Tape::open(body), Document::is_balanced),
+            // A PDF that was updated has that end several times, but no server counts its length in characters.
+            false => {
+                is_json_container(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body))
+                    || (self.has_exact_length() && is_whole_pdf(body))
+            }
+        }
+    }
+
     /// Fails if all of a `body` shows that it was cut short: by bytes beyond its length, by HTML that breaks off where no
     /// length says that it ends, or by JSON that doesn't close.
     pub fn check_unbroken(&self, body: &mut Tape) -> Result<()> {
@@ -95,7 +107,7 @@ impl Page {
             _ => self.has_surplus,
         };
         let problem = "the body breaks off before its end, so the page was cut short";
-        if is_cut { Err(Kind::Selector.error(problem).because("changed")) } else { Ok(()) }
+        if is_cut { Err(Kind::Selector.error(problem).because("end")) } else { Ok(()) }
     }
 
     /// Whether `holds` is true of the HTML in `body`, as far as that can be read.
@@ -148,4 +160,8 @@ impl Page {
 /// Whether `body` is one JSON object or array.
 pub(crate) fn is_json_container(body: &[u8]) -> bool {
     matches!(body.trim_ascii_start(), [b'{' | b'[', ..]) && serde_json::from_slice::<IgnoredAny>(body).is_ok()
+}
+
+fn is_whole_pdf(body: &[u8]) -> bool {
+    body.starts_with(b"%PDF-") && body.trim_ascii_end().ends_with(b"%%EOF")
 }

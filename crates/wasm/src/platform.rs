@@ -129,7 +129,7 @@ impl Drop for Stream {
 
 impl AsyncRead for Stream {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        let Self { socket, unread, readable, relay } = self.get_mut();
+        let Self { socket, unread, readable, relay, .. } = self.get_mut();
         while unread.position() == unread.get_ref().len() as u64 {
             let taken = socket.take().map_err(|failure| match relay {
                 Some((url, relays)) => io::Error::other(relays.lost(url, failure.of_relay(), now())),

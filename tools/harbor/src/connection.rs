@@ -138,7 +138,7 @@ impl Connection {
             wire.extend(resealer.data("HTTP/1.1 103 Early Hints\r\n\r\n"));
         }
         if options.early_page {
-            wire.extend(resealer.data("HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nearly"));
+            wire.extend(resealer.data("HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n[1,2]"));
         }
         wire
     }
@@ -218,6 +218,7 @@ impl Connection {
 
     async fn end(mut self, end: End) -> io::Result<()> {
         match end {
+            End::Notify if self.shared.options.no_close_notify => {}
             End::Notify => {
                 self.tls.send_close_notify();
                 let wire = self.pending()?;

@@ -69,6 +69,9 @@ pub struct Options {
     /// After close_notify, keep the socket open until the client closes, as Python's asyncio does.
     #[arg(long)]
     pub linger: bool,
+    /// Close connections without close_notify.
+    #[arg(long)]
+    pub no_close_notify: bool,
     /// What it does with a request that arrives together with the one before.
     #[arg(long, value_enum, default_value_t)]
     pub pipelined: Pipelined,

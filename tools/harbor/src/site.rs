@@ -50,6 +50,7 @@ fn plain(request: &Request, path: &str, style: &Style, peer: IpAddr, sessions: &
         ("/api/accounts", None) => Page::new(401, "Unauthorized", JSON, r#"{"error":"Please log in."}"#),
         ("/redirect", _) => Page::redirect(302, "Found", style.to.as_deref().unwrap_or("/account")),
         ("/terms.pdf", _) => Page::new(200, "OK", "application/pdf", b"%PDF-1.4\n%\xe2\xe3\xcf\xd3\n%%EOF\n"),
+        ("/rates.csv", _) => Page::new(200, "OK", "text/csv", "Account,Rate\r\nSavings,2.50\r\n"),
         ("/blocked", _) => blocked(),
         _ => Page::notice(404, "Not Found", "There is no such page."),
     }

@@ -10,6 +10,7 @@ mod choice;
 mod command;
 mod consent;
 mod curl;
+mod ends;
 mod examples;
 mod failover;
 mod flow;

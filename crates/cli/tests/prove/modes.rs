@@ -67,8 +67,8 @@ async fn a_prepared_session_whose_hello_is_refused_sends_a_wider_one_with_a_fres
 
     assert_eq!(stage.metric("admitted"), 1.0);
     let randoms = randoms.lock().unwrap();
-    // The session's two, the survey's two rounds, and the home page after the 403.
-    assert_eq!([randoms.len(), randoms.iter().collect::<HashSet<_>>().len()], [2 + 1 + 3 + 1; 2]);
+    // The session's three, of which one repeats the dial that was dropped, the survey's two rounds, and the home page after the 403.
+    assert_eq!([randoms.len(), randoms.iter().collect::<HashSet<_>>().len()], [3 + 1 + 3 + 1; 2]);
 }
 
 #[test]

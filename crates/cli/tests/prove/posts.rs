@@ -1,5 +1,11 @@
 //! A request that can't be sent again keeps its proof.
 
+use std::{
+    io,
+    net::{Shutdown, TcpListener, TcpStream},
+    thread,
+};
+
 use crate::rig::Stage;
 
 const POST: [&str; 3] = ["-d", "a=1", "--reveal-request-body"];
@@ -42,8 +48,60 @@ async fn a_posts_attestation_is_looked_up_however_late_its_notary_fails() {
     let stage = Stage::new(2, &[]);
     let (client, puppet) = stage.puppet(stage.both_notaries(), "proving", |world| world.lines[0].held = true);
     let mut show = puppet.show(stage.prove_with(&client, stage.request().body("a=1")));
-    show.until("the attestation", |_| stage.entries().iter().any(|entry| entry["kind"] == "attestation")).await;
+    show.until("the attestation", |_| stage.entries().iter().any(|entry| entry["kind"] == "attestation"))
+        .await;
     puppet.world().lines[0].cut = true;
     stage.assert_shows_balance(&show.finish_after(11_000).await.unwrap());
     assert_eq!(stage.bank.exchanges().len(), 1);
+}
+
+/// A proxy that ends both directions when either ends. Returns its port.
+fn proxy_without_half_close(stage: &Stage) -> u16 {
+    let (listener, bank) = (TcpListener::bind("127.0.0.1:0").unwrap(), stage.bank.addr());
+    let port = listener.local_addr().unwrap().port();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(bank).unwrap();
+            for ends in [[&near, &far], [&far, &near]] {
+                let [mut from, mut to] = ends.map(|end| end.try_clone().unwrap());
+                thread::spawn(move || io::copy(&mut from, &mut to).and_then(|_| to.shutdown(Shutdown::Both)));
+            }
+        }
+    });
+    port
+}
+
+#[test]
+#[should_panic(expected = "the server cut its response short")]
+fn known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
+    stage.assert_proves("/api/accounts?end=fin", &[]);
+    let page = stage.bank.exchanges().remove(0);
+    let record = page.response_len - page.body.len().div_ceil(2) - 2;
+    let (host, port) = (stage.bank.host(), proxy_without_half_close(&stage));
+    let url = format!("https://{host}:{port}/api/accounts?end=fin&pause_ms=40000&record={record}");
+    stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "").ok();
+}
+
+#[test]
+#[should_panic(expected = "it waited without a marker")]
+fn known_issue_the_longest_post_has_no_room_for_the_marker() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --ignore-close");
+    let send = |padding: usize| {
+        stage.prove("/api/accounts?end=notify", &["-d", &format!("a={}", "1".repeat(padding))]).ok();
+        stage.bank.exchanges().pop().unwrap().request
+    };
+    let spare = 16_380 - send(10_000).len();
+    let request = String::from_utf8(send(10_000 + spare)).unwrap();
+    assert!(request.contains("keep-alive"), "it waited without a marker");
+}
+
+#[test]
+#[should_panic(expected = "a limit of one request at a time is spent")]
+fn known_issue_a_rehearsal_counts_against_a_banks_rate_limit() {
+    let stage = Stage::simulated(1, &[]);
+    stage.assert_proves("/api/accounts", &POST);
+    assert!(stage.bank.heads().is_empty(), "a limit of one request at a time is spent");
 }

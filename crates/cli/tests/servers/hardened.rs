@@ -106,7 +106,7 @@ fn data_before_the_clients_finished_is_part_of_the_response() {
 fn a_whole_response_before_the_clients_finished_is_not_waited_for_again() {
     let stage = tls13_stage("--early-page");
     assert_eq!(stage.prove("/api/accounts?delay_ms=600000", &[]).ok()["attempts"], 1);
-    assert_eq!(stage.verified_body(), (200, b"early".to_vec()));
+    assert_eq!(stage.verified_body(), (200, b"[1,2]".to_vec()));
 }
 
 /// What comes ahead of the request passes for tickets, and the server closes with no other data.
@@ -114,7 +114,7 @@ fn a_whole_response_before_the_clients_finished_is_not_waited_for_again() {
 fn a_post_whose_page_passed_for_tickets_is_still_proved() {
     let stage = tls13_stage("--early-page --tickets");
     assert_eq!(stage.prove("/api/accounts?cut=1000000", &["--data", "a=1"]).ok()["attempts"], 1);
-    assert_eq!(stage.verified_body(), (200, b"early".to_vec()));
+    assert_eq!(stage.verified_body(), (200, b"[1,2]".to_vec()));
 }
 
 /// A brief silence would end the response, and the request would go twice.

@@ -171,6 +171,10 @@ struct Node {
     not_before: Duration,
     /// The same for lookups, which don't use the sessions' queue.
     no_lookup_before: Duration,
+    /// How many lookups were slow here or in this region.
+    slow_lookups: u32,
+    /// Whether a slow one is still open here.
+    is_looking_up: bool,
     /// Its place among equals.
     place: u64,
 }
@@ -310,6 +314,21 @@ impl Chooser {
     /// The notary refused a lookup. Nothing else that it refuses holds lookups back.
     pub fn refused_lookup(&mut self, address: &str, refusal: &Refusal, now: Duration) {
         self.update(address, |node| node.no_lookup_before = now + hint_of(refusal));
+    }
+
+    /// A lookup is slow at this address, and stays open. Its whole region may have lost the log, so others come first.
+    pub fn slow_lookup(&mut self, address: &str) {
+        let region = self.node(address).and_then(|node| node.region.clone());
+        for node in &mut self.nodes {
+            node.slow_lookups +=
+                u32::from(node.address == address) + u32::from(region.is_some() && node.region == region);
+            node.is_looking_up |= node.address == address;
+        }
+    }
+
+    /// No lookup is open at this address any more.
+    pub fn end_lookup(&mut self, address: &str) {
+        self.update(address, |node| node.is_looking_up = false);
     }
 
     /// The notary of this name counts as one that serves another fetch. If a registrar certified it, most of the list may be
@@ -477,6 +496,7 @@ impl Chooser {
                 let load = node.load.or(median.filter(is_full)).unwrap_or(LIGHT);
                 let is_passed_over = self.is_passed_over(node) || self.may_be_taken(node);
                 let failures = node.failures + u32::from(is_passed_over && purpose == Purpose::Session);
+                let failures = failures + if purpose == Purpose::Lookup { node.slow_lookups } else { 0 };
                 let class = (purpose == Purpose::Session && self.is_used(node), failures);
                 let predicted = unloaded + self.queue(load, nearest);
                 let order =
@@ -539,7 +559,7 @@ impl Chooser {
                     may_serve && !self.is_used(node) && (node.name.is_none() || node.name != self.covered)
                 }
                 // These have a deadline of their own, and may be a proof's only chance.
-                Purpose::Lookup | Purpose::Relay => true,
+                Purpose::Lookup | Purpose::Relay => !node.is_looking_up,
             }
         };
         let is_other = |node: &Node| !self.is_used(node) && node.failures == 0 && !node.closed;

@@ -64,8 +64,8 @@ impl<'a> Goal<'a> {
             Self::StandBy { expected, .. } => Plan::new(terms.mode, expected.capacity),
             _ => {
                 let habits = context.known_lone_habits(self.target(context));
-                let may_mark = habits.is_none_or(|habits| habits.marker_answer().is_some());
                 let order = self.order();
+                let may_mark = order.hides_end || habits.is_none_or(|habits| order.wants_marker(habits));
                 let marked_len = order.marked().filter(|_| may_mark).map_or(0, <[_]>::len);
                 Plan::cold(terms.mode, marked_len.max(order.record.len()))
             }

@@ -15,23 +15,30 @@ use crate::{choice::Purpose, error::SOON};
 
 /// The first pause between lookups.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
+/// How long a notary gets before another is asked beside it. It may be cut off from the log.
+const SLOW: Duration = Duration::from_millis(500);
 
 pub struct Lookup {
     until: Duration,
     pause: Duration,
     phase: Phase,
+    /// The notaries that are slow, and may yet answer.
+    slow: Vec<Link>,
 }
 
 enum Phase {
     Pausing(Duration),
     Finding(Box<Finding>),
-    Asking(Link),
+    /// With the time from which that notary counts as slow.
+    Asking(Link, Duration),
+    /// No further notary is asked.
+    Ending,
 }
 
 impl Lookup {
     /// Asks at least once, and again until the time `until`.
     pub fn new(until: Duration) -> Self {
-        Self { until, pause: FIRST_PAUSE, phase: Phase::Pausing(Duration::ZERO) }
+        Self { until, pause: FIRST_PAUSE, phase: Phase::Pausing(Duration::ZERO), slow: Vec::new() }
     }
 
     /// Is ready once it has been called off or has given up.
@@ -40,27 +47,38 @@ impl Lookup {
             self.hang_up(state);
             return Poll::Ready(());
         }
+        self.slow.retain(|&link| ask(state, link, event).is_pending());
         loop {
             let next = match &mut self.phase {
+                Phase::Ending if self.slow.is_empty() => {
+                    state.act(Action::EndLookup);
+                    return Poll::Ready(());
+                }
+                Phase::Ending => return Poll::Pending,
                 Phase::Pausing(end) => {
                     ready!(state.wait_until(*end));
                     Some(Phase::Finding(Finding::new(Purpose::Lookup, Duration::ZERO)))
                 }
                 Phase::Finding(finding) => {
                     let found = ready!(finding.step(state, event)).ok();
-                    found.inspect(|&link| await_turn(state, link)).map(Phase::Asking)
+                    found
+                        .inspect(|&link| await_turn(state, link))
+                        .map(|link| Phase::Asking(link, state.now + state[link].dial_time + SLOW))
                 }
-                Phase::Asking(link) => {
-                    ready!(ask(state, *link, event));
-                    None
+                Phase::Asking(link, due) => {
+                    let is_open = ask(state, *link, event).is_pending();
+                    if is_open {
+                        ready!(state.wait_until(*due));
+                        let (roster, peer) = state.roster_and(*link);
+                        roster.chooser.slow_lookup(&peer.address);
+                        self.slow.push(*link);
+                    }
+                    (is_open && state.now < self.until).then_some(Phase::Pausing(state.now))
                 }
             };
             self.phase = match next {
                 Some(phase) => phase,
-                None if state.now >= self.until => {
-                    state.act(Action::EndLookup);
-                    return Poll::Ready(());
-                }
+                None if state.now >= self.until => Phase::Ending,
                 None => {
                     let end = state.now + self.pause;
                     self.pause = (self.pause * 2).min(SOON);
@@ -72,10 +90,11 @@ impl Lookup {
     }
 
     pub fn hang_up(&mut self, state: &mut State) {
+        self.slow.drain(..).for_each(|link| close(state, link));
         match &mut self.phase {
-            Phase::Pausing(_) => {}
+            Phase::Pausing(_) | Phase::Ending => {}
             Phase::Finding(finding) => finding.hang_up(state),
-            Phase::Asking(link) => state.close(*link),
+            Phase::Asking(link, _) => state.close(*link),
         }
     }
 }
@@ -97,6 +116,12 @@ fn ask(state: &mut State, asked: Link, event: &Event) -> Poll<()> {
         Event::Failed(link, _) if *link == asked => roster.chooser.failed(&peer.address, now),
         _ => return Poll::Pending,
     }
-    state.close(asked);
+    close(state, asked);
     Poll::Ready(())
+}
+
+fn close(state: &mut State, link: Link) {
+    let (roster, peer) = state.roster_and(link);
+    roster.chooser.end_lookup(&peer.address);
+    state.close(link);
 }

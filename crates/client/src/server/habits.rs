@@ -17,6 +17,8 @@ pub enum Habits {
     OneAtATime,
     /// It answers them all, and closes when the last one asks it to.
     Closes,
+    /// Like [`Closes`](Self::Closes), but without close_notify, so that no proof shows it.
+    HangsUp,
     /// It answers them all and keeps its socket. After the marker, its stream ends so.
     StaysOpen { marker_answer: MarkerAnswer },
 }

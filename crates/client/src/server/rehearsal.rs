@@ -145,7 +145,8 @@ impl<P: Platform> Context<P> {
         let found =
             last_head_len(&answers.data).and_then(|len| MarkerAnswer::find(records, &answering.keys, len));
         Ok(match (end, found) {
-            (End::Closed, _) => Habits::Closes,
+            (End::Closed, _) if answering.plaintext()?.close_notify() => Habits::Closes,
+            (End::Closed, _) => Habits::HangsUp,
             // A session can't tell close_notify from two bytes of a page, so a server that then keeps its socket is open.
             (End::Quiet, Some(marker_answer)) => Habits::StaysOpen { marker_answer },
             (End::Quiet, _) if answering.plaintext()?.close_notify() => Habits::Closes,

@@ -13,7 +13,7 @@ mod passed;
 mod ready;
 mod set_up;
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use blindnotary_proof::Pipeline;
 use blindnotary_tls::v13::TicketLengths;
@@ -32,7 +32,7 @@ use crate::{
     platform::{along_with, on_heap, within},
     server::{
         habits::Habits,
-        response::{End, Response},
+        response::{End, Expectation, Response},
     },
 };
 
@@ -143,6 +143,12 @@ impl<'a, P: Platform> Session<'a, P> {
                     .await
                     .map(Outcome::TooEarly);
             }
+            Contents::Unmarked => {
+                exposure.clear(passed);
+                admitted.notary.leave();
+                order.needs_marker.store(true, Relaxed);
+                return Ok(Outcome::TooEarly(Expectation::SHARED));
+            }
             Contents::Unshared(why) => {
                 exposure.clear(passed);
                 admitted.notary.leave();
@@ -169,16 +175,17 @@ impl<'a, P: Platform> Session<'a, P> {
     async fn choose(&self, capacity: usize) -> Sending<'a> {
         let Self { context, order, expectation, .. } = *self;
         let marked = order.marked().filter(|marked| marked.len() <= capacity);
-        let answer = match marked {
-            Some(_) => within(&*context.platform, REHEARSAL_GRACE, order.habits(context))
-                .await
-                .and_then(Habits::marker_answer),
-            None => None,
+        let habits = match marked {
+            Some(_) => {
+                within(&*context.platform, REHEARSAL_GRACE, order.habits(context)).await.unwrap_or_default()
+            }
+            None => Habits::default(),
         };
+        let marked = marked.filter(|_| order.wants_marker(habits));
         Sending {
-            record: marked.filter(|_| answer.is_some()).unwrap_or(&order.record),
-            pipeline: Pipeline { methods: order.methods.clone(), has_marker: answer.is_some() },
-            expectation: expectation.or_marker(answer),
+            record: marked.unwrap_or(&order.record),
+            pipeline: Pipeline { methods: order.methods.clone(), has_marker: marked.is_some() },
+            expectation: expectation.or_marker(habits.marker_answer()),
         }
     }
 

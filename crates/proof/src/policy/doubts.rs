@@ -3,12 +3,13 @@
 //! These checks only look at what the readers have established, so none changes a relation or stops a stored proof
 //! from opening.
 
-use blindnotary_page::tape::Tape;
 use blindnotary_template::{Pins, Request, Template};
 use serde::de::IgnoredAny;
 
 use super::{Form, Policy, placeholders};
-use crate::{Piece, Verified, View, error::Result, findings::Findings, selector::Part};
+use crate::{
+    Piece, Verified, View, completeness::MAY_GO_ON, error::Result, findings::Findings, selector::Part,
+};
 
 /// The hidden bytes that may follow a page's JSON: room for a line break.
 const MAX_TAIL: usize = 2;
@@ -91,7 +92,7 @@ fn of_whole_page(view: &View, key_pin: std::result::Result<(), String>) -> Resul
         doubts.push(Doubt::new("part", problem));
     } else if !shows_end(view) {
         let problem = "nothing shows that the body is whole: it is no complete JSON, no HTML that ends with </html>, and \
-                       no other file with a Content-Length";
+                       no other file with a Content-Length after which the server is known to have stopped";
         doubts.push(Doubt::new("end", problem));
     } else if shows_text_after_json(view) {
         doubts.push(Doubt::new("end", "other text follows the page's JSON, and may be an error"));
@@ -104,7 +105,8 @@ fn of_whole_page(view: &View, key_pin: std::result::Result<(), String>) -> Resul
 fn shows_end(view: &View) -> bool {
     let page = &view.body.page;
     view.body().is_some_and(|body| {
-        (body.is_empty() && page.has_exact_length()) || page.check_end(&mut Tape::open(body), false).is_ok()
+        page.shows_own_end(body)
+            || (page.has_exact_length() && !view.may_go_on && (body.is_empty() || !page.is_html()))
     })
 }
 
@@ -180,6 +182,9 @@ fn check_end(request: &Request, view: &View) -> std::result::Result<(), String> 
         return Err(
             "only the close of the connection ends the body, so it may have been cut short".to_owned()
         );
+    }
+    if view.may_go_on && rests_on_framing(request, view) {
+        return Err(MAY_GO_ON.to_owned());
     }
     Ok(())
 }

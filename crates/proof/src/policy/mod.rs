@@ -162,7 +162,9 @@ impl Policy {
             proof.views().iter().flat_map(View::objections).next().filter(|_| !self.is_inspection())
         {
             let problem = format_args!("the proof is genuine, but its page fails a check: {error}");
-            return Err(unmet(error.reason.unwrap_or("field"), problem));
+            // To a lender, `changed` means that an amendment would make the proof valid.
+            let reason = error.reason.filter(|&reason| reason != "changed");
+            return Err(unmet(reason.unwrap_or("field"), problem));
         }
         self.check_binding(proof.bind())?;
         let requests = proof.template().map_or(&[][..], Template::requests);

@@ -9,7 +9,7 @@ use super::{
     doubts::{Doubt, check_key_pin},
     expect,
 };
-use crate::{Verified, error::Result, view::in_quotes};
+use crate::{Verified, completeness::MAY_GO_ON, error::Result, view::in_quotes};
 
 /// Fails unless each whole set of pages came through notaries, and fleets, of its own. Sets are proved apart, so one
 /// must be wholly the work of honest notaries.
@@ -59,6 +59,7 @@ impl Policy {
         for view in proof.views() {
             let pin = check_key_pin(template.request(view.fetch.request), view, &self.certificate)?;
             doubts.extend(pin.err().map(|problem| Doubt::new("certificate", problem)));
+            doubts.extend(view.may_go_on.then(|| Doubt::new("end", MAY_GO_ON)));
         }
         doubts.extend(proof.check_documents().err().map(|error| Doubt::new("document", error.to_string())));
         self.amendments.iter().try_for_each(|amendment| amendment.check(template))?;

@@ -16,6 +16,7 @@ use crate::{
     error::{Error, Kind, Result},
     format::few,
     http::{NO_CODING, is_token, number, without_status_line},
+    page::Page,
 };
 
 /// How the answer to the marker starts. The rest of it stays hidden.
@@ -93,6 +94,19 @@ pub(crate) struct Layout {
     pub free_lines: Vec<Range<usize>>,
     /// A run that must be proved to have this shape, or else the last page may not end where its length says.
     pub last_end: Option<(Shape, Range<usize>)>,
+    pub stop: Stop,
+}
+
+/// What shows that the last page goes no further than its framing says. The borrower can end a stream at any record.
+#[derive(Clone, Default)]
+pub(crate) enum Stop {
+    /// Its own text, its last chunk, or close_notify.
+    #[default]
+    Proved,
+    /// The marker's answer, if the body in this run is ASCII. Its length is then right in characters as in bytes, so the
+    /// answer can't be a memo of the page.
+    IfAscii(Range<usize>),
+    Unproved,
 }
 
 pub(crate) struct Response {
@@ -251,6 +265,15 @@ impl Stream<'_> {
                     [] => (without_status_line(self.is_closed), head.end..self.data.len()),
                     _ => (LONE_HEAD.clone(), walker.at..self.data.len()),
                 });
+                let body = head.end..walker.at;
+                let is_whole_file = *is_document && Page::new("").shows_own_end(&self.data[body.clone()]);
+                walker.layout.stop = match walker.rest() {
+                    _ if is_end_sure || self.is_closed || is_whole_file => Stop::Proved,
+                    [] => Stop::Unproved,
+                    _ if !self.data[body.clone()].is_ascii() => Stop::Unproved,
+                    _ if *is_document => Stop::Proved,
+                    _ => Stop::IfAscii(body),
+                };
                 let may_lack_answer = is_end_sure || *shows_end || self.is_closed || stated.announces_close();
                 walker.end(self.has_marker, may_lack_answer)?;
             }

@@ -9,14 +9,14 @@ use std::{
 
 use blindnotary_template::{
     Located, Template,
-    shape::{Compiled, Escapes, Fields, Header, NewName, Page, Shape, Shown},
+    shape::{Compiled, Edition, Escapes, Fields, Header, NewName, Page, Shape, Shown},
 };
 use blindnotary_zk::relation::{self as zk, ByteSet, Plain, Relation};
 
 use super::{
     Established,
     claim::{Claim, fetches},
-    framing::Stream,
+    framing::{Stop, Stream},
     requests::Holes,
     sharing,
 };
@@ -192,6 +192,14 @@ impl<'a> Reader<'a> {
             fetched.relation.require(zk::Shape::Without(ByteSet::of(b"\r\n")), lines);
         }
         let mut shaped_runs = Vec::from_iter(layout.last_end.clone());
+        let may_go_on = match layout.stop.clone() {
+            Stop::Proved => false,
+            Stop::IfAscii(body) if self.shape.edition() > Edition::V5 => {
+                shaped_runs.push((zk::Shape::Without(ByteSet::of(&Vec::from_iter(0x80..=0xff))), body));
+                false
+            }
+            Stop::IfAscii(_) | Stop::Unproved => true,
+        };
         for misses in layout
             .responses
             .iter()
@@ -239,6 +247,7 @@ impl<'a> Reader<'a> {
             }
             view.fetch = Fetch { request: group[position], session: index, position };
             view.copy = fetch;
+            view.may_go_on = may_go_on && position + 1 == group.len();
             self.views.push(view);
             fetched.pages.insert(group[position], (page, response.stated.headers.clone()));
         }

@@ -15,7 +15,7 @@ fn judged(proof: &[u8], mut options: Value, more: Value, now_ms: u64) -> Result<
 }
 
 fn at_url(world: &World, more: Value) -> Result<Verified> {
-    let (proof, _) = world.page("application/json", "1").disclose(&Disclosure::body())?;
+    let (proof, _) = world.page("application/json", "[1]").disclose(&Disclosure::body())?;
     assert!(world.verify(&proof).is_ok(), "an auditor opens it");
     let options = json!({"trust": world.trust.to_json(), "cacert": world.bank.ca_pem(), "url": URL});
     judged(&proof, options, more, world.now_ms)

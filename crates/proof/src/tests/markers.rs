@@ -167,3 +167,38 @@ fn a_whole_page_that_names_the_protocol_may_end_the_stream_unless_it_holds_a_sta
         assert!(pipeline.walk(&mut crate::tape::Tape::open(filled.as_bytes()), false).is_err(), "{filled}");
     }
 }
+
+#[test]
+fn a_whole_page_is_valid_only_if_its_text_or_its_server_shows_its_end() {
+    const GET: &str = "GET / HTTP/1.1\r\nHost: harbor.test\r\nConnection: close\r\n\r\n";
+    let world = World::new();
+    let policy = Policy::url(world.trust.clone(), "https://harbor.test/").unwrap();
+    let policy = Policy { roots: world.roots.clone(), ..policy };
+    let cut = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nTransfer-Encoding: chunked\r\n\r\n9\r\n<html><p>\r\n0\r\n\r\n";
+    for (response, is_marked, closes, reason) in [
+        (page("text/csv", "20,é\n"), false, true, None),
+        (page("text/csv", "20,e\n"), true, false, None),
+        (page("text/csv", "20,e\n"), false, false, Some("end")),
+        (page("text/csv", "20,é\n"), true, false, Some("end")),
+        (page("application/json", "[\"é\"]"), false, false, None),
+        (page("application/pdf", "%PDF-1.4\n%é\n%%EOF\n"), false, false, None),
+        (page("text/html", "<html><html>é</html></html>"), false, false, None),
+        (page("text/html", "<html><html>é</html>"), false, true, Some("end")),
+        (cut.to_owned(), false, true, Some("end")),
+    ] {
+        let request = if is_marked { with_marker(GET.as_bytes()).unwrap().to_vec() } else { GET.into() };
+        let stream = response + if is_marked { ANSWER } else { "" };
+        let records = [data(stream.as_bytes())].into_iter().chain(closes.then_some(CLOSE_NOTIFY));
+        let (proof, _) = world.script(&request, records).disclose(&reveal(&["body"])).unwrap();
+        let refusal = verify(&proof, &policy, world.now_ms).err();
+        assert_eq!(refusal.map(|error| error.reason.unwrap()), reason, "{stream}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "not every request has its answer")]
+fn known_issue_a_page_that_holds_a_status_line_is_lost_if_the_marker_gets_no_answer() {
+    let response = page("text/plain", "HTTP/1.1 200 OK\r\n");
+    let capture = World::new().script(record().as_bytes(), [data(response.as_bytes()), CLOSE_NOTIFY]);
+    capture.disclose(&reveal(&["body"])).map(drop).unwrap();
+}

@@ -28,8 +28,9 @@ pub(crate) use wording::{Scope, in_quotes};
 
 use crate::{
     Selector, Threshold,
+    completeness::may_be_miscounted,
     error::{Error, Kind, Result},
-    evidence::Evidence,
+    evidence::{Evidence, Opened},
     excerpt::Redacted,
     http::{Header, Request, Response},
     legacy::{
@@ -68,6 +69,8 @@ pub struct View {
     /// Without the body.
     response: ResponseReport,
     pub(crate) body: Body,
+    /// Whether the server may have sent more than the body's Content-Length, and the borrower have dropped it.
+    pub(crate) may_go_on: bool,
     body_encoding: &'static dyn Charset,
     key_disclosed: bool,
     /// The version of the notary's statement: 1 in release 0.1.0, 2 in 0.2.0, and 3 since.
@@ -87,9 +90,11 @@ impl View {
         evidence: &Evidence,
         fields: &Fields,
         (sent, layout): (&Redacted, Request),
-        (received, response): (&Redacted, Response),
+        (opened, response): (&Opened, Response),
         body: Body,
     ) -> Self {
+        let received = &opened.received;
+        let is_followed = response.extent.end < received.bytes.len() && body.text.bytes.is_ascii();
         let line = |range| display::inline(&received.pieces(range, &Utf8));
         let interim = response.interim.iter().map(|head| ResponseReport {
             status_line: line(head.line.clone()),
@@ -107,6 +112,7 @@ impl View {
         };
         Self {
             fields: fields.clone(),
+            may_go_on: may_be_miscounted(&response) && !opened.is_closed() && !is_followed,
             body_encoding: body.page.display_encoding(&body.text.bytes, &body.text.hidden),
             ..Self::of(evidence, (sent, layout), (response.head.status, report), body)
         }
@@ -135,6 +141,7 @@ impl View {
             origin: 0,
             copy: 0,
             has_lone_login: false,
+            may_go_on: false,
             peer: None,
             times: evidence.transcript.statement.times(),
             layout,

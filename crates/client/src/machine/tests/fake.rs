@@ -39,6 +39,8 @@ pub struct Fake {
     pub faults: Vec<(Point, Fault)>,
     /// How many of its next sessions it also cuts at their last reply.
     pub cuts_last_replies: u32,
+    /// Whether it leaves every lookup unanswered.
+    pub holds_lookups: bool,
 }
 
 /// What a notary does about newcomers.

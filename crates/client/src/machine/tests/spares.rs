@@ -114,3 +114,15 @@ fn a_spares_hello_does_not_follow_the_refusal_of_a_lookup() {
     let world = Scene::new(2).fault(0, LastReply, Freeze(ms(900))).door(1, full).play();
     assert_eq!((world.outcome.is_ok(), world.dials.len(), world.hellos.len()), (true, 3, 1));
 }
+
+#[test]
+fn a_lookup_leaves_a_region_that_has_lost_the_log() {
+    for (near, has_regions) in [(12, false), (40, true)] {
+        let scene = Scene { seed: Some(1), has_regions, ..Scene::new(near + 1) }.post();
+        let mut scene = (0..near).fold(scene, |scene, index| scene.fault(index, LastReply, Freeze(NEVER)));
+        scene.notaries[..near].iter_mut().for_each(|notary| notary.holds_lookups = true);
+        scene.notaries[near].round_trip = ms(300);
+        let world = scene.play();
+        assert!(world.outcome.is_ok() && world.senders()[0] < near, "{near}");
+    }
+}

@@ -73,6 +73,7 @@ impl Scene {
             door: Door::Open,
             faults: Vec::new(),
             cuts_last_replies: 0,
+            holds_lookups: false,
         };
         let demand = Demand {
             secrets: Secrets::Random,
@@ -362,7 +363,7 @@ impl World {
     }
 
     fn look_up(&mut self, link: Link) {
-        if self.ask(link, Event::LookupOver) {
+        if !self.scene.notaries[self.open[&link].0].holds_lookups && self.ask(link, Event::LookupOver) {
             // The attestation has come, so the session ends as if its own notary had sent it.
             let arrival = self.due.back().unwrap().0;
             self.sessions.get_mut(&self.late.unwrap()).unwrap().thaws = arrival + STEP;

@@ -16,6 +16,11 @@ impl Document {
         self.ended && self.ends_with_html
     }
 
+    /// Whether the page [is complete](Self::is_complete), and doesn't just stop after a document that it includes.
+    pub fn is_balanced(&self) -> bool {
+        self.is_complete() && self.open_documents == 0
+    }
+
     /// Whether nothing but disclosed white space follows the page's `</html>`.
     pub fn ends_at_html(&self, tape: &Tape) -> bool {
         self.html_end

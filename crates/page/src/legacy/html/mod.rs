@@ -74,6 +74,8 @@ pub(crate) struct Document {
     has_end_tag: bool,
     /// Whether the last tag, apart from scripts, is `</html>`.
     ends_with_html: bool,
+    /// How many `<html>` have had no `</html>`. A page may include another whole document.
+    open_documents: usize,
     /// Where the last `</html>` ends.
     html_end: Option<usize>,
     /// Whether the server sent more than its Content-Length, as one does that counts characters.
@@ -120,6 +122,7 @@ impl Document {
             has_start_tag: false,
             has_end_tag: false,
             ends_with_html: false,
+            open_documents: 0,
             html_end: None,
             has_surplus: page.has_surplus,
             left_open: Vec::new(),
@@ -232,10 +235,15 @@ impl Document {
         };
         match &token {
             Token::End(tag) if is_one_of(tag, &["html"]) => {
+                self.open_documents = self.open_documents.saturating_sub(1);
                 (self.may_be_cut, self.has_end_tag, self.html_end) = (false, true, Some(self.at))
             }
             Token::End(tag) if is_one_of(tag, &["body"]) => self.has_end_tag = true,
-            Token::Start(tag) if is_one_of(tag, &["html", "body"]) => self.has_start_tag = true,
+            Token::Start(tag) if is_one_of(tag, &["html"]) => {
+                self.open_documents += 1;
+                self.has_start_tag = true;
+            }
+            Token::Start(tag) if is_one_of(tag, &["body"]) => self.has_start_tag = true,
             Token::Eof => {
                 if !self.has_end_tag {
                     self.left_open = self.open_elements();

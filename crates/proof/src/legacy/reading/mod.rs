@@ -82,8 +82,7 @@ impl Claim {
                 .extend(body.page.check_unbroken(&mut tape.open_other(&body.text.bytes)).err());
         }
         opened.relate_response(&mut relations, tape, &fields.at_least)?;
-        let mut view =
-            View::new(evidence, fields, (&opened.sent, request), (&opened.received, response), body);
+        let mut view = View::new(evidence, fields, (&opened.sent, request), (&opened, response), body);
         view.has_lone_login = has_lone_login;
         Ok(Reading { relations, contents: Contents::new(vec![view], None) })
     }

@@ -201,7 +201,7 @@ impl<'t, 'e> Linker<'t, 'e> {
             &self.claim.sessions[index],
             &walked.outside,
             (&opened.sent, layout),
-            (&opened.received, response),
+            (opened, response),
             walked.body,
         );
         view.fetch = self.fetches[number];

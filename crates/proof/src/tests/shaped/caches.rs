@@ -52,3 +52,10 @@ fn every_report_is_judged_as_in_format_4() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the page passes for fresh")]
+fn known_issue_a_cache_that_reports_in_words_of_its_own_is_not_noticed() {
+    let verdict = Loan::new(&funds()).only(&page_with("X-Served-From: cache\r\n", FUNDED)).prove();
+    assert!(verdict.is_err(), "the page passes for fresh");
+}

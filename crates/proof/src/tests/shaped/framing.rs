@@ -50,6 +50,7 @@ fn every_suite_proves() {
 fn a_body_that_only_the_close_ends_needs_close_notify() {
     let mut loan = Loan::new(&funds());
     let response = format!("HTTP/1.0 200 OK\r\n{JSON}\r\n{FUNDED}");
+    loan.closes = false;
     assert_eq!(reason(loan.only(&response).proof()), "end");
     loan.closes = true;
     loan.only(&response).assert_valid();
@@ -100,7 +101,7 @@ fn a_page_that_does_not_show_its_end_needs_a_length() {
     let mut loan = Loan::new(&template);
     loan.only(&with_length).assert_valid();
     assert_eq!(reason(loan.only(&in_chunks).proof()), "end");
-    loan.has_marker = true;
+    (loan.has_marker, loan.closes) = (true, false);
     refused(loan.only(&with_length).proof(), Kind::Incomplete, "cut short");
     loan.only(&(with_length + MARKERS_ANSWER)).assert_valid();
     loan.closes = true;
@@ -125,7 +126,7 @@ impl Loan {
         let capture = self.capture();
         let recording = capture.recordings()[0];
         let texts = recording.decrypt()?;
-        let stream = Stream { data: texts.data(), is_closed: texts.closed, has_marker: true };
+        let stream = Stream { data: texts.data(), is_closed: texts.closed, has_marker: self.has_marker };
         let asked = Asked {
             request: self.template.request(0),
             shows_end: false,
@@ -194,4 +195,41 @@ fn no_page_follows_one_that_is_read_only_up_to_an_inner_tag() {
     };
     assert!(share("</html>").unwrap().is_valid());
     assert_eq!(reason(share("</header>")), "pipelining");
+}
+
+/// The borrower may have dropped the records beyond a length that was counted in characters.
+#[test]
+fn a_stream_that_just_stops_proves_no_end() {
+    let mut loan = Loan { has_marker: false, ..debts() };
+    let page = html_of_length(19, "<ul><li>5</li></ul>");
+    loan.only(&page).assert_valid();
+    let honest = loan.plan();
+    loan.closes = false;
+    assert_eq!(reason(loan.only(&page).proof()), "end");
+    assert_eq!(reason(loan.submit_as(&honest)), "end");
+}
+
+#[test]
+fn without_close_notify_the_markers_answer_counts_only_after_ascii() {
+    let mut loan = debts();
+    let page = |memo: &str| html_of_length(21, &format!("<ul><li>5</li></ul>{memo}{MARKERS_ANSWER}"));
+    loan.only(&page("é")).assert_valid();
+    loan.closes = false;
+    loan.only(&page("ee")).assert_valid();
+    let honest = loan.plan();
+    assert_eq!(reason(loan.only(&page("é")).proof()), "end");
+    refused(loan.submit_as(&honest), Kind::Disclosure, UNPROVED);
+}
+
+#[test]
+fn a_page_that_stops_after_a_document_that_it_includes_is_not_whole() {
+    let mut template: Value = serde_json::from_str(&debts().template.to_json()).unwrap();
+    template["requests"][0]["last_tag"] = "</html>".into();
+    let mut loan = Loan::new(&template);
+    let page = |body: &str| html_of_length(body.len(), body);
+    loan.only(&page("<html><ul><li>5</li></ul><p>Offers</p></html>")).assert_valid();
+    assert!(
+        loan.only(&page("<html><ul><li>5</li></ul><html>Offers</html>")).proof().is_err(),
+        "the cut page is proved"
+    );
 }

@@ -99,7 +99,7 @@ impl Loan {
         let template = Template::parse(&template.to_string()).unwrap();
         let mut values = Values::default();
         values.set("token", TOKEN);
-        Self { world: World::new(), template, values, has_marker: false, closes: false, sessions: Vec::new() }
+        Self { world: World::new(), template, values, has_marker: false, closes: true, sessions: Vec::new() }
     }
 
     /// Has a session for the requests in `group`, which is attested after `change`.

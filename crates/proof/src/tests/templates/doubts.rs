@@ -32,7 +32,7 @@ fn lenders(loan: &Loan) -> Policy {
 /// The verdicts on the library's own proof of `response`.
 #[track_caller]
 fn verdicts(loan: &mut Loan, response: &str) -> Verdicts {
-    let proof = loan.fetch((get("/", "", "").0, response.to_owned())).honest_proof(&reviewed());
+    let proof = loan.fetch_closed((get("/", "", "").0, response.to_owned())).honest_proof(&reviewed());
     judged(loan, &proof.unwrap())
 }
 
@@ -427,20 +427,21 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
         |kind, body| world.script(GET.as_bytes(), [data(closed(kind, body).as_bytes()), CLOSE_NOTIFY]);
     let shown = |capture: Capture| by_url(&world, &capture, &Disclosure::body())[0];
     assert_eq!(shown(of_closed("text/csv", "debt,5")), "end");
-    assert_eq!(shown(world.page("text/csv", "debt,500000\n")), "valid");
+    let whole = |kind, body| world.script(GET.as_bytes(), [data(page(kind, body).as_bytes()), CLOSE_NOTIFY]);
+    assert_eq!(shown(whole("text/csv", "debt,500000\n")), "valid");
     assert_eq!(shown(of_closed("application/json", r#"{"debt":500000}"#)), "valid");
     for (tail, verdict) in [("\nFatal error", "end"), (r#"{"error":"timeout"}"#, "end"), ("\r\n", "valid")] {
         assert_eq!(shown(world.page("application/json", format!(r#"{{"loans":[]}}{tail}"#))), verdict);
     }
     assert_eq!(shown(world.page("application/json", "\u{feff}[]Fatal error")), "end");
     assert_eq!(shown(world.page("application/json", "\u{feff}[]")), "valid");
-    assert_eq!(shown(world.page("application/x-ndjson", "{\"loan\":1}\n{\"loan\":2}\n")), "valid");
+    assert_eq!(shown(whole("application/x-ndjson", "{\"loan\":1}\n{\"loan\":2}\n")), "valid");
 
     let mut loan =
         strict(json!({"fragment": true, "fields": {"file": {"select": "body", "members": "any"}}}));
     let cut = loan.fetch_closed((get("/", "", "").0, closed("text/csv", "debt,5"))).lying_proof();
     assert_eq!(judged(&loan, &cut), ["end"; 2]);
-    let whole = loan.fetch((get("/", "", "").0, page("text/csv", "debt,500000\n"))).lying_proof();
+    let whole = loan.fetch_closed((get("/", "", "").0, page("text/csv", "debt,500000\n"))).lying_proof();
     assert_eq!(judged(&loan, &whole), VALID);
 }
 

@@ -1,0 +1,45 @@
+//! Honest files whose text doesn't show where it ends, at banks that send no close_notify.
+
+use serde_json::json;
+
+use crate::rig::Stage;
+
+#[test]
+fn a_csv_is_fetched_again_with_the_marker_only_if_nothing_else_shows_its_end() {
+    let mut stage = Stage::simulated(1, &[]);
+    for (flags, is_repeatable, fetches) in [
+        ("", true, 1),
+        ("--ignore-close", true, 2),
+        ("--no-close-notify --only tls13", true, 2),
+        ("--ignore-close", false, 1),
+        ("--no-close-notify", false, 1),
+    ] {
+        stage.change_bank(&format!("--key p256 {flags}"));
+        let request = json!({"url": stage.bank.url("/rates.csv"), "repeatable": is_repeatable, "content_type": "text/csv",
+            "csv": {"columns": ["Account", "Rate"], "row": ["Savings", "{rate}"], "take": "some", "most": 1}});
+        let fields = json!({"rate": {"type": "amount", "like": "1234.56", "at_least": "2"}});
+        stage.write(
+            "template.json",
+            &json!({"version": 3, "requests": [request], "fields": fields}).to_string(),
+        );
+        let once = format!("GET {}", stage.bank.url("/rates.csv"));
+        stage.prove_template(&["--allow", &once]).ok();
+        stage.verify_template(&[]).ok();
+        assert_eq!(stage.bank.exchanges().len(), fetches, "{flags}");
+    }
+}
+
+#[test]
+fn a_whole_csv_or_pdf_is_valid_by_its_url_at_a_bank_that_stays_open_or_hangs_up() {
+    let mut stage = Stage::simulated(1, &[]);
+    for flags in ["--ignore-close", "--no-close-notify"] {
+        stage.change_bank(&format!("--key p256 {flags}"));
+        for (path, attempts) in [("/rates.csv", 2), ("/terms.pdf", 1)] {
+            let url = stage.bank.url(path);
+            assert_eq!(stage.prove_url(&url, &[], "").ok()["attempts"], attempts, "{path} {flags}");
+            stage
+                .run(&["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--url", &url])
+                .ok();
+        }
+    }
+}
