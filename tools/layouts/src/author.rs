@@ -1,0 +1,335 @@
+//! An honest author, who follows the guide, understands the bank's words, and knows the truth about the samples.
+//!
+//! The author holds what changes a field's meaning and frees the rest, but only when asked, and never edits a template.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{
+    customer::{Customer, Entry, SINCE},
+    layout::{Claim, Column, Format, Grouping, Label, Layout, Paging, Void},
+    pages::{cell, cursor, root_pointer, section_of, spare_rows},
+    spelling::{Sign, write_day},
+};
+
+/// What `template draft --json` asks.
+#[derive(Debug, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Question {
+    Choice {
+        name: String,
+        text: String,
+        choices: Vec<(String, String)>,
+    },
+    /// With a `text`, it is a doubt about the finished shape.
+    Beside {
+        name: String,
+        values: Vec<Option<String>>,
+        other_rows: Vec<String>,
+        held: Option<String>,
+        text: Option<String>,
+    },
+    Unshared {
+        text: String,
+    },
+}
+
+pub struct Author<'a> {
+    layout: &'a Layout,
+    samples: &'a [Customer],
+    /// The row that each amount was copied from.
+    rows: BTreeMap<&'static str, &'a Entry>,
+    /// The flags of `template draft` so far.
+    pub flags: Vec<String>,
+}
+
+impl<'a> Author<'a> {
+    /// Points at the values, and gives them their tests.
+    pub fn new(layout: &'a Layout, samples: &'a [Customer]) -> Self {
+        let mut author = Self { layout, samples, rows: BTreeMap::new(), flags: Vec::new() };
+        let own = author.point_at_amount("sum", layout.meant_kinds()[0]);
+        if layout.has_two_limits() {
+            author.point_at_amount("cards", 3);
+        }
+        if layout.has_holder() {
+            author.say("name", format!("holder={}", samples[0].name));
+        }
+        if layout.tests_day {
+            author.say("date", format!("day={}", write_day(layout.dates, own.day)));
+            author.say("set", format!("day.from={}", write_day("%Y-%m-%d", SINCE)));
+        }
+        if layout.claim == Claim::Debts {
+            author.point_at_kind();
+        }
+        if layout.has_later_pages() {
+            author.say("id", format!("owner={}", samples[0].id));
+            author.say("link", "owner".to_owned());
+            author.say("set", "owner.pattern=c-[0-9]{10}".to_owned());
+        }
+        if layout.paging == Paging::Cursor {
+            author.say("id", format!("next={}", cursor(&samples[0], 1)));
+        }
+        author
+    }
+
+    /// The file that `template new` would write.
+    pub fn request(&self) -> Value {
+        let url = "https://bank.example/overview";
+        let mut request = match self.layout.paging {
+            Paging::Numbered => json!({"url": format!("{url}?page={{{{page}}}}"), "pages": 4}),
+            Paging::Cursor => {
+                let pages = json!({"cursor": "next", "most": 4, "url": format!("{url}?after={{{{next}}}}")});
+                json!({"url": url, "pages": pages, "no_uploads": true})
+            }
+            _ => json!({"url": url}),
+        };
+        request["headers"] = json!({"Cookie": "session={{session}}"});
+        json!({"version": 3, "holes": {"session": "random"}, "requests": [request]})
+    }
+
+    fn say(&mut self, flag: &str, value: String) {
+        self.flags.push(format!("--{flag}={value}"));
+    }
+
+    fn point_at_amount(&mut self, field: &'static str, kind: usize) -> &'a Entry {
+        let Layout { money, claim, .. } = self.layout;
+        let own = self.samples[0].entries.iter().find(|it| it.kind == kind).expect("a sample has every kind");
+        self.rows.insert(field, own);
+        self.say("amount", format!("{field}={}", self.amount(own)));
+        let (test, bound) = match claim {
+            Claim::Funds => ("at_least", self.layout.bound()),
+            Claim::Income => ("sum_at_least", self.layout.bound()),
+            Claim::Debts if self.is_below_zero(own) => ("sum_at_least", -self.layout.bound()),
+            Claim::Debts => ("sum_at_most", self.layout.bound()),
+        };
+        self.say("set", format!("{field}.{test}={}", money.bound(bound)));
+        if matches!(money.sign, Sign::Around([_, (before, _)]) if !["-", "−"].contains(&before)) {
+            self.say("set", format!("{field}.negative={}", money.write(-123_456)));
+            self.say("set", format!("{field}.like={}", money.like()));
+        }
+        let spare = spare_rows(self.layout, &self.samples[0]);
+        if *claim == Claim::Debts && !spare.is_empty() {
+            self.say("set", format!("{field}.skip_rows={}", spare.join("||")));
+        }
+        if test == "sum_at_least" {
+            self.say("id", format!("{field}_id={}", own.id));
+        }
+        own
+    }
+
+    /// Points at the word that tells debts from the deposits in the same list, if there are any.
+    fn point_at_kind(&mut self) {
+        let words = match self.layout.grouping {
+            Grouping::Flat => self.kinds(),
+            _ if self.layout.has_outer_list() => self.sections(self.layout.label == Label::Heading),
+            _ => return,
+        };
+        self.say("word", format!("kind={}", words[0]));
+        self.say("set", format!("kind.take={}", words.join("|")));
+    }
+
+    fn amount(&self, entry: &Entry) -> String {
+        self.layout.as_written(self.layout.money.write(entry.signed(self.layout)))
+    }
+
+    fn is_below_zero(&self, entry: &Entry) -> bool {
+        self.layout.money.is_signed() && entry.signed(self.layout) < 0
+    }
+
+    /// The row that a question is about.
+    fn row(&self, question: &str) -> &'a Entry {
+        self.rows.get(question.split(['.', '_']).next().unwrap_or_default()).unwrap_or(&self.rows["sum"])
+    }
+
+    fn kinds(&self) -> Vec<&'static str> {
+        self.layout.meant_kinds().iter().map(|&kind| self.layout.kinds[kind]).collect()
+    }
+
+    /// The titles, or else the keys, of the sections that the claim is about.
+    fn sections(&self, wants_titles: bool) -> Vec<&'static str> {
+        let of_kind = |&kind: &usize| {
+            let (title, key) =
+                self.layout.sections[section_of(self.layout, &Entry { kind, ..self.row("sum").clone() })];
+            if wants_titles { title } else { key }
+        };
+        let mut names = Vec::from_iter(self.layout.meant_kinds().iter().map(of_kind));
+        names.dedup();
+        names
+    }
+
+    /// Adds the answer to the flags, or says why no true answer leads to a template.
+    pub fn answer(&mut self, question: &Question) -> Result<(), String> {
+        match question {
+            Question::Choice { name, text, choices } => {
+                let answer =
+                    self.choose(name, choices).ok_or_else(|| format!("no true answer to {name}: {text}"))?;
+                self.say("set", format!("{name}={answer}"));
+            }
+            Question::Beside { name, other_rows, text: Some(text), .. } => {
+                match self.accepts(name, other_rows) {
+                    true => self.say("free", name.clone()),
+                    false => return Err(format!("the author can't accept {name}: {text} {other_rows:?}")),
+                }
+            }
+            Question::Beside { name, values, held, .. } => {
+                match self.hold(name, values[0].as_deref(), held.as_deref()) {
+                    Some(hold) => self.say("hold", hold),
+                    None => self.say("free", name.clone()),
+                }
+            }
+            Question::Unshared { text } => {
+                let is_personal = |it: &Customer| {
+                    text.contains(it.name) || it.entries.iter().any(|it| text.contains(&it.id))
+                };
+                self.say(if self.samples.iter().any(is_personal) { "omit" } else { "keep" }, text.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Tries what a draft's `error` suggests, and says whether there was anything left to try.
+    pub fn mend(&mut self, error: &str) -> bool {
+        let before = self.flags.clone();
+        let has = |start: &str| before.iter().any(|it| it.starts_with(start));
+        if error.contains("nothing is called") {
+            // An earlier release lacks this setting.
+            self.flags.retain(|it| !it.contains(".skip_rows="));
+        } else if error.contains("--hold holder.inside") && !has("--hold=holder.inside") {
+            self.say("hold", "holder.inside".to_owned());
+        } else if self.layout.grouping == Grouping::Flat && has("--word=kind") && !has("--set=kind.skip") {
+            self.say("set", format!("kind.skip={}", self.layout.kinds[..2].join("|")));
+        }
+        self.flags != before
+    }
+
+    fn choose(&self, name: &str, choices: &[(String, String)]) -> Option<String> {
+        let layout = self.layout;
+        let own = self.row(name);
+        let (field, topic) = name.rsplit_once('.')?;
+        let first_with = |words: &[&str]| {
+            choices.iter().find(|it| words.iter().all(|word| it.1.contains(word))).map(|it| it.0.clone())
+        };
+        match topic {
+            "like" if field == "day" => Some(write_day(
+                &layout.dates.replace("09:30:00Z", "*").replace("093000", "*"),
+                (2026, 12, 31),
+            )),
+            "like" => Some(layout.money.like()),
+            "sign" => first_with(&[if self.is_below_zero(own) { "below" } else { "above" }]),
+            "skip" => {
+                Some(Vec::from_iter(choices.first()?.0.split('|').filter(|it| !it.is_empty())).join("|"))
+            }
+            "end" => Some(match layout.paging {
+                Paging::Flag => format!("flag:{}/hasMore", root_pointer(layout)),
+                Paging::Count => format!("count:{}/count", root_pointer(layout)),
+                Paging::Cursor => "cursor".to_owned(),
+                Paging::Cut | Paging::Numbered => format!("fewer_than:{}", layout.page_size()),
+            }),
+            "end2" => Some(format!("fewer_than:{}", layout.sections.len() + 1)),
+            "where" => first_with(&[&own.id]).or_else(|| first_with(&[&self.amount(own)])),
+            "row" if field == "holder" => first_with(&["Signed in as"]).or_else(|| first_with(&[])),
+            // Values in attributes aren't shown.
+            "row" if field == "owner" || choices.first()?.1.is_empty() => first_with(&[]),
+            // The whole row has every cell, unless the question has cut it short.
+            "row" => {
+                let cells =
+                    Vec::from_iter(layout.columns.iter().map(|&it| cell(layout, &self.samples[0], own, it)));
+                let titled =
+                    layout.columns.iter().filter(|&&it| layout.format == Format::Cards && it != Column::Memo);
+                let titles = titled.map(|&it| layout.names(it).0);
+                let mut cells = Vec::from_iter(cells.iter().map(String::as_str));
+                cells.extend(Vec::from_iter(titles));
+                [first_with(&cells), first_with(&[cells[0], "…"])].into_iter().flatten().min()
+            }
+            _ if topic.starts_with("list") => first_with(&["rows of one kind"]),
+            _ => None,
+        }
+    }
+
+    /// Whether it is true that these `rows` may count, or may go unread.
+    fn accepts(&self, name: &str, rows: &[String]) -> bool {
+        let layout = self.layout;
+        let entry = |row: &String| {
+            let entries = || self.samples.iter().flat_map(|it| &it.entries);
+            let by_amount = || {
+                entries().find(|it| !row.contains("Total") && row.contains(&layout.money.digits(it.cents)))
+            };
+            entries().find(|it| row.contains(&it.id)).or_else(by_amount)
+        };
+        // The template's own tests see a date and a sign.
+        let is_tested = |flaw: &&str| *flaw == "old" || *flaw == "reversed" && layout.money.is_signed();
+        match name.rsplit('.').next() {
+            Some("place") => {
+                rows.iter().all(|row| entry(row).is_some_and(|it| it.flaws(layout).iter().all(is_tested)))
+            }
+            Some("offset") => {
+                let debts = || self.samples.iter().flat_map(|it| &it.entries).filter(|it| it.kind >= 2);
+                rows.iter().all(|row| {
+                    debts().any(|it| row.replace("&nbsp;", "\u{a0}").replace("&#39;", "'") == self.amount(it))
+                })
+            }
+            Some("total") => rows.iter().all(|row| row.contains("Total")),
+            Some("unread") => rows.iter().all(|row| entry(row).is_none_or(|it| it.kind < 2)),
+            _ => false,
+        }
+    }
+
+    /// What follows `--hold`, if another value than the author's `own` would change what a field means.
+    fn hold(&self, name: &str, own: Option<&str>, shared: Option<&str>) -> Option<String> {
+        let layout = self.layout;
+        let topic = name.rsplit('.').next()?.trim_end_matches(|c: char| c.is_ascii_digit());
+        let as_it_is = Some(name.to_owned());
+        match (topic, layout.money.sign) {
+            ("columns" | "void" | "data-void", _) => return as_it_is,
+            ("hasMore", _) => return Some(format!("{name}=false")),
+            // The id of the same `details` says as much.
+            ("legend", _) => return None,
+            ("style", sign) if layout.collapses && (sign != Sign::Red || name.ends_with("style1")) => {
+                return None;
+            }
+            (class, Sign::Class(classes)) if classes.contains(&class) => return as_it_is,
+            _ => {}
+        }
+        let own = match serde_json::from_str(own?) {
+            Ok(Value::String(text)) => text,
+            Ok(Value::Null) => return as_it_is,
+            Ok(Value::Object(members)) => {
+                let code = members.get("code")?.to_string();
+                return self.hold(&format!("{name}.code"), Some(&code), None);
+            }
+            _ if own?.starts_with(['[', '{']) => return None,
+            _ => own?.to_owned(),
+        };
+        let (titles, keys) = (self.sections(true), self.sections(false));
+        for words in [&self.kinds(), &titles, &keys] {
+            if words.contains(&&*own) {
+                return Some(format!(
+                    "{name}={}",
+                    if layout.has_two_limits() { own } else { words.join("|") }
+                ));
+            }
+        }
+        if let Some(title) = titles.iter().find(|title| own.starts_with(&format!("{title} ("))) {
+            return Some(format!("{name}={title} ({{any}})"));
+        }
+        let mut words = vec!["", "USD", "Overview", "color:red"];
+        words.extend(
+            (layout.format == Format::Cards)
+                .then(|| [Column::Amount, Column::Day].map(|it| layout.names(it).0))
+                .into_iter()
+                .flatten(),
+        );
+        if let Sign::Cell(signs) = layout.money.sign {
+            words.extend(signs);
+        }
+        if let Void::Cell(states) = layout.void {
+            words.extend(states);
+        }
+        let is_telling = words.contains(&&*own)
+            || own.contains("Signed in as")
+            || keys.iter().any(|key| own.contains(key));
+        is_telling.then(|| if shared.is_some() { name.to_owned() } else { format!("{name}={own}") })
+    }
+}

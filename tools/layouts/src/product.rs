@@ -1,0 +1,138 @@
+//! Runs the `blindnotary` command on saved pages, and the verifier's compiled readers on the same pages.
+
+use std::{fs, path::Path, process::Command};
+
+use anyhow::{Context, Result, anyhow};
+use blindnotary_template::{
+    Template,
+    shape::{self, Page, public_headers},
+};
+use serde_json::Value;
+
+use crate::{
+    author::{Author, Question},
+    customer::Customer,
+    layout::{Layout, Paging},
+    pages::{cursor, responses},
+};
+
+/// How often an author runs `template draft` before giving up.
+const MAX_ROUNDS: usize = 16;
+const TEMPLATE: &str = "template.json";
+
+pub struct Product<'a> {
+    pub program: &'a Path,
+    /// Gets the pages, the template, and the last command of each kind as a script.
+    pub folder: &'a Path,
+    pub layout: &'a Layout,
+}
+
+/// The names that a valid proof shows, or why there is no such proof.
+pub type Verdict = Result<Vec<String>, String>;
+
+impl Product<'_> {
+    /// Saves the customers' pages, and gives the flags that name them.
+    fn save(&self, role: &str, customers: &[Customer]) -> Result<Vec<String>> {
+        let mut flags = Vec::new();
+        for (number, customer) in (1..).zip(customers) {
+            flags.extend((number > 1).then(|| "--next".to_owned()));
+            for (page, response) in (1..).zip(responses(self.layout, customer)) {
+                let name = format!("{role}{number}-{page}.http");
+                fs::write(self.folder.join(&name), response)?;
+                flags.push(format!("--response={name}"));
+            }
+        }
+        Ok(flags)
+    }
+
+    fn run(&self, command: &str, flags: &[String]) -> Result<Value> {
+        let quoted = Vec::from_iter(flags.iter().map(|it| format!("'{}'", it.replace('\'', "'\\''"))));
+        let script = format!("blindnotary template {command} {}\n", quoted.join(" "));
+        fs::write(self.folder.join(format!("{command}.sh")), script)?;
+        let mut process = Command::new(self.program);
+        process.current_dir(self.folder).args(["template", command, "--json"]).args(flags);
+        let output = process.output().with_context(|| format!("can't run {}", self.program.display()))?;
+        serde_json::from_slice(&output.stdout).with_context(|| {
+            format!("`template {command}` printed no JSON: {}", String::from_utf8_lossy(&output.stderr))
+        })
+    }
+
+    /// Drafts until no question is open. If no template comes of it, this gives the reason.
+    pub fn draft(&self, samples: &[Customer]) -> Result<Option<String>> {
+        let mut author = Author::new(self.layout, samples);
+        fs::write(self.folder.join("request.json"), author.request().to_string())?;
+        let files = ["request.json", "-o", TEMPLATE].map(str::to_owned);
+        let pages = self.save("sample", samples)?;
+        let mut asked = String::new();
+        for _ in 0..MAX_ROUNDS {
+            let result = self.run("draft", &[&files[..], &author.flags, &pages].concat())?;
+            let Some(error) = result.get("error") else { return Ok(None) };
+            let Some(questions) = error.get("questions").or(result.get("questions")) else {
+                let message = error["message"].as_str().context("an error has no message")?;
+                if author.mend(message) {
+                    continue;
+                }
+                return Ok(Some(message.to_owned()));
+            };
+            for question in serde_json::from_value::<Vec<Question>>(questions.clone())? {
+                asked += &format!("{question:?}\n");
+                fs::write(self.folder.join("questions.txt"), &asked)?;
+                if let Err(reason) = author.answer(&question) {
+                    return Ok(Some(reason));
+                }
+            }
+        }
+        Ok(Some("the questions never end".to_owned()))
+    }
+
+    /// What `template try` says of each customer. It reads pages as the prover does.
+    pub fn judge(&self, role: &str, customers: &[Customer]) -> Result<Vec<Verdict>> {
+        let result = self.run("try", &[vec![TEMPLATE.to_owned()], self.save(role, customers)?].concat())?;
+        let trials = result["customers"].as_array().or(result["error"]["customers"].as_array());
+        let trials = trials.filter(|it| it.len() == customers.len());
+        let verdict = |trial: &Value| match (trial["problems"][0].as_str(), &trial["new_names"][0]) {
+            (Some(problem), _) => Err(problem.to_owned()),
+            (None, Value::Null) => {
+                let names = trial["fields"]["holder"].as_array().into_iter().flatten();
+                Ok(names.filter_map(Value::as_str).map(str::to_owned).collect())
+            }
+            (None, name) => Err(format!("changed: {name}")),
+        };
+        Ok(trials.with_context(|| format!("`template try` gave {result}"))?.iter().map(verdict).collect())
+    }
+
+    pub fn template(&self) -> Result<Template> {
+        Template::parse(&fs::read_to_string(self.folder.join(TEMPLATE))?).map_err(|it| anyhow!("{it}"))
+    }
+
+    /// What the readers that a verifier compiles say of the prover's picks, with every name that a prover could pick.
+    pub fn verify(&self, template: &Template, customer: &Customer) -> Result<Vec<String>> {
+        let shape = template.shape().context("the template has no shape")?;
+        let compiled = template.compiled().map_err(|it| anyhow!("{it}"))?;
+        let responses = responses(self.layout, customer);
+        let sent =
+            |page: usize| (page > 0 && self.layout.paging == Paging::Cursor).then(|| cursor(customer, page));
+        let cursors = Vec::from_iter((0..responses.len()).map(|page| sent(page).unwrap_or_default()));
+        let mut pages = Vec::new();
+        let mut headers = Vec::new();
+        for (response, cursor) in responses.iter().zip(&cursors) {
+            let (head, body) = response.split_at(response.find("\r\n\r\n").context("no head")? + 4);
+            pages.push(Page { head, body, cursor }.map(str::as_bytes));
+            headers.push(public_headers(head.as_bytes()).context("a malformed head")?);
+        }
+        let offers = pages.iter().flat_map(|page| shape.offers(0, page)).filter(|it| it.field == "holder");
+        let names =
+            Vec::from_iter(offers.filter(|it| it.new_names.is_empty()).filter_map(
+                |it| match it.found.value {
+                    shape::Value::Text(name) => Some(name),
+                    _ => None,
+                },
+            ));
+        let pages = vec![pages];
+        let picks = shape.pick(&pages)?;
+        let claim = compiled.claim(&[headers], &compiled.shown(&shape.read(&pages, &picks)?))?;
+        let picks = compiled.picks(&pages, &picks);
+        claim.reading.interpret(&compiled.texts(pages), &picks).map_err(|it| anyhow!("{it:?}"))?;
+        Ok(names)
+    }
+}
