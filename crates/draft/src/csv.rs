@@ -134,7 +134,23 @@ pub fn draft<'p>(
         csv["skip"] = json!(skipped);
     }
     csv["separator"] = json!(char::from(separator));
-    csv["preamble"] = json!(preamble);
+    // A line before the titles may name the section, so the words that all customers have there are held.
+    let mut first_lines: Vec<Vec<String>> = Vec::new();
+    for (index, line) in files[0][..preamble].iter().enumerate() {
+        let cells = line.iter().enumerate().map(|(column, cell)| {
+            let is_shared =
+                files.iter().all(|file| file.get(index).and_then(|it| it.get(column)) == Some(cell));
+            let is_name = cell.contains(char::is_alphabetic) && !cell.contains(char::is_numeric);
+            if is_shared && is_name && interview.may_write(cell, files.len()) {
+                decodable(cell)
+            } else {
+                "{any}".to_owned()
+            }
+        });
+        first_lines.push(cells.collect());
+    }
+    let holds_preamble = first_lines.iter().flatten().any(|cell| cell != "{any}");
+    csv["preamble"] = if holds_preamble { json!(first_lines) } else { json!(preamble) };
     csv["columns"] = json!(columns);
     csv["row"] = json!(cells);
     let meant = File {

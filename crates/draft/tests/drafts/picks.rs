@@ -317,3 +317,11 @@ fn deposits_that_would_cancel_debts_are_put_to_the_author() {
     draft(JSON, &[&page("120.50"), &page("7.10")], &format!("{DEBT}; free rest"))
         .doubts("debt.offset", "-10.25");
 }
+
+#[test]
+fn a_section_name_that_all_samples_have_before_the_titles_is_held() {
+    let file = |kind: &str, sum: &str| format!("What you {kind}\nNo;Balance\n1;{sum}\n");
+    let pages = [&*file("have", "$6,000.50"), &file("have", "$1.25")];
+    draft("text/csv", &pages, "amount funds=$6,000.50; set funds.at_least=5000; free rest")
+        .judge(&[&file("have", "$9,000.00")], &[&file("owe", "$9,000.00")]);
+}
