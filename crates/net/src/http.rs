@@ -129,7 +129,7 @@ pub async fn serve_until(
                 tokio::select! {
                     _ = &mut connection => return,
                     _ = timeout(limits.lifetime, stopped.changed()) => {}
-                    () = activity.dismissed() => {}
+                    () = activity.dismissed() => return,
                 }
                 connection.as_mut().graceful_shutdown();
                 let _ = timeout(limits.grace, connection).await;

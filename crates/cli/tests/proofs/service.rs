@@ -144,11 +144,17 @@ fn a_new_connection_takes_the_place_of_the_longest_idle() {
     let service = serve(&dir, &format!("{STORED} --templates templates"));
     let proof = read(&dir, "list.proof");
     let under_way = admitted(&service, &format!("Content-Length: {}", proof.len()));
-    let mut pool = Vec::from_iter((1..1024).map(|_| {
+    let mut stalled = TcpStream::connect(service.addr()).unwrap();
+    stalled.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    stalled.write_all(b"POST /v1").unwrap();
+    let mut pool = Vec::from_iter((2..1024).map(|_| {
         let mut connection = service.connect().unwrap();
         assert_eq!(connection.verify("", b"").unwrap().0, 400);
         connection
     }));
+    let mut first = service.connect().unwrap();
+    assert_eq!(first.verify(LIST, &proof).unwrap().0, 200);
+    assert_eq!(stalled.read(&mut [0]).unwrap(), 0);
     assert_eq!(post(&service, LIST, &proof).0, 200);
     assert_eq!(finish(under_way, &proof), "200");
     assert!(pool[0].verify(LIST, &proof).is_err());
