@@ -164,8 +164,9 @@ fn enroll_tenant(cluster: &Cluster, index: usize) -> Result<PathBuf> {
     let name = format!("tenant-{index}");
     let path = cluster.path(&format!("{name}.toml"));
     let mut command = cluster.command();
+    // The log may not have heard from every notary yet, and one that isn't listed would have no region.
     let output = command
-        .args(["ticket", "--dir", ".", "--valid-for", "1day", "--tenant", &name, "-o"])
+        .args(["ticket", "--offline", "--dir", ".", "--valid-for", "1day", "--tenant", &name, "-o"])
         .arg(&path)
         .output()?;
     ensure!(output.status.success(), "ticket: {}", String::from_utf8_lossy(&output.stderr));

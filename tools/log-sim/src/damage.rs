@@ -48,10 +48,9 @@ pub async fn play(run: &mut Run) -> Option<()> {
 
 /// Flips bits in some files of a stopped replica.
 pub fn harm(seat: &Seat) {
-    change(seat, |machine| machine.is_harmed = true);
     for part in testbed::list_folder(&seat.data_dir()).unwrap_or_default() {
-        if chance(if part.starts_with("batches") { 30 } else { 8 }) {
-            flip(seat, &part);
+        if chance(if part.starts_with("batches") { 30 } else { 8 }) && flip(seat, &part).is_some() {
+            change(seat, |machine| machine.is_harmed = true);
         }
     }
 }
