@@ -168,11 +168,11 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
   test(`${brand}: the marketplace's cookie outlasts an app that is killed in the midst of a wipe`, async (t) => {
     const cookies = async () => (await phone.engine.cookies(market.origin)).map(({ value }) => value);
     const page = await phone.launch(market.origin);
-    await ask(page, demo.read("harbor-app.json"));
+    await until("the page's script", () => page.evaluate("'requestProof' in window"));
     await page.evaluate("document.cookie = 'customer=ann'");
     await until("the cookie", async () => (await cookies()).length > 0);
     const puttingBack = t.mock.method(phone.engine, "setCookie", () => new Promise(() => {}));
-    await phone.choose("Agree and log in");
+    await ask(page, demo.read("harbor-app.json"));
     await until("the wipe", () => puttingBack.mock.callCount() > 0);
     await phone.kill();
     puttingBack.mock.restore();
