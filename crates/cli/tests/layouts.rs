@@ -39,6 +39,11 @@ fn no_flaw_that_a_sample_has_gives_a_false_verdict_and_most_honest_borrowers_can
     assert!(3 * proved > 2 * honest, "only {proved} of {honest} honest borrowers can prove");
 }
 
+#[test]
+fn a_csv_file_that_lacks_its_first_section_proves_nothing_from_the_next() {
+    [219, 966].into_iter().for_each(assert_true_verdicts);
+}
+
 /// A `div` titles the section of closed accounts.
 #[test]
 #[should_panic(expected = r#"{\"void\"}", was_sampled: false"#)]
@@ -55,6 +60,19 @@ fn known_issue_a_section_of_xml_that_no_sample_has_counts() {
 
 #[test]
 #[should_panic(expected = r#"{\"void\"}", was_sampled: false"#)]
-fn known_issue_an_attribute_that_no_sample_has_cannot_void_a_row() {
+fn known_issue_an_attribute_of_xml_that_no_sample_has_cannot_void_a_row() {
     assert_true_verdicts(216);
+}
+
+#[test]
+#[should_panic(expected = r#"{\"void\"}", was_sampled: false"#)]
+fn known_issue_an_attribute_of_html_that_no_sample_has_cannot_void_a_row() {
+    assert_true_verdicts(456);
+}
+
+/// The bank's JSON leaves out the empty group of loans, and the drafted outer list needs a row that isn't skipped.
+#[test]
+#[should_panic(expected = "in all rows, which are 1 to 2")]
+fn known_issue_a_borrower_without_debts_fails_a_cap_in_an_outer_list() {
+    assert_eq!(run(15).refusals, [""; 0]);
 }
