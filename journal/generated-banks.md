@@ -16,6 +16,41 @@ questions, and took the layouts from how banks write pages.
 - **A verdict** is that of `template try`, for each of 16 fresh borrowers. A valid one must also pass the compiled readers,
   and offer no other name. For the release f39dc2b0, only `template try` was run.
 
-The author is a script, so a person may do better or worse. Its own mistakes gave one false verdict at first: it chose a
-row that ended before an empty cell for the sign. No session is run, and only a name is tried with other picks than the
-honest prover's. Borrowers are generated to be hard cases, so the shares below aren't those of a real bank.
+The author is a script, so a person may do better or worse. No session is run, and only a name is tried with other picks
+than the honest prover's. Borrowers are generated to be hard cases, so the shares below aren't those of a real bank.
+
+## Figures
+
+The aim was no false verdict at 10,000 banks. **That isn't met: there was time for only 1,000, and some verdicts are false.**
+These are the seeds 1000 to 1999, which no fix had been tried on: `layouts PROGRAM --seed 1000 --count 1000`, with
+`--no-readers` for the release.
+
+| | f39dc2b0 | 33184329 |
+|---|---|---|
+| Refused drafts | 318 | 266 |
+| Verdicts | 10,912 | 11,744 |
+| False verdicts | 457, at 141 banks | 16, at 8 banks |
+| Of those, with a flaw that no sample had | 29 | 15 |
+| Of 7,005 honest borrowers, those who can prove | 69% | 72% |
+| The same for funds, debts and income | 83%, 36%, 83% | 75%, 62%, 80% |
+| The same in JSON, HTML, XML and CSV | 75%, 65%, 65%, 72% | 98%, 66%, 52%, 52% |
+
+A borrower at a bank whose draft was refused counts as unable to prove. The shares fell in XML and CSV. There a shape
+often can't name a section, so a draft that used to let the wrong section count is now refused.
+
+Both columns include a mistake of the scripted author, which freed the class of a totals row when asked. It gave the one
+false verdict of 33184329 that needed no unsampled flaw (seed 1916), and the author now holds that class. The other false
+verdicts need a section, an attribute, a badge or a card in credit that no sample had. `crates/cli/tests/layouts.rs` has an
+expected failure for each kind.
+
+## What it found in unreleased fixes
+
+| Find | State |
+|---|---|
+| A cap read the deposits' list too, so deposits cancelled debts | Fixed |
+| The name of a CSV file's first section was free, so a customer with only loans proved funds | Fixed |
+| If a sample began with closed accounts, the draft asked about its active ones instead | Fixed |
+| A sample's badge "Closed" in a free cell wasn't asked about | Fixed |
+| A cap in markup never asked which kinds to skip, and couldn't pass over a total | Fixed |
+| A date in JSON inside a string was too long for its field | Fixed |
+| A borrower without debts fails a cap, if the bank leaves out their empty group | Open, unless the author sets `least2=0` |

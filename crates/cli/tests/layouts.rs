@@ -70,6 +70,19 @@ fn known_issue_an_attribute_of_html_that_no_sample_has_cannot_void_a_row() {
     assert_true_verdicts(456);
 }
 
+#[test]
+#[should_panic(expected = r#"{\"void\"}", was_sampled: false"#)]
+fn known_issue_a_badge_that_no_sample_has_cannot_void_a_row() {
+    assert_true_verdicts(1052);
+}
+
+/// In the samples only their sign kept debts out, so the draft didn't ask about their section.
+#[test]
+#[should_panic(expected = r#"{\"of another kind\", \"reversed\"}", was_sampled: false"#)]
+fn known_issue_a_card_in_credit_counts_as_funds_if_no_sample_has_one() {
+    assert_true_verdicts(1494);
+}
+
 /// The bank's JSON leaves out the empty group of loans, and the drafted outer list needs a row that isn't skipped.
 #[test]
 #[should_panic(expected = "in all rows, which are 1 to 2")]

@@ -283,6 +283,7 @@ impl<'a> Author<'a> {
         let as_it_is = Some(name.to_owned());
         match (topic, layout.money.sign) {
             ("columns" | "void" | "data-void", _) => return as_it_is,
+            ("total", _) if name.contains(".class.") => return as_it_is,
             ("hasMore", _) => return Some(format!("{name}=false")),
             // The id of the same `details` says as much.
             ("legend", _) => return None,
