@@ -36,11 +36,12 @@ These are the seeds 1000 to 1999, which no fix had been tried on: `layouts PROGR
 | The same in JSON, HTML, XML and CSV | 75%, 65%, 65%, 72% | 98%, 66%, 52%, 52% |
 
 A borrower at a bank whose draft was refused counts as unable to prove. The shares fell in XML and CSV. There a shape
-often can't name a section, so a draft that used to let the wrong section count is now refused.
+often can't name a section, so a draft that used to let the wrong section count is now refused. We didn't count
+how much of the fall that explains.
 
-Both columns include a mistake of the scripted author, which freed the class of a totals row when asked. It gave the one
-false verdict of 33184329 that needed no unsampled flaw (seed 1916), and the author now holds that class. The other false
-verdicts need a section, an attribute, a badge or a card in credit that no sample had. `crates/cli/tests/layouts.rs` has an
+Both columns include a mistake of the scripted author, which freed the class of a totals row when asked. It gave two of the
+16 (seed 1916), among them the only one that needed no unsampled flaw, and the author now holds that class. The other 14
+need a section, an attribute, a badge or a card in credit that no sample had. `crates/cli/tests/layouts.rs` has an
 expected failure for each kind.
 
 ## What it found in unreleased fixes
