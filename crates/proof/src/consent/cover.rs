@@ -59,6 +59,11 @@ impl Likeness {
         };
         (text.len() >= LEAST_LOGIN).then_some(Self(form, text.len()))
     }
+
+    /// Whether its value [is random](is_random).
+    pub fn is_random(self) -> bool {
+        self.0 == Form::Random
+    }
 }
 
 /// Whether `text` is one token, which reads as no words.

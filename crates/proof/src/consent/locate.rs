@@ -94,6 +94,11 @@ impl Secrets for Locator {
     }
 }
 
+/// Whether `text` has all of `value`, in any spelling that would be veiled.
+pub(crate) fn may_spell(text: &[u8], value: &[u8]) -> bool {
+    !Search::new([(value, true)].into_iter()).is_ok_and(|search| search.find(text).is_empty())
+}
+
 /// Whether `bytes` lie in one string of JSON or one text of markup.
 fn is_one_text(bytes: &[u8]) -> bool {
     // A comment ends no text.

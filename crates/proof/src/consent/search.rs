@@ -87,6 +87,16 @@ impl Search {
         found
     }
 
+    /// Each place where `text` has a secret's letters and digits, whatever marks of ASCII come between them.
+    fn locate_letters(&self, text: &[u8]) -> Vec<Veiled> {
+        let mut found = self.anywhere.find(&squeezed(text));
+        if !found.is_empty() {
+            let source = unsqueezer(text);
+            found.iter_mut().for_each(|it| it.range = source(it.range.start)..source(it.range.end - 1) + 1);
+        }
+        found
+    }
+
     /// Decoding the text, rather than escaping the needle, covers every choice that an encoder has.
     fn locate_under(&self, text: &[u8], layers: u8) -> Vec<Veiled> {
         const DECODERS: [(u8, Decoder); 4] = [
@@ -95,10 +105,11 @@ impl Search {
             (b'\\', unescape_script),
             (b'&', |text| htmlize::unescape_bytes_in(text, htmlize::Context::General)),
         ];
-        let mut found = self.anywhere.find(&squeezed(text));
-        if !found.is_empty() {
-            let source = unsqueezer(text);
-            found.iter_mut().for_each(|it| it.range = source(it.range.start)..source(it.range.end - 1) + 1);
+        let mut found = self.locate_letters(text);
+        if !text.is_ascii() {
+            // A soft hyphen, or any other mark beyond ASCII, may part a secret's letters too.
+            let blanked = text.iter().map(|&byte| if byte.is_ascii() { byte } else { b' ' });
+            found.extend(self.locate_letters(&Secret::new(blanked.collect())));
         }
         found.extend(self.words.find(text).into_iter().filter(|it| is_word(text, &it.range)));
         for (mark, decode) in DECODERS.into_iter().filter(|(mark, _)| layers > 0 && text.contains(mark)) {
@@ -236,7 +247,7 @@ fn spellings(sent: &[u8]) -> Vec<Secret> {
 }
 
 /// The bytes that `text` spells in hex, as a UUID does, or in either alphabet of Base64.
-fn decodings(text: &[u8]) -> impl Iterator<Item = Secret> + use<> {
+pub(super) fn decodings(text: &[u8]) -> impl Iterator<Item = Secret> + use<> {
     let text = Zeroizing::new(percent_decode(text).decode_utf8_lossy().into_owned());
     let base64 =
         BASE64_URL_SAFE_NO_PAD.decode(text.trim_end_matches('=').replace('+', "-").replace('/', "_"));

@@ -16,7 +16,7 @@ use super::{
     cover::{Cover, Likeness, is_random},
     locate::Locator,
     packed,
-    search::{Search, squeezed},
+    search::{Search, decodings, squeezed},
 };
 use crate::{
     error::{Error, Kind, Result},
@@ -55,6 +55,10 @@ pub(crate) struct Sent {
     pub may_be_tested: bool,
     /// Whether it fills a hole that a page's field may give.
     may_be_of_page: bool,
+    /// Whether it is a cookie, or a part of one, that is no token and isn't the likeliest login.
+    may_be_setting: bool,
+    /// Whether the template shows it or calls it public. It then counts only if it is taken for the login.
+    is_called_public: bool,
 }
 
 /// Which values of a place are secrets.
@@ -137,8 +141,14 @@ impl SentValues {
             self.add(HOLE, name, after_scheme(value), Secrecy::Always);
         } else if !hole.shown && hole.secret != Some(Secret::Public) {
             self.add(HOLE, name, value, Secrecy::IfLong);
-        } else if !is_given {
-            self.add_codes(HOLE, name, &String::from_utf8_lossy(value));
+        } else {
+            if is_random(&decoded(value)) {
+                self.push(HOLE, name, value, false);
+                self.0[start..].iter_mut().for_each(|sent| sent.is_called_public = true);
+            }
+            if !is_given {
+                self.add_codes(HOLE, name, &String::from_utf8_lossy(value));
+            }
         }
         let is_set_by_browser = |place: &&Place| match place {
             Place::Header(header) => is_ordinary(header) && !header.eq_ignore_ascii_case("authorization"),
@@ -173,35 +183,46 @@ impl SentValues {
     }
 
     /// What finds the borrower's secrets in the pages of `template`, but for those that they have named.
-    /// `is_volunteered` says whether a page has a value though its own request lacks all the holes that hold it. A
+    /// `is_volunteered` says whether a page has a value though no hole of its own request has it. A
     /// template could read such a value without ever sending it, so no veil would guard it.
     pub fn locator(
         &self,
         template: &Template,
         no_secrets: &[String],
-        is_volunteered: impl Fn(&[&str], &[u8]) -> bool,
+        is_volunteered: impl Fn(&[u8]) -> bool,
     ) -> Locator {
         // A hole's whole value comes before its parts.
         let mut names = BTreeSet::new();
         let wholes = self.0.iter().filter(|sent| sent.may_be_of_page && names.insert(&sent.name));
-        let is_borrowers = |sent: &&Sent| {
-            let holders = self.0.iter().filter(|it| it.what == HOLE && it.value == sent.value);
-            codes::has_code(&decoded(&sent.value))
-                && !is_volunteered(&Vec::from_iter(holders.map(|it| it.name.as_str())), &sent.value)
-        };
-        let own = BTreeSet::from_iter(wholes.filter(is_borrowers).map(|sent| &sent.name));
+        let borrowers = wholes.filter(|sent| is_token(&decoded(&sent.value)) && !is_volunteered(&sent.value));
+        let (with_codes, others): (Vec<&Sent>, Vec<&Sent>) =
+            borrowers.partition(|sent| !sent.is_called_public && codes::has_code(&decoded(&sent.value)));
+        let own = BTreeSet::from_iter(with_codes.iter().map(|sent| &sent.name));
         let mut secrets = self.for_shape(no_secrets);
         secrets.retain(|sent| sent.is_secret && (!sent.may_be_of_page || own.contains(&sent.name)));
+        // The others pass for ids, unless nothing else that is sent looks like a login.
+        if !self.likeliest_login().is_some_and(Likeness::is_random) {
+            let mut logins = Self::default();
+            for sent in others.iter().filter(|sent| !sent.is_among(no_secrets)) {
+                logins.add(HOLE, &sent.name, &sent.value, Secrecy::Always);
+            }
+            secrets.extend(logins.0.into_iter().filter(|sent| sent.is_secret));
+        }
         Locator::new(secrets, &template.to_json())
+    }
+
+    fn likeliest_login(&self) -> Option<Likeness> {
+        self.0.iter().filter_map(|sent| sent.likeness).max()
     }
 
     /// The values that are [kept](Self::kept), as a shape must treat them. A secret is then whatever has a cover.
     fn for_shape(&self, no_secrets: &[String]) -> Vec<Sent> {
-        let login = self.0.iter().filter_map(|sent| sent.likeness).max();
+        let login = self.likeliest_login();
         let mut values = Vec::new();
         for sent in self.kept(no_secrets) {
-            let cover = if login.is_some() && sent.likeness == login { Cover::All } else { sent.cover };
-            let sent = Sent { cover, is_secret: cover != Cover::Nothing, ..sent.clone() };
+            let cover = if sent.is_like(login) { Cover::All } else { sent.cover };
+            let may_be_setting = sent.may_be_setting && !sent.is_like(login);
+            let sent = Sent { cover, may_be_setting, is_secret: cover != Cover::Nothing, ..sent.clone() };
             if values.contains(&sent) {
                 continue;
             }
@@ -212,7 +233,12 @@ impl SentValues {
                 let tokens =
                     text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|word| is_random(word));
                 let tokens = tokens.map(|token| token.as_bytes().to_vec().into());
-                values.extend(tokens.map(|value| Sent { value, cover: Cover::All, ..sent.clone() }));
+                values.extend(tokens.map(|value| Sent {
+                    value,
+                    cover: Cover::All,
+                    may_be_setting: false,
+                    ..sent.clone()
+                }));
             }
         }
         values
@@ -274,6 +300,7 @@ impl SentValues {
         let cover = Cover::of_setting(&text, whole.is_secret);
         for sent in &mut self.0[start..] {
             sent.cover = if sent.is_secret { cover } else { Cover::of_setting(&decoded(&sent.value), false) };
+            sent.may_be_setting = !is_token(&decoded(if sent.is_piece { value } else { &sent.value }));
         }
         if cover == Cover::Words {
             // A code can run across a path's slashes, and so take in the words beside a token.
@@ -293,6 +320,12 @@ impl SentValues {
             self.add_pieces(what, name, value);
         }
         packed::in_value(&text).for_each(|inner| self.push(what, name, inner.as_bytes(), false));
+        if what == COOKIE || secrecy == Secrecy::Always {
+            // A signed token has dots, and isn't decoded: its claims are ids that log nobody in.
+            for plain in decodings(value) {
+                self.add_codes(what, name, str::from_utf8(&plain).unwrap_or_default());
+            }
+        }
         let pair = Zeroizing::new(BASE64_STANDARD.decode(value).unwrap_or_default());
         if let Some((user, password)) = str::from_utf8(&pair).ok().and_then(|pair| pair.split_once(':')) {
             // In basic authentication, an API's key is sent as the user, with no password or with `x`.
@@ -341,6 +374,8 @@ impl SentValues {
                 is_piece: false,
                 may_be_tested: false,
                 may_be_of_page: false,
+                may_be_setting: false,
+                is_called_public: false,
             });
         }
     }
@@ -357,7 +392,9 @@ impl SentValues {
     pub(crate) fn kept(&self, no_secrets: &[String]) -> Vec<&Sent> {
         let released = self.0.iter().filter(|sent| sent.is_among(no_secrets));
         let released = BTreeSet::from_iter(released.map(|sent| &sent.value[..]));
-        self.0.iter().filter(|sent| !released.contains(&sent.value[..])).collect()
+        let login = self.likeliest_login();
+        let counted = self.0.iter().filter(|sent| !sent.is_called_public || sent.is_like(login));
+        counted.filter(|sent| !released.contains(&sent.value[..])).collect()
     }
 
     /// Fails if one of `texts` has a secret.
@@ -370,11 +407,11 @@ impl SentValues {
         refuse_secrets(texts.iter().flat_map(|text| search.find(text)).map(|index| (kept[index], "show")))
     }
 
-    /// Judges a shape's proof, given the texts that it shows, the headers that it states, the page's texts that it
-    /// tests, and the template's constants.
+    /// Judges a shape's proof, given the texts that it shows, the headers that it states, its documents, the texts that
+    /// are packed in those, the page's texts that it tests, and the template's constants.
     pub(crate) fn find_among(
         &self,
-        texts: [Vec<String>; 4],
+        texts: [Vec<String>; 6],
         no_secrets: &[String],
     ) -> Result<Vec<ConsentItem>> {
         let values = self.for_shape(no_secrets);
@@ -382,11 +419,21 @@ impl SentValues {
             return Ok(Vec::new());
         }
         let search = search_for(&Vec::from_iter(&values))?;
-        let [shown, in_heads, tested, constants] = texts.map(|texts| {
+        let [shown, in_heads, in_files, unpacked, tested, constants] = texts.map(|texts| {
             let found = BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text.as_bytes())));
             found.into_iter().map(|at| &values[at])
         });
-        let shown = shown.chain(in_heads.filter(|sent| sent.counts_in_head())).map(|sent| (sent, "show"));
+        // A document has a setting by chance: a short one among its numbers, and any among the words that it prints.
+        let in_files = in_files.map(|sent| (sent, sent.may_be_setting && !sent.counts_in_head()));
+        let in_documents = in_files.chain(unpacked.map(|sent| (sent, sent.may_be_setting)));
+        let mut in_documents = Vec::from_iter(
+            in_documents
+                .map(|(sent, is_chance)| Sent { is_secret: sent.is_secret && !is_chance, ..sent.clone() }),
+        );
+        in_documents
+            .dedup_by(|later, earlier| later.is_piece && !later.is_secret && later.name == earlier.name);
+        let in_heads = in_heads.filter(|sent| sent.counts_in_head());
+        let shown = shown.chain(in_heads).chain(&in_documents).map(|sent| (sent, "show"));
         // No constant has met a veiled byte. A refusal for one that spells a secret would confirm that guess.
         let tested = tested.chain(constants.filter(|sent| !sent.is_secret));
         judge(shown.chain(tested.map(|sent| (sent, "test"))).collect())
@@ -397,6 +444,11 @@ impl SentValues {
 fn is_cursor(template: &Template, name: &str) -> bool {
     let mut senders = template.all_requests().filter(|it| it.holes().any(|(hole, _)| hole == name));
     senders.all(|request| request.cursor() == Some(name))
+}
+
+/// Whether a decoded `text` is random, or has a code in it.
+fn is_token(text: &str) -> bool {
+    is_random(text) || codes::has_code(text)
 }
 
 /// A value without its percent escapes, and without the blanks and quotes around it.
@@ -416,6 +468,11 @@ pub(crate) fn judge(found: Vec<(&Sent, &str)>) -> Result<Vec<ConsentItem>> {
 }
 
 impl Sent {
+    /// Whether it is of the value that has the likeness `login`.
+    fn is_like(&self, login: Option<Likeness>) -> bool {
+        login.is_some() && self.likeness == login
+    }
+
     /// A short value, such as a locale or a year, is in the usual headers by chance.
     pub(crate) fn counts_in_head(&self) -> bool {
         self.value.len() >= CODE_LEN / 2 && self.is_secret

@@ -116,6 +116,7 @@ pub(super) fn items(
     }
     // Each text may be one piece of a login.
     shown.push(shown.join(" "));
+    let (mut whole_files, mut unpacked) = (Vec::new(), Vec::new());
     for (document, bytes) in told.documents {
         let about = format!(
             "all of {}, whose pictures and encoded text weren't searched for your login",
@@ -123,12 +124,14 @@ pub(super) fn items(
         );
         let text = format!("{}, with the digest {}", summary(document, bytes), digest(bytes));
         items.push(ConsentItem::new(ConsentKind::Document, about, text));
-        shown.push(String::from_utf8_lossy(bytes).into_owned());
-        shown.extend(
+        whole_files.push(String::from_utf8_lossy(bytes).into_owned());
+        unpacked.extend(
             files::unpacked(bytes)?.into_iter().map(|text| String::from_utf8_lossy(&text).into_owned()),
         );
     }
 
-    items.extend(secrets.find_among([shown, told.headers, tested, constants], no_secrets)?);
+    items.extend(
+        secrets.find_among([shown, told.headers, whole_files, unpacked, tested, constants], no_secrets)?,
+    );
     Ok(items)
 }

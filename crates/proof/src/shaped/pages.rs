@@ -21,7 +21,10 @@ use super::{
 };
 use crate::{
     Recording,
-    consent::{SentValues, locate::Locator},
+    consent::{
+        SentValues,
+        locate::{Locator, may_spell},
+    },
     error::{Kind, Result},
 };
 
@@ -47,6 +50,8 @@ pub struct Pages<'t> {
     owner: Option<String>,
     /// By their requests' indexes.
     pub(super) pages: BTreeMap<usize, Page<Text>>,
+    /// The values of each request's holes, joined by spaces, by its index.
+    filled: BTreeMap<usize, Text>,
     /// The files that a proof shows whole, by their requests' indexes. Their pages have no body.
     pub(super) documents: BTreeMap<usize, Arc<Text>>,
     /// The requests for unattested pages that a cache says it held.
@@ -78,6 +83,7 @@ impl<'t> Pages<'t> {
             shown_holes: Vec::new(),
             owner: None,
             pages: BTreeMap::new(),
+            filled: BTreeMap::new(),
             documents: BTreeMap::new(),
             cached: BTreeSet::new(),
             ended: BTreeSet::new(),
@@ -101,10 +107,10 @@ impl<'t> Pages<'t> {
 
     /// Keeps the shape from reading any of the secrets so far.
     pub(super) fn veil_secrets(&mut self) {
-        let is_volunteered = |holes: &[&str], value: &[u8]| {
-            self.pages.iter().any(|(&index, page)| {
-                self.template.request(index).holes().all(|(hole, _)| !holes.contains(&hole))
-                    && [&page.head, &page.body].iter().any(|text| memmem::find(text, value).is_some())
+        let is_volunteered = |value: &[u8]| {
+            self.pages.iter().any(|(index, page)| {
+                [&page.head, &page.body].iter().any(|text| memmem::find(text, value).is_some())
+                    && self.filled.get(index).is_none_or(|filled| !may_spell(filled, value))
             })
         };
         self.locator = self.secrets.locator(self.template, &self.no_secrets, is_volunteered).into();
@@ -147,6 +153,8 @@ impl<'t> Pages<'t> {
             let is_cursor = |name: &str| self.template.request(index).cursor() == Some(name);
             let cursor = fillings.iter().find(|it| it.hole.is_some_and(|hole| is_cursor(&hole.name)));
             self.keep(index, (response, data), cursor.map_or(&[], |it| &sent[it.range.clone()]));
+            let values = fillings.iter().filter(|it| it.hole.is_some()).map(|it| &sent[it.range.clone()]);
+            self.filled.insert(index, Vec::from_iter(values).join(&b' ').into());
         }
         self.secrets.add_session(self.template, (&located, sent), layout.heads(data));
         self.veil_secrets();

@@ -57,10 +57,14 @@ fn deflated(text: &[u8]) -> Vec<u8> {
 
 /// Why a PDF with this stream gets no proof, if it gets none. A trial must say the same.
 fn problem_with_stream(dictionary: &str, stream: &[u8]) -> String {
+    problem_of(Loan::new(&template()), "", dictionary, stream)
+}
+
+/// [`problem_with_stream`] for any `loan`, and a response with further `headers`.
+fn problem_of(mut loan: Loan, headers: &str, dictionary: &str, stream: &[u8]) -> String {
     let start = format!("%PDF-1.4\n4 0 obj<<{dictionary}>>stream\n");
     let pdf = [start.as_bytes(), stream, b"\nendstream endobj\n%%EOF"].concat();
-    let response = ok("Content-Type: application/pdf\r\n", &pdf);
-    let mut loan = Loan::new(&template());
+    let response = ok(&format!("Content-Type: application/pdf\r\n{headers}"), &pdf);
     let request = loan.template.fill_group(&[0], &loan.values, false).unwrap();
     let mut recording = loan.world.script(&request, response.chunks(16_000).map(data)).recording;
     recording.binding = Binding::for_template(LOAN, &loan.template);
@@ -202,4 +206,23 @@ fn an_empty_body_or_an_error_is_no_document() {
         refused(loan.lie(|_| {}), Kind::Policy, "is no PDF file");
     }
     loan.only(&file(&format!("\u{feff}\n{PDF}"))).assert_valid();
+}
+
+#[test]
+fn a_setting_in_a_cookie_refuses_no_document_and_a_login_does() {
+    let mut with_cookies = template();
+    with_cookies["requests"][0]["headers"] = json!({"Cookie": "s={{token}}; c={{c}}"});
+    let problem = |login: &str, other: &str| {
+        let mut loan = Loan::new(&with_cookies);
+        loan.values.set("token", login);
+        loan.values.set("c", other);
+        let text = "[(Harbor)-300(National)-300(Bank)] TJ (checking 44171234, ref k3X9v7m2Qa4) Tj ".repeat(3);
+        let header = format!("Set-Cookie: d={other}\r\n");
+        problem_of(loan, &header, "/BBox [0 0 1024 768]", &deflated(text.as_bytes()))
+    };
+    for setting in ["-300", "1024", "checking", "44171234", "harbor-national-bank"] {
+        assert_eq!(problem(TOKEN, setting), "", "{setting}");
+        assert!(problem(setting, "en").contains("show the value of the hole token"), "{setting}");
+    }
+    assert!(problem(TOKEN, "k3X9v7m2Qa4").contains("show the value of the hole c"));
 }

@@ -306,3 +306,109 @@ fn known_issue_a_template_can_guess_a_whole_word_of_a_cookie_beside_a_random_one
     assert!(fare_alike("en-US"));
     assert!(fare_alike(TRACKER), "the guess is confirmed");
 }
+
+const UUID: &str = "5d1f83b7-2c94-4a6e-9b30-c48e17d5a2f6";
+
+/// A request for a page that has the link and these `rows`.
+fn for_rows(target: &str, rows: &[&str]) -> Value {
+    let rows = Vec::from_iter(["<u>{owner}</u>"].iter().chain(rows).map(|row| json!({"row": row})));
+    json!({"url": format!("https://harbor.test{target}"), "no_uploads": true, "content_type": "text/html",
+        "markup": rows})
+}
+
+/// What is observed of a template that shows the field `piece`, with these `values` and each request's page.
+fn showing_a_piece(mut template: Value, ids: &[&str], values: &[(&str, &str)], pages: &[String]) -> String {
+    template["version"] = 3.into();
+    template["link"] = "owner".into();
+    template["fields"] = json!({"owner": {"type": "id", "pattern": "[0-9]+"},
+        "piece": {"type": "id", "pattern": "[0-9A-Za-z]+", "show": true}});
+    ids.iter().for_each(|&id| template["fields"][id] = json!({"type": "id"}));
+    let template = Template::parse(&template.to_string()).unwrap();
+    let mut login = Values::default();
+    values.iter().for_each(|(name, value)| login.set(name, value));
+    observed(&template, login, &[], |index, _| known_issues::html("", &format!("<u>17</u>{}", pages[index])))
+}
+
+#[track_caller]
+fn assert_veiled(outcome: &str) {
+    assert!(outcome.contains("the value of the hole t,"), "the login isn't veiled: {outcome}");
+}
+
+#[track_caller]
+fn assert_proved(outcome: &str) {
+    assert!(outcome.contains("proved (true"), "{outcome}");
+}
+
+#[test]
+fn an_echo_of_a_text_with_the_login_does_not_make_it_the_pages_own() {
+    let requests = [
+        for_rows("/me?t={{t}}", &["<b>{file}</b>", "<i>{t}</i>"]),
+        for_rows("/help?q={{file}}", &["<p>{piece}-{any}</p>"]),
+    ];
+    let outcome = |file: &str, echo: &str| {
+        let pages = [format!("<b>{file}</b><i>{UUID}</i>"), format!("<p>{echo}</p>")];
+        showing_a_piece(json!({"requests": requests}), &["file", "t"], &[("t", UUID)], &pages)
+    };
+    for file in [format!("{UUID}.pdf"), hex::encode(UUID)] {
+        assert_veiled(&outcome(&file, UUID));
+        assert_proved(&outcome(&file, "2026-12"));
+    }
+}
+
+/// For a page that prints `text`, under a `login` in its URL that the template may call public or name a field after.
+fn with_login_in_url(login: &str, (is_public, is_field): (bool, bool), cookie: &str, text: &str) -> String {
+    let rows = ["<p>{piece}-{any}</p>", "<i>{t}</i>"];
+    let mut request = for_rows("/me?t={{t}}", &rows[..=usize::from(is_field)]);
+    request["headers"] = json!({"Cookie": "c={{c}}"});
+    let holes = if is_public { json!({"t": "public"}) } else { json!({}) };
+    let template = json!({"requests": [request], "holes": holes});
+    let page = format!("<p>{text}</p><i>{login}</i>");
+    showing_a_piece(template, &["t"][..usize::from(is_field)], &[("t", login), ("c", cookie)], &[page])
+}
+
+#[test]
+fn a_login_in_the_url_is_veiled_whatever_the_template_calls_it() {
+    for login in ["k3X9v-7m2Qa4", UUID] {
+        for claims in [(false, false), (true, false), (false, true), (true, true)] {
+            assert_veiled(&with_login_in_url(login, claims, "en-US", login));
+            assert_proved(&with_login_in_url(login, claims, "en-US", "2026-12"));
+        }
+    }
+    assert_proved(&with_login_in_url("k3X9v-7m2Qa4", (true, false), TRACKER, "k3X9v-7m2Qa4"));
+}
+
+#[test]
+#[should_panic(expected = "the login isn't veiled")]
+fn known_issue_a_login_in_the_url_passes_for_an_id_beside_a_random_cookie() {
+    let outcome = with_login_in_url(UUID, (true, true), TRACKER, UUID);
+    assert!(!outcome.contains(&UUID[..8]), "the login isn't veiled");
+}
+
+/// For a page that prints `text`, and a template that shows what it has before its first hyphen.
+fn with_cookie(cookie: &str, text: &str) -> String {
+    let mut request = for_rows("/me", &["<p>{piece}-{any}</p>"]);
+    request["headers"] = json!({"Cookie": "t={{t}}"});
+    showing_a_piece(json!({"requests": [request]}), &[], &[("t", cookie)], &[format!("<p>{text}</p>")])
+}
+
+#[test]
+fn a_login_is_veiled_whatever_mark_a_page_wraps_it_with() {
+    for mark in ["&shy;", "&nbsp;", "&#8203;", "\u{ad}", "\u{200b}", "\u{2011}", "\u{feff}", "·"] {
+        let wrapped = UUID.replace("17d5", "17-d5").replace('-', &format!("-{mark}"));
+        assert_veiled(&with_cookie(UUID, &wrapped));
+        assert_proved(&with_cookie(TRACKER, &wrapped));
+    }
+}
+
+#[test]
+fn a_token_in_a_cookie_of_encoded_json_is_veiled() {
+    use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+
+    let json = json!({"name": "Ann-Marie", "token": UUID}).to_string();
+    let in_base64 = BASE64_URL_SAFE_NO_PAD.encode(&json);
+    for cookie in [&in_base64, &hex::encode(&json)] {
+        assert_veiled(&with_cookie(cookie, UUID));
+        assert_proved(&with_cookie(cookie, "Ann-Marie"));
+    }
+    assert_proved(&with_cookie(&format!("eyJhbGciOiJIUzI1NiJ9.{in_base64}.{TRACKER}"), UUID));
+}
