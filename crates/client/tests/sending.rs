@@ -259,6 +259,13 @@ fn an_own_key_changes_only_numbers_and_dates() {
         ("cmd", "cmd=list", "cmd=close", false),
         ("cmd", "cmd=list", "cmd=list&%63md=close", false),
         ("list close", "list=1", "close=1", false),
+        ("cmd", "cmd=list1", "cmd=close1", false),
+        ("cmd", "n=1", "n=1&cmd=dec", false),
+        ("from", "from=01-Dec-2026", "from=01-Oct-2026", true),
+        ("from", r#"{"from":"12/1/2026 1:00 PM"}"#, r#"{"from":"10/1/2026 12:00 AM"}"#, true),
+        ("from", r#"{"from":"Tue, 01 Dec 2026 GMT"}"#, r#"{"from":"Thu, 01 Oct 2026 GMT"}"#, true),
+        ("range", "range=30d", "range=90d", true),
+        ("range", "range=LAST_30_DAYS", "range=LAST_120_DAYS", true),
         ("days", "cmd=list&days=30", "cmd=list&days=90", true),
         ("from", "cmd=list", "cmd=list&from=10%2F07%2F2026", true),
         ("f", r#"{"f":{"to":null,"type":"all"}}"#, r#"{"f":{"type":"all","to":"2026-10-07T00:00Z"}}"#, true),
@@ -274,6 +281,63 @@ fn an_own_key_changes_only_numbers_and_dates() {
         assert_eq!(is_sent(&template, &values, &["bodies"]), is_harmless, "{own}");
         assert!(is_sent(&template, &values, &["POST bank.example/pay"]), "{own}");
     }
+}
+
+/// Whether `bodies` lets a list's later pages have the body `own`. Its first has the `posted` one, and gives `next`.
+fn is_cursor_sent(key: &str, posted: &str, own: &str) -> bool {
+    let mut request = transfer(posted);
+    request["headers"]["Content-Type"] = "application/json".into();
+    request["content_type"] = "application/json".into();
+    request["own_keys"] = json!([key]);
+    request["repeatable"] = true.into();
+    request["no_uploads"] = true.into();
+    request["pages"] = json!({"most": 2, "cursor": "next", "body": own});
+    request["json"] = json!({"id": "{id}", "next": "{next}", "rows": [{"tx": "{tx}"}]});
+    request["lists"] = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
+    let fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}, "tx": {"type": "id"}});
+    let template = json!({"version": 3, "link": "id", "requests": [request], "fields": fields});
+    is_body_sent(&Template::parse(&template.to_string()).unwrap(), posted)
+}
+
+fn is_body_sent(template: &Template, posted: &str) -> bool {
+    let made = Request::new("bank.example/pay").unwrap().header("Content-Type", "application/json").unwrap();
+    is_sent(template, &pasted(template, made.body(posted)), &["bodies", "repeats"])
+}
+
+#[test]
+fn a_hole_at_an_own_key_carries_no_word_that_a_page_has_echoed() {
+    let is_echo_sent = |holes: Value| {
+        let mut requests = [with_token("bank.example/find?q=close"), transfer(r#"{"n":1,"do":"{{q}}"}"#)];
+        requests.iter_mut().for_each(|request| request["content_type"] = "application/json".into());
+        requests[0]["json"] = json!({"id": "{id}", "q": "{q}"});
+        requests[1]["json"] = json!({"id": "{id}"});
+        requests[1]["headers"]["Content-Type"] = "application/json".into();
+        requests[1]["own_keys"] = json!(["do"]);
+        requests[1]["no_uploads"] = true.into();
+        let fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}, "q": {"type": "id"}});
+        let template =
+            json!({"version": 3, "link": "id", "holes": holes, "requests": requests, "fields": fields});
+        is_body_sent(&Template::parse(&template.to_string()).unwrap(), r#"{"n":1}"#)
+    };
+    assert!(!is_echo_sent(json!({})));
+    assert!(is_echo_sent(json!({"q": {"alphabet": "0-9"}})));
+}
+
+#[test]
+fn a_cursor_is_no_further_item_beside_a_word() {
+    assert!(!is_cursor_sent("do", r#"{"do":["list"]}"#, r#"{"do":["list","{{next}}"]}"#));
+    assert!(!is_cursor_sent("do", r#"{"do":["list",null]}"#, r#"{"do":["{{next}}","list"]}"#));
+    assert!(is_cursor_sent("do", r#"{"do":["list",null]}"#, r#"{"do":["list","{{next}}"]}"#));
+    assert!(is_cursor_sent("after", r#"{"n":1}"#, r#"{"n":1,"after":"{{next}}"}"#));
+}
+
+#[test]
+#[should_panic(expected = "the page's word is sent")]
+fn known_issue_a_cursor_at_an_added_key_can_name_an_operation() {
+    assert!(
+        !is_cursor_sent("action", r#"{"n":1}"#, r#"{"n":1,"action":"{{next}}"}"#),
+        "the page's word is sent"
+    );
 }
 
 #[test]

@@ -242,6 +242,39 @@ fn a_post_with_keys_of_its_own_needs_the_pasted_one_and_approval() {
 }
 
 #[test]
+fn a_repeatable_post_needs_no_request_id_and_a_trial_repeats_it_only_if_allowed() {
+    let scene = Scene::new();
+    scene.serve_if(|visit| visit.header("cookie").is_some());
+    let headers = json!({"Cookie": "S={{login}}", "Content-Type": "application/json"});
+    scene.write_one("/rpc", json!({"method": "POST", "repeatable": true, "headers": headers, "body": "{}"}));
+    let posted = ["-H", JSON, "-H", "X-Request-Id: 41", "--data-raw", "{}"];
+    let trial = ["template", "try", "template.json", &scene.site.url("/rpc"), "-b", &format!("S={LOGIN}")];
+    scene.run(&trial, &posted).ok();
+    assert_eq!(scene.site.provers_requests().len(), 1);
+    scene.run(&trial, &[&posted[..], &["--allow", "repeats"]].concat()).ok();
+    assert!(scene.site.provers_requests().len() > 2);
+    scene.prove("/rpc", &posted).ok();
+}
+
+#[test]
+fn a_lookup_does_not_wait_forever_for_the_date_of_a_notary_that_is_down() {
+    let scene = Scene::new();
+    scene.serve_if(|_| true);
+    let second = scene.request("/c/{{owner}}", json!({"json": {"owner": "{owner}"}, "refuses_others": true}));
+    scene.write(
+        json!([scene.request("/me", json!({})), second]),
+        json!({}),
+        json!({"expires": "9999-12-31"}),
+    );
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let ran = scene.prove("/me", &["--notary", &closed.local_addr().unwrap().to_string()]);
+    assert_ne!(ran.code, 0);
+    ran.refused(ran.code, "can't reach the notary");
+    assert!(scene.site.provers_requests().iter().all(|line| line != "GET /me"));
+}
+
+#[test]
 fn a_page_with_a_sent_value_for_a_key_is_kept_for_a_borrower_who_calls_that_no_secret() {
     let scene = Scene::new();
     scene.site.serve(|_| Some((200, with(page(), json!({LOGIN: 1})).to_string())));

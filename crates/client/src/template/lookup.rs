@@ -23,6 +23,9 @@ const HOLD: Duration = Duration::from_secs(15);
 /// How long a lookup's response may take. After that a session fetches the value.
 const PATIENCE: Duration = Duration::from_secs(20);
 
+/// How long a lookup waits for a notary's date. Sessions report no failure until the lookups are over.
+const DATE_PATIENCE: Duration = Duration::from_secs(10);
+
 /// Room enough for nearly any id that a response gives.
 const USUAL_ID: usize = 128;
 /// Room enough for most tokens that a response gives.
@@ -95,12 +98,13 @@ pub fn awaits_notary<P>(context: &Context<P>, template: &Template) -> bool {
     template.expires() && context.date_lag.lock().is_none()
 }
 
-/// Whether `template` has yet to expire. This machine's date may be behind, so it waits for a notary's.
+/// Whether `template` is known not to have expired. This machine's date may be behind, so it waits for a notary's.
 async fn is_in_date<P: Platform>(context: &Context<P>, template: &Template) -> bool {
     if !template.expires() {
         return true;
     }
-    let lag = context.date_lag.until(|lag| *lag).await;
+    let lag = within(&*context.platform, DATE_PATIENCE, context.date_lag.until(|lag| *lag)).await;
+    let Some(lag) = lag else { return false };
     template.check_usable_at((context.platform.wall_clock() + lag).as_millis() as u64).is_ok()
 }
 

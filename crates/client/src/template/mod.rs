@@ -97,7 +97,8 @@ pub async fn prove<P: Platform>(
     login: impl Future<Output = Result<Login, Error>>,
     options: &TemplateOptions,
 ) -> Result<Proved<TemplateCapture>, Error> {
-    let template = &options.limit_repeats(template);
+    let as_written = template;
+    let template = &options.limit_repeats(as_written);
     let awaited = &AwaitedLogin::new(&options.signal);
     let mut sessions = Sessions::new(template, |share: Share, capacity, cued| {
         fetch_on_cue(context, for_share(&share), template, (share, capacity), awaited, cued)
@@ -105,7 +106,7 @@ pub async fn prove<P: Platform>(
     let mut login = pin!(maybe_done(async {
         let login = login.await?;
         let started = context.platform.now();
-        let (values, attempts) = take_login(context, template, options, login)?;
+        let (values, attempts) = take_login(context, as_written, options, login)?;
         awaited.arrives(attempts.budget()).await;
         Ok::<_, Error>((values, attempts, started))
     }));

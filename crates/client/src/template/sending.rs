@@ -95,7 +95,7 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
                 Vec::from_iter(bodies).join(", and ")
             ));
         } else if let Some(key) =
-            rules.varied(index).iter().find_map(|&at| request.reworded_key(rules.seen[at].body))
+            rules.varied(index).iter().find_map(|&at| request.reworded_key(template, rules.seen[at].body))
         {
             return refuse(format!(
                 "the template would send {action} in your name with the body {:?}. That changes more than a number or \
@@ -421,7 +421,9 @@ impl Rules<'_> {
     /// The places of such requests among those seen.
     fn made_but_for_figures(&self, index: usize) -> impl Iterator<Item = usize> {
         let request = self.template.request(index);
-        self.varied(index).into_iter().filter(move |&at| request.reworded_key(self.seen[at].body).is_none())
+        self.varied(index)
+            .into_iter()
+            .filter(move |&at| request.reworded_key(self.template, self.seen[at].body).is_none())
     }
 
     /// The places of those from which request `index` differs only at its own keys, if it has any and names no action.

@@ -6,7 +6,7 @@ use blindnotary_proof::{Choices, Pages, Template, Trial, Values, template::shape
 use blindnotary_tls::{Details, Plaintext, Roots};
 use serde::Serialize;
 
-use super::{lookup::objections, paging::ends_before, values};
+use super::{lookup::objections, paging::ends_before, sending::may_repeat, values};
 use crate::{
     answer::{ResponseSummary, client_refused},
     error::{Error, Kind},
@@ -177,6 +177,7 @@ pub async fn try_template<P: Platform>(
 ) -> Result<(Trial, Vec<TriedRequest>), Error> {
     template.check_usable_at(platform.wall_clock().as_millis() as u64).map_err(Error::usage)?;
     values::check(template, &values, choices)?;
+    let template = &template.repeating_only(|request| may_repeat(request, choices));
     let sender = Sender::new(platform, roots, template);
     sender.try_all(no_pages(template)?, values, &[]).await.map_err(|error| sender.advise(error))
 }

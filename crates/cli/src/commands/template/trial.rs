@@ -51,7 +51,10 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     if !output.is_json() {
         output.line(text.trim_end())?;
     }
-    let mut sent = customers.iter().flat_map(|it| &it.requests).map(|it| template.request(it.index));
+    let options =
+        blindnotary_client::TemplateOptions { choices: args.customers.choices(), ..Default::default() };
+    let as_run = options.limit_repeats(&template);
+    let mut sent = customers.iter().flat_map(|it| &it.requests).map(|it| as_run.request(it.index));
     let mut failure = Failure::local("template", problems.join("; "));
     if let Some(request) = sent.find(|it| !it.repeatable()) {
         let delivered = Some(request.method().to_owned());
