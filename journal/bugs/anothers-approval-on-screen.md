@@ -8,4 +8,6 @@
 
 **Fix.** Emptying the outbox gives no decision. Each stored proof names its owner, a link or a hash of the customer. A page says "Sending" only for its own, and then asks the back end about its own application. Others' proofs go in the background, so a back end that keeps failing no longer disables the form for five minutes.
 
+**Wrong guess.** At first one failed question passed for "no decision", as a model that tested the fix found. The page now asks until it is answered.
+
 **Test.** `web/test/applications.test.ts`: "another applicant's unsent proof is delivered, and its decision isn't shown".

@@ -10,7 +10,7 @@
 
 **Fix, for Android.** The script in the bank's page reports the origin of each frame that it loads, that sends it a message, or that sent the window to it. Those are wiped too, and so are each origin's private files. A new window now opens in the same WebView, where the filter on navigations applies; no test can show that here.
 
-**Still open.** A frame within another origin's frame, or within a page that isn't the bank's, is unseen. That needs native code of our own that clears Android's whole store, and we can't compile any here.
+**Still open.** A frame within another origin's frame, or within a page that isn't the bank's, is unseen. A model that tested the fix showed that so is one that reaches the sign-in host by a redirect, a script or a form, and answers with a redirect, as in OpenID Connect. Chromium's storage buckets stay too. So a list of origins was the wrong design. This needs native code of our own that clears Android's whole store, and we can't compile any here.
 
 **Tests.** `web/phone/test/story.ts`: "a login that the bank's frame has stored is wiped too", and `known_issue_android_keeps_what_a_frame_within_a_frame_has_stored`.
 

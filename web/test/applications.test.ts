@@ -142,6 +142,11 @@ test("no proxy's answer makes the page drop a proof, and the form works while on
   await page.reload();
   await see(page, "Sending your details.");
   assert.equal(await page.$eval("#application button", ({ disabled }) => disabled), false);
+  // The first question after the upload fails.
+  await page.evaluate(`{
+    const real = fetch;
+    window.fetch = (path, options) => (path === "/outcome" ? ((window.fetch = real), Promise.reject()) : real(path, options));
+  }`);
   site.site.settings.trust = "trust.json";
   await see(page, "Your loan is approved.");
 });

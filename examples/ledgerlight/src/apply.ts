@@ -2,7 +2,17 @@
 
 import { extensionStatus } from "blindnotary/page";
 
-import { type Asked, call, confirmWithBank, element, explain, pause, showCard, uploadUnsent } from "./borrower.js";
+import {
+  type Asked,
+  call,
+  confirmWithBank,
+  element,
+  explain,
+  outwait,
+  pause,
+  showCard,
+  uploadUnsent,
+} from "./borrower.js";
 import type { Progress } from "./replies.js";
 
 /** The cards that wait for the computer or for an officer. */
@@ -116,7 +126,7 @@ button.disabled = false;
 
 void uploadUnsent(owner, () => show("sending")).then(async (card) => {
   if (!card) return;
-  const progress = await call<Progress>("/outcome").catch((): Progress => ({}));
+  const progress = await outwait<Progress>("/outcome");
   if (shown !== "sending") return showLoan();
   show(progress.handover || (progress.outcome && card !== "unsent") ? resume(progress) : card);
   otherTabs.postMessage("look again");

@@ -52,6 +52,14 @@ export async function call<Reply>(path: string, fields?: object): Promise<Reply>
   return replyOf(await fetch(path, { ...request, signal: AbortSignal.timeout(CALL_MS) }));
 }
 
+/** Asks until the back end answers, since its silence doesn't mean that it has no news. */
+export async function outwait<Reply>(path: string): Promise<Reply> {
+  for (; ; await pause()) {
+    const reply = await call<Reply>(path).catch(() => undefined);
+    if (reply) return reply;
+  }
+}
+
 /** A browser that can't store still uploads. */
 async function inOutbox<Result>(use: (outbox: Cache) => Promise<Result>): Promise<Result | undefined> {
   try {

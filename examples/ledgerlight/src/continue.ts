@@ -2,7 +2,17 @@
 
 import { extensionStatus } from "blindnotary/page";
 
-import { type Asked, call, confirmWithBank, element, explain, pause, showCard, uploadUnsent } from "./borrower.js";
+import {
+  type Asked,
+  call,
+  confirmWithBank,
+  element,
+  explain,
+  outwait,
+  pause,
+  showCard,
+  uploadUnsent,
+} from "./borrower.js";
 import type { Visit } from "./replies.js";
 
 const link = location.pathname;
@@ -29,8 +39,7 @@ async function follow(visit: Visit): Promise<void> {
 }
 
 /** The back end has the last word about this link's application. */
-async function conclude(card: string): Promise<void> {
-  const visit = await call<Visit>(`${link}/visit`).catch(() => undefined);
+async function conclude(card: string, visit: Visit | undefined): Promise<void> {
   if (visit?.outcome) return follow(visit);
   if (card === "withdrawn") element("whose").hidden = confirm.hidden = true;
   showCard(card);
@@ -47,7 +56,8 @@ start.onclick = async () => {
 confirm.onclick = async () => {
   confirm.disabled = true;
   const asked = call<Asked>(`${link}/ask`, {});
-  await conclude(await asked.then((ask) => confirmWithBank(ask, link)).catch(explain));
+  const card = await asked.then((ask) => confirmWithBank(ask, link)).catch(explain);
+  await conclude(card, await call<Visit>(`${link}/visit`).catch(() => undefined));
   confirm.disabled = false;
 };
 
@@ -58,4 +68,4 @@ else if (extensionStatus() === "ready") start.hidden = false;
 else showCard(extensionStatus());
 
 const unsent = await uploadUnsent(link, () => showCard("sending"));
-if (unsent && !confirm.disabled) await conclude(unsent);
+if (unsent && !confirm.disabled) await conclude(unsent, await outwait<Visit>(`${link}/visit`));

@@ -83,8 +83,8 @@ export function Marketplace({ url, settings, version }: MarketplaceProps): React
     <View style={styles.fill}>
       <Layer isInFront={!ask}>
         {isUnsent && !ask && (
-          <Text role="alert" style={[styles.bar, styles.warn, styles.text]}>
-            {settings.name} hasn't got your details yet. Press its button again to send them, with no new login.
+          <Text role="status" style={[styles.bar, styles.text]}>
+            If {settings.name} still asks for your details, press its button again. You need no new login.
           </Text>
         )}
         <Page

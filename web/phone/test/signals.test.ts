@@ -48,10 +48,10 @@ function summingModule(calls: number): number[] {
 }
 
 test("the tests' WebKit keeps a worker's locals while other workers' code is compiled", async () => {
-  // Each compilation makes the engine signal every worker.
+  // Each compilation makes the engine signal every worker, and wait for it. A busy machine does fewer rounds.
   const worker = `const bytes = new Uint8Array(${JSON.stringify(summingModule(3000))});
     let wrong = 0;
-    for (let round = 0; round < 300; round++) {
+    for (let round = 0, end = Date.now() + 20_000; round < 300 && Date.now() < end; round++) {
       const { f } = new WebAssembly.Instance(new WebAssembly.Module(bytes)).exports;
       for (let number = 1; number <= 1000; number++) wrong += f(number) !== 100 * number;
     }

@@ -130,7 +130,7 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
   });
 
   /** Makes two checks at a bank whose page has a frame, and fails if the second finds what the first one stored. */
-  async function checkTwice(framed: "frame" | "outer"): Promise<void> {
+  async function checkTwice(framed: "frame" | "outer" | "quiet"): Promise<void> {
     const origin = `https://${market.site}`;
     const pages: Record<string, string> = {
       // No element of the bank's page names the origin at which its frame ends up.
@@ -138,6 +138,8 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
         <iframe src="/sign-in"></iframe>`,
       "/outer": `<script>onmessage = ({ data }) => parent.postMessage(data, "*")</script>
         <iframe src="https://api.${market.site}/frame"></iframe>`,
+      "/quiet": `<script>const { length } = localStorage; localStorage.token = "secret"; location = "${origin}/back#" + length</script>`,
+      "/back": `<script>parent.postMessage(location.hash.slice(1), "*")</script>`,
       "/frame": `<script>const { length } = localStorage; localStorage.token = "secret"; parent.postMessage(length, "*")</script>`,
     };
     market.answer = ({ url = "" }, response) => {
@@ -161,6 +163,8 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
   if (brand === "chromium") {
     test("known_issue_android_keeps_what_a_frame_within_a_frame_has_stored", () =>
       assert.rejects(checkTwice("outer"), /found 1 items/));
+    test("known_issue_android_keeps_what_a_redirected_frame_has_stored_if_it_sent_no_message", () =>
+      assert.rejects(checkTwice("quiet"), /found 1 items/));
   } else {
     test(`${brand}: so is one of a frame within a frame`, () => checkTwice("outer"));
   }
@@ -212,13 +216,13 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
       await share(isProofOnDisk);
       if (moment === "while it uploads") await see(ledgerlight, "Sending your details.").then(end);
 
-      await see(phone.app, "Press its button again to send them");
+      await see(phone.app, "If Ledgerlight still asks for your details, press its button again.");
       const again = await phone.view(demo.marketplace);
       await press(again, "Confirm with my bank");
       await see(again, "We couldn't match the account's holder with your name.");
       await until("the proof to be deleted", () => [...phone.disk.values()].join("").length < 1000);
       await until("the check to end", () => phone.views.size === 1);
-      assert.doesNotMatch(await see(phone.app, ""), /hasn't got your details/);
+      assert.doesNotMatch(await see(phone.app, ""), /your details/);
     });
   }
 
