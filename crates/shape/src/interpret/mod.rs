@@ -38,13 +38,16 @@ pub struct Matched {
     pub new_names: BTreeSet<NewName>,
     /// While it is being matched, the first test that failed. Any other fault says more, and so comes first.
     pub failed_test: Option<Unmet>,
+    /// Likewise the first field that can't be read. A constant that differs, such as the currency, would explain it.
+    pub unread: Option<Unmet>,
     /// The offsets that must be picked to read it, besides a row's own.
     pub picks: Vec<usize>,
 }
 
 impl Matched {
     pub fn absorb(&mut self, other: Self) {
-        let Self { values, rows, ones, counts, flags, cursor, new_names, picks, failed_test: _ } = other;
+        let Self { values, rows, ones, counts, flags, cursor, new_names, picks, failed_test: _, unread: _ } =
+            other;
         self.values.extend(values);
         self.rows.extend(rows);
         self.ones.extend(ones);

@@ -95,7 +95,7 @@ impl<'a> Walk<'a> {
     fn matched(&self, pairs: &[(&Node, &Json)], depth: usize) -> Result<Matched, Unmet> {
         let mut matched = Matched::default();
         pairs.iter().try_for_each(|(node, json)| self.value(node, json, depth, &mut matched))?;
-        matched.failed_test.take().map_or(Ok(matched), Err)
+        matched.unread.take().or(matched.failed_test.take()).map_or(Ok(matched), Err)
     }
 
     fn value(&self, node: &Node, json: &Json, depth: usize, out: &mut Matched) -> Result<(), Unmet> {
@@ -134,6 +134,9 @@ impl<'a> Walk<'a> {
                 let unmet = |fault| Unmet::at(&node.place, fault).near(self.offset(json.raw));
                 match self.scalar(&node.form, json, out) {
                     Err(Fault::Test) => _ = out.failed_test.get_or_insert(unmet(Fault::Test)),
+                    Err(Fault::Type) if matches!(node.form, Form::Field(_)) => {
+                        out.unread.get_or_insert(unmet(Fault::Type));
+                    }
                     read => read.map_err(unmet)?,
                 }
             }

@@ -193,3 +193,18 @@ fn known_issue_two_outer_rows_qualify_though_neither_is_the_best() {
     rig.marked(page).unwrap();
     assert!(rig.pick(&[page.replace('^', "").as_bytes()]).is_ok(), "a choice that exists was missed");
 }
+
+#[test]
+fn a_row_in_another_currency_is_no_unread_row_in_any_order_of_its_keys() {
+    let rig = Rig::new(
+        json!({"requests": [{"json": [{"in": "USD", "has": "{funds}"}], "lists": {"": {"take": "one"}}}],
+        "fields": {"funds": {"type": "amount", "like": "$1234", "at_least": "9"}}}),
+    );
+    let cause = |row: &str| {
+        let page = format!(r#"[{{"in":"USD","has":"$5"}},{row}]"#);
+        let pages = [plain(&[page.as_bytes()])];
+        rig.shape.cause(&pages, rig.shape.pick(&pages).unwrap_err()).kind()
+    };
+    let rows = [r#"{"has":"€50","in":"EUR"}"#, r#"{"in":"EUR","has":"€50"}"#, r#"{"has":"€50","in":"USD"}"#];
+    assert_eq!(rows.map(cause), ["no_row", "no_row", "unread"]);
+}
