@@ -274,6 +274,11 @@ async fn a_folder_that_knows_of_its_rollback_says_so_and_loses_to_the_backup() {
     }
     assert_eq!(compare(&stage, &[folder]).ok()["cut_short"], true);
     compare(&stage, &[folder, "mistyped"]).refused(1, "mistyped");
+    fs::create_dir(stage.cluster.path("empty")).unwrap();
+    let choice = compare(&stage, &["empty", "backup"]).ok();
+    assert_eq!(choice["best"], "backup");
+    assert!(choice.to_string().contains("empty"), "{choice}");
+    compare(&stage, &["empty"]).refused(1, "holds no log");
 
     let signed = adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
     assert!(
@@ -348,4 +353,53 @@ async fn known_issue_a_proof_that_was_forged_during_the_lost_interval_is_recover
     answered(&stage, "revoke --dir . --name notary-0 --retired").await.ok();
     let recovered = answered(&stage, "log recover --dir . forged.proof").await;
     assert_ne!(recovered.code, 0, "a forged proof is not recovered");
+}
+
+#[tokio::test]
+async fn a_revocation_that_lies_only_beside_the_root_key_outlasts_a_restore() {
+    let mut stage = Stage::new(1, &[]);
+    fs::write(stage.cluster.path("page.proof"), stage.proved().await.proof).unwrap();
+    answered(&stage, "log backup backup --config client.toml").await.ok();
+    fs::create_dir(stage.cluster.path("vault")).unwrap();
+    fs::rename(stage.cluster.path("root.key"), stage.cluster.path("vault/root.key")).unwrap();
+    let root = "--dir . --root-key vault/root.key";
+    answered(&stage, &format!("revoke {root} --name notary-0 --compromised-since always")).await.ok();
+    let forget = |stage: &Stage| {
+        stage.write("trust.json", &stage.trust.to_json());
+        stage.write(".published.json", &stage.trust.to_json());
+        fs::remove_dir_all(stage.cluster.path("blindnotary/signed")).ok();
+    };
+    let lines = [
+        "revoke --dir . --publish",
+        &format!("revoke {root} --publish"),
+        &format!("log recover {root} backup"),
+    ];
+    for (epoch, line) in lines.into_iter().enumerate() {
+        stop(&mut stage);
+        forget(&stage);
+        let flags = ["--root-key", "vault/root.key", "--abandon", &epoch.to_string()];
+        adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &flags);
+        start(&mut stage).await;
+        // A command that has the root key needs no help from `restore`.
+        if line.contains(root) {
+            forget(&stage);
+        }
+        answered(&stage, line).await.ok();
+        stage.verify(&[]).refused(1, "compromised");
+        assert!(stage.entries().iter().any(|entry| entry["kind"] == "revocation"), "{line}");
+    }
+    answered(&stage, "revoke --dir . --publish --root-key unmounted").await.refused(1, "not here");
+}
+
+/// So it fails on a read-only medium.
+#[tokio::test]
+#[should_panic(expected = "it wrote into the copy")]
+async fn known_issue_comparing_writes_into_the_copies() {
+    let stage = Stage::new(1, &[]);
+    stage.proved().await;
+    answered(&stage, "log backup backup --config client.toml").await.ok();
+    let lock = stage.cluster.path("backup/lock");
+    fs::remove_file(&lock).unwrap();
+    compare(&stage, &["backup"]).ok();
+    assert!(!lock.exists(), "it wrote into the copy");
 }

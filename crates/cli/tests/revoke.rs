@@ -546,3 +546,15 @@ async fn known_issue_a_thief_who_signs_while_the_notary_is_down_raises_no_alarm(
     tokio::time::sleep(std::time::Duration::from_secs(6)).await;
     assert!(stage.metric("foreign_keys_total") > 0.0, "a key that another process registered is reported");
 }
+
+#[test]
+fn another_fleets_trust_file_is_refused_and_overwrites_no_copy() {
+    let stage = Stage::new(1, &[]);
+    revoke(&stage, &format!("--name {NOTARY} --retired --offline")).ok();
+    let other = Root::new(blindnotary_trust::SecretKey::generate(), "staging", 3).unwrap();
+    stage.write("trust.json", &Trust::new(other.key()).to_json());
+    revoke(&stage, "--publish").refused(1, "another fleet");
+    stage.write("trust.json", &stage.trust.to_json());
+    revoke(&stage, "--publish").ok();
+    assert_eq!(trust(&stage).revocations()[0].name, NOTARY);
+}

@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::{
-    deploy::authority::{Authority, Location},
+    deploy::authority::{Authority, Location, mend_trust},
     failure::{Failure, Party},
     files, memory,
     output::Output,
@@ -75,6 +75,8 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         .sign_restore(number, copy.to_restore(crate::now().as_millis() as u64), folders)
         .map_err(Failure::usage)?;
     let path = fleet.path().join(format!("epochs/{number}.toml"));
+    // The copy may lack a revocation, and the command that publishes it again may run without the root key's copies.
+    mend_trust(fleet, &authority.register)?;
     // Nobody sees the record before it is counted, so a crash wastes a number at worst.
     EpochMemory::open(fleet.root, others).keep_signed(&epoch);
     write_epoch(&path, &epoch)?;

@@ -44,13 +44,18 @@ pub struct Args {
     /// Only sign and update trust.json, on a machine that can't reach the log
     #[arg(long)]
     offline: bool,
-    /// Only give the log and trust.json each other's revocations, and date trust.json anew. Needs no root key
-    #[arg(long, group = "why", conflicts_with_all = ["name", "offline", "root_key"])]
+    /// Only give the log and trust.json each other's revocations, and date trust.json anew. Needs no root key, but
+    /// with --root-key it takes in the copy of trust.json beside that key
+    #[arg(long, group = "why", conflicts_with_all = ["name", "offline"])]
     publish: bool,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let fleet = FleetDir::load(&args.location.dir)?;
+    if args.publish && args.location.root_key.is_some() {
+        // A medium that isn't mounted mustn't pass for one without a copy.
+        Authority::open(&args.location)?;
+    }
     let theft = args.compromised_since.map(Scope::CompromisedSince);
     let scope = theft.or(args.from_index.map(Scope::FromIndex)).unwrap_or(Scope::Retired);
     if let Some(name) = args.name.as_ref().filter(|_| !args.offline) {
@@ -125,7 +130,7 @@ pub(super) fn deadline() -> Instant {
 }
 
 /// Learns which keys go by `name`, and refuses an index beyond the log's end, which would spare a thief until the log
-/// got there. A log that can't be reached mustn't hold up the revocation, and [`publish`] checks both again.
+/// got there. A log that can't be reached mustn't hold up the revocation, and [`publish_to`] checks both again.
 async fn consult(fleet: &FleetDir, name: &str, scope: Scope) -> Result<(), Failure> {
     let log = deploy::operator_log(fleet)?;
     let Ok(Status { size, revocations, .. }) = log.status(deadline()).await else { return Ok(()) };
@@ -214,11 +219,8 @@ async fn recover_members(fleet: &FleetDir, log: &LogClient, name: &str) -> Resul
 }
 
 /// Gives the log and `trust.json` each other's revocations, since either may be from a backup.
-pub(super) async fn publish(fleet: &FleetDir) -> Result<(), Failure> {
-    publish_to(fleet, &Register::of_user(fleet)).await
-}
-
-/// Like [`publish`], with the places in which a copy is kept. Lenders may be given the file even after a failure.
+///
+/// `register` has the places in which a copy is kept. Lenders may be given the file even after a failure.
 pub(super) async fn publish_to(fleet: &FleetDir, register: &Register) -> Result<(), Failure> {
     let outcome = exchange(fleet, mend_trust(fleet, register)?).await;
     register.keep_trust(&load_trust(&fleet.path().join(TRUST_FILE))?);
@@ -236,6 +238,7 @@ async fn exchange(fleet: &FleetDir, mut trust: Trust) -> Result<(), Failure> {
         ));
     }
     let Status { revocations: logged, size, .. } = log.status(deadline()).await.map_err(unpublished)?;
+    unfinished::note_carried(fleet, &logged)?;
     let shut_out = barred(&logged, size);
     let retired = |revocations: &[Revocation]| -> HashSet<_> {
         revocations.iter().filter(|it| it.scope == Scope::Retired).map(|it| it.key).collect()

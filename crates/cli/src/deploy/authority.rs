@@ -5,6 +5,7 @@
 //! fleet.toml  trust.json  public
 //! .published.json         trust.json as it was last written here
 //! unfinished.json         revoked names whose keys the log has yet to list
+//! .carried.json           leased names' revocations from elsewhere, until the log is asked about them
 //! operator/  issuer/      credentials
 //! certificates/NAME.cert  every certificate issued; a second key of that name is NAME+ID.cert
 //! epochs/NUMBER.toml      every restore of the log that was signed
@@ -328,7 +329,11 @@ pub fn node_dir(dir: &Path, name: &str) -> PathBuf {
 /// Reads the fleet's `trust.json`, merged with the copies that were kept. The file itself may be from a backup, or from
 /// the root key's machine, and so lack what lenders have been given.
 pub fn read_trust(fleet: &FleetDir) -> Result<Trust, Failure> {
-    let mut trust = load_trust(&fleet.path().join(TRUST_FILE))?;
+    let path = fleet.path().join(TRUST_FILE);
+    let mut trust = load_trust(&path)?;
+    if trust.root() != fleet.root {
+        return Err(FileError::at(&path)("this is the trust file of another fleet").into());
+    }
     merge_copy(&mut trust, &fleet.path().join(PUBLISHED_FILE));
     Register::of_user(fleet).merge_into(&mut trust);
     Ok(trust)
@@ -370,7 +375,7 @@ fn store_trust(fleet: &FleetDir, trust: &Trust) -> Result<(), Failure> {
     let revocations = |path: &Path| load_trust(path).map(|it| it.revocations().to_vec()).unwrap_or_default();
     let known: HashSet<Revocation> = revocations(&copy).into_iter().collect();
     let carried = revocations(&path).into_iter().filter(|it| !known.contains(it));
-    unfinished::note(fleet, carried.map(|it| (it.name, it.scope)))?;
+    unfinished::carry(fleet, carried)?;
     disk::write_text(&copy, &text)?;
     Ok(disk::write_text(&path, &text)?)
 }

@@ -6,23 +6,45 @@
 use std::collections::BTreeMap;
 
 use blindnotary_net::{FleetDir, disk};
-use blindnotary_trust::{Scope, registrar_in};
+use blindnotary_trust::{Revocation, Scope, registrar_in};
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{failure::Failure, files};
 
 pub const FILE: &str = "unfinished.json";
+/// Holds the revocations that came from another folder, which may have finished them long ago.
+const CARRIED_FILE: &str = ".carried.json";
 /// How a machine without a network gets to know a leased node.
 pub const FETCH_KEYS: &str = "Only the log knows a leased node's keys. Where that is reachable, this command without \
     --offline puts them into DIR/certificates, even without the root key";
 
 /// Each name, with the scope in which all its keys are to be revoked.
 pub fn read(fleet: &FleetDir) -> Result<BTreeMap<String, Scope>, Failure> {
-    let path = fleet.path().join(FILE);
-    if path.exists() {
-        files::parse(&path, "file", |text| serde_json::from_str(text))
-    } else {
-        Ok(BTreeMap::new())
+    load(fleet, FILE)
+}
+
+/// Keeps the leased names' among `revocations`, which this folder didn't sign, for [`note_carried`].
+pub fn carry(fleet: &FleetDir, revocations: impl Iterator<Item = Revocation>) -> Result<(), Failure> {
+    let leased = Vec::from_iter(revocations.filter(|it| registrar_in(&it.name).is_some()));
+    if leased.is_empty() {
+        return Ok(());
     }
+    let mut carried: Vec<Revocation> = load(fleet, CARRIED_FILE)?;
+    carried.extend(leased);
+    write(fleet, CARRIED_FILE, &carried)
+}
+
+/// Adds the carried revocations that aren't `logged`. The folder that logged the others has its own note of them.
+///
+/// Call it before the log is given any. After a crash it can be repeated.
+pub fn note_carried(fleet: &FleetDir, logged: &[Revocation]) -> Result<(), Failure> {
+    let carried: Vec<Revocation> = load(fleet, CARRIED_FILE)?;
+    if carried.is_empty() {
+        return Ok(());
+    }
+    let is_new = |it: &Revocation| !logged.iter().any(|old| old.key == it.key && old.scope == it.scope);
+    note(fleet, carried.into_iter().filter(is_new).map(|it| (it.name, it.scope)))?;
+    write(fleet, CARRIED_FILE, &Vec::<Revocation>::new())
 }
 
 /// Adds the leased ones among `revoked`. A retirement takes the place of no theft.
@@ -37,16 +59,25 @@ pub fn note(fleet: &FleetDir, revoked: impl IntoIterator<Item = (String, Scope)>
             names.insert(name, scope);
         }
     }
-    write(fleet, &names)
+    write(fleet, FILE, &names)
 }
 
 /// Notes that every key which the log knows as `name` is revoked.
 pub fn finish(fleet: &FleetDir, name: &str) -> Result<(), Failure> {
     let mut names = read(fleet)?;
     names.remove(name);
-    write(fleet, &names)
+    write(fleet, FILE, &names)
 }
 
-fn write(fleet: &FleetDir, names: &BTreeMap<String, Scope>) -> Result<(), Failure> {
-    Ok(disk::write_text(&fleet.path().join(FILE), &format!("{:#}\n", serde_json::json!(names)))?)
+fn load<T: DeserializeOwned + Default>(fleet: &FleetDir, file: &str) -> Result<T, Failure> {
+    let path = fleet.path().join(file);
+    if path.exists() {
+        files::parse(&path, "file", |text| serde_json::from_str(text))
+    } else {
+        Ok(T::default())
+    }
+}
+
+fn write(fleet: &FleetDir, file: &str, contents: &impl Serialize) -> Result<(), Failure> {
+    Ok(disk::write_text(&fleet.path().join(file), &format!("{:#}\n", serde_json::json!(contents)))?)
 }

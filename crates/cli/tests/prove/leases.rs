@@ -365,6 +365,10 @@ async fn a_leased_name_is_not_called_revoked_until_the_log_has_listed_its_keys()
     let third = stage.pod_at("notary", "pod", free_address());
     third.until_it_says("ready").await;
     answered(&stage, "revoke --dir . --publish").await.ok();
+
+    // A folder from a backup is given the lenders' file, whose revocations were finished long ago.
+    stage.write(".published.json", &stage.trust.to_json());
+    answered(&stage, "revoke --dir . --publish").await.ok();
 }
 
 #[tokio::test(flavor = "multi_thread")]

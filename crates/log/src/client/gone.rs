@@ -15,6 +15,8 @@ use crate::{
 
 /// How far a word's term leaps if the clock gives none that is new.
 const LEAP: u64 = 1 << 16;
+/// How far the clock that dates a word may be from the replicas' before one of them counts as wrong.
+const MAX_SKEW_MS: u64 = 60_000;
 
 /// What each replica that answers needs from the operator.
 pub struct Survey {
@@ -103,6 +105,21 @@ impl Survey {
             nonces: self.current().filter_map(|needs| needs.nonce).collect(),
             term: if by_clock > highest { by_clock } else { highest.saturating_add(LEAP) },
         })
+    }
+
+    /// The time that the replicas' clocks give, if a word dated `now_ms` would break a tie among them and is far from it.
+    ///
+    /// The word may be dated on a replica's host, whose clock would then count twice. Only the operator can tell.
+    pub async fn disputed_time(&self, now_ms: u64) -> Option<u64> {
+        let ask =
+            async |(reader, _): &(Reader, Needs)| timeout(self.patience, reader.status()).await.ok()?.ok();
+        let waiting =
+            self.replicas.iter().filter(|(_, needs)| !needs.missing.is_empty() && needs.hears_quorum);
+        let statuses = join_all(waiting.map(ask)).await.into_iter().flatten();
+        statuses
+            .filter(|status| status.members.iter().filter(|seat| seat.alive).count().is_multiple_of(2))
+            .map(|status| status.clock_ms)
+            .find(|clock_ms| clock_ms.abs_diff(now_ms) > MAX_SKEW_MS)
     }
 
     /// Hands `word` to every replica, and gives the seats that have taken it.

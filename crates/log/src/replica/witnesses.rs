@@ -106,10 +106,14 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         // `--create` on a fresh volume gives a founder's id to what is still an empty folder.
         let counts = |(testimony, standing): &(Testimony, Standing)| {
             let is_rewound = begun.roster > 0 && testimony.last.is_none();
+            // The folder that a move left behind has never heard of its copy, whose volume may only be unmounted.
+            let is_left_behind = *standing == Standing::Original
+                && testimony.is_voter()
+                && testimony.members.voter_ids().all(|voter| voter != id);
             // A copy that has no vote yet is that seat's disk all the same, but nobody could be elected with its log.
             let stands_in =
                 testimony.id.is_akin_to(id) && testimony.last <= longest.last && hears_voters(core);
-            (testimony.id == id || stands_in)
+            (testimony.id == id || stands_in && !is_left_behind)
                 && *standing != Standing::SetAside
                 && (!is_new(testimony) || is_new(longest) || is_rewound)
         };

@@ -14,6 +14,7 @@ use super::{
     adopt::{Checked, Description},
     files::damage,
     folder,
+    label::Label,
 };
 use crate::{
     config::ReplicaConfig,
@@ -49,6 +50,10 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
     for path in copies {
         // Opening would make a folder under a mistyped name.
         path.read_dir().map_err(|error| folder::refusal(path, error))?;
+        if matches!(Label::read(path, credentials.root()), Ok(None)) {
+            damaged.push((path.clone(), "it holds no log".into()));
+            continue;
+        }
         match Checked::open(path, config, credentials.certificate()).await {
             Ok(checked) => whole.push(Candidate { path, checked }),
             Err(error) => {

@@ -366,3 +366,43 @@ async fn a_disk_that_was_declared_gone_gives_way_though_wrong_clocks_gave_it_lat
     cluster.declare_gone(&[2]).await;
     cluster.verify(&issued).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_folder_that_a_move_left_behind_is_no_answer_for_its_copy() {
+    let mut cluster = Cluster::start(3).await;
+    let first = cluster.notary().await.issue(1).await;
+    cluster.verify(&first).await;
+    let folder = cluster.nodes[2].config.data_dir.clone();
+    let [left, unmounted] = ["left", "unmounted"].map(|name| cluster.path(name));
+    cluster.crash(2);
+    fs::rename(&folder, &left).unwrap();
+    copy_folder(&left, &folder).unwrap();
+    cluster.boot(2);
+    until("the copy votes under its own id", async || {
+        let is_renamed =
+            fs::read(folder.join("replica.toml")).ok()? != fs::read(left.join("replica.toml")).ok()?;
+        let needs = cluster.reader(2).needs().await.ok()?;
+        (is_renamed && needs.holds_seat && needs.nonce.is_none()).then_some(())
+    })
+    .await;
+    let second = cluster.notary().await.issue(1).await;
+    cluster.verify(&second).await;
+    snapshot(&mut cluster, "moved");
+    (0..3).for_each(|seat| cluster.boot(seat));
+    cluster.await_leader().await;
+    cluster.crash(0);
+    let issued = cluster.notary().await.issue(1).await;
+    power_cut(&mut cluster, |cluster| {
+        revert(cluster, "moved", 1);
+        fs::rename(&folder, &unmounted).unwrap();
+        fs::rename(&left, &folder).unwrap();
+    });
+    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
+    assert!(log.attestation(issued[0].session, a_while()).await.is_err(), "the log went on");
+    until("it waits for that seat", async || (cluster.survey().await.missing() == [2]).then_some(())).await;
+    cluster.crash(2);
+    fs::rename(&folder, &left).unwrap();
+    fs::rename(&unmounted, &folder).unwrap();
+    cluster.boot(2);
+    cluster.verify(&issued).await;
+}

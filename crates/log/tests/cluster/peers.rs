@@ -136,9 +136,10 @@ async fn a_replica_that_returns_with_an_older_release_fails_no_session() {
     notary.log.append(&notary.key.attest_with(session, [1; 32], Some([2; 32])), deadline()).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn one_slow_clock_of_two_does_not_hold_log_time_at_the_start_of_an_outage() {
-    const HOUR: i64 = 3_600_000;
+const HOUR: i64 = 3_600_000;
+
+/// Seats 0 and 1 after an outage of three hours, once they wait for seat 2. The clock of seat 1 is off by `skew_ms`.
+async fn two_back_with_one_wrong_clock(skew_ms: i64) -> Cluster {
     let mut cluster = Cluster::enroll(3).await;
     let set_clocks = |cluster: &Cluster, skews: [i64; 3]| {
         cluster.nodes.iter().zip(skews).for_each(|(node, skew)| node.skew.store(skew, Relaxed));
@@ -151,8 +152,35 @@ async fn one_slow_clock_of_two_does_not_hold_log_time_at_the_start_of_an_outage(
     cluster.notary().await;
     cluster.await_leader().await;
     (0..3).for_each(|seat| cluster.crash(seat));
-    set_clocks(&cluster, [0, -24 * HOUR, 0]);
+    set_clocks(&cluster, [0, skew_ms, 0]);
     (0..2).for_each(|seat| cluster.boot(seat));
+    cluster.sign_gone(&[2]).await;
+    cluster
+}
+
+/// What stands against a word that is dated on the host of `seat`.
+async fn disputed_on(cluster: &Cluster, seat: usize) -> Option<u64> {
+    cluster.survey().await.disputed_time(cluster.nodes[seat].clock().now_ms()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_word_from_the_host_with_the_fast_clock_is_disputed() {
+    let cluster = two_back_with_one_wrong_clock(24 * HOUR).await;
+    until("its time is disputed", async || disputed_on(&cluster, 1).await).await;
+    cluster.nodes[1].skew.store(0, Relaxed);
+    until("the mended clock passes", async || disputed_on(&cluster, 1).await.is_none().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the slow clock counts twice")]
+async fn known_issue_a_word_from_the_host_with_the_slow_clock_is_not_disputed() {
+    let cluster = two_back_with_one_wrong_clock(-HOUR).await;
+    assert!(disputed_on(&cluster, 1).await.is_some(), "the slow clock counts twice");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_slow_clock_of_two_does_not_hold_log_time_at_the_start_of_an_outage() {
+    let cluster = two_back_with_one_wrong_clock(-24 * HOUR).await;
     cluster.declare_gone(&[2]).await;
     let time_ms = cluster.notary().await.log.now_ms().unwrap();
     assert!(time_ms.abs_diff(cluster.nodes[0].clock().now_ms()) < HOUR as u64);

@@ -17,6 +17,7 @@ use crate::{
     failure::{Failure, Party},
     files,
     output::Output,
+    utc,
 };
 
 /// How long each replica has to answer.
@@ -43,6 +44,9 @@ pub struct Args {
     /// Only hand the replicas the word that --sign printed. Needs no root key
     #[arg(long, value_name = "FILE", group = "step", conflicts_with = "root_key")]
     deliver: Option<PathBuf>,
+    /// Go on though the replicas' clocks disagree with this machine's, which you have checked. Log time may follow it
+    #[arg(long, conflicts_with_all = ["sign", "deliver"])]
+    clock_is_right: bool,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
@@ -57,11 +61,10 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     crate::block_on(async {
         let replicas = Reader::follow_moves(&fleet.replicas, &epochs).await.seats;
         let survey = Survey::take(&replicas, &epochs, PATIENCE).await;
-        let propose = || survey.propose(&args.seat, crate::now().as_millis() as u64).map_err(refused);
         let word = match signed {
             Some(word) => word,
-            None if args.describe => return output.json_line(&propose()?),
-            None => Authority::open(&args.location)?.root().declare_gone(propose()?),
+            None if args.describe => return output.json_line(&propose(&args, &survey).await?),
+            None => Authority::open(&args.location)?.root().declare_gone(propose(&args, &survey).await?),
         };
         let taken_by = survey.deliver(&word).await.map_err(refused)?;
         let log = LogClient::anonymous(&replicas, &epochs);
@@ -82,6 +85,24 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         );
         output.result(&json!({ "gone": word.gone.seats, "taken_by": taken_by, "entries": status.size }), text)
     })
+}
+
+/// What the root must sign, dated by this machine's clock.
+async fn propose(args: &Args, survey: &Survey) -> Result<GoneSeats, Failure> {
+    let now_ms = crate::now().as_millis() as u64;
+    let gone = survey.propose(&args.seat, now_ms).map_err(refused)?;
+    if !args.clock_is_right
+        && let Some(theirs_ms) = survey.disputed_time(now_ms).await
+    {
+        let why = format!(
+            "this machine's clock reads {}, and the replicas' clocks give {}. Set the wrong clock right, here or on a \
+             replica's host. If this machine's is right, you may pass --clock-is-right instead",
+            utc::spell(now_ms),
+            utc::spell(theirs_ms)
+        );
+        return Err(Failure::new("not_gone", Party::Log, why));
+    }
+    Ok(gone)
 }
 
 /// Returns if the log still waits, as when a replica has restarted since the word, or another folder proves no answer.

@@ -12,10 +12,10 @@ use blindnotary_trust::{LostEntry, Trust};
 
 use self::intake::Intake;
 use crate::{
-    commands::revoke::{deadline, invalid, publish},
+    commands::revoke::{deadline, invalid, publish_to},
     deploy::{
         self,
-        authority::{Authority, Location, read_trust, write_trust},
+        authority::{Authority, Location, write_trust},
     },
     failure::{Failure, Party},
     files,
@@ -56,7 +56,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     let log = deploy::operator_log(fleet)?;
     let noted = log.lost_intervals(deadline()).await.map_err(log_failure)?;
     let status = log.status(deadline()).await.map_err(log_failure)?;
-    let mut trust = read_trust(fleet)?;
+    let mut trust = authority.trust()?;
     trust.add_revocations(status.revocations.clone()).map_err(invalid)?;
 
     // A revocation in any source holds for all of them, so each is opened before any entry is logged.
@@ -96,7 +96,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
         Ok(())
     } else {
         write_trust(fleet, &trust)?;
-        publish(fleet).await
+        publish_to(fleet, &authority.register).await
     };
     failures.extend(published.err());
     tally.report(failures, output)
