@@ -33,8 +33,6 @@ function firstFrame(bytes: Buffer): number | undefined {
 }
 
 export class Gate {
-  /** The one that last carried the first bytes for a server. */
-  static lastUsed: Gate | undefined;
   mode: Mode = "open";
   connections = 0;
   /** The connections on which a relay's client has sent bytes for the server. */
@@ -47,6 +45,8 @@ export class Gate {
   allowance = Infinity;
   /** Is called just before `requests` grows. */
   onRequest: (() => void) | undefined;
+  /** Is called whenever a relay's client sends bytes for the server, before they are passed on. */
+  onSending: (() => void) | undefined;
   url = "";
   readonly #sockets = new Set<Socket>();
 
@@ -64,7 +64,7 @@ export class Gate {
     this.mode = mode;
     this.connections = this.requests = this.setUps = 0;
     this.allowance = Infinity;
-    this.onRequest = undefined;
+    this.onRequest = this.onSending = undefined;
   }
 
   /** Ends what is under way. */
@@ -87,11 +87,11 @@ export class Gate {
       const end = () => (this.#sockets.delete(from), this.mode === "hung" || to.end());
       from.on("error", () => {}).on("close", () => void trickling.then(end));
       from.on("data", (bytes: Buffer) => {
+        if (from === near && firstFrame(bytes) === BINARY_FRAME) this.onSending?.();
         if (from === near && firstFrame(bytes) === BINARY_FRAME && !isUsed) {
           isUsed = true;
           this.onRequest?.();
           this.requests++;
-          Gate.lastUsed = this;
           if (this.mode === "freezing") this.mode = "hung";
         }
         if (from === near && this.mode === "newer" && bytes[0] === TEXT_FRAME) bytes[VERSION_AT]! ^= 0b11;

@@ -32,7 +32,8 @@ for (const only of ["tls13,x25519", "aes256", "p384"]) {
     const gates = [await Gate.before(relay.addr), await Gate.before(relay.addr)];
     let frozen: Gate | undefined;
     const onProgress = ({ step }: { step: string }) => {
-      if (step === "waiting") (frozen ??= Gate.lastUsed)!.mode = "hung";
+      // The request is the next thing to be sent. The last new connection may be a probe's, at the other relay.
+      if (step === "waiting") for (const gate of gates) gate.onSending = () => ((frozen ??= gate).mode = "hung");
     };
     const page = { url: `${url}?delay_ms=500`, headers: { Cookie: "session=0123456789abcdef0123" } };
     const again = await prove(page, {
