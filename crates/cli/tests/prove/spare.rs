@@ -195,9 +195,12 @@ async fn a_lookup_under_way_outlives_the_silent_notary() {
     // With the clock stopped, the client couldn't ask again if its next lookup came too early.
     let is_logged = || stage.entries().iter().any(|entry| entry["kind"] == "attestation");
     show.until("the attestation", |_| is_logged()).await;
+    // Or a second lookup, beside the slow one, could get the attestation first.
+    puppet.change(|world| world.notary_dials = Some(2));
     show.advance(800).await;
     go.notify_one();
     show.until("the lookup's end", |world| world.lines[1].dropped).await;
+    puppet.change(|world| world.notary_dials = None);
     stage.assert_shows_balance(&show.finish_after(100).await.unwrap());
     assert_eq!(stage.bank.exchanges().len(), 1);
 }
