@@ -61,6 +61,8 @@ pub struct World {
     pub hung_up: Vec<(Vec<u8>, usize)>,
     /// Whether the client has closed its half of a connection to a server.
     pub has_half_closed: bool,
+    /// Whether the server never hears of that.
+    pub drops_half_close: bool,
     wakers: Vec<Waker>,
 }
 
@@ -360,6 +362,9 @@ impl AsyncWrite for Stream {
 
     fn poll_close(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.puppet.world().has_half_closed |= self.line.is_none();
+        if self.line.is_none() && self.puppet.world().drops_half_close {
+            return Poll::Ready(Ok(()));
+        }
         Pin::new(&mut self.socket).poll_close(context)
     }
 }

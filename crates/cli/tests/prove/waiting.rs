@@ -343,9 +343,14 @@ async fn silence_ends_a_post(delay: u64, silence: u64, declared_ms: Option<u64>)
     puppet.change(skip(delay));
     puppet.change(|world| world.servers_held = false);
     show.until("the page", |world| world.has("receiving")).await;
+    // A declared silence must do even if the bank ignores the half-close.
+    puppet.change(|world| world.drops_half_close = declared_ms.is_some());
     puppet.change(skip(silence));
     show.advance_until(100, |world| world.has_half_closed || world.has("attesting")).await;
-    if puppet.world().has_half_closed {
+    if puppet.world().has_half_closed && declared_ms.is_some() {
+        puppet.change(skip(silence));
+        show.advance_until(100, |world| world.has("attesting")).await;
+    } else if puppet.world().has_half_closed {
         show.until("the bank's close", |world| world.has("attesting")).await;
     }
     puppet.world().has("attesting")

@@ -163,7 +163,7 @@ impl<'a, P: Platform> Response<'a, P> {
                 }
             };
             let silence = race(silence, closed);
-            let latest = platform.now() + self.longest_silence();
+            let latest = platform.now() + self.longest_silence().min(expectation.longest_silence());
             let heard = match race(self.server.receive().map(Some), silence.map(|()| None)).await {
                 Some(bytes) => Some(bytes),
                 None if expectation.is_once

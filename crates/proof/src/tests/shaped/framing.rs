@@ -233,3 +233,13 @@ fn a_page_that_stops_after_a_document_that_it_includes_is_not_whole() {
         "the cut page is proved"
     );
 }
+
+/// A borrower can have some servers stop early and send close_notify, and a proxy does so at the stated length.
+#[test]
+#[should_panic(expected = "the cut page is proved")]
+fn known_issue_close_notify_passes_for_the_end_of_a_page_whose_length_counts_characters() {
+    let page = format!("<ul><li>5</li></ul>{}<ul><li>900</li></ul>", "é".repeat(21));
+    let length = page.chars().count();
+    let mut loan = Loan { has_marker: false, ..debts() };
+    assert!(loan.only(&html_of_length(length, &page[..length])).proof().is_err(), "the cut page is proved");
+}
