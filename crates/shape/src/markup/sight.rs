@@ -3,6 +3,7 @@
 //! A finite reader can't keep a stack of elements. So it counts those of the hidden element's family, up to a limit.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use super::compile::lexer::ends_name;
 use super::compile::names::Prefix;
@@ -16,10 +17,14 @@ const HIDING: &[&str] =
     &["template", "del", "s", "strike", "iframe", "noscript", "noembed", "noframes", "xmp"];
 
 /// Besides void and raw elements, those that hide nothing. A page that starts hidden is shown by its script.
-const UNCOUNTED: &[&str] = &["html", "head", "body", "option", "optgroup", "caption", "colgroup", "rt", "rp"];
+const UNCOUNTED: &[&str] =
+    &["html", "head", "body", "option", "optgroup", "caption", "colgroup", "rt", "rp", "param"];
 
 /// What a `style` that hides has at the start of a declaration or of a value.
 const STYLES: [&str; 3] = ["display:none", "visibility:hidden", "line-through"];
+
+/// The starts of [`STYLES`] that a value follows.
+const PROPERTIES: [&str; 2] = ["display", "visibility"];
 
 /// Elements that end alike.
 struct Family {
@@ -38,18 +43,14 @@ impl Family {
     }
 }
 
-/// The first is that of every other name.
-const FAMILIES: [Family; 11] = [
+/// The first is that of every other name. Only the first two have elements that `/>` ends.
+const FAMILIES: [Family; 13] = [
     Family::paired(&[], 6),
+    Family::paired(&["svg"], 2),
     Family::paired(&["div"], 16),
     Family::paired(&["span"], 3),
-    Family::paired(
-        &[
-            "table", "ul", "ol", "dl", "section", "nav", "form", "svg", "aside", "article", "header",
-            "footer", "main", "dialog",
-        ],
-        3,
-    ),
+    Family::paired(&["table", "ul", "ol", "dl"], 3),
+    Family::paired(&["section", "nav", "form", "aside", "article", "header", "footer", "main", "dialog"], 3),
     Family::paired(HIDING, 2),
     Family {
         names: &["tr"],
@@ -71,7 +72,15 @@ const FAMILIES: [Family; 11] = [
     },
     Family { names: &["li"], counted: &["ul", "ol"], enders: &["li", "/li"], depth: 2 },
     Family { names: &["dt", "dd"], counted: &["dl"], enders: &["dt", "/dt", "dd", "/dd"], depth: 0 },
-    Family { names: &["p"], counted: &[], enders: &["p", "/p", "div", "/div"], depth: 0 },
+    Family {
+        names: &["p"],
+        counted: &[],
+        enders: &[
+            "p", "/p", "div", "/div", "/section", "/nav", "/form", "/aside", "/article", "/header",
+            "/footer", "/main", "/dialog", "/li",
+        ],
+        depth: 0,
+    },
 ];
 
 /// The index of an element's family, unless it can't hide anything.
@@ -100,6 +109,8 @@ pub enum Pending {
     /// It starts an element of this family, which its attributes may hide.
     Starts(u8),
     Hides(u8),
+    /// A byte of it was picked, so its attributes mustn't hide it.
+    Picked,
 }
 
 impl Sight {
@@ -158,7 +169,11 @@ impl Sight {
     /// Takes that tag's `>`. Only an element that HTML lacks, such as SVG's, can be empty.
     pub fn closed(self, pending: Pending, is_empty: bool) -> Self {
         match (self, pending) {
-            (_, Pending::Hides(0)) | (Self::Hidden { family: 0, .. }, Pending::Counts) if is_empty => self,
+            (_, Pending::Hides(0 | 1)) | (Self::Hidden { family: 0 | 1, .. }, Pending::Counts)
+                if is_empty =>
+            {
+                self
+            }
             (_, Pending::Hides(family)) => Self::Hidden { family, depth: 0 },
             (Self::Hidden { family, depth }, Pending::Counts)
                 if depth < FAMILIES[usize::from(family)].depth =>
@@ -173,22 +188,42 @@ impl Sight {
 
 /// How far a `style` has come towards hiding its element.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub struct Style(Prefix);
+pub struct Style {
+    prefix: Prefix,
+    is_in_reference: bool,
+}
 
 impl Style {
     /// The bytes that matter next, in either case, besides white space.
     pub fn next(self) -> impl Iterator<Item = u8> {
-        self.0.next(&STYLES).chain(*b":;")
+        self.prefix.next(&STYLES).chain(Prefix::default().next(&STYLES)).chain(*b":;&")
     }
 
-    /// There is no next state once it hides.
+    /// There is no next state once it hides. Between a property and its value, any character reference counts as
+    /// the colon or as a space, since nothing else can stand there.
     pub fn step(self, byte: u8) -> Option<Self> {
-        let next = self.0.step(&STYLES, byte.to_ascii_lowercase());
-        match byte {
-            _ if next != Prefix::UNKNOWN => next.whole(&STYLES).is_none().then_some(Self(next)),
-            _ if byte.is_ascii_whitespace() && self.0 != Prefix::UNKNOWN => Some(self),
+        /// For each property, the prefixes before and after its colon.
+        static COLONS: LazyLock<[[Prefix; 2]; 2]> = LazyLock::new(|| {
+            PROPERTIES.map(|name| {
+                let named = name.bytes().fold(Prefix::default(), |prefix, byte| prefix.step(&STYLES, byte));
+                [named, named.step(&STYLES, b':')]
+            })
+        });
+        if self.is_in_reference {
+            return Some(Self { is_in_reference: byte != b';', ..self });
+        }
+        let prefix = self.prefix.step(&STYLES, byte.to_ascii_lowercase());
+        let after_colon = COLONS.iter().find(|pair| pair.contains(&self.prefix)).map(|pair| pair[1]);
+        match (byte, after_colon) {
+            _ if prefix != Prefix::UNKNOWN => {
+                prefix.whole(&STYLES).is_none().then_some(Self { prefix, ..self })
+            }
+            (b'&' | b':', Some(prefix)) => Some(Self { prefix, is_in_reference: byte == b'&' }),
+            _ if byte.is_ascii_whitespace() && self.prefix != Prefix::UNKNOWN => Some(self),
             _ if byte.is_ascii_whitespace() || b":;".contains(&byte) => Some(Self::default()),
-            _ => Some(Self(next)),
+            // A reference may have been the `;` after an empty value.
+            _ if after_colon == Some(self.prefix) => Self::default().step(byte),
+            _ => Some(Self { prefix, ..self }),
         }
     }
 }
@@ -199,14 +234,15 @@ fn hides(attribute: &str, value: &[u8]) -> bool {
         || attribute == "style" && value.iter().copied().try_fold(Style::default(), Style::step).is_none()
 }
 
-/// The hidden parts of a page with these `tokens`, in order. Each starts at a tag's `>`.
+/// The hidden parts of a page with these `tokens`, in order. Each starts after a tag's name.
 pub fn hidden_parts(page: &[u8], tokens: &[Token]) -> Vec<Range<usize>> {
     let mut parts: Vec<Range<usize>> = Vec::new();
     let mut sight = Sight::Shown;
     for Token { tag, offset, span, .. } in tokens {
         let (named, mut pending) = sight.named(&format!("{}{}", if tag.is_end { "/" } else { "" }, tag.name));
+        let after_name = offset + 2 + page[offset + 2..].iter().take_while(|&&byte| !ends_name(byte)).count();
         if let Some(last) = parts.last_mut().filter(|_| sight != Sight::Shown && named == Sight::Shown) {
-            last.end = offset + 2 + page[offset + 2..].iter().take_while(|&&byte| !ends_name(byte)).count();
+            last.end = after_name;
         }
         if let Pending::Starts(family) = pending
             && tag.attributes.iter().any(|(name, value)| hides(name, &value.bytes))
@@ -214,12 +250,14 @@ pub fn hidden_parts(page: &[u8], tokens: &[Token]) -> Vec<Range<usize>> {
             pending = Pending::Hides(family);
         }
         sight = named.closed(pending, tag.is_empty);
-        parts.extend((named == Sight::Shown && sight != Sight::Shown).then(|| span.start - 1..usize::MAX));
+        if let Pending::Hides(_) = pending {
+            parts.push(after_name..if sight == Sight::Shown { span.start - 1 } else { usize::MAX });
+        }
     }
     parts
 }
 
-/// The byte of a taken row that must be shown.
+/// A byte of a taken row that must be shown.
 #[derive(Clone, Copy)]
 pub enum Watched {
     /// The one at which the slot of the field with this index starts.
@@ -230,25 +268,44 @@ pub enum Watched {
 
 impl Markup {
     /// There is nothing to watch if a hidden row can't help the borrower, or if the unit names a hidden place.
-    pub fn watched(&self, shape: &Shape, unit: &Unit) -> Option<Watched> {
+    pub fn watched(&self, shape: &Shape, unit: &Unit) -> Vec<Watched> {
         if self.dialect == Dialect::Xml || self.edition == Edition::V5 || self.names_hidden_place(unit) {
-            return None;
+            return Vec::new();
         }
         let kind = |field: usize| &shape.fields[field].kind;
         let has_floor = unit.row.fields().any(|field| kind(field).least_total().is_some());
         if unit.takes_all && !has_floor && unit.list.is_some_and(|list| shape.lists[list].least == 0) {
-            return None;
+            return Vec::new();
         }
         let is_own =
             |&field: &usize| !matches!(&shape.fields[field].home, Home::Requests(it) if it.len() > 1);
+        let mut fields = Vec::from_iter(unit.row.fields().filter(is_own));
         // A value that the row itself hides is where its author wants it.
-        let is_plain = unit.list.is_some() || !unit.row.parts.iter().any(is_hiding);
-        let field = unit
-            .row
-            .fields()
-            .filter(|it| is_plain && is_own(it))
-            .max_by_key(|&it| matches!(kind(it), Kind::Amount { .. }));
-        Some(field.map_or(Watched::Row, Watched::Field))
+        if unit.row.parts.iter().any(is_hiding) {
+            if unit.list.is_none() {
+                return vec![Watched::Row];
+            }
+            let hiding = unit.row.parts.iter().filter(|part| is_hiding(part));
+            for (_, held) in hiding.flat_map(|part| &part.attributes) {
+                if let Held::Value(text) = held {
+                    fields.retain(|&field| text.fields().all(|it| it != field));
+                }
+            }
+            if fields.is_empty() {
+                return Vec::new();
+            }
+        } else {
+            let is_claimed = |&field: &usize| {
+                matches!(kind(field), Kind::Amount { each, total, .. }
+                    if shape.fields[field].show || [each, total] != [&(i128::MIN..=i128::MAX); 2])
+            };
+            let amounts = Vec::from_iter(fields.iter().copied().filter(is_claimed).map(Watched::Field));
+            if !amounts.is_empty() {
+                return amounts;
+            }
+        }
+        let field = fields.into_iter().max_by_key(|&it| matches!(kind(it), Kind::Amount { .. }));
+        vec![field.map_or(Watched::Row, Watched::Field)]
     }
 
     fn names_hidden_place(&self, unit: &Unit) -> bool {

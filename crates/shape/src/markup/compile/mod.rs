@@ -56,7 +56,7 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
     for (index, unit) in markup.units.iter().enumerate() {
         needed |= u8::from(unit.takes_all) << index;
         let tally = target.tally(unit.list, lead);
-        let watched = markup.watched(target.shape, unit).and_then(|watched| match watched {
+        let watched = markup.watched(target.shape, unit).into_iter().filter_map(|watched| match watched {
             Watched::Field(field) => Some(slot(field)),
             Watched::Row => tally,
         });

@@ -55,12 +55,8 @@ fn reader(twin: Field) -> Result<Reader, ReadingError> {
         |state: &State, _, kinds| state.split(&names[state.sight.index()], kinds),
         START,
         |state, byte, is_picked| {
-            let next = state.step(&names[state.sight.index()], byte);
-            if is_picked {
-                (next.sight == Sight::Shown).then_some((next, Label::End(twin)))
-            } else {
-                Some((next, Label::None))
-            }
+            let next = state.step(&names[state.sight.index()], byte)?;
+            if is_picked { Some((next.picked()?, Label::End(twin))) } else { Some((next, Label::None)) }
         },
         |_| Some(Label::None),
     )
@@ -84,15 +80,28 @@ impl State {
         }
     }
 
-    fn step(mut self, names: &[String], byte: u8) -> Self {
-        let lexer = self.lexer.step(GRAMMAR, byte, &mut |event| {
-            self.on(names, event);
-            Some(())
-        });
-        lexer.filter(|_| self.sight != Sight::Lost).map_or(LOST, |lexer| Self { lexer, ..self })
+    /// Takes a pick on the last byte, unless that is hidden.
+    fn picked(self) -> Option<Self> {
+        match self.pending {
+            _ if self.sight != Sight::Shown => None,
+            Pending::Hides(_) => None,
+            Pending::Starts(_) => Some(Self { pending: Pending::Picked, ..self }),
+            _ => Some(self),
+        }
     }
 
-    fn on(&mut self, names: &[String], event: Event) {
+    /// There is no next state if a tag with a pick turns out to be hidden.
+    fn step(mut self, names: &[String], byte: u8) -> Option<Self> {
+        let mut hides_pick = false;
+        let lexer = self.lexer.step(GRAMMAR, byte, &mut |event| {
+            hides_pick |= self.on(names, event).is_none();
+            Some(())
+        });
+        let next = lexer.filter(|_| self.sight != Sight::Lost).map_or(LOST, |lexer| Self { lexer, ..self });
+        (!hides_pick).then_some(next)
+    }
+
+    fn on(&mut self, names: &[String], event: Event) -> Option<()> {
         let start = Prefix::default();
         // There is no next place once an attribute hides the element.
         let at = match (self.at, event) {
@@ -127,14 +136,17 @@ impl State {
             (At::Style(style), Event::Text(byte)) => style.step(byte).map(At::Style),
             (at, _) => Some(at),
         };
-        if let (None, Pending::Starts(family)) = (at, self.pending) {
-            self.pending = Pending::Hides(family);
+        match (at, self.pending) {
+            (None, Pending::Starts(family)) => self.pending = Pending::Hides(family),
+            (None, Pending::Picked) => return None,
+            _ => {}
         }
         self.at = at.unwrap_or(At::Elsewhere);
+        Some(())
     }
 
     fn between_attributes(&self) -> At {
-        if let Pending::Starts(_) = self.pending {
+        if let Pending::Starts(_) | Pending::Picked = self.pending {
             At::AttributeName(Prefix::default())
         } else {
             At::Elsewhere

@@ -6,9 +6,25 @@ use crate::language::{Kind, Shape};
 use crate::like::{DateLike, Piece};
 use crate::markup::language::Hole;
 
-/// For each column that has an amount or a date, the bytes that spell its cells.
+/// For each column that has an amount or a date, how its cells are spelled.
 #[derive(Clone, Debug)]
-pub struct Section(Vec<Option<Vec<u8>>>);
+pub struct Section(Vec<Option<Column>>);
+
+#[derive(Clone, Debug)]
+struct Column {
+    /// The bytes that spell a cell, besides its free text.
+    alphabet: Vec<u8>,
+    free: Free,
+}
+
+/// Where a cell may have free text, such as a date's `*`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Free {
+    Nowhere,
+    AfterDigit,
+    /// A digit then doesn't tell a value from a title.
+    Anywhere,
+}
 
 /// What a line has had so far.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -48,39 +64,42 @@ const SIGNS: &str = "+-−()";
 
 impl Section {
     pub fn of(shape: &Shape, row: &[Text]) -> Self {
-        let alphabet = |cell: &Text| {
+        let column = |cell: &Text| {
             let is_typed =
                 |field: usize| matches!(shape.fields[field].kind, Kind::Amount { .. } | Kind::Date { .. });
             cell.fields().any(is_typed).then(|| {
-                let holes: Option<String> = cell.holes.iter().map(|(hole, _)| letters(shape, hole)).collect();
-                match holes {
-                    Some(holes) => {
+                let free = free(shape, cell);
+                let holes = String::from_iter(cell.holes.iter().filter_map(|(hole, _)| letters(shape, hole)));
+                let alphabet = match free {
+                    Free::Anywhere => (0..=u8::MAX).collect(),
+                    _ => {
                         String::from_iter(forms(&(holes + &String::from_iter(cell.constants())))).into_bytes()
                     }
-                    None => (0..=u8::MAX).collect(),
-                }
+                };
+                Column { alphabet, free }
             })
         };
-        Self(row.iter().map(alphabet).collect())
+        Self(row.iter().map(column).collect())
     }
 
     /// The sets of bytes that the next step tells apart, besides white space.
     pub fn sets(&self, scan: Scan) -> [&[u8]; 3] {
-        [self.alphabet(scan).unwrap_or_default(), b"0123456789", SIGNS.as_bytes()]
+        [self.column(scan).map_or(&[], |it| &it.alphabet), b"0123456789", SIGNS.as_bytes()]
     }
 
-    fn alphabet(&self, scan: Scan) -> Option<&[u8]> {
-        self.0.get(usize::from(scan.column))?.as_deref()
+    fn column(&self, scan: Scan) -> Option<&Column> {
+        self.0.get(usize::from(scan.column))?.as_ref()
     }
 
     /// Takes a byte of a cell's text.
     pub fn step(&self, scan: Scan, byte: u8) -> Scan {
-        let cell = match self.alphabet(scan) {
+        let cell = match self.column(scan) {
             _ if byte.is_ascii_whitespace() => Cell::Empty,
             None => Cell::Blank,
             _ if SIGNS.as_bytes().contains(&byte) => Cell::Blank,
             _ if byte.is_ascii_digit() => Cell::Number,
-            Some(alphabet) if alphabet.contains(&byte) => Cell::Symbols,
+            Some(column) if column.alphabet.contains(&byte) => Cell::Symbols,
+            Some(column) if column.free == Free::AfterDigit && scan.cell == Cell::Number => Cell::Number,
             Some(_) => Cell::Text,
         };
         Scan { cell: scan.cell.max(cell), ..scan }
@@ -91,6 +110,7 @@ impl Section {
             Cell::Blank if scan.column > 0 || self.0.len() == 1 => Evidence::Filled,
             Cell::Empty | Cell::Blank => Evidence::None,
             Cell::Symbols | Cell::Text => Evidence::Title,
+            Cell::Number if self.column(scan).is_some_and(|it| it.free == Free::Anywhere) => Evidence::Filled,
             Cell::Number => Evidence::Value,
         };
         let column = scan.column + u8::from(usize::from(scan.column) <= self.0.len());
@@ -103,21 +123,42 @@ impl Section {
     }
 }
 
-/// What a hole can have besides digits, unless that is nearly anything.
+fn free(shape: &Shape, cell: &Text) -> Free {
+    // What free text would be, if it came next.
+    let mut free = Free::Anywhere;
+    for (hole, _) in &cell.holes {
+        if let Hole::Field(field) = *hole
+            && let Kind::Date { like: DateLike::Calendar(like), .. } = &shape.fields[field].kind
+        {
+            for piece in &like.pieces {
+                match piece {
+                    Piece::Any => return free,
+                    Piece::Literal(_) | Piece::Named(_) => {}
+                    _ => free = Free::AfterDigit,
+                }
+            }
+        } else if letters(shape, hole).is_none() {
+            return free;
+        }
+        free = Free::AfterDigit;
+    }
+    Free::Nowhere
+}
+
+/// What a hole can have besides digits and a date's `*`, unless that is nearly anything.
 fn letters(shape: &Shape, hole: &Hole) -> Option<String> {
     let Hole::Field(field) = *hole else { return (*hole == Hole::Digits).then(String::new) };
     let of_piece = |piece: &Piece| match piece {
-        Piece::Any => None,
-        Piece::Literal(c) => Some(c.to_string()),
-        Piece::Named(names) => Some(names.iter().map(|(_, name)| name.as_str()).collect()),
-        _ => Some(String::new()),
+        Piece::Literal(c) => c.to_string(),
+        Piece::Named(names) => names.iter().map(|(_, name)| name.as_str()).collect(),
+        _ => String::new(),
     };
     match &shape.fields[field].kind {
         Kind::Amount { like, .. } => Some(
             like.signs.iter().map(|it| it.outline()).chain(like.group.map(String::from)).collect::<String>()
                 + ".,",
         ),
-        Kind::Date { like: DateLike::Calendar(like), .. } => like.pieces.iter().map(of_piece).collect(),
+        Kind::Date { like: DateLike::Calendar(like), .. } => Some(like.pieces.iter().map(of_piece).collect()),
         Kind::Date { like: DateLike::Epoch(like), .. } => Some(like.prefix.clone() + &like.suffix),
         _ => None,
     }

@@ -160,17 +160,21 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
-    /// Whether a browser hides the byte by which a proof judges the row that starts with `first`.
+    /// Whether a browser hides a byte by which a proof judges the row that starts with `first`.
     fn is_hidden(&self, unit: &Unit, first: &Token, row: &Matched) -> bool {
-        let offset = self.markup.watched(self.shape, unit).and_then(|watched| match watched {
-            Watched::Row => Some(first.offset + 1 + first.tag.name.len()),
-            Watched::Field(field) => {
-                let ((_, found), last) =
-                    row.values.iter().zip(&row.picks).find(|(value, _)| value.0 == field)?;
-                Some(last + 1 - if self.shape.fields[field].is_copied() { found.spelling.len() } else { 0 })
-            }
-        });
-        offset.is_some_and(|offset| {
+        let mut offsets =
+            self.markup.watched(self.shape, unit).into_iter().filter_map(|watched| match watched {
+                Watched::Row => Some(first.offset + 1 + first.tag.name.len()),
+                Watched::Field(field) => {
+                    let ((_, found), last) =
+                        row.values.iter().zip(&row.picks).find(|(value, _)| value.0 == field)?;
+                    Some(
+                        last + 1
+                            - if self.shape.fields[field].is_copied() { found.spelling.len() } else { 0 },
+                    )
+                }
+            });
+        offsets.any(|offset| {
             self.hidden
                 .get(self.hidden.partition_point(|part| part.end <= offset))
                 .is_some_and(|part| part.start <= offset)

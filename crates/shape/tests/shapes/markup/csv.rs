@@ -88,3 +88,37 @@ fn the_first_sections_name_can_be_held() {
     assert_eq!(rig.accepts(file), "funds=900000");
     rig.refuses(&file.replace("Savings", "Loans"), "csv/preamble/1/0", Fault::Differs);
 }
+
+/// A shape whose dates are spelled `like` this.
+fn dated(like: &str) -> Rig {
+    let Rig { text, head, .. } = Rig::new(
+        json!({"csv": {"columns": ["Time", "Account", "Balance"], "row": ["{time}", "{any}", "{funds}"], "take": "one"}}),
+    );
+    let text = text.replace("2026-12-31 *", like);
+    let shape = blindnotary_shape::Shape::parse(&text).unwrap();
+    Rig::of(text, head, shape)
+}
+
+fn dated_file(time: &str, between: &str) -> String {
+    format!("Time,Account,Balance\n{time},Checking,$6\n{between}\n{time},Car,$9000\n")
+}
+
+#[test]
+fn a_title_with_a_digit_is_no_date() {
+    for (like, time) in [("2026-12-31 *", "2027-01-05 10:00 PM"), ("* 2026-12-31", "Tue 2027-01-05")] {
+        let rig = dated(like);
+        rig.newly_refuses(&dated_file(time, "Time (UTC+1),Loan,Owed"));
+        for rest in [",Shop,$4", ",Shop,", ",,"] {
+            rig.accepts(&dated_file(time, &format!("{time}{rest}")));
+        }
+        rig.accepts(&dated_file(time, "Pending,Shop,$4"));
+    }
+    dated("2026-12-31 *").accepts(&dated_file("2027-01-05 10:00", "2027-01-05 9:00 PM,Shop,pending"));
+}
+
+#[test]
+#[should_panic(expected = "the loan is in another section")]
+fn known_issue_a_title_that_starts_with_a_digit_passes_for_a_date_with_a_time() {
+    let file = dated_file("2027-01-05 10:00", "24h time,Loan,Owed");
+    assert!(dated("2026-12-31 *").verdict(file.as_bytes()).is_err(), "the loan is in another section");
+}

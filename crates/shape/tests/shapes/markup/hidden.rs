@@ -95,3 +95,129 @@ fn known_issue_a_spare_end_tag_does_not_end_a_hidden_custom_element() {
     assert!(!proves("aside"));
     assert!(!proves("x-card"), "the row is still hidden");
 }
+
+#[test]
+fn menus_icons_and_plugins_hide_only_what_is_in_them() {
+    let rig = funds();
+    for wrapper in [
+        "<aside hidden><nav><ul><li>Pay<ul><li><a><svg><use/></svg>Bills</a></li></ul></li></ul></nav>#</aside>",
+        "<ul hidden><li><nav><form><ul><li><section><svg/></section></ul></form></nav>#</ul>",
+        "<svg style='display:none'><svg/><svg></svg>#</svg>",
+        "<object style='display:none'><param name=a value=b>#</object>",
+        "<section><p hidden>Error #</section>",
+    ] {
+        rig.accepts(&format!("{wrapper}{ROW}</html>"));
+        rig.refuses(&format!("{}</html>", wrapper.replace('#', ROW)), "markup/0/row", Fault::Hidden);
+    }
+    rig.accepts(&format!("<svg style='display:none'/>{ROW}</html>"));
+    rig.refuses(&format!("<section hidden/>{ROW}</html>"), "markup/0/row", Fault::Hidden);
+}
+
+#[test]
+fn an_escaped_style_hides_too() {
+    let rig = funds();
+    let page = |style: &str| format!("<div style='{style}'>{ROW}</div></html>");
+    for style in [
+        "display&#x3A;none",
+        "display&#58; none",
+        "display:&#32;none",
+        "display&#32;:none",
+        "color&#x3A;red&#x3B;&#x20;visibility&colon;&#x20;hidden",
+        "display&#x3A;&#x3B;visibility&#x3A;hidden",
+        "text-decoration&#x3A;line-through",
+    ] {
+        rig.refuses(&page(style), "markup/0/row", Fault::Hidden);
+    }
+    rig.accepts(&page("display&#x3A;&#x20;block&#x3B;border&#x3A;none&#x3B;overflow&#x3A;hidden"));
+}
+
+#[test]
+fn each_tested_amount_of_a_row_must_be_shown() {
+    let rig = Rig::new(
+        json!({"markup": [{"row": "<p><b style='{any}'>{funds}</b><i style='{any}'>{euros}</i></p>"}]}),
+    );
+    let page = |first: &str, second: &str| {
+        format!("<p><b style='{first}'>$9,000</b><i style='{second}'>1,00\u{a0}€</i></p></html>")
+    };
+    rig.accepts(&page("color:red", "color:red"));
+    rig.refuses(&page("text-decoration:line-through", "color:red"), "markup/0/row", Fault::Hidden);
+    rig.refuses(&page("color:red", "display:none"), "markup/0/row", Fault::Hidden);
+
+    // With no field shown, the rig also asks the readers about a page that is refused.
+    let rig = Rig::new(json!({"markup": [{"take": "some", "most": 1, "distinct": "tx",
+        "row": "<p id='{tx}'><b style='{any}'>{funds}</b><i>{pay}</i></p>"}]}));
+    let page = |style: &str| format!("<p id=a><b style='{style}'>$9,000</b><i>950</i></p></html>");
+    rig.accepts(&page("color:red"));
+    rig.newly_refuses(&page("display:none"));
+}
+
+#[test]
+fn a_tag_hides_its_own_attributes() {
+    let rig = |name: &str| {
+        Rig::new(
+            json!({"markup": [{"row": format!("<{name} data-b='{{funds}}' style='{{any}}'></{name}>")}]}),
+        )
+    };
+    for (name, row) in [
+        ("div", "<div data-b='$9,000' style='#'></div>"),
+        ("div", "<div style='#' data-b='$9,000'></div>"),
+        ("x-a", "<x-a data-b='$9,000' style='#'/>"),
+    ] {
+        let rig = rig(name);
+        let page = |style: &str| row.replace('#', style) + "</html>";
+        rig.accepts(&page("color:red"));
+        rig.refuses(&page("display:none"), "markup/0/row", Fault::Hidden);
+    }
+}
+
+#[test]
+fn a_row_without_fields_can_hide_itself() {
+    let rig = Rig::new(
+        json!({"markup": [{"row": "<p style='{any}'>In credit</p>"}, {"row": "<b class='sum'>{funds}</b>"}]}),
+    );
+    let page = |style: &str| format!("<p style='{style}'>In credit</p>{ROW}</html>");
+    rig.accepts(&page("color:red"));
+    rig.refuses(&page("display:none"), "markup/0/row", Fault::Hidden);
+}
+
+#[test]
+fn a_row_may_hold_a_hidden_tag_for_its_attributes() {
+    for (take, most) in [("one", json!(null)), ("some", json!(1))] {
+        let mut unit = json!({"row": "<p><i hidden data-b='{funds}'></i></p>", "take": take, "most": most});
+        unit.as_object_mut().unwrap().retain(|_, value| !value.is_null());
+        Rig::new(json!({"markup": [unit]})).accepts("<p><i hidden data-b='$9,000'></i></p></html>");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the heading has ended the paragraph")]
+fn known_issue_a_heading_does_not_end_a_hidden_paragraph() {
+    let proves =
+        |end: &str| funds().verdict(format!("<p hidden>a{end}<h1>b</h1>{ROW}</html>").as_bytes()).is_ok();
+    assert!(proves("</p>"));
+    assert!(proves(""), "the heading has ended the paragraph");
+}
+
+#[test]
+#[should_panic(expected = "the amount is struck out")]
+fn known_issue_a_row_that_holds_a_hidden_part_is_judged_at_one_place() {
+    let rig = Rig::new(json!({"markup": [{"row": "<p><i hidden></i><b style='{any}'>{funds}</b></p>"}]}));
+    let page = |style: &str| format!("<p><i hidden></i><b style='{style}'>$9,000</b></p></html>");
+    rig.accepts(&page("color:red"));
+    assert!(
+        rig.verdict(page("text-decoration:line-through").as_bytes()).is_err(),
+        "the amount is struck out"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the row is struck out")]
+fn known_issue_a_reference_within_a_word_of_a_style_is_not_read() {
+    let proves = |hyphen: &str| {
+        funds()
+            .verdict(format!("<p style='text-decoration:line{hyphen}through'>{ROW}</p></html>").as_bytes())
+            .is_ok()
+    };
+    assert!(!proves("-"));
+    assert!(!proves("&#45;"), "the row is struck out");
+}
