@@ -96,6 +96,12 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Freezing selectors](freezing-selectors.md) | Current |
 | [A list of all rows closes its container](closed-containers.md) | Current |
 | [A template reads pages with their secrets veiled](veiled-secrets.md) | Current |
+| [A draft checks its own result](a-draft-checks-its-result.md) | Current |
+| [How much of a cookie is veiled](covers-for-cookies.md) | Current |
+| [Two editions of the shape's readers](editions-of-shapes.md) | Current |
+| [Leaks on the borrower's side that have no fix](leaks-without-a-fix.md) | Current |
+| [Reading a page twice](reading-a-page-twice.md) | Current |
+| [Misleading verdicts that a verifier can't prevent](verdicts-without-a-fix.md) | Current |
 
 ## Borrowers and browsers
 
@@ -120,6 +126,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The flow in native apps](native-flow.md) | Current |
 | [A slow phone's wait, memory and module](slow-phones.md) | Current |
 | [Where a cold browser's time goes, and what its compilers cost](browser-compilers.md) | Current |
+| [A half-close ends a POST](a-half-close-ends-a-post.md) | Current |
 
 ## Notaries
 
@@ -174,6 +181,9 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [How a receipt names its roster](roster-records.md) | Current |
 | [Notaries remember what the disks forget](notaries-remember.md) | Current |
 | [Backups of a running log](live-backups.md) | Current |
+| [What epochs and revocations leave open](limits-of-epochs-and-stolen-keys.md) | Current |
+| [Merging trust files](merging-trust-files.md) | Current |
+| [What no replica can know](what-no-replica-can-know.md) | Current |
 
 ## Testing
 
@@ -188,3 +198,4 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The targets of 0.5.0, and which were missed](targets-0.5.0.md) | Current |
 | [The faults of 0.4.0, tried again](finds-0.5.0.md) | Current |
 | [Stored data and packaging at 0.5.0](stored-data-0.5.0.md) | Current |
+| [Verdicts against the truth, at generated banks](generated-banks.md) | Current |

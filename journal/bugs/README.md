@@ -14,6 +14,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A minus was missed past a drawn currency symbol, or past `zł`](sign-past-a-currency.md)
 - [A hidden amount with an unusual reference was refused](unusual-reference-in-an-amount.md)
 - [An honest word beside an amount was refused](word-beside-an-amount-refused.md)
+- [A borrower who fell short was told that a row couldn't be read](euros-passed-for-an-unread-row.md)
+- [Free text hid an amount's sign or meaning](free-text-beside-an-amount.md)
+- [September's pay didn't count](september-is-too-little.md)
+- [1998 was after 2027, and 0.3099 at most 0.30](short-years-and-cut-decimals.md)
+- [Shown amounts and dates kept their escapes, and a prover could choose those](shown-spellings.md)
 
 ## Lists, rows and totals
 
@@ -39,6 +44,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Shapes let a debt be left out, and old wrong verdicts came back](shapes-accepted-too-much.md)
 - [A total passed the first rule on items](total-passes-item.md)
 - [A row of totals was summed with the accounts](total-row-summed.md)
+- [A limit on all rows checked one outer row](all-inside-a-picked-row.md)
+- [A CSV row counted under other titles, and quotes hid rows](csv-sections-and-quotes.md)
+- [An empty list proved a bound](empty-list-proves-a-bound.md)
+- [A hidden or struck-out row proved funds](hidden-row-proves-funds.md)
+- [A row that the borrower picked was reported as the page's only one](picked-row-not-reported.md)
+- [Debts in a second list, or after an early end, went unread](rows-like-a-lists-own.md)
 
 ## What else a page can be taken for
 
@@ -62,12 +73,20 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [An upload passed for the bank's page](upload-passes-for-a-page.md)
 - [`{value}` freed a text that the field doesn't read](value-frees-unread-text.md)
 - [What a verifier still can't tell about a page](what-a-reader-cannot-tell.md)
+- [A nickname spelled a row in another grammar or charset](another-grammar-spells-a-row.md)
+- [With `--body-out`, `verify` left a template's findings out of its text](body-out-omits-findings.md)
+- [An empty body was valid as a PDF, and so was a `Date` in 2100 with no caution](empty-document.md)
+- [A text in two formats was decoded by the first one's rules](first-places-escapes.md)
+- [A template sent the first of two cookies of one name, and proved another login's page](second-cookie-dropped.md)
+- [A value in a string's JSON gained a backslash](value-gains-a-backslash.md)
 
 ## Stored proofs, and limits on effort
 
 - [Valid proofs of earlier releases didn't open](old-proofs-wont-open.md)
 - [A small proof kept `verify` busy for minutes](small-proof-stalls-verify.md)
 - [A costly stored proof no longer opened](stored-proof-over-the-new-limit.md)
+- [A stated header of commas made `verify` take 5 GB](long-header-exhausts-verifier.md)
+- [Released proofs of markup stopped opening](released-proofs-stopped-opening.md)
 
 ## Revocation lists, authorities and the lender's page
 
@@ -95,6 +114,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A revoked issuer passed with a twin certificate](revoked-issuer-with-a-twin.md)
 - [A sandbox passed for the bank](sandbox-passes-for-the-bank.md)
 - [A lender's template keys could be ignored](template-keys-ignored.md)
+- [Idle connections made the verifying service deaf](idle-connections-deafen-the-service.md)
+- [A large issuer's revocation list couldn't be used](large-crl-is-refused.md)
+- [An older trust file undid revocations in the service and the lender's page](older-trust-file-undid-revocations.md)
+- [One wrong revocation list refused proofs after its file was mended](wrong-crl-outlasts-its-file.md)
 
 ## What a proof shows
 
@@ -111,6 +134,14 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A short token, or the answer to a guess, could leave with a proof](short-token-or-guess-leaves.md)
 - [A hole for all of Authorization let a field show the token](whole-header-hole-shows-login.md)
 - [The browser's worker left its seeds in memory](worker-seeds-not-wiped.md)
+- [A bound decided whose cursor was followed](bound-chooses-the-cursor.md)
+- [A proof gave away the login inside a PDF's compressed stream](login-in-a-document.md)
+- [An honest PDF was refused for the cookie `tz=-300`](setting-refuses-a-document.md)
+- [A template could read the login in pieces, or test it](template-reads-or-tests-the-login.md)
+- [A token inside a cookie of JSON in Base64 wasn't veiled](token-in-an-encoded-cookie.md)
+- [A template lifted the veil from a login in the URL](url-login-unveiled.md)
+- [`--keep` wrote no capture if a page had a sent value for a key or a class](veil-loses-the-capture.md)
+- [A login that a page wrapped with soft hyphens wasn't veiled](wrapped-login-unveiled.md)
 
 ## Drafts and trials
 
@@ -134,6 +165,18 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A trial overwrote its author's decisions](trial-overwrites-decisions.md)
 - [A trial said "met" though a header differed](trial-skips-a-header.md)
 - [A trial wrote a template that didn't parse](trial-writes-overlapping-places.md)
+- [A draft failed on ordinary files](draft-failed-on-ordinary-files.md)
+- [A draft accepted answers that it never applied](draft-ignored-answers.md)
+- [A template kept its author's own text](draft-kept-one-customers-text.md)
+- [A drafted amount could be taken from the samples' own loans](draft-let-loans-count.md)
+- [A memo or a payer passed for the holder](draft-let-memos-name-the-holder.md)
+- [One row's date or currency went with another's amount](draft-paired-different-rows.md)
+- [A draft took a trailing minus or `DR` for a currency](draft-took-a-sign-for-a-currency.md)
+- [A draft's new check trusted another customer's first row, and missed badges](draft-trusted-another-customers-first-row.md)
+- [A drafted limit missed debts](drafted-limit-missed-debts.md)
+- [At a terminal, a draft's answers meant something else than its flags](terminal-answers-differed-from-flags.md)
+- [`template try` and `check` said less than a proof does](trial-differed-from-the-verdict.md)
+- [`template upgrade` dropped tests](upgrade-dropped-tests.md)
 
 ## Where a login is sent, and how often
 
@@ -155,6 +198,13 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A template sent a POST that the borrower never made](repeated-field-changes-the-post.md)
 - [A template could repeat a POST without one of its headers](template-drops-post-header.md)
 - [A typed token went to the template's site, and any GET was sent](typed-token-goes-to-any-site.md)
+- [An expired template's lookup still went out with the login](expired-templates-lookup.md)
+- [A hole at an own key carried any word](hole-at-an-own-key.md)
+- [Two honest POSTs were refused, and a trial sent one four times](honest-posts-refused.md)
+- [`prove` never ended if a template had `expires` and its notary was down](lookup-waits-forever-for-a-date.md)
+- [A pasted `getBalance` went out as `closeAccount`](own-key-changes-the-operation.md)
+- [A signed template with `{{employer}}.co.uk` could be filled with any site](subdomain-of-a-public-suffix.md)
+- [A template could have one POST of the borrower's sent many times](templates-word-repeats-a-post.md)
 
 ## Counting a login's lost sessions
 
@@ -177,6 +227,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Different people shared one count of lost sessions](strangers-share-count.md)
 - [One crash failed a template of three GETs](three-pages-one-crash.md)
 - [A template of three POSTs couldn't be proved at a bank that stays open](three-posts-miss-the-window.md)
+- [A PIN in a cookie or a path, or a long passphrase, could lose three sessions](pin-in-a-cookie-gets-three-sessions.md)
 
 ## Where a response ends
 
@@ -198,6 +249,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A POST could be sent into a relay that had just frozen](post-sent-into-frozen-relay.md)
 - [A POST took 32 s at a server that keeps its socket after close_notify](post-waits-after-close-notify.md)
 - [A POST in TLS 1.3 waited a minute, or ended at a ticket](post-without-the-servers-keystream.md)
+- [A page that was cut after an included document was valid](a-cut-after-an-included-document.md)
+- [A guess at a response's end lost a POST's proof](a-guess-ended-a-post.md)
+- [A borrower could drop what lay beyond a miscounted length](a-stream-that-just-stops.md)
+- [POSTs waited a minute after one slow answer, or at uneven records](posts-that-waited-a-minute.md)
+- [The rehearsal used up a bank's rate limit](rehearsal-spent-a-rate-limit.md)
+- [A declared silence lost its proof if the bank ignored the half-close](unanswered-half-close.md)
 
 ## Failover, waits and advice
 
@@ -220,6 +277,13 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A third notary was sought in a fleet of one](third-notary-from-a-fleet-of-one.md)
 - [`prove --template --tlsv1.3` used TLS 1.2](tls13-flag-ignored-with-template.md)
 - [A misspelt `--pick`, or `-o folder/`, was noticed only after the POST](usage-error-after-post.md)
+- [A POST's logged attestation wasn't fetched from a notary that had been busy](busy-hint-blocks-lookup.md)
+- [Proofs failed at a bank that allows an address few connections](connection-limit-failed-proofs.md)
+- [Lookups stayed in a region that had lost the log](lookups-stayed-in-a-cut-off-region.md)
+- [A POST's attestation wasn't looked up if its notary failed late](no-lookup-after-a-late-failure.md)
+- [One set of pages took the notary that the other needed](one-set-took-two-notaries.md)
+- [A borrower whose clock was set back blamed the notary](own-clock-set-back.md)
+- [A refused borrower kept asking for the wrong TLS version](refused-borrower-kept-its-guess.md)
 
 ## The packages and the extension
 
@@ -236,6 +300,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A progress listener or an abort could end a Node program](npm-uncaught-errors.md)
 - [A Python `Prover` hung in a forked worker](python-fork-hangs.md)
 - [The report gave the borrower's bound and the borrower's order](report-follows-the-borrower.md)
+- [The flow shared proofs that were already too old](flow-shares-old-proofs.md)
+- [The phone package left a login that a frame had stored](frame-keeps-the-login.md)
+- [Java couldn't read a failure's retry hint](java-retry-hint.md)
+- [The app said "Trying again" without end once the phone had ended the marketplace's page](marketplace-view-dies.md)
+- [`-o /dev/stdout` piped a damaged proof, and exited with 0](piped-proof-is-damaged.md)
 
 ## Admission and full links
 
@@ -256,6 +325,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Sessions that waited for a login crowded out active borrowers](waiting-sessions-crowd-out-active.md)
 - [Waits beyond the limits when a small fleet is nearly full (open)](waits-near-capacity.md)
 - [A dozen borrowers on weak links closed an idle notary](weak-links-close-a-notary.md)
+- [A template's sessions queued one after another](a-place-for-each-session.md)
+- [Notaries admitted borrowers while the log could commit and not sign](notaries-admitted-without-signers.md)
 
 ## Restores, and which history is the log's
 
@@ -280,6 +351,13 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The guide's two passes of `rsync` could make a damaged backup](rsync-skips-a-changed-file.md)
 - [After a restore was undone, one backup halted the log](undone-restore-halts-on-a-backup.md)
 - [Earlier folders without a stamp undid a restore](unstamped-folders-undo-a-restore.md)
+- [A backup took log time and the members on one replica's word](backup-trusted-one-replica.md)
+- [One empty folder failed `replica --compare`](empty-folder-failed-the-comparison.md)
+- [After a restore, a change of seats that was signed offline never completed](offline-change-after-a-restore-never-ended.md)
+- [The guide's restore chose a rolled-back folder over a complete backup](restore-chose-a-rolled-back-copy.md)
+- [A restore during a growth took an empty folder, or lost track of the added seats](restore-during-growth.md)
+- [A restore used a second roster 1, and lenders refused every new proof](restore-signed-a-rival-roster.md)
+- [A lost session that was dated ahead could get a second commitment](session-dated-beyond-its-loss.md)
 
 ## Old, copied and cloned disks
 
@@ -304,6 +382,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A stolen key's claims halted the log for good](stolen-claims-outlast-the-thief.md)
 - [Two old disks of five lost confirmed entries](two-old-disks.md)
 - [A replica's backup could run beside it, and both voted](two-processes-one-seat.md)
+- [A rollback went unnoticed though a notary remembered its receipt](checkpoint-was-never-acknowledged.md)
+- [A copy that was written into a replica's own files was never synced](copy-over-own-files-was-not-synced.md)
+- [Healthy replicas reported lost entries](false-alarm-after-contested-term.md)
+- [A disk that was declared gone came back with later terms, and cut confirmed entries off the others](gone-disk-outranked-its-word.md)
+- [The folder that a move left behind answered for its seat](left-behind-folder-answered-for-its-copy.md)
+- [A whole folder was no answer for its seat after it had been copied](moved-folder-was-no-answer.md)
 
 ## The log's store, its damage and its repair
 
@@ -321,6 +405,14 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Replicas gave up folders that the log needed](repairs-gave-up-folders.md)
 - [After a failed sync, a restart trusted the page cache](restart-trusted-the-cache.md)
 - [A crash inside a rewind cost the replica its Raft id](rewind-loses-raft-id.md)
+- [After a power cut, damage passed for a torn end, and the batches behind it were erased](damage-passed-for-a-torn-end.md)
+- [A thin volume that was briefly full made replicas set sound folders aside](failed-write-passed-for-damage.md)
+- [A peer's false entries passed for damage to the receiver's folder](false-entries-passed-for-own-damage.md)
+- [A damaged length in an old release's journal asked for up to 4 GB](old-journal-asked-for-gigabytes.md)
+- [`log check` and `log recover` refused a proof of two fleets](proof-of-two-fleets-was-never-recovered.md)
+- [`log recover` read nothing behind damage, and could take what the log had refused](recovery-stopped-at-damage.md)
+- [A segment with different damage on each copy was never mended](segment-damaged-on-every-copy.md)
+- [The last copy of an entry was overwritten if it lay in an unfinished catch-up](unfinished-catch-up-was-overwritten.md)
 
 ## Elections, peers and slow disks
 
@@ -340,6 +432,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`safe-to-stop` allowed the stop that halted the log](stale-safe-to-stop.md)
 - [`status` named a seat's old address after a restore](stale-seat-address.md)
 - [A leader whose port was closed led for ever](unreachable-leader.md)
+- [A log that grew from one seat halted if the added replica restarted](growth-from-one-seat-halted.md)
+- [One replica that returned with release 0.4.0 failed every proof](old-replica-failed-every-proof.md)
+- [One wrong clock moved log time, if a seat was declared gone on its host](one-hosts-clock-counted-twice.md)
+- [One slow clock of two held log time at the start of an outage](slow-clock-held-log-time.md)
+- [A replica took an unreadable folder of keys for one without roster keys](unreadable-folder-of-keys.md)
 
 ## Reading and auditing the log
 
@@ -378,6 +475,16 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [After a pause a notary could take an expired ticket, and backdate the proof](stale-time-after-pause.md)
 - [What a stolen key can still do (open)](stolen-replica-key.md)
 - [A theft that is published with a retirement halted the log](theft-and-retirement-halt-the-log.md)
+- [Another fleet's trust.json overwrote the kept copies](foreign-trust-file-overwrote-the-copies.md)
+- [`revoke` missed the first of two issuers with one name](issuers-name-given-twice.md)
+- [During a change of seats, commands judged a seat by a key that didn't sign yet](key-on-a-connection-passed-for-the-signer.md)
+- [Leased nodes never served again after log time was reset](leased-nodes-stuck-after-a-time-reset.md)
+- [`revoke --publish` dropped a published revocation](publishing-dropped-a-revocation.md)
+- [Publishing advised revoking an honest leased node](publishing-reopened-a-finished-revocation.md)
+- [A restore dropped a revocation that lay beside the root key](restore-ignored-the-copy-beside-the-root-key.md)
+- [During a change of seats, `revoke` overlooked the roster that still signs](revocations-during-a-change-of-seats.md)
+- [`revoke --publish` called a leased notary compromised while it made valid proofs](revoke-missed-a-leased-notary.md)
+- [`keys rotate` succeeded while a frozen notary kept its old key](rotation-skipped-a-silent-notary.md)
 
 ## Running and watching nodes
 
@@ -389,6 +496,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A notary or a relay stayed `starting` beside a healthy log](node-stays-starting.md)
 - [The fleet's page didn't fit, and a proof's age stood still](screens-stand-still.md)
 - [The status called a log healthy that couldn't sign](status-omits-added-seats.md)
+- [An alert gave a disk's seconds as days](alert-gives-seconds-as-days.md)
+- [The chart's disruption budget forgot a missing replica](budget-forgets-a-missing-replica.md)
+- [`log safe-to-stop` missed a cut link between the followers](leader-was-safe-to-stop-despite-a-cut-link.md)
+- [`log seats` answered for a log that it couldn't reach](seats-answered-without-the-log.md)
 
 ## The example marketplace
 
@@ -403,6 +514,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [In the example, one typed name sent every later borrower to an officer](example-typed-name-refers-everyone.md)
 - [An applicant could undo an officer's decline](officers-decline-undone.md)
 - [The example dropped a shared proof, and its screens hid causes](example-drops-a-proof.md)
+- [A link said "Your loan is approved" with another applicant's decision](anothers-approval-on-screen.md)
+- [Replacing a template stranded the proofs that waited for an amendment](new-template-strands-a-proof.md)
+- [A shared proof was deleted before the back end had it](shared-proof-deleted-too-soon.md)
+- [Screens that stopped listening, or said the wrong thing](stale-screens.md)
+- [An application that was given up still became a loan](withdrawn-application-becomes-a-loan.md)
 
 ## Tests and tools
 
@@ -426,3 +542,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A ready session under a template overflowed a thread's stack](ready-session-overflowed-the-stack.md)
 - [A template's proof dialled a notary for a spent login](spent-login-dialled-a-notary.md)
 - [The test link capped TCP's window to another machine](test-link-capped-the-window.md)
+- [The benchmark's borrowers had no distance to a notary](bench-lost-its-regions.md)
+- [A test of a frozen relay saw no second attempt](test-froze-the-wrong-relay.md)
+- [WebKit now and then called an honest ask untrusted](webkit-corrupts-locals.md)
