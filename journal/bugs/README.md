@@ -50,6 +50,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A hidden or struck-out row proved funds](hidden-row-proves-funds.md)
 - [A row that the borrower picked was reported as the page's only one](picked-row-not-reported.md)
 - [Debts in a second list, or after an early end, went unread](rows-like-a-lists-own.md)
+- [A title with a digit didn't end a section of CSV](csv-title-with-a-digit.md)
+- [A hidden amount still counted in three ways](hidden-amount-still-counts.md)
+- [A hidden menu refused every later row](hidden-menu-refuses-the-page.md)
 
 ## What else a page can be taken for
 
@@ -545,3 +548,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The benchmark's borrowers had no distance to a notary](bench-lost-its-regions.md)
 - [A test of a frozen relay saw no second attempt](test-froze-the-wrong-relay.md)
 - [WebKit now and then called an honest ask untrusted](webkit-corrupts-locals.md)
+- [The fault tester's fleet never came up](test-killed-a-log-that-was-too-new.md)

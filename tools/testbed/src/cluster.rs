@@ -256,7 +256,12 @@ impl Cluster {
     pub fn restart_all(&mut self) -> io::Result<()> {
         let names: Vec<_> = self.nodes().map(|node| node.name.clone()).collect();
         names.iter().try_for_each(|name| self.restart(name))?;
-        wait_until("the cluster to serve again", || Ok(self.nodes().all(Node::is_ready)))
+        self.await_every_node()
+    }
+
+    /// Waits until every node is ready. A quorum of replicas is enough for the cluster to start.
+    pub(crate) fn await_every_node(&self) -> io::Result<()> {
+        wait_until("every node to serve", || Ok(self.nodes().all(Node::is_ready)))
     }
 
     /// Like [`restart`](Self::restart), with a command made from the node's own.
