@@ -308,6 +308,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Java couldn't read a failure's retry hint](java-retry-hint.md)
 - [The app said "Trying again" without end once the phone had ended the marketplace's page](marketplace-view-dies.md)
 - [`-o /dev/stdout` piped a damaged proof, and exited with 0](piped-proof-is-damaged.md)
+- [The flow's module outgrew its 2.5 MB](module-outgrew-its-target.md)
 
 ## Admission and full links
 

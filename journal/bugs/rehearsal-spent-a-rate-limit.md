@@ -6,8 +6,6 @@
 
 **Cause.** The rehearsal's first request asked to keep the connection, so even a server that closes when asked served two.
 
-**Fix.** For a lone request both ask to close, so such a server serves one. A limit that allows no two requests close together still turns the POST away, since the marker must be decided on before the POST leaves.
+**Still open.** We had both requests ask to close, so that such a server served only one. But Node takes a request behind a closing one for an error, and hangs up even if its application keeps connections open. Its POSTs then got no marker, and waited 60 s. The tests against stock servers showed that, and the change was undone. One closing request, and then the full rehearsal if the server stays open, should serve both.
 
-**Test.** `a_bank_that_closes_gets_one_request_ahead_of_a_post`.
-
-**Cost.** A server that answers once and keeps its socket gets a second rehearsal, about 0.6 s later.
+**Test.** `known_issue_a_bank_that_closes_gets_two_requests_ahead_of_a_post`.

@@ -14,5 +14,4 @@
 
 - A later model found that waiting twice has its own cost: six POSTs that declare 10 s each miss their minute at such a bank. The test now allows twice the declared time, which is weaker than before.
 - Six POSTs with no declared silence at such a bank miss their minute, since the first ones take all 55 s. The wait after a half-close should leave the later sessions their shares.
-- A lone POST waits 60 s at a Node server whose application keeps the connection. Node drops the rehearsal for its second request after a `Connection: close`, and so seems to close. One closing request would do.
 - Accented CSV or XML is refused at a server that stays open, though a half-close would fetch the close_notify that it lacks.

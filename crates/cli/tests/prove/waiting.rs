@@ -171,7 +171,7 @@ async fn a_post_does_not_outwait_a_server_that_has_said_close_notify_and_keeps_i
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     let clock = async {
         // So slowly that the rehearsal is never late.
-        until("the rehearsal", async || stage.bank.heads().len() == 1).await;
+        until("the rehearsal", async || stage.bank.heads().len() == 2).await;
         for _ in 0..60 {
             tokio::time::sleep(Duration::from_millis(50)).await;
             puppet.change(|world| world.now += Duration::from_millis(5));
@@ -204,7 +204,7 @@ async fn two_bytes_end_a_post_without_a_marker_only_where_close_notify_leaves_th
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
         let mut show = puppet.show(stage.prove_with(&client, stage.request_for(&query).body("a=1")));
         tokio::select! {
-            () = show.until("the question", |world| world.has("receiving") && stage.bank.heads().len() == 2 + usize::from(lingers)) => {}
+            () = show.until("the question", |world| world.has("receiving") && stage.bank.heads().len() == 2) => {}
             never = creep(&puppet, |_| {}) => never,
         }
         let limit = puppet.world().now + Duration::from_secs(if lingers { 25 } else { 5 });
@@ -394,7 +394,7 @@ async fn outwait_tickets(flags: &str, tickets: u32) {
 /// drops a second request gets no marker, and its POST waits a minute.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_answer_is_split() {
-    for (flags, heads) in [("", 3), ("--record 100", 3), ("--pipelined drop", 2)] {
+    for (flags, heads) in [("", 3), ("--record 100", 3), ("--pipelined drop", 1)] {
         let mut stage = Stage::new(1, &[]);
         stage.change_bank(&format!("--key p256 --ignore-close {flags}"));
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
@@ -408,7 +408,7 @@ async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_
         }
         assert!(puppet.world().now > Duration::from_secs(5));
         puppet.change(|world| (world.servers_held, world.byte_time) = (false, Duration::ZERO));
-        show.until("the rehearsal", |_| stage.bank.heads().len() == heads - 1).await;
+        show.until("the rehearsal", |_| stage.bank.heads().len() == heads.min(2)).await;
         tokio::select! {
             () = show.until("the request", |world| world.has("waiting")) => {}
             never = creep(&puppet, |_| {}) => never,

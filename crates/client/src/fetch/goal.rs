@@ -63,7 +63,7 @@ impl<'a> Goal<'a> {
         let plan = match self {
             Self::StandBy { expected, .. } => Plan::new(terms.mode, expected.capacity),
             _ => {
-                let habits = context.known_lone_habits(self.target(context));
+                let habits = context.known_habits(self.target(context));
                 let order = self.order();
                 let may_mark = order.hides_end || habits.is_none_or(|habits| order.wants_marker(habits));
                 let marked_len = order.marked().filter(|_| may_mark).map_or(0, <[_]>::len);

@@ -114,12 +114,7 @@ impl Order<'_> {
 
     /// Its server's habits.
     pub async fn habits<P: Platform>(&self, context: &Context<P>) -> Habits {
-        let target = self.target(context);
-        if self.is_shared() || self.hides_end {
-            context.habits(target).await
-        } else {
-            context.lone_habits(target).await
-        }
+        context.habits(self.target(context)).await
     }
 
     /// The server that the requests go to.

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use blindnotary_proof::{Completeness, Pipeline, completeness_of_each, marker, with_marker};
 use blindnotary_tls::Plaintext;
-use futures::lock;
 
 use crate::{
     context::Context,
@@ -16,7 +15,7 @@ use crate::{
     server::{
         Target,
         direct::Answering,
-        habits::{Habits, Remembered},
+        habits::Habits,
         marker::MarkerAnswer,
         response::{End, Expectation},
     },
@@ -33,42 +32,11 @@ impl<P: Platform> Context<P> {
     /// The server's habits: as remembered, or else from a rehearsal. If that fails, a session will say why.
     pub async fn habits(&self, target: Target<'_>) -> Habits {
         let notes = self.surveys.notes(target);
-        self.recall(&notes.habits, Box::pin(async { Ok(self.rehearse(target, false).await?.0) })).await
-    }
-
-    /// The habits as far as they matter to a lone request. A server that closes when asked then gets only one request
-    /// ahead of the borrower's, since it may limit their rate.
-    pub async fn lone_habits(&self, target: Target<'_>) -> Habits {
-        if let Some(known) = self.known_habits(target) {
-            return known;
-        }
-        let rehearsal = async {
-            let (habits, mut answering) = self.rehearse(target, true).await?;
-            if habits.pipelines() || answering.response.collector.data_len() == 0 {
-                return Ok(habits);
-            }
-            Ok(match answering.response.await_close().await? {
-                End::Closed => Habits::Closes,
-                // It may have stopped reading at the first request.
-                End::Quiet => {
-                    drop(answering);
-                    self.habits(target).await
-                }
-            })
-        };
-        self.recall(&self.surveys.notes(target).lone_habits, Box::pin(rehearsal)).await
-    }
-
-    async fn recall(
-        &self,
-        remembered: &lock::Mutex<Remembered>,
-        rehearsal: impl Future<Output = Result<Habits, Error>>,
-    ) -> Habits {
-        let mut habits = remembered.lock().await;
+        let mut habits = notes.habits.lock().await;
         if let Some(known) = habits.recall(self.platform.now()) {
             return known;
         }
-        let found = self.within_idle(REHEARSAL, rehearsal).await;
+        let found = self.within_idle(REHEARSAL, Box::pin(self.rehearse(target))).await;
         // A connection that failed says nothing about the server.
         if let Some(Err(_)) = found {
             return Habits::default();
@@ -81,20 +49,8 @@ impl<P: Platform> Context<P> {
         self.surveys.notes(target).habits.try_lock()?.recall(self.platform.now())
     }
 
-    /// The habits that matter to a lone request, if they are remembered.
-    pub fn known_lone_habits(&self, target: Target<'_>) -> Option<Habits> {
-        let lone = || self.surveys.notes(target).lone_habits.try_lock()?.recall(self.platform.now());
-        self.known_habits(target).or_else(lone)
-    }
-
-    /// `asks_to_close` says whether the first request does so too.
-    async fn rehearse(
-        &self,
-        target: Target<'_>,
-        asks_to_close: bool,
-    ) -> Result<(Habits, Answering<'_, P>), Error> {
-        let request = marker(&target.authority()).into_bytes();
-        let record = if asks_to_close { request.repeat(2) } else { with_marker(&request)?.to_vec() };
+    async fn rehearse(&self, target: Target<'_>) -> Result<Habits, Error> {
+        let record = with_marker(marker(&target.authority()).as_bytes())?;
         let pipeline = Pipeline::of(&record)?;
         let direct = self.connect_directly(target).await?;
         let patience = FIRST_ANSWER + 2 * direct.server.round_trip;
@@ -102,7 +58,7 @@ impl<P: Platform> Context<P> {
         let habits = self.observe(&mut answering, &pipeline, patience).await;
         // Some servers send their tickets only once a request has come.
         self.ticket_lengths(target).note_count(&answering.response.collector.ticket_lengths());
-        Ok((habits?, answering))
+        habits
     }
 
     /// Whether the server answers a lone request with close_notify, and then keeps its socket.

@@ -43,8 +43,6 @@ pub(super) struct Notes {
     surveying: lock::Mutex<()>,
     /// Held during a rehearsal, for the same reason.
     pub habits: lock::Mutex<Remembered>,
-    /// As much of the habits as matters to a lone request.
-    pub lone_habits: lock::Mutex<Remembered>,
     /// With the time until which they hold.
     pub tickets: Mutex<(TicketLengths, Duration)>,
     /// Held during the handshake that shows them.
@@ -135,7 +133,6 @@ impl Surveys {
     ) -> T {
         let notes = self.notes(target);
         // In the order in which a rehearsal takes them.
-        let _lone = notes.lone_habits.lock().await;
         let _rehearsing = notes.habits.lock().await;
         let _surveying = notes.surveying.lock().await;
         let _learning = notes.learning_tickets.lock().await;

@@ -1,0 +1,7 @@
+# The flow's module outgrew its 2.5 MB
+
+**Found by** `web/phone/test/module.test.ts`.
+
+**Cause.** Format 6's readers beside format 5's, and the wider guards on logins, took it from 2.40 to 2.70 MB of gzip. Nobody has measured each one's share.
+
+**Still open.** The fixes stay, and so does the target. Its test is `known_issue_the_module_takes_over_two_and_a_half_megabytes`, which also fails from 2.8 MB.
