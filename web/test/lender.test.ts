@@ -375,7 +375,7 @@ for (const brand of BRANDS) {
       const page = await open("template", "each");
       await choose(page, "#template", demo.file("each.json"));
       await verdict(page, "Met");
-      assert.deepEqual(await textsOf(page, ".field"), ["DebtIs at most 100,000.00, in all rows, which are 0 to 4"]);
+      assert.deepEqual(await textsOf(page, ".field"), ["DebtIs at most 100,000.00, in all rows, which are 1 to 4"]);
       for (const [name, words] of [
         ["total", /^DebtTotals at most 100,000\.00/],
         ["shown", /^Debt312\.40\s90000\.00$/],
