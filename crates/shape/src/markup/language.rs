@@ -11,7 +11,7 @@ pub const MAX_UNITS: usize = 8;
 /// The most rows of a page's units, those to skip included.
 pub const MAX_KINDS_OF_ROW: usize = 16;
 
-/// The most different headings of a page's units, and likewise of their lists of titles.
+/// The most different headings of a page's units, and likewise of their labels and lists of titles.
 pub const MAX_CAPTIONS: usize = 4;
 
 pub const MAX_COLUMNS: usize = 32;
@@ -38,6 +38,7 @@ pub struct Markup {
     /// One tree for all units. A parent comes before its children.
     pub ancestors: Vec<Ancestor>,
     pub headings: Vec<Text>,
+    pub labels: Vec<Label>,
     /// Each table's column titles.
     pub tables: Vec<Vec<Text>>,
     /// Whether some unit holds a `caption`. Every table's first title is then its caption, and a missing one is empty.
@@ -85,7 +86,7 @@ impl Markup {
         }
     }
 
-    /// Allows a new class in a unit's rows, or frees a new key in its script.
+    /// Allows a new class or attribute in a unit's rows, or frees a new key in its script.
     pub fn ignore(&mut self, new: &NewName) -> bool {
         self.units.iter_mut().any(|unit| {
             let is_class = !new.name.is_empty() && !new.name.contains(|c: char| c.is_ascii_whitespace());
@@ -114,6 +115,17 @@ impl Markup {
         self.units.iter().flat_map(|unit| unit.exceptions.iter().copied())
     }
 
+    /// A bit for each label that has the same start tag as the one with this index.
+    pub fn labels_like(&self, index: usize) -> u8 {
+        let alike = self.labels.iter().enumerate().filter(|it| it.1.tag == self.labels[index].tag);
+        alike.map(|(index, _)| 1 << index).sum()
+    }
+
+    /// Whether, of each kind among the `wanted` labels, one is among those that were `found`. Each has a bit.
+    pub fn has_labels(&self, wanted: u8, found: u8) -> bool {
+        (0..self.labels.len()).all(|it| wanted >> it & 1 == 0 || self.labels_like(it) & wanted & found != 0)
+    }
+
     /// The ancestor with this index, and then those around it.
     pub fn chain(&self, innermost: Option<usize>) -> impl Iterator<Item = usize> {
         std::iter::successors(innermost, |&index| self.ancestors[index].parent)
@@ -128,6 +140,8 @@ pub struct Unit {
     pub inside: Option<usize>,
     /// An index into the page's headings.
     pub heading: Option<usize>,
+    /// A bit for each of the page's labels that it names.
+    pub labels: u8,
     /// An index into the page's tables.
     pub table: Option<usize>,
     /// Without a list, each page gives one row.
@@ -140,13 +154,13 @@ pub struct Unit {
     pub exceptions: Vec<Position>,
     /// Tells it from the other units whose rows start with the same two letters.
     pub rank: usize,
-    /// The classes that its tags may have besides their own.
+    /// The classes that its tags may have besides their own, and the attributes, each with a final `=`.
     pub ignored: Vec<String>,
 }
 
 impl Unit {
     pub fn position(&self) -> Position {
-        Position { inside: self.inside, heading: self.heading, table: self.table }
+        Position { inside: self.inside, heading: self.heading, labels: self.labels, table: self.table }
     }
 
     /// The offsets from a row's `<` that are picked to take it: 0, and one for each bit of the rank.
@@ -177,11 +191,20 @@ impl Unit {
 pub struct Position {
     pub inside: Option<usize>,
     pub heading: Option<usize>,
+    pub labels: u8,
     pub table: Option<usize>,
 }
 
+/// An element that says what the rows after it are, up to the next element with such a start tag.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Label {
+    /// It has no parent, and counts no nesting.
+    pub tag: Ancestor,
+    pub text: Text,
+}
+
 /// An element that a unit is inside.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ancestor {
     pub parent: Option<usize>,
     pub name: String,
@@ -198,6 +221,8 @@ pub struct Row {
     pub parts: Vec<Part>,
     /// If the row's own end tag is left out, the tags that may follow its last text.
     pub closers: &'static [&'static str],
+    /// A bit for each label that it ends, and for each that its constants spell.
+    pub labels: [u8; 2],
 }
 
 impl Row {
@@ -228,8 +253,9 @@ impl Row {
 pub struct Part {
     pub name: String,
     pub is_end: bool,
-    /// Any other attribute is free.
     pub attributes: Vec<(String, Held)>,
+    /// The other attributes that it may have, unless all are free.
+    pub free_attributes: Option<Vec<String>>,
     pub content: Content,
 }
 

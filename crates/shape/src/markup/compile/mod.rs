@@ -139,7 +139,7 @@ enum State {
 struct Around {
     /// The context at the row's start.
     context: Context,
-    /// Where the page would be without the pick, if [`Markup::takes_all`] asks for that.
+    /// Where the page would be without the pick, if [`Markup::follows_rows`] asks for that.
     unpicked: Option<Outside>,
 }
 
@@ -305,7 +305,7 @@ impl Page<'_> {
             }
         }
         let state = if is_picked {
-            let unpicked = self.markup.takes_all().then_some(outside);
+            let unpicked = self.markup.follows_rows().then_some(outside);
             self.go_on(Around { context: after_titles?, unpicked }, rows)?
         } else {
             State::Outside { outside, rows, unclosed, longer: NO_ROWS }
@@ -335,7 +335,7 @@ impl Page<'_> {
     fn go_on(&self, around: Around, rows: Rows) -> Option<State> {
         match self.whole(&rows, true) {
             Some((_, row)) => Some(State::Outside {
-                outside: row.leave(around),
+                outside: row.leave(&self.follower, around),
                 rows: NO_ROWS,
                 unclosed: None,
                 longer: NO_ROWS,
@@ -385,16 +385,17 @@ impl Page<'_> {
     /// state after that `<`, outside the row.
     fn reopen(&self, around: Around, rows: &Rows, is_picked: bool) -> Option<State> {
         let (index, row) = self.whole(rows, false)?;
-        Some(self.outside(row.leave(around), NO_ROWS, Some(index as u8), b'<', is_picked)?.0)
+        Some(self.outside(row.leave(&self.follower, around), NO_ROWS, Some(index as u8), b'<', is_picked)?.0)
     }
 }
 
 impl RowReader<'_> {
     /// The state after the row. A row is balanced, so it opens and closes nothing.
-    fn leave(&self, Around { mut context, unpicked }: Around) -> Outside {
+    fn leave(&self, follower: &Follower, Around { mut context, unpicked }: Around) -> Outside {
         if self.has_heading {
             context.forget_heading();
         }
+        follower.change_labels(&mut context, self.row.labels);
         let mut outside = unpicked.unwrap_or(Outside::new(context));
         outside.lexer = Lexer::Text;
         outside

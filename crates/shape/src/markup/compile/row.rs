@@ -25,11 +25,11 @@ pub struct RowMachine<'a> {
 
 struct PartMachine<'a> {
     part: &'a Part,
-    /// The names of the held attributes.
+    /// The names of the held attributes, and then of the free ones unless all others are.
     names: Vec<&'a str>,
     values: Vec<ValueMachine<'a>>,
     /// A bit for each attribute that must be there.
-    needed: u8,
+    needed: u16,
     content: ContentMachine<'a>,
 }
 
@@ -56,7 +56,7 @@ struct State {
     part: u8,
     at: At,
     /// The needed attributes that this tag has had.
-    seen: u8,
+    seen: u16,
     ending: Option<Field>,
 }
 
@@ -303,7 +303,7 @@ impl<'a> PartMachine<'a> {
         let mut values = Vec::new();
         let mut needed = 0;
         for (index, (_, held)) in part.attributes.iter().enumerate() {
-            needed |= u8::from(held.is_needed()) << index;
+            needed |= u16::from(held.is_needed()) << index;
             values.push(match held {
                 Held::Absent => ValueMachine::Refused,
                 Held::Blank => ValueMachine::Text(text(&blank)?),
@@ -316,7 +316,11 @@ impl<'a> PartMachine<'a> {
                 }
             });
         }
-        let names: Vec<&str> = part.attributes.iter().map(|(name, _)| name.as_str()).collect();
+        let mut names: Vec<&str> = part.attributes.iter().map(|(name, _)| name.as_str()).collect();
+        if let Some(free) = &part.free_attributes {
+            names.extend(free.iter().map(String::as_str));
+            names.extend(unit.ignored.iter().filter_map(|name| name.strip_suffix('=')));
+        }
 
         let content = match &part.content {
             Content::Text(content) => ContentMachine::Text(text(content)?),
@@ -342,7 +346,10 @@ impl<'a> PartMachine<'a> {
         Some(match (state.at, event) {
             (At::Attribute(prefix), Event::Name(byte)) => At::Attribute(prefix.step(&self.names, byte)),
             (At::Attribute(prefix), _) => {
-                let Some(index) = prefix.whole(&self.names) else { return Some(At::Free) };
+                let listed = prefix.whole(&self.names);
+                let Some(index) = listed.filter(|&index| index < self.values.len()) else {
+                    return (listed.is_some() || self.part.free_attributes.is_none()).then_some(At::Free);
+                };
                 (state.seen >> index & 1 == 0).then_some(())?;
                 state.seen |= 1 << index & self.needed;
                 match &self.values[index] {

@@ -2,6 +2,7 @@
 
 use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
 
+use super::names::MAX_NAMES;
 use super::section::{Scan, Section};
 use super::{Csv, MAX_SKIPS, Quoted, Quotes};
 use crate::markup::ESCAPE;
@@ -14,11 +15,14 @@ use crate::{Edition, Escapes};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
+/// The most lines that one of a file is compared with.
+const MAX_ALTERNATIVES: usize = 2 * MAX_NAMES + MAX_SKIPS;
+
 pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
     let shape = target.shape;
     let line =
         |cells: &Vec<Text>| cells.iter().map(|cell| TextMachine::of(shape, cell, Escapes::Csv)).collect();
-    let skips = csv.skips.iter().map(line).collect::<Result<_, ReadingError>>()?;
+    let unpicked = csv.names.lines.iter().chain(&csv.skips).map(line).collect::<Result<_, ReadingError>>()?;
     let last = csv.last_line.iter().map(line).collect::<Result<_, ReadingError>>()?;
     let preamble = csv.held_preamble.iter().rev().map(line).collect::<Result<_, ReadingError>>()?;
     let lead = target.lead();
@@ -28,14 +32,14 @@ pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
         preamble,
         titles: vec![line(&csv.titles)?],
         row: vec![line(&csv.row)?],
-        skips,
+        unpicked,
         last,
         tally,
     };
 
     explore(
         |state, _, kinds| file.split(state, kinds),
-        State { at: At::Mark(0), ending: lead, ..before(first(csv.preamble)) },
+        State { at: At::Mark(0), ending: lead, ..before(first(csv, csv.preamble)) },
         |&state, byte, is_picked| {
             file.step(state, byte, is_picked).filter(|_| byte != ESCAPE || shape.edition == Edition::V5)
         },
@@ -55,7 +59,8 @@ struct File<'a> {
     preamble: Vec<Vec<TextMachine>>,
     titles: Vec<Vec<TextMachine>>,
     row: Vec<Vec<TextMachine>>,
-    skips: Vec<Vec<TextMachine>>,
+    /// The names of sections, and then the lines to skip.
+    unpicked: Vec<Vec<TextMachine>>,
     last: Vec<Vec<TextMachine>>,
     /// Gets an empty value for each row that is read.
     tally: Option<Field>,
@@ -67,7 +72,7 @@ struct State {
     at: At,
     cell: u8,
     /// The cell's text in each alternative that may still fit.
-    texts: [Option<TextState>; MAX_SKIPS],
+    texts: [Option<TextState>; MAX_ALTERNATIVES],
     /// The field whose value the next byte ends.
     ending: Option<Field>,
     /// The tally, until a byte of the row has been free to count it.
@@ -83,8 +88,11 @@ enum Line {
     Titles,
     Picked,
     Unpicked,
-    /// A free line after the section's end, which can't be picked.
+    /// A line outside the section, which can't be picked. It is free, unless all rows are taken.
     Later,
+    /// The free titles of a section that is excepted, and a later line of it.
+    OtherTitles,
+    Other,
     Last,
     /// Nothing fits after the last line.
     Beyond,
@@ -102,8 +110,10 @@ enum At {
     Quote,
 }
 
-fn first(preamble: usize) -> Line {
-    preamble.checked_sub(1).map_or(Line::Titles, Line::Preamble)
+fn first(csv: &Csv, preamble: usize) -> Line {
+    preamble
+        .checked_sub(1)
+        .map_or(if csv.names.titles_repeat { Line::Later } else { Line::Titles }, Line::Preamble)
 }
 
 fn before(line: Line) -> State {
@@ -111,7 +121,7 @@ fn before(line: Line) -> State {
         line,
         at: At::BeforeLine,
         cell: 0,
-        texts: [None; MAX_SKIPS],
+        texts: [None; MAX_ALTERNATIVES],
         ending: None,
         owed: None,
         quoted: Quoted::default(),
@@ -121,7 +131,7 @@ fn before(line: Line) -> State {
 
 /// Whether a line starts next, between the titles and the last line.
 fn is_among_rows(state: State) -> bool {
-    [Line::Unpicked, Line::Later].map(before).contains(&state)
+    [Line::Unpicked, Line::Later, Line::OtherTitles, Line::Other].map(before).contains(&state)
 }
 
 impl File<'_> {
@@ -131,7 +141,12 @@ impl File<'_> {
             Line::Preamble(more) => self.preamble.get(more..=more),
             Line::Titles => Some(&self.titles),
             Line::Picked => Some(&self.row),
-            Line::Unpicked if self.csv.takes_all || !self.skips.is_empty() => Some(&self.skips),
+            Line::Unpicked | Line::Other if self.csv.takes_all || !self.unpicked.is_empty() => {
+                Some(&self.unpicked)
+            }
+            Line::Later | Line::OtherTitles if self.csv.names.own > 0 => {
+                Some(&self.unpicked[..self.csv.names.lines.len()])
+            }
             Line::Last => Some(&self.last),
             Line::Beyond => Some(&[]),
             _ => None,
@@ -190,7 +205,8 @@ impl File<'_> {
             (At::BeforeCell, b'"') if self.csv.quotes != Quotes::Never => At::Quoted,
             (At::Quoted, b'"') => At::Quote,
             (At::Quoted, _) | (At::Quote, b'"') => {
-                if matches!(state.line, Line::Picked | Line::Unpicked) {
+                let is_outside = matches!(state.line, Line::Later | Line::OtherTitles | Line::Other);
+                if matches!(state.line, Line::Picked | Line::Unpicked) || is_outside && self.csv.takes_all {
                     state.quoted.step(self.csv, byte);
                 }
                 self.text(state, byte, effect).map(|()| At::Quoted)?
@@ -213,7 +229,10 @@ impl File<'_> {
 
     /// What follows this line, if it only needs to be a row of some kind.
     fn section(&self, state: &State) -> Option<&Section> {
-        self.csv.section.as_ref().filter(|_| state.line == Line::Unpicked)
+        self.csv
+            .section
+            .as_ref()
+            .filter(|_| state.line == if self.csv.takes_all { Line::Other } else { Line::Unpicked })
     }
 
     fn text(&self, state: &mut State, byte: u8, effect: &mut Effect) -> Option<()> {
@@ -229,12 +248,23 @@ impl File<'_> {
             let is_skipped = state.texts.iter().any(Option::is_some);
             state.quoted.may_hide_rows() || !is_skipped && !section.goes_on(section.end_cell(state.scan))
         });
-        let next = match state.line {
-            _ if ends_section => Line::Later,
-            _ if state.quoted.may_hide_rows() => return None,
-            Line::Preamble(more) => first(more),
-            Line::Last => Line::Beyond,
-            Line::Later => Line::Later,
+        let names = &self.csv.names;
+        let may_name = matches!(state.line, Line::Unpicked | Line::Later | Line::OtherTitles | Line::Other);
+        let name = state.texts[..names.lines.len()].iter().position(Option::is_some);
+        let next = match (name.filter(|_| may_name && !state.quoted.may_hide_rows()), state.line) {
+            (Some(name), _) => match (name < names.own, names.titles_repeat) {
+                (true, true) => Line::Titles,
+                (true, false) => Line::Unpicked,
+                (false, true) => Line::OtherTitles,
+                (false, false) => Line::Other,
+            },
+            _ if ends_section && !self.csv.takes_all => Line::Later,
+            _ if ends_section || state.quoted.may_hide_rows() => return None,
+            (_, Line::Preamble(more)) => first(self.csv, more),
+            (_, Line::Titles) if names.own > 0 && !names.titles_repeat => Line::Later,
+            (_, Line::Last) => Line::Beyond,
+            (_, Line::Later) => Line::Later,
+            (_, Line::OtherTitles | Line::Other) => Line::Other,
             _ => Line::Unpicked,
         };
         *state = State { owed: state.owed, ..before(next) };
@@ -251,6 +281,7 @@ impl File<'_> {
         for (text, cells) in state.texts.iter_mut().zip(alternatives) {
             *text = text.and_then(|at| step(&cells[state.cell.into()..], at));
         }
-        (self.section(state).is_some() || state.texts.iter().any(Option::is_some)).then_some(())
+        let is_free = state.line == Line::OtherTitles || state.line == Line::Later && !self.csv.takes_all;
+        (is_free || self.section(state).is_some() || state.texts.iter().any(Option::is_some)).then_some(())
     }
 }

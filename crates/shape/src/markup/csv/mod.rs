@@ -1,9 +1,11 @@
 //! Shapes of CSV files. Each cell is a text with holes, as in markup.
 
 pub mod compile;
+mod names;
 pub mod read;
 mod section;
 
+use self::names::Names;
 use self::section::Section;
 use super::language::{MAX_COLUMNS, Text};
 use super::parse::text::{self, Place};
@@ -25,6 +27,7 @@ pub struct Csv {
     quotes: Quotes,
     /// What tells whether a line that isn't picked is still under the titles.
     section: Option<Section>,
+    names: Names,
     /// How many lines stand before the titles.
     preamble: usize,
     /// Their cells, unless they are free.
@@ -77,7 +80,8 @@ impl Csv {
     /// Parses the `csv` of the next request of `shape`.
     pub fn parse(shape: &mut Shape, source: &Source, content_type: &str) -> Result<Self, ShapeError> {
         let mut object = source.object()?;
-        let held = ["columns", "row", "skip"].iter().filter_map(|&key| object.members.get(key));
+        let held =
+            ["section", "columns", "row", "skip", "except"].iter().filter_map(|&key| object.members.get(key));
         let mut constants: Vec<_> = held.map(|it| (it.place.clone(), it.json.raw.to_owned())).collect();
         let separator = object.optional("separator", |source| match source.text()?.as_bytes() {
             &[separator @ (b',' | b';' | b'\t' | b'|')] => Ok(separator),
@@ -129,12 +133,15 @@ impl Csv {
             )?;
         }
         let (place, separator) = (source.place.clone(), separator.unwrap_or(b','));
-        let section = (is_current && !takes_all).then(|| Section::of(shape, &row));
+        let names =
+            if is_current { Names::parse(shape, &mut object, &row, takes_all)? } else { Names::default() };
+        let section = (is_current && (!takes_all || names.own > 0)).then(|| Section::of(shape, &row));
         let csv = Self {
             place,
             separator,
             quotes,
             section,
+            names,
             preamble,
             held_preamble,
             titles,
@@ -146,7 +153,7 @@ impl Csv {
             constants,
         };
         if let Some(list) = list {
-            shape.lists[list].skips = takes_all && !csv.skips.is_empty();
+            shape.lists[list].skips = takes_all && (!csv.skips.is_empty() || csv.names.own > 0);
             shape.lists[list].own_picks = csv.row_picks();
         }
         let is_counted = list.is_none_or(|list| shape.lists[list].most_tallied().is_some());
@@ -201,7 +208,8 @@ fn skips(
         skips.push(cells);
     }
     if row.iter().flat_map(Text::fields).any(|field| !shape.fields[field].kind.skip().is_empty()) {
-        let cells: Result<_, _> = row.iter().map(|cell| text::skipped(shape, cell)).collect();
+        let cells: Result<_, _> =
+            row.iter().map(|cell| text::skipped(shape, cell, shape.edition == Edition::V5)).collect();
         skips.push(cells.map_err(|cause| source.error(cause))?);
     }
     Ok(skips)

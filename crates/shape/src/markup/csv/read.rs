@@ -65,67 +65,139 @@ fn cell(text: &[u8], start: usize, bytes: &[u8], has_quotes: bool) -> Spelled {
     cell.end(offset)
 }
 
-/// Reads a page under `picks`. Without any, a single row is the first that fits.
-pub fn read(shape: &Shape, csv: &Csv, page: &[u8], picks: Option<&[usize]>) -> Result<Matched, Unmet> {
-    let fit = |key: &str, expected: &[Text], line: &Line| {
+/// Where a line stands among the file's sections.
+#[derive(Clone, Copy, PartialEq)]
+enum Zone {
+    /// It must be the titles of the rows' section.
+    Titles,
+    Rows,
+    /// It can't be picked, for this reason.
+    Outside(Fault),
+    /// It is the titles of a section that is excepted, or a later line of that.
+    OtherTitles,
+    Other,
+}
+
+struct File<'a> {
+    shape: &'a Shape,
+    csv: &'a Csv,
+}
+
+impl File<'_> {
+    fn unmet(&self, key: &str, fault: Fault) -> Unmet {
+        Unmet::at(&format!("{}/{key}", self.csv.place), fault)
+    }
+
+    fn fit(&self, key: &str, expected: &[Text], line: &Line) -> Result<Matched, Unmet> {
         if expected.len() != line.cells.len() {
-            return Err(Unmet::at(&format!("{}/{key}", csv.place), Fault::Differs).near(line.offset()));
+            return Err(self.unmet(key, Fault::Differs).near(line.offset()));
         }
         let mut matched = Matched::default();
         for (index, (expected, (offset, cell))) in expected.iter().zip(&line.cells).enumerate() {
-            let unmet = |fault| Unmet::at(&format!("{}/{key}/{index}", csv.place), fault).near(*offset);
-            matched.absorb(text::fit(shape, expected, cell, Escapes::Csv).map_err(unmet)?);
+            let unmet = |fault| self.unmet(&format!("{key}/{index}"), fault).near(*offset);
+            matched.absorb(text::fit(self.shape, expected, cell, Escapes::Csv).map_err(unmet)?);
         }
         Ok(matched)
-    };
+    }
+
+    /// Like [`File::fit`], for a line that mustn't be several rows.
+    fn fit_row(&self, key: &str, expected: &[Text], line: &Line) -> Result<Matched, Unmet> {
+        match line.quoted.may_hide_rows() {
+            true => Err(Unmet::at(&self.csv.place, Fault::Quotes).near(line.offset())),
+            false => self.fit(key, expected, line),
+        }
+    }
+
+    /// The zone that follows a line, if that names a section.
+    fn named(&self, line: &Line) -> Option<Zone> {
+        let names = &self.csv.names;
+        let index = names.lines.iter().position(|cells| self.fit("section", cells, line).is_ok())?;
+        Some(match (index < names.own, names.titles_repeat) {
+            (true, true) => Zone::Titles,
+            (true, false) => Zone::Rows,
+            (false, true) => Zone::OtherTitles,
+            (false, false) => Zone::Other,
+        })
+    }
+
+    /// Whether a line is a row of some kind, so that its section goes on.
+    fn is_row(&self, line: &Line) -> bool {
+        let goes_on = self.csv.section.as_ref().is_none_or(|section| {
+            section.goes_on(line.cells.iter().fold(Scan::default(), |scan, (_, cell)| {
+                section.end_cell(cell.bytes.iter().fold(scan, |scan, &byte| section.step(scan, byte)))
+            }))
+        });
+        goes_on || self.csv.skips.iter().any(|cells| self.fit_row("skip", cells, line).is_ok())
+    }
+
+    /// The zone after a line in `zone` that isn't picked.
+    fn after(&self, zone: Zone, line: &Line) -> Result<Zone, Unmet> {
+        let takes_all = self.csv.takes_all;
+        let hides_rows = line.quoted.may_hide_rows();
+        let refused = |fault| Err(self.unmet("except", fault).near(line.offset()));
+        Ok(match (zone, self.named(line)) {
+            (Zone::Titles, _) => self.fit("columns", &self.csv.titles, line).map(|_| Zone::Rows)?,
+            (Zone::Rows, _) if hides_rows && takes_all => zone,
+            (Zone::Rows, _) if hides_rows => Zone::Outside(Fault::Quotes),
+            _ if hides_rows && takes_all => return refused(Fault::Quotes),
+            (_, Some(named)) => named,
+            (Zone::Rows, _) if takes_all || self.is_row(line) => zone,
+            (Zone::Rows, _) => Zone::Outside(Fault::Section),
+            (Zone::OtherTitles, _) => Zone::Other,
+            (Zone::Other, _) if self.is_row(line) => zone,
+            _ if takes_all => return refused(Fault::Differs),
+            _ => zone,
+        })
+    }
+}
+
+/// Reads a page under `picks`. Without any, a single row is the first that fits.
+pub fn read(shape: &Shape, csv: &Csv, page: &[u8], picks: Option<&[usize]>) -> Result<Matched, Unmet> {
+    let file = File { shape, csv };
     if let Some(offset) = page.iter().position(|&byte| byte == ESCAPE && shape.edition > Edition::V5) {
         return Err(Unmet::at(&csv.place, Fault::Grammar).near(offset));
     }
     let cut = || Unmet::at(&csv.place, Fault::Cut).near(page.len());
     let mut lines = lines(page, csv).ok_or_else(cut)?;
     let last = csv.last_line.as_ref().map(|expected| {
-        let last = lines.pop().filter(|line| fit("last_line", expected, line).is_ok());
+        let last = lines.pop().filter(|line| file.fit("last_line", expected, line).is_ok());
         last.map(|line| line.offset()).ok_or_else(cut)
     });
-    let last = last.transpose()?;
-    let missing = |key: &str| Unmet::at(&format!("{}/{key}", csv.place), Fault::Missing);
-    let mut matched =
-        fit("columns", &csv.titles, lines.get(csv.preamble).ok_or_else(|| missing("columns"))?)?;
-    for (index, (expected, line)) in csv.held_preamble.iter().zip(&lines).enumerate() {
-        fit(&format!("preamble/{index}"), expected, line)?;
+    let mut matched = Matched::default();
+    matched.picks.extend(last.transpose()?);
+    let missing = |key: &str| file.unmet(key, Fault::Missing);
+    let first_row = csv.preamble + usize::from(!csv.names.titles_repeat);
+    let (head, lines) = lines.split_at_checked(first_row).ok_or_else(|| missing("columns"))?;
+    if let Some(titles) = head.get(csv.preamble) {
+        file.fit("columns", &csv.titles, titles)?;
     }
-    matched.picks.extend(last);
-    let fit = |key: &str, expected: &[Text], line: &Line| match line.quoted.may_hide_rows() {
-        true => Err(Unmet::at(&csv.place, Fault::Quotes).near(line.offset())),
-        false => fit(key, expected, line),
-    };
-    // Why no further row can be picked.
-    let mut end: Option<Fault> = None;
-    let rows = lines[csv.preamble + 1..].iter().map(|line| {
-        let offset = line.offset() - 1;
-        let taken = fit("row", &csv.row, line).and_then(|matched| match end {
-            Some(fault) => {
-                Err(Unmet::at(&format!("{}/row", csv.place), fault).near(line.cells[line.cells.len() - 1].0))
+    for (index, (expected, line)) in csv.held_preamble.iter().zip(head).enumerate() {
+        file.fit(&format!("preamble/{index}"), expected, line)?;
+    }
+
+    let mut zone = if csv.names.own > 0 { Zone::Outside(Fault::Section) } else { Zone::Rows };
+    let mut rows = Vec::new();
+    for line in lines {
+        let offset = line.offset().saturating_sub(1);
+        let taken = file.fit_row("row", &csv.row, line);
+        match zone {
+            Zone::Rows => rows.push((offset, taken, line)),
+            Zone::Outside(fault) if !csv.takes_all => {
+                let outside = file.unmet("row", fault).near(line.cells[line.cells.len() - 1].0);
+                rows.push((offset, taken.and(Err(outside)), line));
             }
-            None => Ok(matched),
-        });
-        if let Some(section) = &csv.section
-            && !picks.is_some_and(|picks| picks.contains(&offset))
-        {
-            let scan = line.cells.iter().fold(Scan::default(), |scan, (_, cell)| {
-                section.end_cell(cell.bytes.iter().fold(scan, |scan, &byte| section.step(scan, byte)))
-            });
-            let goes_on =
-                section.goes_on(scan) || csv.skips.iter().any(|cells| fit("skip", cells, line).is_ok());
-            end = end
-                .or(line.quoted.may_hide_rows().then_some(Fault::Quotes))
-                .or((!goes_on).then_some(Fault::Section));
+            _ => {}
         }
-        (offset, taken, line)
-    });
+        if zone != Zone::Rows || !picks.is_some_and(|picks| picks.contains(&offset)) {
+            zone = file.after(zone, line)?;
+        }
+    }
+    if zone == Zone::Titles {
+        return Err(missing("columns"));
+    }
 
     let Some(list) = csv.list else {
-        let picked = rows.filter(|(offset, ..)| picks.is_none_or(|picks| picks.contains(offset)));
+        let picked = rows.into_iter().filter(|(offset, ..)| picks.is_none_or(|picks| picks.contains(offset)));
         let (offset, taken, _) =
             picked.min_by_key(|(_, taken, _)| taken.is_err()).ok_or_else(|| missing("row"))?;
         matched.absorb(taken?);
@@ -134,7 +206,9 @@ pub fn read(shape: &Shape, csv: &Csv, page: &[u8], picks: Option<&[usize]>) -> R
     };
     for (offset, taken, line) in rows {
         let skipped = csv.takes_all.then(|| {
-            let fitting = csv.skips.iter().filter_map(|cells| fit("skip", cells, line).ok());
+            // The name of the next section counts as a row of this one.
+            let kinds = csv.names.lines.iter().chain(&csv.skips);
+            let fitting = kinds.filter_map(|cells| file.fit_row("skip", cells, line).ok());
             let best = fitting.min_by_key(|matched| matched.new_names.len());
             best.ok_or_else(|| taken.as_ref().err().cloned().unwrap_or(Unmet::Picks))
         });

@@ -1,6 +1,7 @@
 //! From a request's `markup` to valid units.
 
 mod amounts;
+mod labels;
 mod rivals;
 mod row;
 pub(super) mod text;
@@ -45,6 +46,7 @@ pub fn parse(
         units,
         ancestors,
         headings,
+        labels: Vec::new(),
         tables,
         has_captions,
         last_tag,
@@ -73,14 +75,18 @@ pub fn parse(
         captions <= MAX_CAPTIONS,
         format!("there may be {MAX_CAPTIONS} headings, and as many tables"),
     )?;
-    let marks: usize = markup.ancestors.iter().map(|it| it.marks.len()).sum();
+    let marks: usize =
+        markup.ancestors.iter().chain(markup.labels.iter().map(|it| &it.tag)).map(|it| it.marks.len()).sum();
     source.require(
         marks <= MAX_ALL_MARKS,
-        format!("the ancestors may have {MAX_ALL_MARKS} attributes and classes"),
+        format!("the ancestors and labels may have {MAX_ALL_MARKS} attributes and classes"),
     )?;
     for unit in &markup.units {
         unit.rows().try_for_each(|row| check_in_context(&markup, unit, row))?;
         check_captions(shape, &markup, unit)?;
+    }
+    if !markup.labels.is_empty() {
+        labels::find_in_rows(shape, &mut markup, &sources)?;
     }
     rank(&mut markup.units)?;
     for unit in &markup.units {
@@ -100,13 +106,13 @@ struct Parser<'a> {
 impl Parser<'_> {
     fn add_unit(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
-        let held = ["inside", "heading", "caption", "columns", "row", "skip", "except"]
+        let held = ["inside", "heading", "labels", "caption", "columns", "row", "skip", "except"]
             .iter()
             .filter_map(|&key| object.members.get(key));
         self.markup.constants.extend(held.map(|it| (it.place.clone(), it.json.raw.to_owned())));
 
         let is_current = self.shape.edition > Edition::V5;
-        let (Position { inside, heading, table }, titles) = self.position(&mut object)?;
+        let (Position { inside, heading, labels, table }, titles) = self.position(&mut object)?;
 
         let is_declared = object.members.contains_key("take");
         let list = self.list(source, &mut object)?;
@@ -133,7 +139,8 @@ impl Parser<'_> {
         if list.is_none() && row.fields().any(is_tested) {
             row.fields().for_each(|field| self.shape.fields[field].is_picked = true);
         }
-        let skips = if takes_all { self.skips(&mut object, &row)? } else { Vec::new() };
+        let needs_label = self.markup.dialect == Dialect::Html && table.is_none();
+        let skips = if takes_all { self.skips(&mut object, &row, needs_label)? } else { Vec::new() };
         if let Some(list) = list {
             self.shape.lists[list].skips = !skips.is_empty();
         }
@@ -144,6 +151,7 @@ impl Parser<'_> {
             place,
             inside,
             heading,
+            labels,
             table,
             list,
             takes_all,
@@ -166,7 +174,9 @@ impl Parser<'_> {
         let is_current = self.shape.edition > Edition::V5;
         let own_caption = if is_current { object.optional("caption", caption)? } else { None };
         let table = self.table(own_caption, titles.clone());
-        Ok((Position { inside, heading, table }, titles))
+        let labels = if is_current { object.members.remove("labels") } else { None };
+        let labels = labels.map_or(Ok(0), |source| labels::parse(&mut self.markup, &source))?;
+        Ok((Position { inside, heading, labels, table }, titles))
     }
 
     /// The other places in which a list of all leaves rows like its own unread.
@@ -176,7 +186,7 @@ impl Parser<'_> {
             let mut object = source.object()?;
             source.require(
                 !object.members.is_empty(),
-                "expected `inside`, `heading`, `caption` or `columns`",
+                "expected `inside`, `heading`, `labels`, `caption` or `columns`",
             )?;
             exceptions.push(self.position(&mut object)?.0);
             object.finish()?;
@@ -222,6 +232,9 @@ impl Parser<'_> {
         let source = object.needed("row")?;
         let mut place = |name: &str| self.shape.place_field(name, list, Escapes::Markup);
         let row = row::parse(&source, self.markup.grammar(), &mut place, &mut json)?;
+        let attributes =
+            if self.shape.edition > Edition::V5 { object.members.remove("attributes") } else { None };
+        let row = row::under(row, attributes)?;
         source.require(json.is_none(), "a unit with `json` needs a script with {json}")?;
         source.require(
             self.shape.edition == Edition::V5
@@ -233,7 +246,7 @@ impl Parser<'_> {
         checked.map_err(|cause| source.error(cause)).map(|()| row)
     }
 
-    fn skips(&self, object: &mut Object, taken: &Row) -> Result<Vec<Row>, ShapeError> {
+    fn skips(&self, object: &mut Object, taken: &Row, needs_label: bool) -> Result<Vec<Row>, ShapeError> {
         let mut skips = Vec::new();
         for source in object.optional("skip", |it| it.items(MAX_KINDS_OF_ROW))?.unwrap_or_default() {
             let row = row::parse(&source, self.markup.grammar(), &mut text::no_field, &mut None)?;
@@ -241,11 +254,13 @@ impl Parser<'_> {
                 row::differ(self.shape, &row, taken),
                 "it must differ from `row` in a tag, a class or a constant, or the borrower could skip any row",
             )?;
-            skips.push(row);
+            skips.push(row::with_free_attributes(row));
         }
         if taken.fields().any(|field| !self.shape.fields[field].kind.skip().is_empty()) {
-            skips
-                .push(row::skipped(self.shape, taken).map_err(|cause| ShapeError::new(&taken.place, cause))?);
+            skips.push(
+                row::skipped(self.shape, taken, needs_label)
+                    .map_err(|cause| ShapeError::new(&taken.place, cause))?,
+            );
         }
         Ok(skips)
     }
@@ -257,24 +272,8 @@ impl Parser<'_> {
         let Markup { ancestors, dialect, .. } = &mut self.markup;
         let mut parent = None;
         for source in &sources {
-            let Tag { name, attributes, .. } =
-                one_tag(source, false, "expected one start tag, without holes")?;
-            source.require(
-                !dialect.is_void(&name) && !dialect.is_raw(&name),
-                "this element has no tags inside",
-            )?;
-            let mut marks: Vec<(String, String)> = Vec::new();
-            for (name, value) in attributes {
-                let value = value.written();
-                let values =
-                    if name == "class" { value.split_ascii_whitespace().collect() } else { vec![&value[..]] };
-                marks.extend(values.into_iter().map(|value| (name.clone(), value.to_owned())));
-            }
-            marks.sort_unstable();
-            source.require(
-                marks.len() <= MAX_MARKS,
-                format!("name it by at most {MAX_MARKS} attributes or classes"),
-            )?;
+            let tag = one_tag(source, false, "expected one start tag, without holes")?;
+            let Ancestor { name, marks, .. } = marked(source, tag, *dialect)?;
             let nesting = declared.unwrap_or(match (*dialect, name.as_str()) {
                 (Dialect::Html, "div") => 8,
                 (Dialect::Html, "html" | "body" | "main" | "form") | (Dialect::Xml, _) => 0,
@@ -292,6 +291,27 @@ impl Parser<'_> {
         }
         Ok(parent)
     }
+}
+
+/// The elements that a start tag names.
+fn marked(
+    source: &Source,
+    Tag { name, attributes, .. }: Tag,
+    dialect: Dialect,
+) -> Result<Ancestor, ShapeError> {
+    source.require(!dialect.is_void(&name) && !dialect.is_raw(&name), "this element has no tags inside")?;
+    let mut marks: Vec<(String, String)> = Vec::new();
+    for (name, value) in attributes {
+        let value = value.written();
+        let values =
+            if name == "class" { value.split_ascii_whitespace().collect() } else { vec![&value[..]] };
+        marks.extend(values.into_iter().map(|value| (name.clone(), value.to_owned())));
+    }
+    marks.sort_unstable();
+    source
+        .require(marks.len() <= MAX_MARKS, format!("name it by at most {MAX_MARKS} attributes or classes"))?;
+    source.require(marks.iter().all(|it| !it.1.contains(['{', '}'])), "its start tag can have no holes")?;
+    Ok(Ancestor { parent: None, name, marks, nesting: 0 })
 }
 
 fn one_tag(source: &Source, is_end: bool, expected: &str) -> Result<Tag, ShapeError> {

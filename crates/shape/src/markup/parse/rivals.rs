@@ -26,6 +26,7 @@ impl Unit {
             place: String::new(),
             parts: ours.parts[start..].to_vec(),
             closers: if start == 0 { ours.closers } else { &[] },
+            labels: ours.labels,
         };
         theirs.any(|row| {
             let row = all.as_read(row);
@@ -35,8 +36,13 @@ impl Unit {
 }
 
 impl Markup {
-    /// Whether some unit takes all rows. The context then follows the tags inside other units' rows too, so
-    /// that no pick can hide a heading, a title or an ancestor from that unit.
+    /// Whether the context follows the tags inside picked rows too. Then no pick can hide a label, or hide a heading, a
+    /// title or an ancestor from a list of all.
+    pub fn follows_rows(&self) -> bool {
+        self.takes_all() || self.units.iter().any(|unit| unit.row.labels != [0; 2])
+    }
+
+    /// Whether some unit takes all rows.
     pub fn takes_all(&self) -> bool {
         self.units.iter().any(|unit| unit.takes_all)
     }

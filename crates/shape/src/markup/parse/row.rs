@@ -18,9 +18,9 @@ const MAX_CLASSES: usize = 32;
 pub const MAX_NAME: usize = 128;
 
 /// The most held attributes of a tag, with `class`, `style` and `hidden`.
-const MAX_ATTRIBUTES: usize = 7;
+const MAX_ATTRIBUTES: usize = 10;
 
-/// Parses a row. Its `{json}`, if it has one, takes `json`.
+/// Parses a row, whose tags may have only the attributes that it lists. Its `{json}`, if it has one, takes `json`.
 pub fn parse(
     source: &Source,
     grammar: Grammar,
@@ -32,7 +32,7 @@ pub fn parse(
         written.ok_or_else(|| source.error(format!("expected a string of up to {MAX_ROW} bytes")))?;
     let parts = parts(written.trim(), grammar, place, json).map_err(|cause| source.error(cause))?;
     let closers = closers(&parts, grammar).map_err(|cause| source.error(cause))?;
-    Ok(Row { place: source.place.clone(), parts, closers })
+    Ok(Row { place: source.place.clone(), parts, closers, labels: [0; 2] })
 }
 
 fn parts(
@@ -52,6 +52,8 @@ fn parts(
         let Tag { name, is_end, is_empty, .. } = token.tag.clone();
         let is_raw = !is_end && dialect.is_raw(&name);
         let attributes = if is_end { Vec::new() } else { attributes(&token.tag, place)? };
+        let free = token.tag.attributes.iter().filter(|it| it.1.written() == "{any}");
+        let free_attributes = (!is_end).then(|| Vec::from_iter(free.map(|it| it.0.clone())));
         let content = if is_raw && !is_empty {
             raw(&name, &written[token.span.clone()], json)?
         } else if dialect == Dialect::Html && token.text.written() == ANY_TAGS {
@@ -61,10 +63,10 @@ fn parts(
         };
         if is_empty && !dialect.is_void(&name) {
             let nothing = if is_raw { Content::Raw } else { Content::Text(Text::default()) };
-            parts.push(Part { name: name.clone(), is_end, attributes, content: nothing });
-            parts.push(Part { name, is_end: true, attributes: Vec::new(), content });
+            parts.push(Part { name: name.clone(), is_end, attributes, free_attributes, content: nothing });
+            parts.push(Part { name, is_end: true, attributes: Vec::new(), free_attributes: None, content });
         } else {
-            parts.push(Part { name, is_end, attributes, content });
+            parts.push(Part { name, is_end, attributes, free_attributes, content });
         }
     }
     if parts.len() > MAX_TAGS || parts.iter().any(|part| part.name.len() > MAX_NAME) {
@@ -110,7 +112,7 @@ fn attributes(tag: &Tag, place: &mut Place) -> Result<Vec<(String, Held)>, &'sta
         }
     }
     if held.len() > MAX_ATTRIBUTES {
-        return Err("a tag may hold 4 attributes besides class, style and hidden");
+        return Err("a tag may hold 7 attributes besides class, style and hidden");
     }
     Ok(held)
 }
@@ -180,19 +182,45 @@ fn closers(parts: &[Part], grammar: Grammar) -> Result<&'static [&'static str], 
     if closers.is_empty() && !ends_with_tag { Err("a row ends with a tag".into()) } else { Ok(closers) }
 }
 
-/// The row as it is when a word says to skip it.
-pub fn skipped(shape: &Shape, row: &Row) -> Result<Row, &'static str> {
-    let mut row = row.clone();
-    for part in &mut row.parts {
+/// The row whose tags may have any further attributes.
+pub fn with_free_attributes(mut row: Row) -> Row {
+    row.parts.iter_mut().for_each(|part| part.free_attributes = None);
+    row
+}
+
+/// The row under a unit's `attributes`.
+pub fn under(row: Row, attributes: Option<Source>) -> Result<Row, ShapeError> {
+    let Some(source) = attributes else { return Ok(with_free_attributes(row)) };
+    source.require(source.text()? == "listed", "expected `listed`")?;
+    let is_short = row.parts.iter().flat_map(|part| &part.free_attributes).all(|it| it.len() <= MAX_CLASSES);
+    source.require(is_short, format!("a tag may list {MAX_CLASSES} free attributes")).map(|()| row)
+}
+
+/// The row as it is when a word says to skip it. Such a row has other constants in its cells, such as `CR` for `DR`. But
+/// if it `needs_label`, only the text before the word says what that is.
+pub fn skipped(shape: &Shape, row: &Row, needs_label: bool) -> Result<Row, &'static str> {
+    let skips =
+        |part: &Part| part.texts().flat_map(Text::fields).any(|it| !shape.fields[it].kind.skip().is_empty());
+    let has_text = |part: &Part| matches!(&part.content, Content::Text(text) if *text != Text::default());
+    let word = row.parts.iter().position(skips).unwrap_or(0);
+    let label = row.parts[..word].iter().rposition(has_text).filter(|_| needs_label);
+    let is_cell = |index: usize| {
+        !row.parts[index].is_end
+            && row.parts.get(index + 1).is_some_and(|next| next.is_end || next.name == "td")
+    };
+    let keeps_constant =
+        |index: usize| shape.edition == Edition::V5 || label == Some(index) || !is_cell(index);
+    let mut row = with_free_attributes(row.clone());
+    for (index, part) in row.parts.iter_mut().enumerate() {
         // Such a row often has other classes, as for a debit.
         part.attributes.retain(|(_, held)| matches!(held, Held::Value(text) if text.fields().count() > 0));
         for (_, held) in &mut part.attributes {
             if let Held::Value(value) = held {
-                *value = text::skipped(shape, value)?;
+                *value = text::skipped(shape, value, true)?;
             }
         }
         if let Content::Text(content) = &mut part.content {
-            *content = text::skipped(shape, content)?;
+            *content = text::skipped(shape, content, keeps_constant(index))?;
         }
     }
     Ok(row)
@@ -210,7 +238,7 @@ pub fn likeness(shape: &Shape, row: &Row) -> Row {
             };
         }
     };
-    let mut row = row.clone();
+    let mut row = with_free_attributes(row.clone());
     for part in &mut row.parts {
         part.attributes.retain(|(_, held)| held.is_needed());
         for (_, held) in &mut part.attributes {

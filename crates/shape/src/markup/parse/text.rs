@@ -178,9 +178,9 @@ fn check_ends(shape: &Shape, text: &Text) -> Result<(), &'static str> {
 }
 
 /// What a row has in place of `text` if it is skipped for a word. Only the way to that word is held.
-pub fn skipped(shape: &Shape, text: &Text) -> Result<Text, &'static str> {
+pub fn skipped(shape: &Shape, text: &Text, keeps_constant: bool) -> Result<Text, &'static str> {
     let Some(word) = text.fields().find(|&field| !shape.fields[field].kind.skip().is_empty()) else {
-        return Ok(if text.holes.is_empty() { text.clone() } else { Text::any() });
+        return Ok(if text.holes.is_empty() && keeps_constant { text.clone() } else { Text::any() });
     };
     if text.holes.last().is_some_and(|last| last.0 != Hole::Field(word)) || text.fields().count() > 1 {
         return Err("a field with `skip` must be its text's only field, and its last hole");

@@ -1,10 +1,11 @@
-//! Where a tag stands: inside which named ancestors, under which heading, and in which table.
+//! Where a tag stands: inside which named ancestors, under which heading and labels, and in which table.
 
 use std::cell::Cell;
 
+use super::labels::Labeller;
 use super::text;
 use crate::language::Shape;
-use crate::markup::language::{Ancestor, MAX_COLUMNS, Markup, Text, Unit};
+use crate::markup::language::{Ancestor, MAX_COLUMNS, Markup, Row, Text, Unit};
 use crate::markup::{Dialect, HEADINGS, Spelled, Tag, Token};
 use crate::veil::Veil;
 use crate::{Escapes, Fault};
@@ -19,6 +20,7 @@ pub struct Context<'a> {
     covered: Vec<(usize, usize)>,
     /// The shape's headings that the last heading fits.
     headings: Vec<usize>,
+    labels: Labeller,
     /// The shape's tables whose titles the open table has.
     tables: Vec<usize>,
     /// Whether another table is open inside that one.
@@ -39,11 +41,11 @@ enum Caption {
 
 impl<'a> Context<'a> {
     pub fn new(shape: &'a Shape, markup: &'a Markup) -> Self {
-        let (open, covered, headings, tables, caption, guess) = Default::default();
-        Self { shape, markup, open, covered, headings, tables, is_nested: false, caption, guess }
+        let (open, covered, headings, labels, tables, caption, guess) = Default::default();
+        Self { shape, markup, open, covered, headings, labels, tables, is_nested: false, caption, guess }
     }
 
-    /// The first of a unit's `inside`, `heading` and `columns` that doesn't hold here, counted from 0.
+    /// The first of a unit's `inside`, `heading`, `labels` and `columns` that doesn't hold here, counted from 0.
     ///
     /// Only a list of all rows reaches into an ancestor or a table that another unit names and it doesn't.
     pub fn lacks(&self, unit: &Unit) -> Option<usize> {
@@ -52,11 +54,16 @@ impl<'a> Context<'a> {
                 || unit.takes_all
                     && unit.inside.is_none_or(|index| self.open.iter().any(|open| open.0 == index)),
             unit.heading.is_none_or(|index| self.headings.contains(&index)),
+            self.has_labels(unit.labels),
             unit.table.map_or(unit.takes_all || self.tables.is_empty(), |index| {
                 self.tables.contains(&index) && !self.is_nested
             }),
         ];
         holds.iter().position(|holds| !holds)
+    }
+
+    fn has_labels(&self, wanted: u8) -> bool {
+        self.markup.has_labels(wanted, self.labels.holding.bits())
     }
 
     /// Whether a list of all may have its place here, unseen because of another unit's ancestor or table.
@@ -66,6 +73,7 @@ impl<'a> Context<'a> {
                 unit.takes_all
                     && self.lacks(unit).is_some()
                     && unit.heading.is_none_or(|it| self.headings.contains(&it))
+                    && self.has_labels(unit.labels)
                     && unit.table.is_none_or(|it| self.tables.contains(&it) || self.is_nested)
                     && (unit.inside.is_none_or(|it| self.open.iter().any(|open| open.0 == it))
                         || self.covered.iter().any(|covered| covered.1 == index))
@@ -78,6 +86,7 @@ impl<'a> Context<'a> {
             || self.markup.exceptions().any(|place| {
                 place.inside.is_none_or(|it| self.open.iter().any(|open| open.0 == it))
                     && place.heading.is_none_or(|it| self.headings.contains(&it))
+                    && self.has_labels(place.labels)
                     && place.table.is_none_or(|it| self.tables.contains(&it) && !self.is_nested)
             })
     }
@@ -122,9 +131,10 @@ impl<'a> Context<'a> {
     }
 
     /// Passes a row. No heading or title counts that is in it or around it.
-    pub fn pass_row(&mut self, has_heading: bool) {
+    pub fn pass_row(&mut self, row: &Row) {
         self.caption = Caption::None;
-        if has_heading {
+        self.labels.pass_row(row.labels, self.open.len());
+        if row.has_heading() {
             self.headings.clear();
         }
     }
@@ -148,6 +158,10 @@ impl<'a> Context<'a> {
     /// Passes a tag outside rows, and the text after it.
     pub fn pass(&mut self, tag: &Tag, text: &Spelled) -> Result<(), Fault> {
         self.follow_captions(tag)?;
+        let mut labels = std::mem::take(&mut self.labels);
+        labels
+            .pass((self.shape, self.markup), (tag, text), self.open.len(), |it, found| self.fits(it, found));
+        self.labels = labels;
         self.guess.get().map_or(Ok(()), Err)?;
         match &mut self.caption {
             _ if !tag.is_end && !tag.is_empty && self.markup.dialect.is_raw(&tag.name) => {}
@@ -245,11 +259,12 @@ impl<'a> Context<'a> {
             None => {}
         }
         self.covered.retain(|&(level, _)| level < self.open.len());
+        self.labels.holding.leave(self.open.len());
         Ok(())
     }
 }
 
-fn is_named(ancestor: &Ancestor, tag: &Tag, veil: &Veil) -> bool {
+pub fn is_named(ancestor: &Ancestor, tag: &Tag, veil: &Veil) -> bool {
     let has = |(attribute, expected): &(String, String)| {
         let mut values = tag.attributes.iter().filter(|(name, _)| name == attribute);
         values.any(|(_, value)| {

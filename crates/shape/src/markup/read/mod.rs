@@ -1,12 +1,14 @@
 //! The plain interpreter of markup.
 
 mod context;
+mod labels;
 mod row;
 pub(super) mod text;
 
 use std::ops::Range;
 
 use self::context::Context;
+pub(super) use self::labels::{Labels, labels_of};
 use self::row::{Fit, Fitter};
 use super::Token;
 use super::language::{MAX_DOCUMENTS, MAX_STRETCHES, Markup, Row, Unit};
@@ -17,7 +19,7 @@ use crate::language::Shape;
 use crate::{Fault, Unmet};
 
 /// The keys that say where a unit stands, in the order in which a page must meet them.
-const KEYS: [&str; 4] = ["inside", "heading", "columns", "row"];
+const KEYS: [&str; 5] = ["inside", "heading", "labels", "columns", "row"];
 
 /// Reads a page under `picks`. Without any, it chooses each single row as an honest borrower would, and
 /// offers every row of the lists.
@@ -100,8 +102,8 @@ impl<'a> Walk<'a> {
                 && let Some((unit, row, len)) = self.row(tokens)?
             {
                 ends_in_text = !row.closers.is_empty();
-                if unit.takes_all || !markup.takes_all() {
-                    self.context.pass_row(row.has_heading());
+                if unit.takes_all || !markup.follows_rows() {
+                    self.context.pass_row(row);
                     self.likenesses.clear();
                     if !ends_in_text {
                         self.check_text(&tokens[len - 1])?;

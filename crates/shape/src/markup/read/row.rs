@@ -41,6 +41,7 @@ impl<'a> Fitter<'a> {
                 |it: &&Token| it.tag.name == part.name && (it.tag.is_end || is_half_read) == part.is_end;
             let token = tokens.get(at).filter(is_part).ok_or_else(|| unmet(at, Fault::Differs))?;
             self.attributes(part, &token.tag, &mut fit.matched).map_err(|fault| unmet(at, fault))?;
+            self.note_new_attributes(part, token, &mut fit.matched).map_err(|fault| unmet(at, fault))?;
             is_half_read = token.tag.is_empty && !part.is_end && !self.dialect.is_void(&part.name);
             fit.len += usize::from(!is_half_read);
             let in_text = |fault| unmet(at, fault).near(token.span.start);
@@ -97,6 +98,20 @@ impl<'a> Fitter<'a> {
                     Held::Classes(classes) => self.classes(classes, value, matched),
                 })?,
             }
+        }
+        Ok(())
+    }
+
+    fn note_new_attributes(&self, part: &Part, token: &Token, matched: &mut Matched) -> Result<(), Fault> {
+        let Some(free) = &part.free_attributes else { return Ok(()) };
+        let is_listed = |name: &String| free.contains(name) || part.attributes.iter().any(|it| it.0 == *name);
+        let unlisted = token.tag.attributes.iter().filter(|it| !is_listed(&it.0));
+        for name in unlisted.map(|it| format!("{}=", it.0)).filter(|it| !self.unit.ignored.contains(it)) {
+            self.shape.veil.check_name(token.offset..token.span.start)?;
+            if !name.bytes().all(|byte| byte.is_ascii_graphic()) {
+                return Err(Fault::Differs);
+            }
+            matched.new_names.insert(NewName { place: self.unit.place.clone(), name });
         }
         Ok(())
     }

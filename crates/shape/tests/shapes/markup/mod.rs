@@ -1,6 +1,7 @@
 //! Shapes of HTML, XML and CSV.
 
 mod amounts;
+mod attributes;
 mod captions;
 mod containers;
 mod csv;
@@ -8,11 +9,13 @@ mod elsewhere;
 mod generate;
 mod grammar;
 mod hidden;
+mod labels;
 mod language;
 mod omissions;
 mod pages;
 mod parsers;
 mod properties;
+mod sections;
 
 use blindnotary_shape::{
     Claim, Compiled, Edition, Fault, Fields, Page, Pick, Shape, Shown, Unmet, Value, public_headers,

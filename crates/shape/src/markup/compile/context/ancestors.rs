@@ -48,11 +48,12 @@ impl Follower<'_> {
             return Some(());
         }
         context.covered[level] = 0;
+        context.labels.leave(level);
         let parent = self.markup.ancestors[index].parent.map(|parent| parent as u8);
         (std::mem::replace(&mut context.inside, parent) == Some(index as u8)).then_some(())
     }
 
-    fn marks_where(&self, test: impl Fn(&(usize, &str, &[u8])) -> bool) -> u32 {
+    pub(super) fn marks_where(&self, test: impl Fn(&(usize, &str, &[u8])) -> bool) -> u32 {
         self.marks.iter().enumerate().filter(|(_, mark)| test(mark)).map(|(index, _)| 1 << index).sum()
     }
 
@@ -71,8 +72,9 @@ impl Follower<'_> {
             }
             (InMark::Name(prefix), _) => {
                 let attribute = prefix.whole(&self.attributes).map(|index| self.attributes[index]);
-                let name = &self.markup.ancestors[usize::from(like)].name;
-                let matters = |index| self.watched(context, name).any(|it| it == index);
+                let name = &self.elements[usize::from(like)].name;
+                let labels = || self.labels_named(name).map(|it| self.markup.ancestors.len() + it);
+                let matters = |index| self.watched(context, name).chain(labels()).any(|it| it == index);
                 (met, start(self.marks_where(|mark| Some(mark.1) == attribute && matters(mark.0)) & !met))
             }
             (InMark::Value { marks, all, len, is_spaced }, _) => {

@@ -21,6 +21,7 @@ impl Follower<'_> {
         state: &mut Outside,
         step: impl Fn(&TextMachine, TextState) -> Option<TextState>,
     ) {
+        self.read_label(state, &step);
         let Some(caption @ Caption { cells: 1.., .. }) = &mut state.caption else { return };
         for (at, cells) in caption.texts.iter_mut().zip(self.captions(caption.is_heading)) {
             *at = at.and_then(|at| step(&cells[usize::from(caption.cells) - 1], at));

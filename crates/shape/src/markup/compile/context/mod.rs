@@ -1,7 +1,8 @@
-//! Follows the page outside rows: the named ancestors, the last heading and the table's titles.
+//! Follows the page outside rows: the named ancestors, the last heading, the labels and the table's titles.
 
 mod ancestors;
 mod captions;
+mod labels;
 
 use blindnotary_zk::relation::reading::ReadingError;
 
@@ -11,7 +12,8 @@ use super::names::Prefix;
 use super::text::{Effect, TextMachine, TextState};
 use crate::Escapes;
 use crate::language::Shape;
-use crate::markup::language::{MAX_ANCESTORS, MAX_CAPTIONS, Markup, Position, Text, Unit};
+use crate::markup::language::{Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, Markup, Position, Text, Unit};
+use crate::markup::read::Labels;
 use crate::markup::{Dialect, HEADINGS};
 
 /// Where the page has got to, as far as units can tell.
@@ -25,6 +27,7 @@ pub struct Context {
     covered: [u8; MAX_ANCESTORS],
     /// A bit for each of the shape's headings that the last heading fits.
     headings: u8,
+    labels: Labels,
     /// A bit for each of the shape's tables whose titles the open table has.
     tables: u8,
     /// Whether another table is open inside that one.
@@ -45,11 +48,13 @@ pub struct Outside {
     tag: InTag,
     pub context: Context,
     caption: Option<Caption>,
+    /// The open element's text, for each label that it may yet be.
+    label: [Option<TextState>; MAX_CAPTIONS],
 }
 
 impl Outside {
     pub fn new(context: Context) -> Self {
-        Self { lexer: Lexer::Text, tag: InTag::No, context, caption: None }
+        Self { lexer: Lexer::Text, tag: InTag::No, context, caption: None, label: [None; MAX_CAPTIONS] }
     }
 }
 
@@ -63,7 +68,7 @@ enum InTag {
     },
     /// In a tag of which nothing more matters.
     Passed,
-    /// In a start tag that has the name of this ancestor, with a bit for each mark that it has had.
+    /// In a start tag that has the name of this one of the elements, with a bit for each mark that it has had.
     Ancestor {
         like: u8,
         met: u32,
@@ -111,9 +116,12 @@ pub struct Follower<'a> {
     markup: &'a Markup,
     headings: Vec<Vec<TextMachine>>,
     tables: Vec<Vec<TextMachine>>,
+    labels: Vec<TextMachine>,
+    /// The ancestors, and then the labels' tags.
+    elements: Vec<&'a Ancestor>,
     /// The tags that matter. An end tag's name starts with `/`.
     tags: Vec<String>,
-    /// All ancestors' marks: the ancestor's index, the attribute and its value.
+    /// All their marks: the element's index, the attribute and its value.
     marks: Vec<(usize, &'a str, &'a [u8])>,
     attributes: Vec<&'a str>,
 }
@@ -125,7 +133,11 @@ impl<'a> Follower<'a> {
         let headings: Vec<Vec<_>> = markup.headings.chunks(1).map(machines).collect::<Result<_, _>>()?;
         let tables: Vec<Vec<_>> = markup.tables.iter().map(|it| machines(it)).collect::<Result<_, _>>()?;
 
-        let mut elements: Vec<&str> = markup.ancestors.iter().map(|it| it.name.as_str()).collect();
+        let labels = markup.labels.iter().map(|it| TextMachine::of(shape, &it.text, Escapes::Markup));
+        let labels = labels.collect::<Result<_, _>>()?;
+        let marked = Vec::from_iter(markup.ancestors.iter().chain(markup.labels.iter().map(|it| &it.tag)));
+
+        let mut elements: Vec<&str> = marked.iter().map(|it| it.name.as_str()).collect();
         let mut tags: Vec<String> = markup.last_tag.iter().map(|name| format!("/{name}")).collect();
         if !headings.is_empty() {
             elements.extend(HEADINGS);
@@ -151,19 +163,19 @@ impl<'a> Follower<'a> {
         tags.sort_unstable();
         tags.dedup();
 
-        let ancestors = markup.ancestors.iter().enumerate();
-        let marks: Vec<_> = ancestors
+        let marks: Vec<_> = (marked.iter().copied().enumerate())
             .flat_map(|(index, it)| {
                 it.marks.iter().map(move |(name, value)| (index, &name[..], value.as_bytes()))
             })
             .collect();
         let attributes: Vec<&str> = marks.iter().map(|mark| mark.1).collect();
 
-        Ok(Self { markup, headings, tables, tags, marks, attributes })
+        Ok(Self { markup, headings, tables, labels, elements: marked, tags, marks, attributes })
     }
 
     pub fn split(&self, state: &Outside, kinds: &mut Kinds) {
         state.lexer.split(kinds);
+        self.split_label(state, kinds);
         if self.list_of_all(&state.context).is_some() {
             kinds.split(SPACES);
         }
@@ -208,6 +220,7 @@ impl<'a> Follower<'a> {
 
     fn is_in(&self, context: &Context, place: Position) -> bool {
         place.heading.is_none_or(|index| context.headings >> index & 1 == 1)
+            && self.markup.has_labels(place.labels, context.labels.bits())
             && place.table.is_none_or(|index| context.tables >> index & 1 == 1 && !context.is_nested)
             && place.inside.is_none_or(|index| self.open(context).any(|it| it == index))
     }
@@ -308,7 +321,8 @@ impl<'a> Follower<'a> {
             }
             (InTag::Ancestor { like, met, .. }, Event::Close { is_empty }) => {
                 state.tag = InTag::No;
-                let name = &self.markup.ancestors[usize::from(like)].name;
+                let name = &self.elements[usize::from(like)].name;
+                self.start_label(state, name, met, is_empty);
                 self.enter(&mut state.context, name, met)?;
                 if is_empty && self.markup.dialect == Dialect::Xml {
                     self.leave(&mut state.context, name)?;
@@ -327,6 +341,11 @@ impl<'a> Follower<'a> {
     fn named(&self, state: &mut Outside, name: &str, role: Role) -> Option<()> {
         if self.markup.has_captions && matches!(role, Role::Caption | Role::Cell) {
             self.start_titles(state);
+        }
+        if let Some(name) = name.strip_prefix('/') {
+            self.end_label(state, name);
+        } else if role == Role::Script {
+            state.label.fill(None);
         }
         let context = &mut state.context;
         match (role, &mut state.caption) {
@@ -361,8 +380,9 @@ impl<'a> Follower<'a> {
 
         if let Some(name) = name.strip_prefix('/') {
             self.leave(context, name)?;
-        } else if let Some(like) = self.markup.ancestors.iter().position(|it| it.name == name) {
-            if self.markup.dialect == Dialect::Html && self.watched(context, name).next().is_none() {
+        } else if let Some(like) = self.elements.iter().position(|it| it.name == name) {
+            let matters = self.watched(context, name).chain(self.labels_named(name)).next().is_some();
+            if self.markup.dialect == Dialect::Html && !matters {
                 return self.enter(context, name, 0);
             }
             state.tag = InTag::Ancestor { like: like as u8, met: 0, at: InMark::Name(Prefix::default()) };
@@ -379,6 +399,7 @@ impl<'a> Follower<'a> {
             unit.takes_all
                 && !self.holds(context, unit)
                 && unit.heading.is_none_or(|it| context.headings >> it & 1 == 1)
+                && self.markup.has_labels(unit.labels, context.labels.bits())
                 && unit.table.is_none_or(|it| context.tables >> it & 1 == 1 || context.is_nested)
                 && (unit.inside.is_none_or(|it| self.open(context).any(|open| open == it))
                     || context.covered.iter().any(|lists| lists >> index & 1 == 1))

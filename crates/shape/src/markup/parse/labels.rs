@@ -1,0 +1,70 @@
+//! The labels that a place names.
+
+use super::{index_in, marked, text};
+use crate::language::Shape;
+use crate::markup::language::{Label, MAX_CAPTIONS, Markup};
+use crate::markup::read::labels_of;
+use crate::markup::{Spelled, tokens};
+use crate::parse::source::Source;
+use crate::{Escapes, ShapeError};
+
+/// Adds a place's `labels` to the page's, and returns a bit for each.
+pub fn parse(markup: &mut Markup, source: &Source) -> Result<u8, ShapeError> {
+    let mut labels = 0;
+    for source in source.items(MAX_CAPTIONS)? {
+        let label = label(markup, &source)?;
+        let index = index_in(&mut markup.labels, label);
+        source.require(index < MAX_CAPTIONS, format!("a page may have {MAX_CAPTIONS} labels"))?;
+        labels |= 1 << index;
+    }
+    Ok(labels)
+}
+
+fn label(markup: &Markup, source: &Source) -> Result<Label, ShapeError> {
+    match tokens(source.text()?.as_bytes(), markup.dialect).as_deref() {
+        Some([start, end])
+            if start.offset == 0
+                && end.span.is_empty()
+                && (start.tag.is_end, start.tag.is_empty, end.tag.is_end) == (false, false, true)
+                && start.tag.name == end.tag.name =>
+        {
+            let text = text::parse(&start.text, Escapes::Markup, &mut text::no_field);
+            let text = text.map_err(|cause| source.error(cause))?;
+            Ok(Label { tag: marked(source, start.tag.clone(), markup.dialect)?, text })
+        }
+        _ => {
+            Err(source.error("expected a start tag, a text and the end tag, as in <legend>Savings</legend>"))
+        }
+    }
+}
+
+/// Notes the labels that each row has. One that is taken under labels may have none, since a customer may write its texts.
+pub fn find_in_rows(shape: &Shape, markup: &mut Markup, units: &[Source]) -> Result<(), ShapeError> {
+    for (index, unit) in units.iter().enumerate() {
+        let mut object = unit.object()?;
+        let row = object.needed("row")?;
+        let labels = in_row(shape, markup, &row);
+        let unit = &mut markup.units[index];
+        unit.row.labels = labels;
+        row.require(
+            labels == [0; 2] || unit.labels == 0 && !unit.takes_all,
+            "one of its tags would pass for a label's",
+        )?;
+        for (number, skip) in object.optional("skip", |it| it.items(usize::MAX))?.iter().flatten().enumerate()
+        {
+            markup.units[index].skips[number].labels = in_row(shape, markup, skip);
+        }
+    }
+    Ok(())
+}
+
+fn in_row(shape: &Shape, markup: &Markup, row: &Source) -> [u8; 2] {
+    let written = row.json.quoted().and_then(crate::json::unescape).unwrap_or_default();
+    let mut tokens = tokens(written.as_bytes(), markup.dialect).unwrap_or_default();
+    let attributes = tokens.iter_mut().flat_map(|token| &mut token.tag.attributes);
+    for (_, classes) in attributes.filter(|it| it.0 == "class") {
+        let all = classes.written().replace('?', "");
+        *classes = Spelled::of(all.as_bytes(), 0..all.len());
+    }
+    labels_of(shape, markup, &tokens)
+}
