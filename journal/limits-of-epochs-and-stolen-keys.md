@@ -6,8 +6,6 @@ Each case has a `known_issue_` test. The first group has no fix, by the argument
 
 **Hosts that never heard of a restore, a change of seats or their retirement.** They hold the same bytes as in a run where none of it happened, and so does a caller who hasn't heard either. There they must serve. Waiting longer for silent addresses only moves the limit, and treating silence as an error would fail every command while one replica is down. Only a permit that expires would tell the runs apart, and the offline root would have to renew it for the log to run at all. The first witness of the later history stops those hosts.
 
-**Every seat goes back to just after `--describe` or `--adopt`.** That is a rollback of every holder. A host could refuse a folder that still waits for an epoch in which it has served. But a backup from a second later would pass, and so would any snapshot that includes the host. A notary that ran on stops such a log.
-
 **A rehearsal with the real root key.** It yields the very record and pledges of a true restore onto new hosts, whose purpose is to end the old ones. Only the operator knows which was meant, and `replica --compare` tests a backup without signing anything.
 
 **An unused record with the number of an epoch that began.** A command that signed a record doesn't see it begin. So to its holder an unused one looks like one whose hosts now serve a fork. Ignoring it would let that fork run in silence. The halt deletes nothing.
@@ -21,8 +19,6 @@ Each case has a `known_issue_` test. The first group has no fix, by the argument
 **A stolen registrar's key or workload credential.** Its holder does just what an honest new process does.
 
 ## Left as they are, since the fix costs more
-
-**A folder of an earlier epoch answers for its seat.** A host can often tell that it has held a later one, and the log could wait for that. This was begun and dropped. One rolled-back disk would then need the root key after a power cut, which the simulation's restores rule out. And an entry is lost only if every other holder has gone back too.
 
 **Pledges don't expire.** An expiry needs a clock, and a proof that an epoch began must count years later. A seat could instead sign a second time once it has seen a majority, but those signatures can be kept and joined in the same way.
 

@@ -10,6 +10,6 @@
 
 **Wrong guesses, and what was rejected.** Refusing every original that votes would also refuse a copy that has caught up in the midst of its swap, when both ids are voters.
 
-**Cost.** A whole-disk snapshot from before a move looks the same, so the log waits for that seat, as it did in the last release. A folder that is moved again before it has had a vote still answers, as a backup does.
+**Cost.** A whole-disk snapshot from before a move looks the same, so the log waits for that seat, as it did in the last release. A folder that is moved again before it has had a vote [still answered](middle-folder-answered-for-the-last.md).
 
 **Test.** `the_folder_that_a_move_left_behind_is_no_answer_for_its_copy`.

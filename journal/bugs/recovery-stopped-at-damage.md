@@ -8,7 +8,7 @@
 
 **Fix.** `store/remains.rs` puts each part through a start's checks, notes what fails, and reads on, as [the specification](../../docs/spec/log-losses.md#from-a-damaged-folder) says. It judges batches in memory, so reading no longer seals anything. Any noted damage ends the source with an error. A replica now waits for its ledger to be mended before it keeps its batches, so `lost/` holds only judged entries.
 
-**What can't be fixed.** If damage wipes out a whole commitment, a second one for that session behind it looks like a first, byte for byte. That takes a cheating notary too. Refusing every commitment behind a hole would lose the honest ones. The command exits with 1, and the real proof would show a conflict.
+**What seemed to have no fix,** and [got one later](recovery-took-a-second-commitment.md). If damage wipes out a whole commitment, a second one for that session behind it looks like a first, byte for byte. That takes a cheating notary too. Refusing every commitment behind a hole would lose the honest ones. The command exits with 1, and the real proof would show a conflict.
 
 **Cost.** A replica that has missed an outage and has a damaged segment takes no batches until that is mended. The entries that the log doesn't share are read twice.
 

@@ -391,10 +391,9 @@ async fn a_revocation_that_lies_only_beside_the_root_key_outlasts_a_restore() {
     answered(&stage, "revoke --dir . --publish --root-key unmounted").await.refused(1, "not here");
 }
 
-/// So it fails on a read-only medium.
+/// So it works on a read-only medium.
 #[tokio::test]
-#[should_panic(expected = "it wrote into the copy")]
-async fn known_issue_comparing_writes_into_the_copies() {
+async fn comparing_writes_nothing_into_the_copies() {
     let stage = Stage::new(1, &[]);
     stage.proved().await;
     answered(&stage, "log backup backup --config client.toml").await.ok();

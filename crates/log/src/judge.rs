@@ -228,7 +228,8 @@ pub(crate) fn judge<'a, H: History>(
     if signed.is_ok() { Ok(Verdict::Append) } else { refuse(Refusal::BadSignature) }
 }
 
-fn in_window(session: &SessionId, time_ms: u64) -> bool {
+/// Whether the log takes entries of `session` at log time `time_ms`.
+pub(crate) fn in_window(session: &SessionId, time_ms: u64) -> bool {
     let earliest = time_ms.saturating_sub(ID_LIFETIME.as_millis() as u64);
     (earliest..=time_ms.saturating_add(ID_LEAD.as_millis() as u64)).contains(&session.time_ms())
 }

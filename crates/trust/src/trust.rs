@@ -194,11 +194,21 @@ impl Trust {
     /// Moves the date of each replica that `may_have_signed` for a recovered `session`, if it would count against that
     /// session's proof. Says whether any has moved.
     pub fn allow_for(&mut self, session: SessionId, may_have_signed: impl Fn(PublicKey) -> bool) -> bool {
-        let early = self
-            .shut_out
-            .iter_mut()
-            .filter(|(key, date)| had_left(**date, session) && may_have_signed(**key));
-        let has_moved = early.map(|(_, date)| *date = Rfc3339(session.time_ms())).count() > 0;
+        let has_moved = move_dates(&mut self.shut_out, session, may_have_signed);
+        if has_moved {
+            self.note_session(session);
+        }
+        has_moved
+    }
+
+    /// Moves the date of each roster that `may_have_followed` the one which signed for a recovered `session`, if it would
+    /// count against that session's proof. Says whether any has moved.
+    pub fn allow_roster_for(
+        &mut self,
+        session: SessionId,
+        may_have_followed: impl Fn(Roster) -> bool,
+    ) -> bool {
+        let has_moved = move_dates(&mut self.rosters, session, may_have_followed);
         if has_moved {
             self.note_session(session);
         }
@@ -207,7 +217,7 @@ impl Trust {
 
     /// Adds everything in another of the fleet's files that can refuse a proof. Neither file needs to be the newer.
     ///
-    /// Of two dates for one replica the earlier counts, unless the file with the later one knows of a proof in between.
+    /// Of two dates for one replica or roster the earlier counts, unless the file with the later knows of a proof in between.
     /// A restore may have let that replica sign it, so the date moves up to that proof, and no further.
     pub fn merge(&mut self, other: &Self) -> Result<(), Error> {
         // Every field is named, so that a new one can't be left out.
@@ -217,15 +227,17 @@ impl Trust {
         }
         let known: HashSet<_> = self.revocations.iter().cloned().collect();
         self.revocations.extend(revocations.iter().filter(|it| !known.contains(it)).cloned());
-        for (&key, &theirs) in shut_out {
-            let ours = self.shut_out.entry(key).or_insert(theirs);
-            let (later, proof) = (*ours, self.latest_session).max((theirs, *latest_session));
+        let own_proof = self.latest_session;
+        let settle = |ours: &mut Rfc3339, theirs: Rfc3339| {
+            let (later, proof) = (*ours, own_proof).max((theirs, *latest_session));
             let earlier = theirs.min(*ours);
             *ours = proof.map_or(earlier, |proof| proof.clamp(earlier, later));
+        };
+        for (&key, &theirs) in shut_out {
+            settle(self.shut_out.entry(key).or_insert(theirs), theirs);
         }
         for (&roster, &theirs) in rosters {
-            let ours = self.rosters.entry(roster).or_insert(theirs);
-            *ours = theirs.min(*ours);
+            settle(self.rosters.entry(roster).or_insert(theirs), theirs);
         }
         self.latest_session = self.latest_session.max(*latest_session);
         self.issued_ms = self.issued_ms.max(*issued_ms);
@@ -267,6 +279,16 @@ impl Trust {
             None => Ok(()),
         }
     }
+}
+
+/// Moves each `chosen` one of `dates` that would count against `session` up to that. Says whether any has moved.
+fn move_dates<K: Copy>(
+    dates: &mut BTreeMap<K, Rfc3339>,
+    session: SessionId,
+    chosen: impl Fn(K) -> bool,
+) -> bool {
+    let early = dates.iter_mut().filter(|(key, date)| had_left(**date, session) && chosen(**key));
+    early.map(|(_, date)| *date = Rfc3339(session.time_ms())).count() > 0
 }
 
 /// Whether a replica that was shut out at `date` can't have signed for `session`.

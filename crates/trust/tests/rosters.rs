@@ -103,6 +103,23 @@ fn a_proof_that_a_wrong_clock_dated_ahead_outlives_its_roster() {
 }
 
 #[test]
+fn a_recovered_proof_outlives_a_later_roster_whichever_files_are_merged() {
+    let fleet = Fleet::new();
+    let [signers, later] = [1, 2].map(|number| roster(&fleet, number, 3));
+    let [recovered, forged] = [&signers.1, &fleet.replicas].map(|replicas| signed_by(&fleet, &replicas[..2]));
+    let mut older = fleet.trust();
+    older.note_roster(signers.0.roster(), 0);
+    older.note_roster(later.0.roster(), 1);
+    let mut newer = older.clone();
+    assert!(newer.allow_roster_for(recovered.session, |it| it.supersedes(signers.0.roster())));
+    for (mut one, other) in [(older.clone(), &newer), (newer.clone(), &older)] {
+        one.merge(other).unwrap();
+        recovered.verify(&one).unwrap();
+        assert_eq!(forged.verify(&one).err(), Some(Error::FormerRoster));
+    }
+}
+
+#[test]
 fn a_change_of_seats_is_bound_to_its_parent_and_its_roster() {
     let fleet = Fleet::new();
     let signed = roster(&fleet, 1, 5).0.sign_reseat(Some(EpochId::from_bytes([1; 16]))).unwrap();

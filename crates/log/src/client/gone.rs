@@ -107,7 +107,7 @@ impl Survey {
         })
     }
 
-    /// The time that the replicas' clocks give, if a word dated `now_ms` would break a tie among them and is far from it.
+    /// A replica's clock, if a word dated `now_ms` would break a tie among those clocks and is far from that one.
     ///
     /// The word may be dated on a replica's host, whose clock would then count twice. Only the operator can tell.
     pub async fn disputed_time(&self, now_ms: u64) -> Option<u64> {

@@ -3,7 +3,10 @@
 //! A file is written once, under a name that no other contents get. So processes may share a folder without a lock,
 //! and none can take back what another has written.
 
-use std::{fs, io, path::Path};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use blindnotary_net::disk::{self, Existing, FileError};
 use blindnotary_trust::{Epoch, PledgedEpoch};
@@ -45,6 +48,21 @@ pub(super) fn add(place: &Path, record: &PledgedEpoch) -> io::Result<()> {
     let stage = if record.has_begun() { "begun" } else { "signed" };
     let name = format!("{}-{}-{stage}.toml", record.epoch.number, record.epoch.id());
     write(&place.join(FOLDER).join(name), record.clone(), Existing::Replace)
+}
+
+/// The empty file in `place` which says that `seat` has entered `epoch`.
+pub(super) fn entry(place: &Path, epoch: &Epoch, seat: u8) -> PathBuf {
+    place.join(FOLDER).join(format!("{}-{}-entered-by-{seat}", epoch.number, epoch.id()))
+}
+
+/// Makes that [file](entry), unless it is there.
+pub(super) fn add_entry(place: &Path, epoch: &Epoch, seat: u8) -> io::Result<()> {
+    let path = entry(place, epoch, seat);
+    if !path.exists() {
+        disk::create_folder(disk::parent(&path))?;
+        disk::write(&path, b"", 0o644, Existing::Replace)?;
+    }
+    Ok(())
 }
 
 /// The records in the folder in `place`, unverified. A file that can't be read mustn't hide the others.

@@ -110,6 +110,16 @@ impl EpochMemory {
         self.keep(&PledgedEpoch::new(epoch.clone(), Vec::new()));
     }
 
+    /// Writes down that the folder which `seat` adopted has entered `epoch`, in each place that can be written.
+    pub(crate) fn note_entry(&self, epoch: &Epoch, seat: u8) {
+        self.0.places.iter().for_each(|place| _ = files::add_entry(place, epoch, seat));
+    }
+
+    /// Whether any place has the [note](Self::note_entry) that `seat` has entered `epoch`.
+    pub(crate) fn has_entered(&self, epoch: &Epoch, seat: u8) -> bool {
+        self.0.places.iter().any(|place| files::entry(place, epoch, seat).exists())
+    }
+
     /// The latest roster that is known to have begun. A restore names its own, and ends those of earlier epochs.
     pub(crate) fn seats(&self) -> Seats {
         let known = self.0.known.borrow();

@@ -130,6 +130,7 @@ pub struct Status {
     /// Every revocation in the log.
     pub revocations: Vec<Revocation>,
     /// The median of the live replicas' clocks. Log time stands still while it is ahead of this.
+    /// A replica that recovers gives its own clock.
     pub clock_ms: u64,
     /// The level of the protocol that it speaks.
     pub level: u8,

@@ -101,6 +101,10 @@ pub(super) struct Core {
     pub former_id: OnceLock<RaftId>,
     /// The record of the epoch that its folder is in, which is fixed while it runs. Epoch 0 has none.
     pub epoch: Option<Epoch>,
+    /// The last batch of the copy that its folder adopted for that epoch, if it adopted one.
+    pub copy_end: Option<LogId>,
+    /// Whether its folder still waits for an epoch that this host's replica has already been in.
+    pub missed_beginning: bool,
     /// The newest key on its `keyring`.
     pub credentials: Credentials,
     pub keyring: Arc<Keyring>,
@@ -156,6 +160,8 @@ impl Core {
             id: folder.id,
             former_id: OnceLock::new(),
             epoch: folder.epoch().cloned(),
+            copy_end: folder.copy_end,
+            missed_beginning: folder.missed_beginning,
             credentials,
             keyring: Arc::new(keyring),
             clock,
@@ -340,7 +346,8 @@ impl Core {
             health.state = State::Stalled;
         }
         let Progress { head, at, .. } = self.progress.borrow().clone();
-        let clock_ms = self.agreed_time(self.clocks());
+        let is_recovering = self.caught_up.get().is_none();
+        let clock_ms = if is_recovering { self.clock.now_ms() } else { self.agreed_time(self.clocks()) };
         Status {
             name: self.credentials.certificate().name().into(),
             seat: self.id.seat(),

@@ -102,8 +102,12 @@ impl Replica {
             let found = recovery::read_disk(&mut folder).await?;
             let (stamp, is_empty) = (Stamp::of(config, seat, &folder.lineage), found.last.is_none());
             let own = config.clone();
-            let check = move || Ok((stamp.check(is_empty)?, own.epoch_memory(root)));
-            let (provenance, epochs) = blocking(check).await?;
+            let check = move || {
+                let (provenance, epochs) = (stamp.check(is_empty)?, own.epoch_memory(root));
+                folder.compare_with_host(&epochs);
+                Ok((folder, provenance, epochs))
+            };
+            let (folder, provenance, epochs) = blocking(check).await?;
             epochs.learn(folder.record.as_slice()).await;
             Ok((folder, found, provenance, epochs))
         };

@@ -82,6 +82,11 @@ fn next_step(core: &Core, greeting: &Greeting, known: Known, heard: &BTreeMap<u8
     let lineage = latest.as_ref().map(Lineage::of);
     let is_own = |latest: &PledgedEpoch| Some(&latest.epoch) == core.epoch.as_ref();
     if own.lineage == Lineage::Pending && latest.as_ref().is_some_and(is_own) {
+        // Enough folders like this one would begin the epoch a second time, so only a log that goes on may take it in.
+        let goes_on = heard.values().any(|other| other.serves && Some(&other.lineage) == lineage.as_ref());
+        if core.missed_beginning && !goes_on {
+            return is_news.then_some(Halt::Superseded);
+        }
         tracing::info!(?lineage, "the restored log begins");
         return Some(Halt::Relabel { lineage: lineage?, renames: false });
     }
@@ -116,6 +121,10 @@ pub(super) fn missed(core: &Core) -> Option<&'static str> {
         Some("recovering: a later restore has ended this folder's history; put the restored folders back")
     } else {
         match core.peers.lineage {
+            Lineage::Pending if core.missed_beginning => Some(
+                "recovering: this folder is from before its epoch began here; put the later one back. If most are \
+                 lost, restore the log anew",
+            ),
             Lineage::Pending => {
                 Some("recovering: waiting for a majority of the seats to adopt the same epoch")
             }

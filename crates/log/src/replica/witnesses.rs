@@ -30,7 +30,7 @@ use crate::{
     protocol::peer::{PeerReply, PeerRequest, Standing, Testimony},
     raft::{
         plan::{self, Plan},
-        types::{LogId, RaftId, Vote},
+        types::{LogId, Members, RaftId, Vote},
     },
     rpc::unexpected,
 };
@@ -106,10 +106,9 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         // `--create` on a fresh volume gives a founder's id to what is still an empty folder.
         let counts = |(testimony, standing): &(Testimony, Standing)| {
             let is_rewound = begun.roster > 0 && testimony.last.is_none();
-            // The folder that a move left behind has never heard of its copy, whose volume may only be unmounted.
-            let is_left_behind = *standing == Standing::Original
-                && testimony.is_voter()
-                && testimony.members.voter_ids().all(|voter| voter != id);
+            // A folder that a move left behind has never heard of the later copy, whose volume may only be unmounted.
+            let is_left_behind =
+                *standing == Standing::Original && testimony.members.voter_ids().all(|voter| voter != id);
             // A copy that has no vote yet is that seat's disk all the same, but nobody could be elected with its log.
             let stands_in =
                 testimony.id.is_akin_to(id) && testimony.last <= longest.last && hears_voters(core);
@@ -117,7 +116,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
                 && *standing != Standing::SetAside
                 && (!is_new(testimony) || is_new(longest) || is_rewound)
         };
-        witnesses.iter().any(counts) || is_from_before(core, id.seat())
+        witnesses.iter().any(counts) || has_never_voted(core, &longest.members, id.seat())
     };
     let mut missing: BTreeSet<_> =
         longest.members.voter_ids().filter(|&id| !answers(id)).map(RaftId::seat).collect();
@@ -126,7 +125,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         |seat: u8| testimonies().any(|it| it.id.seat() == seat && it.last.is_some() && answers(it.id));
     missing.extend(
         plan::added_seats(&longest.members, begun)
-            .filter(|&seat| !has_log(seat) && !is_from_before(core, seat)),
+            .filter(|&seat| !has_log(seat) && !has_never_voted(core, &longest.members, seat)),
     );
     let missing = Vec::from_iter(missing);
     // A disk that missed the last outage must hear of it, and keep its last batches, before this one takes its place.
@@ -196,16 +195,25 @@ fn silent_seats(core: &Core) -> Vec<u8> {
         .into_iter()
         .filter(|&seat| !is_heard(seat))
         .chain(added)
-        .filter(|&seat| !is_from_before(core, seat))
+        .filter(|&seat| !has_never_voted(core, &members, seat))
         .collect()
 }
 
-/// Whether the seat answers with a folder of an earlier history. That is a disk that has gone back to before this one.
-fn is_from_before(core: &Core, seat: u8) -> bool {
-    let others = core.peers.others().into_iter().filter(|peer| peer.id.seat() == seat);
-    others
-        .filter_map(|peer| peer.outsider())
-        .any(|it| !it.is_empty && core.peers.lineage.outdates(&it.lineage))
+/// Whether the seat answers with a folder of an earlier history, and can have had no vote in this one.
+///
+/// A seat gets a vote by adopting the copy, or by a later membership. If it may have, its later volume may be intact.
+fn has_never_voted(core: &Core, members: &Members, seat: u8) -> bool {
+    let Some((epoch, copy_end)) = core.epoch.as_ref().zip(core.copy_end) else { return false };
+    let adopters = members.voter_ids().filter(|id| id.seat() != seat && core.peers.is_alive(*id)).count();
+    let mut answers = core
+        .peers
+        .others()
+        .into_iter()
+        .filter(|peer| peer.id.seat() == seat)
+        .filter_map(|peer| peer.outsider());
+    *members.log_id() <= Some(copy_end)
+        && adopters >= epoch.folders().len()
+        && answers.any(|it| !it.is_empty && core.peers.lineage.outdates(&it.lineage))
 }
 
 /// A witness's answer, and the term at which the log last resumed as far as it knows.

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     archive::Stretch,
     files,
-    folder::{self, Flaw, Folder, MARK},
+    folder::{self, COPY_END, Flaw, Folder, MARK},
     label::Label,
     mark::Mark,
     nonce,
@@ -105,6 +105,8 @@ pub(super) struct Checked {
     pub description: Description,
     /// Whether it keeps a checkpoint that a quorum has signed, and lacks that checkpoint's entries.
     pub is_rolled_back: bool,
+    /// What is wrong with the end of its journal, which may hide entries.
+    pub bad_end: Option<String>,
     /// The tree of its snapshot, all of which was committed.
     pub saved: Checkpoint,
     /// The number of the roster that signs at its end.
@@ -180,6 +182,8 @@ impl Checked {
         let end = closing.as_ref().map(|entry| entry.log_id).or(last);
         let end = end.map(|id| (id.leader_id.term, id.leader_id.node_id, id.index));
         let epoch = label.record.as_ref().map_or(0, |record| record.epoch.number);
+        let end_check = Mark::open(&path.join(MARK)).and_then(|mark| folder.raft_log.check_end(Some(&mark)));
+        let bad_end = end_check.err().map(|error| files::damage(&error).unwrap_or_else(|| error.to_string()));
         let description = Description {
             root,
             folder: nonce::draw(path)?,
@@ -189,13 +193,10 @@ impl Checked {
             // It has 63 bits, to fit a TOML integer.
             copy: xxh3_64(&canonical::encode(&(end, &head))) >> 1,
             ends_ms,
-            is_cut_short: is_rolled_back
-                || Mark::open(&path.join(MARK))
-                    .and_then(|mark| folder.raft_log.check_end(Some(&mark)))
-                    .is_err(),
+            is_cut_short: is_rolled_back || bad_end.is_some(),
             checkpoint: head.checkpoint,
         };
-        Ok(Self { folder, description, is_rolled_back, saved, roster, members, applied, closing })
+        Ok(Self { folder, description, is_rolled_back, bad_end, saved, roster, members, applied, closing })
     }
 
     fn check_fits(&self, epoch: &Epoch) -> Result<(), String> {
@@ -240,6 +241,7 @@ impl Checked {
             self.folder.raft_log.extend(self.applied, entry).await?;
         }
         Mark::create(&path.join(MARK), self.folder.raft_log.last())?;
+        Mark::create(&path.join(COPY_END), self.folder.raft_log.last().max(self.applied))?;
         Stamp::of(config, seat, &Lineage::Pending).renew()?;
         Flaw::forget(path)?;
         disk::sync_folder(path)

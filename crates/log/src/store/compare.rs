@@ -15,6 +15,9 @@ use super::{
     files::damage,
     folder,
     label::Label,
+    lost,
+    lost_source::LostSource,
+    shadow::Shadow,
 };
 use crate::{
     config::ReplicaConfig,
@@ -30,17 +33,18 @@ pub struct Comparison {
     pub best: PathBuf,
     /// How far that goes.
     pub description: Description,
-    /// The copies with entries that it lacks.
+    /// The copies with entries that it may lack. It is among them itself if it has set any aside.
     pub with_more: Vec<PathBuf>,
     /// A time before every session among those entries, in milliseconds since the Unix epoch.
     pub since_ms: Option<u64>,
-    /// The copies that can't be compared, each with its damage. They may hold more too.
+    /// The copies that can't be compared in full, each with its damage. They may hold more too.
     pub damaged: Vec<(PathBuf, String)>,
 }
 
 struct Candidate<'a> {
     path: &'a Path,
     checked: Checked,
+    _shadow: Shadow,
 }
 
 /// Checks every file of `copies`, which are data folders or backups of the log that `config` is for, and ranks them.
@@ -48,16 +52,21 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
     let (credentials, _) = config.identify()?;
     let (mut whole, mut damaged) = (Vec::new(), Vec::new());
     for path in copies {
-        // Opening would make a folder under a mistyped name.
+        // A mistyped name must not pass for an empty folder.
         path.read_dir().map_err(|error| folder::refusal(path, error))?;
         if matches!(Label::read(path, credentials.root()), Ok(None)) {
             damaged.push((path.clone(), "it holds no log".into()));
             continue;
         }
-        match Checked::open(path, config, credentials.certificate()).await {
-            Ok(checked) => whole.push(Candidate { path, checked }),
+        let shadow = Shadow::of(path).map_err(|error| folder::refusal(path, error))?;
+        match Checked::open(shadow.path(), config, credentials.certificate()).await {
+            Ok(checked) => {
+                damaged.extend(checked.bad_end.iter().map(|why| (path.clone(), shadow.explain(why))));
+                whole.push(Candidate { path, checked, _shadow: shadow });
+            }
             Err(error) => {
-                damaged.push((path.clone(), damage(&error).ok_or_else(|| folder::refusal(path, error))?))
+                let why = damage(&error).ok_or_else(|| folder::refusal(path, error))?;
+                damaged.push((path.clone(), shadow.explain(&why)));
             }
         }
     }
@@ -71,8 +80,11 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
         if !best.holds(&other.tree())? {
             with_more.push(other.path.to_owned());
             times_ms.extend(other.parting_time(best).map_err(|error| folder::refusal(other.path, error))?);
+        } else if other.keeps_more().map_err(|error| folder::refusal(other.path, error))? {
+            with_more.push(other.path.to_owned());
         }
     }
+    with_more.retain(|path| damaged.iter().all(|(named, _)| named != path));
     Ok(Comparison {
         best: best.path.to_owned(),
         description: best.checked.description,
@@ -105,6 +117,15 @@ impl Candidate<'_> {
 
     fn holds(&self, tree: &Checkpoint) -> Result<bool, ReplicaError> {
         self.checked.folder.ledger.begins_with(tree).map_err(|error| folder::refusal(self.path, error))
+    }
+
+    /// Whether it has entries outside its tree: set aside, or copied by a catch-up or a backup that never finished.
+    fn keeps_more(&self) -> io::Result<bool> {
+        let ledger = &self.checked.folder.ledger;
+        Ok(LostSource::layers(self.path).len() > 1
+            || !lost::unchecked_terms(self.path)?.is_empty()
+            || ledger.is_sealed_ahead()
+            || lost::has_loose_segments(ledger)?)
     }
 
     /// The trees that it knows to have been committed.

@@ -201,6 +201,19 @@ pub(super) fn sound_records<T: DeserializeOwned>(
     })
 }
 
+/// The values in `bytes`, if those are nothing but records of the right lengths. No checksum is compared.
+pub(super) fn unchecked_records<T: DeserializeOwned>(mut bytes: &[u8]) -> Option<Vec<T>> {
+    let mut values = Vec::new();
+    while !bytes.is_empty() {
+        let (header, rest) = bytes.split_first_chunk::<HEADER>()?;
+        let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*header.first_chunk()?) as usize)?;
+        let (value, []) = postcard::take_from_bytes(body).ok()? else { return None };
+        values.push(value);
+        bytes = rest;
+    }
+    Some(values)
+}
+
 /// Reads a file that must be there, and must begin with a whole record.
 pub(super) fn read_record<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
     let value = records(&read(path)?).next().map(|(_, value)| value);

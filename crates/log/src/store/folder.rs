@@ -7,6 +7,7 @@
 //! starts                    which process stands for each Raft id
 //! epochs/                   the epochs that its replica has seen
 //! nonce                     lets this very folder adopt an epoch, once
+//! copy-end                  the last batch of the copy that it adopted
 //! superseded, adoption      what release 0.4.0 knew of its restores
 //! confirmed                 how far Raft's log has been acknowledged
 //! batches/                  Raft's log and vote
@@ -47,6 +48,7 @@ use super::{
 use crate::{
     config::ReplicaConfig,
     consensus::{lineage::Lineage, starts::Starts},
+    epochs::EpochMemory,
     error::ReplicaError,
     protocol::status::Signed,
     raft::types::{LeaderId, LogId, Member, RaftEntry, RaftId},
@@ -61,6 +63,7 @@ pub(crate) const REWOUND: &str =
 /// Takes later contents, inside those that were set aside for the same flaw.
 pub(super) const AGAIN: &str = "again";
 pub(super) const MARK: &str = "confirmed";
+pub(super) const COPY_END: &str = "copy-end";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const ENTRIES: &str = "entries";
 /// The folders that hold a log, in either format.
@@ -121,6 +124,10 @@ pub(crate) struct Folder {
     pub lineage: Lineage,
     /// The record of the epoch that its log is in. Epoch 0 has none.
     pub record: Option<PledgedEpoch>,
+    /// The last batch of the copy that it adopted, if it adopted one.
+    pub copy_end: Option<LogId>,
+    /// Whether it still waits for an epoch that its host's replica has already been in.
+    pub missed_beginning: bool,
     /// Whether its replica has heard that a restore by release 0.4.0 has ended its history.
     pub is_superseded: bool,
     pub seen: Option<Seen>,
@@ -137,6 +144,17 @@ pub(crate) struct Folder {
 impl Folder {
     pub fn epoch(&self) -> Option<&Epoch> {
         self.record.as_ref().map(|record| &record.epoch)
+    }
+
+    /// Tells the host that this folder has entered its epoch, or learns from the host that a later state of it has.
+    pub fn compare_with_host(&mut self, host: &EpochMemory) {
+        let Some(record) = &self.record else { return };
+        if record.has_begun() {
+            // An empty folder may only stand in for a volume that isn't mounted yet.
+            self.copy_end.inspect(|_| host.note_entry(&record.epoch, self.id.seat()));
+        } else {
+            self.missed_beginning = host.has_entered(&record.epoch, self.id.seat());
+        }
     }
 
     /// Opens the folder of the replica in `seat`, if it is whole. An empty one gets a new Raft id and no log.
@@ -270,6 +288,8 @@ impl Folder {
             is_superseded: unsigned::is_superseded(path, &lineage)?,
             lineage,
             record: None,
+            copy_end: Mark::open(&path.join(COPY_END)).ok().and_then(|mark| mark.last()),
+            missed_beginning: false,
             seen,
             lacked: lacked::read(path),
             starts: starts::read(path),
@@ -438,7 +458,7 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
         aside.push(AGAIN);
     }
     disk::create_folder(&aside)?;
-    for part in [LABEL, MARK, STAMP, SEEN, STARTS, SUPERSEDED]
+    for part in [LABEL, MARK, COPY_END, STAMP, SEEN, STARTS, SUPERSEDED]
         .into_iter()
         .chain(PARTS)
         .chain([&note[..]])

@@ -18,6 +18,7 @@ use tokio::{
 use super::files::damage;
 use crate::platform;
 
+pub(super) const LOCK: &str = "lock";
 /// How many reports of damage wait at most. What is left out is met again.
 const MAX_REPORTS: usize = 64;
 /// The pause before work that has met damage is tried again.
@@ -47,7 +48,7 @@ pub(super) fn busy() -> io::Error {
 impl Jobs {
     /// Fails with `ResourceBusy` if the folder is in use, by any process.
     pub fn lock(folder: &Path) -> io::Result<Arc<Self>> {
-        let file = File::options().create(true).append(true).open(folder.join("lock"))?;
+        let file = File::options().create(true).append(true).open(folder.join(LOCK))?;
         match file.try_lock() {
             Ok(()) => Ok(Arc::new(Self {
                 _lock: file,

@@ -10,7 +10,7 @@ use blindnotary_net::disk::{self, Existing};
 use super::files;
 use crate::protocol::status::Signed;
 
-const LACKED: &str = "lacked";
+pub(super) const LACKED: &str = "lacked";
 
 pub(crate) fn read(folder: &Path) -> Option<Signed> {
     files::records(&fs::read(folder.join(LACKED)).ok()?).next().map(|(_, signed)| signed)

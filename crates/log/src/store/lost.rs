@@ -30,7 +30,7 @@ use crate::{
     raft::{format, types::LogId},
 };
 
-const UNCHECKED: &str = "unchecked";
+pub(super) const UNCHECKED: &str = "unchecked";
 const LOST: &str = "lost";
 /// Ends the name of a file of batches that failed its checksum.
 const UNREAD: &str = ".damaged";

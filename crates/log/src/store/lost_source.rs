@@ -14,10 +14,11 @@ use blindnotary_trust::{
 use super::{
     archive::GROUP,
     files::{damage, damaged, unless_damaged},
-    folder::{self, Flaw, Folder},
+    folder::{self, ENTRIES, Flaw, Folder},
     ledger::Ledger,
-    lost,
+    lost, mending,
     remains::Remains,
+    shadow::Shadow,
 };
 use crate::{client::reader::Reader, error::LogError, protocol::message::MAX_READ};
 
@@ -96,6 +97,10 @@ pub struct LostSource {
     /// The entries of its ledger that haven't been read, and that the log doesn't share.
     unread: Range<u64>,
     revocations: Vec<Revocation>,
+    /// Whether an attestation names a key that can't be found.
+    lacks_keys: bool,
+    /// What is read in place of a data folder.
+    shadow: Option<Shadow>,
 }
 
 impl LostSource {
@@ -114,32 +119,66 @@ impl LostSource {
     /// Batches count even if the folder doesn't know them to be committed: their receipts may have come from others.
     pub async fn open(path: &Path, root: RootKey, live: &Reader) -> Result<Self, LostSourceError> {
         let shares = async |tree: Checkpoint| Ok(live.root(tree.size).await? == Some(tree.root));
-        Self::open_beside(path, root, shares).await
+        let fetch = async |range: Range<u64>| {
+            let mut entries = Vec::new();
+            while let from = range.start + entries.len() as u64
+                && from < range.end
+                && let more = live.entries(from, range.end).await?
+                && !more.is_empty()
+            {
+                entries.extend(more);
+            }
+            Ok(entries)
+        };
+        Self::open_beside(path, root, shares, fetch).await
     }
 
     /// Opens a source as if the log shared none of its entries.
     #[cfg(any(test, feature = "testing"))]
     pub async fn open_whole(path: &Path, root: RootKey) -> Result<Self, LostSourceError> {
-        Self::open_beside(path, root, async |_| Ok(false)).await
+        Self::open_beside(path, root, async |_| Ok(false), async |_| Ok(Vec::new())).await
     }
 
-    /// `shares` says whether the log begins with a tree.
-    async fn open_beside(
+    /// `shares` says whether the log begins with a tree, and `fetch` gives those of its entries in a range that it has.
+    pub(super) async fn open_beside(
         path: &Path,
         root: RootKey,
         shares: impl AsyncFn(Checkpoint) -> Result<bool, LostSourceError>,
+        fetch: impl AsyncFn(Range<u64>) -> Result<Vec<Entry>, LostSourceError>,
     ) -> Result<Self, LostSourceError> {
-        let remains = match Folder::lock_kept(path, root)? {
-            Some(jobs) => Remains::of_folder(path, root, jobs, &shares).await?,
-            None => Remains::of_lost(path, root)?,
+        let shadow = Shadow::of(path)?;
+        let explained = |error: io::Error| io::Error::new(error.kind(), shadow.explain(&error.to_string()));
+        let Some(jobs) = Folder::lock_kept(shadow.path(), root).map_err(explained)? else {
+            let remains = Remains::of_lost(path, root)?;
+            if remains.entries.is_empty() && remains.harms.is_empty() && Self::layers(path).len() == 1 {
+                return Err(io::Error::other("it holds no log").into());
+            }
+            return Self::new(remains, &shares).await;
         };
-        let is_bare = remains.entries.is_empty() && remains.harms.is_empty();
-        let mut source = Self { remains, unread: 0..0, revocations: Vec::new() };
+        let read = async |unmended| {
+            Self::new(
+                Remains::of_folder(shadow.path(), root, jobs.clone(), unmended, &shares).await?,
+                &shares,
+            )
+            .await
+        };
+        let mut source = read(None).await?;
+        // Mending reads every sealed file, which a sound folder is spared.
+        if source.lacks_keys || !source.remains.harms.is_empty() {
+            source = read(mending::mend(&shadow.path().join(ENTRIES), &fetch).await?).await?;
+        }
+        Ok(Self { shadow: Some(shadow), ..source })
+    }
+
+    async fn new(
+        remains: Remains,
+        shares: &impl AsyncFn(Checkpoint) -> Result<bool, LostSourceError>,
+    ) -> Result<Self, LostSourceError> {
+        let mut source =
+            Self { remains, unread: 0..0, revocations: Vec::new(), lacks_keys: false, shadow: None };
         if let Some(ledger) = source.remains.ledger.clone() {
-            source.unread = shared_size(&ledger, &shares).await?..ledger.size();
+            source.unread = shared_size(&ledger, shares).await?..ledger.size();
             source.survey(&ledger)?;
-        } else if is_bare && Self::layers(path).len() == 1 {
-            return Err(io::Error::other("it holds no log").into());
         }
         source.revocations.extend(revocations(&source.remains.entries));
         Ok(source)
@@ -149,19 +188,28 @@ impl LostSource {
     fn survey(&mut self, ledger: &Ledger) -> io::Result<()> {
         let listed = ledger.head().revocations;
         self.revocations.extend(listed.iter().cloned());
-        let mut harmed = BTreeSet::new();
+        let (mut harmed, mut keys) = (BTreeSet::new(), BTreeSet::new());
         let mut unread = self.unread.clone();
         while !unread.is_empty() {
             let first = unread.start;
             let entries = read_next(ledger, &mut unread, &mut self.remains.harms)?;
             self.revocations.extend(revocations(&entries).filter(|it| !listed.contains(it)));
+            keys.extend(signers(&entries));
             if entries.len() as u64 != unread.start - first {
                 let height = ledger.archive().height;
                 harmed
                     .extend(first >> height..unread.start.div_ceil(1 << height).min(ledger.size() >> height));
             }
         }
-        harmed.into_iter().try_for_each(|number| self.remains.add_unreadable(ledger, number))
+        harmed.into_iter().for_each(|number| self.remains.add_unreadable(ledger, number));
+        keys.extend(signers(&self.remains.entries));
+        self.lacks_keys = keys.into_iter().any(|id| self.remains.key(id).is_none());
+        Ok(())
+    }
+
+    /// The number of the earliest roster that may have signed its last entries' receipts, if it can tell.
+    pub fn roster(&self) -> Option<u32> {
+        self.remains.roster
     }
 
     /// Every revocation that it holds.
@@ -180,7 +228,8 @@ impl LostSource {
             _ if remains.harms.is_empty() => return Ok(None),
             _ => {
                 let harms = Vec::from_iter(std::mem::take(&mut remains.harms).into_iter().take(NAMED));
-                return Err(damaged(harms.join("; ")).into());
+                let why = harms.join("; ");
+                return Err(damaged(self.shadow.as_ref().map(|it| it.explain(&why)).unwrap_or(why)).into());
             }
         };
         let mut part = LostPart::of(entries, |id| remains.key(id));
@@ -195,6 +244,12 @@ fn revocations(entries: &[(Option<u64>, Entry)]) -> impl Iterator<Item = Revocat
     entries
         .iter()
         .filter_map(|(_, entry)| if let Entry::Revocation(it) = entry { Some(*it.clone()) } else { None })
+}
+
+fn signers(entries: &[(Option<u64>, Entry)]) -> impl Iterator<Item = KeyId> {
+    entries.iter().filter_map(|(_, entry)| {
+        if let Entry::Attestation { key_id, .. } = entry { Some(*key_id) } else { None }
+    })
 }
 
 /// How many of the ledger's first entries the log is known to share. Whole segments come first, since their hashes need

@@ -3,6 +3,7 @@
 //! All of it is plain files that are appended to or written once. Raft's log is synced before every acknowledgement,
 //! and the ledger only at a snapshot. The store starts no thread: its work runs as [jobs](jobs::Jobs) of its callers.
 
+mod accepted;
 mod active_keys;
 pub(crate) mod adopt;
 pub(crate) mod archive;
@@ -24,12 +25,14 @@ pub(crate) mod lost;
 pub(crate) mod lost_source;
 pub(crate) mod machine;
 mod mark;
+mod mending;
 mod migrate;
 mod nonce;
 pub(crate) mod raft_log;
 mod remains;
 pub(crate) mod seen;
 pub(crate) mod segment;
+mod shadow;
 pub(crate) mod spare;
 pub(crate) mod stamp;
 pub(crate) mod starts;

@@ -3,18 +3,18 @@
 //! Each part goes through the checks of a replica's start. One that fails is noted as harmed, and read as far as can be.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashMap},
     io,
     path::Path,
-    slice,
     sync::Arc,
 };
 
-use blindnotary_trust::{Checkpoint, Entry, KeyCertificate, KeyId, RootKey, SessionId};
-use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+use blindnotary_trust::{Checkpoint, Entry, KeyCertificate, KeyId, RootKey};
+use openraft::{LogIdOptionExt, RaftLogReader};
 
 use super::{
-    archive::loose,
+    accepted::accepted,
+    archive::{GROUP, loose},
     files::{self, unless_damaged},
     folder::{BATCHES, ENTRIES, Folder, MARK},
     jobs::Jobs,
@@ -22,12 +22,13 @@ use super::{
     lost::{self, Lists, Unchecked},
     machine::{Applied, Saved},
     mark::Mark,
+    mending::Unmended,
     raft_log::{RaftLog, Salvaged},
     vouched,
 };
 use crate::{
     judge::{History, Subject, registered},
-    raft::types::{Batch, LogId},
+    raft::{plan::Plan, types::LogId},
 };
 
 /// Entries that a folder's log had accepted, or would have.
@@ -35,6 +36,10 @@ pub(super) struct Remains {
     root: RootKey,
     /// The ledger that they follow. A replica's `lost/` has none.
     pub ledger: Option<Arc<Ledger>>,
+    /// The sound segments at that ledger's start, if a later one is damaged.
+    sound: Option<Arc<Ledger>>,
+    /// The number of the roster that signed at that ledger's head, if that is known.
+    pub roster: Option<u32>,
     /// In order, each with its index if that is known.
     pub entries: Vec<(Option<u64>, Entry)>,
     /// The keys that are registered beyond the ledger.
@@ -45,7 +50,7 @@ pub(super) struct Remains {
 
 impl Remains {
     fn new(root: RootKey, ledger: Option<Arc<Ledger>>, harms: BTreeSet<String>) -> Self {
-        Self { root, ledger, entries: Vec::new(), keys: HashMap::new(), harms }
+        Self { root, ledger, sound: None, roster: None, entries: Vec::new(), keys: HashMap::new(), harms }
     }
 
     /// Reads a replica's `lost/`.
@@ -60,16 +65,36 @@ impl Remains {
         path: &Path,
         root: RootKey,
         jobs: Arc<Jobs>,
+        unmended: Option<Unmended>,
         shares: &impl AsyncFn(Checkpoint) -> Result<bool, E>,
     ) -> Result<Self, E> {
         let (entries, mut harms) = (path.join(ENTRIES), BTreeSet::new());
-        let whole = unless_damaged(Ledger::open::<Applied>(&entries, root, jobs.clone()), &mut harms)?;
+        let whole =
+            unless_damaged(Ledger::open_to_read::<Applied>(&entries, root, jobs.clone()), &mut harms)?;
         let is_whole = whole.is_some();
-        let applied = if is_whole { Saved::read(&entries)?.applied } else { None };
-        let ledger = whole.map_or_else(|| Ledger::open_remains(&entries, root, jobs.clone()), |(it, _)| it);
+        let saved = is_whole.then(|| Saved::read(&entries)).transpose()?;
+        let applied = saved.as_ref().and_then(|saved| saved.applied);
+        let ledger =
+            whole.map_or_else(|| Ledger::open_remains(&entries, root, jobs.clone(), u64::MAX), |(it, _)| it);
         let ledger = Arc::new(ledger);
         let mut remains = Self::new(root, Some(ledger.clone()), harms);
-        let mut journal = remains.read_journal(path, applied, jobs).await?;
+        remains.roster = saved.map(|saved| Plan::of(&saved.members).seats.roster);
+        let mut journal = remains.read_journal(path, applied, jobs.clone()).await?;
+
+        // No verdict may rest on a damaged segment's indexes. So the judge gets the segments before it, and a list of the rest.
+        let (mut base, mut listed) = (ledger.clone(), Vec::new());
+        if let Some(Unmended { number, keys }) = unmended {
+            listed.extend(keys.into_iter().map(|key| Entry::KeyRegistered(key.into())));
+            remains.note_keys(&listed);
+            base = Arc::new(Ledger::open_remains(
+                &entries,
+                root,
+                jobs,
+                number.min(ledger.size() >> ledger.archive().height),
+            ));
+            remains.sound = Some(base.clone());
+            listed.extend(remains.readable_from(&ledger, base.size())?);
+        }
 
         // Batches may build on entries that a ledger which has lost its head no longer shows.
         let mut unshown = remains.add_sealed_ahead(&ledger, shares).await?;
@@ -84,8 +109,14 @@ impl Remains {
             unshown.extend(remains.keys.values().cloned().map(Entry::KeyRegistered));
             unshown.extend(remains.entries.iter().map(|(_, entry)| entry.clone()));
         }
-        let accepted = accepted(&ledger, &unshown, &journal, &mut remains.harms)?;
-        remains.add(remains.harms.is_empty().then(|| ledger.size()), accepted);
+        if let Some(mut preview) = unless_damaged(Preview::of(&base), &mut remains.harms)? {
+            listed.iter().chain(&unshown).for_each(|entry| preview.assume(entry));
+            preview.apply(ledger.time_ms(), &[])?;
+            let has_gap = is_whole && (ledger.size() - base.size()) >> ledger.archive().height > 0;
+            let next = (!has_gap).then(|| applied.next_index());
+            let accepted = accepted(preview, next, &journal, &mut remains.harms)?;
+            remains.add(remains.harms.is_empty().then(|| ledger.size()), accepted);
+        }
 
         for (number, file) in loose::dropped(&entries)? {
             if let Some(loose::Loose { entries, .. }) = remains.read_segment(&file)? {
@@ -98,16 +129,38 @@ impl Remains {
 
     /// The key that was registered under `id`, if that can be read.
     pub fn key(&self, id: KeyId) -> Option<Box<KeyCertificate>> {
-        self.keys.get(&id).cloned().or_else(|| self.ledger.as_ref()?.key(id).ok()?)
+        self.keys.get(&id).cloned().or_else(|| self.sound.as_ref().or(self.ledger.as_ref())?.key(id).ok()?)
+    }
+
+    /// The ledger's revocations, and its entries from `first` on that can be read or that a signature vouches for.
+    fn readable_from(&mut self, ledger: &Ledger, first: u64) -> io::Result<Vec<Entry>> {
+        let mut all =
+            Vec::from_iter(ledger.head().revocations.iter().map(|it| Entry::Revocation(it.clone().into())));
+        let mut scanned = None;
+        for from in (first..ledger.size()).step_by(1 << GROUP) {
+            let number = from >> ledger.archive().height;
+            let group = ledger.entries(from..ledger.size().min(from + (1 << GROUP)));
+            let entries = match unless_damaged(group, &mut BTreeSet::new())? {
+                Some(entries) => entries,
+                None if scanned.replace(number) == Some(number) => continue,
+                None => self.vouched_in(ledger, number),
+            };
+            self.note_keys(&entries);
+            all.extend(entries);
+        }
+        Ok(all)
+    }
+
+    fn vouched_in(&self, ledger: &Ledger, segment: u64) -> Vec<Entry> {
+        let scraps = loose::content(&ledger.archive().segment_path(segment)).unwrap_or_default();
+        vouched::entries(&scraps, &self.root, |id| self.key(id))
     }
 
     /// Adds the signed entries of a damaged segment of the ledger, but for those that the ledger can still read.
-    pub fn add_unreadable(&mut self, ledger: &Ledger, number: u64) -> io::Result<()> {
-        let scraps = unless_damaged(loose::content(&ledger.archive().segment_path(number)), &mut self.harms)?;
-        let mut entries = vouched::entries(&scraps.unwrap_or_default(), &self.root, |id| self.key(id));
+    pub fn add_unreadable(&mut self, ledger: &Ledger, number: u64) {
+        let mut entries = self.vouched_in(ledger, number);
         entries.retain(|entry| !ledger.find(Subject::of(entry)).is_ok_and(|found| found.is_some()));
         self.add(None, entries);
-        Ok(())
     }
 
     /// Adds consecutive entries, the first of which had the index `first`.
@@ -185,7 +238,7 @@ impl Remains {
         let Some(mut log) = unless_damaged(open(), &mut self.harms)? else { return salvage(path, applied) };
         let batches = log.try_get_log_entries(applied.next_index()..).await?;
         let batches = batches.into_iter().map(|batch| (batch.log_id.index, batch)).collect();
-        Ok(Salvaged { batches, scraps: Vec::new() })
+        Ok(Salvaged { batches, ..Salvaged::default() })
     }
 }
 
@@ -197,8 +250,10 @@ impl Folder {
         if self.raft_log.check_end(mark.as_ref()).is_ok() {
             return Ok(());
         }
-        let journal = salvage(path, self.machine.progress().borrow().applied)?;
-        let entries = accepted(&self.ledger, &[], &journal, &mut BTreeSet::new())?;
+        let applied = self.machine.progress().borrow().applied;
+        let journal = salvage(path, applied)?;
+        let entries =
+            accepted(Preview::of(&self.ledger)?, Some(applied.next_index()), &journal, &mut BTreeSet::new())?;
         if let Some((_, last)) = journal.batches.last_key_value() {
             lost::keep_unchecked(path, 0, &[Unchecked { id: last.log_id, entries }])?;
         }
@@ -211,57 +266,4 @@ fn salvage(path: &Path, applied: Option<LogId>) -> io::Result<Salvaged> {
     let mut journal = Salvaged::read(&path.join(BATCHES))?;
     journal.batches = journal.batches.split_off(&applied.next_index());
     Ok(journal)
-}
-
-/// What the log would have accepted of the journal's batches, after the ledger's entries and the `unshown` ones. An entry
-/// whose verdict needs something that can't be read is left out.
-fn accepted(
-    ledger: &Ledger,
-    unshown: &[Entry],
-    journal: &Salvaged,
-    harms: &mut BTreeSet<String>,
-) -> io::Result<Vec<Entry>> {
-    let batches = Vec::from_iter(journal.batches.values().filter_map(|entry| match &entry.payload {
-        EntryPayload::Normal(batch) => Some(batch),
-        _ => None,
-    }));
-    let Some(mut preview) = unless_damaged(Preview::of(ledger), harms)? else { return Ok(Vec::new()) };
-    unshown.iter().for_each(|entry| preview.assume(entry));
-    let rivalled = rivalled(&batches, &journal.scraps);
-    let mut accepted = Vec::new();
-    for batch in batches {
-        preview.apply(batch.time_ms, &[])?;
-        for entry in batch.entries() {
-            if !matches!(entry, &Entry::Commitment { session, digest } if rivalled.contains(&(session, digest)))
-            {
-                let verdict = preview.apply(batch.time_ms, slice::from_ref(entry));
-                accepted.extend(unless_damaged(verdict, harms)?.unwrap_or_default());
-            }
-        }
-    }
-    Ok(accepted)
-}
-
-/// The commitments in `batches` whose session `scraps` name with another digest. The log may have accepted that instead.
-///
-/// A session is known by either half of its id's random part, so that one bad spot doesn't hide it.
-fn rivalled(batches: &[&Batch], scraps: &[u8]) -> HashSet<(SessionId, [u8; 32])> {
-    const HALF: usize = 8;
-    let mut sought = HashMap::<Vec<u8>, Vec<_>>::new();
-    for entry in batches.iter().flat_map(|batch| batch.entries()).take_while(|_| !scraps.is_empty()) {
-        if let &Entry::Commitment { session, digest } = entry {
-            for (to_digest, half) in [HALF, 2 * HALF].into_iter().zip(session.to_bytes().rchunks(HALF)) {
-                sought.entry(half.to_vec()).or_default().push((session, digest, to_digest));
-            }
-        }
-    }
-    let mut rivalled = HashSet::new();
-    for (at, window) in scraps.windows(HALF).enumerate() {
-        for &(session, digest, to_digest) in sought.get(window).into_iter().flatten() {
-            if !scraps.get(at + to_digest..).is_some_and(|rest| rest.starts_with(&digest)) {
-                rivalled.insert((session, digest));
-            }
-        }
-    }
-    rivalled
 }

@@ -369,11 +369,33 @@ async fn a_disk_that_was_declared_gone_gives_way_though_wrong_clocks_gave_it_lat
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_folder_that_a_move_left_behind_is_no_answer_for_its_copy() {
+    waits_for_the_last_copy(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_middle_folder_of_two_moves_is_no_answer_for_the_last() {
+    waits_for_the_last_copy(true).await;
+}
+
+/// Seat 2 moves its folder, and later starts on the one that it left. That one may itself be a copy that has never voted.
+async fn waits_for_the_last_copy(was_moved_before: bool) {
     let mut cluster = Cluster::start(3).await;
     let first = cluster.notary().await.issue(1).await;
     cluster.verify(&first).await;
     let folder = cluster.nodes[2].config.data_dir.clone();
     let [left, unmounted] = ["left", "unmounted"].map(|name| cluster.path(name));
+    if was_moved_before {
+        cluster.back_up(2);
+        cluster.notary().await.issue(1).await;
+        cluster.roll_back(2);
+        let (is_deaf, label) = (lose_batches(&cluster, 2), folder.join("replica.toml"));
+        let former = fs::read(&label).unwrap();
+        cluster.boot(2);
+        until("it has an id of its own", async || fs::read(&label).ok().filter(|it| *it != former)).await;
+        until("it runs under that id", async || cluster.state(2).await).await;
+        cluster.crash(2);
+        is_deaf.store(false, Relaxed);
+    }
     cluster.crash(2);
     fs::rename(&folder, &left).unwrap();
     copy_folder(&left, &folder).unwrap();

@@ -3,53 +3,12 @@
 use std::fs;
 
 use blindnotary_log::{EpochMemory, LogClient, Reader, State};
-use blindnotary_trust::{Attestation, Checkpoint, Epoch, Identity, PledgedEpoch, Restore, Role};
-use testbed::copy_folder;
+use blindnotary_trust::{Checkpoint, Epoch, Identity, PledgedEpoch, Restore, Role};
 
 use crate::{
-    harness::{Cluster, a_while, deadline, until},
-    restore::{adopt, backed_up_log, power_cut, restore},
+    harness::{Cluster, a_while, until},
+    restore::{backed_up_log, restore},
 };
-
-/// Copies the data folder of a stopped `seat` from one extension to another.
-fn copy(cluster: &Cluster, seat: usize, from: &str, to: &str) {
-    let folder = &cluster.nodes[seat].config.data_dir;
-    copy_folder(&folder.with_extension(from), &folder.with_extension(to)).unwrap();
-}
-
-async fn assert_kept(cluster: &Cluster, issued: &Attestation) {
-    let log = LogClient::anonymous(&cluster.addresses, cluster.root.key());
-    let found = log.attestation(issued.session, deadline()).await;
-    assert!(!matches!(found, Ok(None)), "a confirmed attestation is lost");
-}
-
-/// Both holders of an entry go back. Only one of them could tell.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed attestation is lost")]
-async fn known_issue_a_folder_of_an_earlier_epoch_answers_for_its_seat() {
-    let (mut cluster, kept) = backed_up_log(3).await;
-    (0..3).for_each(|seat| cluster.crash(seat));
-    copy(&cluster, 1, "", "before");
-    restore(&mut cluster, 0, 0..3).await;
-    cluster.verify(&kept).await;
-    power_cut(&mut cluster, |cluster| copy(cluster, 0, "", "before"));
-    cluster.await_leader().await;
-    cluster.crash(2);
-    let issued = cluster.notary().await.issue(1).await;
-    power_cut(&mut cluster, |cluster| (0..2).for_each(|seat| copy(cluster, seat, "before", "")));
-    assert_kept(&cluster, &issued[0]).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed attestation is lost")]
-async fn known_issue_backups_from_just_after_an_adoption_roll_the_restored_log_back() {
-    let (mut cluster, _) = backed_up_log(3).await;
-    adopt(&mut cluster, 0, 0..3).await;
-    power_cut(&mut cluster, |cluster| (0..3).for_each(|seat| copy(cluster, seat, "", "adopted")));
-    let issued = cluster.notary().await.issue(1).await;
-    power_cut(&mut cluster, |cluster| (0..3).for_each(|seat| copy(cluster, seat, "adopted", "")));
-    assert_kept(&cluster, &issued[0]).await;
-}
 
 /// A record of epoch 1 that no running replica has adopted.
 fn unused_record(cluster: &Cluster) -> Epoch {

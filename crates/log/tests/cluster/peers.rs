@@ -172,10 +172,9 @@ async fn a_word_from_the_host_with_the_fast_clock_is_disputed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the slow clock counts twice")]
-async fn known_issue_a_word_from_the_host_with_the_slow_clock_is_not_disputed() {
+async fn a_word_from_the_host_with_the_slow_clock_is_disputed() {
     let cluster = two_back_with_one_wrong_clock(-HOUR).await;
-    assert!(disputed_on(&cluster, 1).await.is_some(), "the slow clock counts twice");
+    until("its time is disputed", async || disputed_on(&cluster, 1).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

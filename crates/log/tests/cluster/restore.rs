@@ -9,7 +9,9 @@ use tokio::time::Instant;
 
 use crate::{
     damage::issue_past_a_snapshot,
+    forgotten::{revert, snapshot},
     harness::{CLIENTS, Cluster, free_address, until},
+    histories::{assert_waits, await_halt},
 };
 
 /// Signs the next epoch, for the copy in the data folders of the stopped `seats`.
@@ -112,6 +114,7 @@ async fn a_backup_from_before_a_restore_erases_nothing_and_is_kept() {
     let issued = [kept, cluster.notary().await.issue(10).await].concat();
     cluster.verify(&issued).await;
     power_cut(&mut cluster, |cluster| cluster.roll_back(4));
+    cluster.declare_gone(&[4]).await;
     cluster.verify(&issued).await;
     assert!(is_kept_aside(&cluster, 4, &lost[0]));
 }
@@ -289,4 +292,74 @@ async fn a_copy_that_was_about_to_be_rewound_restores_the_log() {
     fs::copy(copy.join("replica.toml"), copy.join("rewinding")).unwrap();
     restore(&mut cluster, 0, 0..3).await;
     cluster.verify(&issued).await;
+}
+
+/// Both holders of an entry go back: seat 0 to a snapshot, and seat 2 to the volume that it had before the restore.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_of_an_earlier_epoch_is_no_answer_for_a_seat_that_has_voted_since() {
+    // Seat 2 gets its vote by adopting the copy, or by joining later.
+    for adopters in [3, 2] {
+        let (mut cluster, kept) = backed_up_log(3).await;
+        snapshot(&mut cluster, "earlier");
+        adopt(&mut cluster, 0, 0..adopters).await;
+        power_cut(&mut cluster, |_| ());
+        cluster.verify(&kept).await;
+        cluster.verify(&cluster.notary().await.issue(1).await).await;
+        power_cut(&mut cluster, |cluster| snapshot(cluster, "restored"));
+        cluster.await_leader().await;
+        cluster.crash(1);
+        let issued = cluster.notary().await.issue(1).await;
+        power_cut(&mut cluster, |cluster| {
+            snapshot(cluster, "latest");
+            revert(cluster, "restored", 0);
+            revert(cluster, "earlier", 2);
+        });
+        assert_waits(&cluster).await;
+        until("it waits for that seat", async || (cluster.survey().await.missing() == [2]).then_some(()))
+            .await;
+        power_cut(&mut cluster, |cluster| revert(cluster, "latest", 2));
+        cluster.verify(&issued).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn snapshots_from_just_after_an_adoption_do_not_begin_the_epoch_again() {
+    let (mut cluster, _) = backed_up_log(3).await;
+    adopt(&mut cluster, 0, 0..3).await;
+    power_cut(&mut cluster, |cluster| snapshot(cluster, "adopted"));
+    let issued = cluster.notary().await.issue(1).await;
+    cluster.verify(&issued).await;
+    snapshot(&mut cluster, "latest");
+    power_cut(&mut cluster, |cluster| (0..3).for_each(|seat| revert(cluster, "adopted", seat)));
+    assert_waits(&cluster).await;
+    await_halt(&cluster, 3, "from before its epoch began").await;
+    // One such folder rejoins a log that goes on.
+    power_cut(&mut cluster, |cluster| (0..2).for_each(|seat| revert(cluster, "latest", seat)));
+    cluster.declare_gone(&[2]).await;
+    cluster.verify(&issued).await;
+    assert!(!cluster.nodes[2].config.data_dir.join("forked").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_comparison_names_a_copy_whose_last_entries_lie_behind_damage_or_aside() {
+    let (mut cluster, kept) = backed_up_log(3).await;
+    cluster.verify(&cluster.notary().await.issue(1).await).await;
+    (0..3).for_each(|seat| cluster.crash(seat));
+    let config = cluster.nodes[0].config.clone();
+    let copies = [cluster.path("backup-0"), config.data_dir.clone()];
+    let named = async || {
+        let choice = blindnotary_log::compare(&config, &copies).await.unwrap();
+        Vec::from_iter(choice.damaged.into_iter().map(|(path, _)| path).chain(choice.with_more))
+    };
+    assert!(named().await.is_empty());
+    let journal = config.data_dir.join("batches/0000000000");
+    let (mut bytes, session) = (fs::read(&journal).unwrap(), kept[0].session.to_bytes());
+    let at = bytes.windows(session.len()).position(|window| window == session).unwrap();
+    bytes[at] ^= 1;
+    fs::write(&journal, bytes).unwrap();
+    assert_eq!(named().await, copies[1..]);
+    cluster.boot(0);
+    until("it runs on an empty log", async || cluster.state(0).await).await;
+    cluster.crash(0);
+    assert_eq!(named().await, copies[1..]);
 }

@@ -69,6 +69,8 @@ async fn a_log_that_the_last_release_restored_serves_unless_that_had_ended_it() 
         label_as_restored(cluster, 1, &[(1, 5), (2, 6)]);
         label_as_restored(cluster, 2, &[(0, 4), (2, 6)]);
     });
+    // Seat 0 took part in that restore, and its folder is from before.
+    cluster.declare_gone(&[0]).await;
     let issued = [kept, cluster.notary().await.issue(1).await].concat();
     cluster.verify(&issued).await;
     assert!(cluster.nodes[0].config.data_dir.join("forked").exists(), "the first history took part");

@@ -95,7 +95,7 @@ async fn propose(args: &Args, survey: &Survey) -> Result<GoneSeats, Failure> {
         && let Some(theirs_ms) = survey.disputed_time(now_ms).await
     {
         let why = format!(
-            "this machine's clock reads {}, and the replicas' clocks give {}. Set the wrong clock right, here or on a \
+            "this machine's clock reads {}, and a replica's reads {}. Set the wrong clock right, here or on a \
              replica's host. If this machine's is right, you may pass --clock-is-right instead",
             utc::spell(now_ms),
             utc::spell(theirs_ms)

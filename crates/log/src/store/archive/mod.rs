@@ -284,6 +284,17 @@ impl Archive {
         self.rewrite(segment, &self.active_after(segment)?)
     }
 
+    /// [Mends](Self::mend) a segment with the first of `leaves`.
+    pub fn mend_from(&self, number: u64, leaves: &Leaves) -> io::Result<bool> {
+        let mut segment = Segment::new(number, self.height);
+        Ok(segment.fill(leaves.iter()).is_ok() && self.mend(&segment)?)
+    }
+
+    /// [Mends](Self::mend) a segment whose file is damaged only behind its leaves, from which the rest follows.
+    pub fn mend_from_itself(&self, number: u64) -> io::Result<bool> {
+        self.mend_from(number, &Leaves::parse(loose::content(&self.segment_path(number)).unwrap_or_default()))
+    }
+
     /// Takes back a segment that was [pruned](Self::prune), if it has its old hash. Its list of active keys stays empty:
     /// that follows from the segment before, and only the newest segments' lists are read.
     pub fn restore(&self, segment: &Segment) -> io::Result<bool> {

@@ -13,7 +13,7 @@ use std::{
 use blindnotary_net::disk;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::store::files::{check_sum, unreadable};
+use crate::store::files::{check_sum, remove, unreadable};
 
 const PAGE: usize = 4096;
 const CONTENT: usize = PAGE - 8;
@@ -34,8 +34,11 @@ impl Paged {
         Ok(Reader { file: File::open(&self.path).map_err(|error| unreadable(&self.path, error))?, of: self })
     }
 
-    /// Replaces whatever is there.
+    /// Replaces whatever is there. A link is not written through.
     pub fn create(self) -> io::Result<Writer> {
+        if self.path.is_symlink() || cfg!(not(unix)) {
+            remove(&self.path)?;
+        }
         let file = BufWriter::with_capacity(64 * PAGE, File::create(&self.path)?);
         Ok(Writer { file, of: self, page: Vec::with_capacity(PAGE), pages: 0 })
     }

@@ -25,8 +25,9 @@ use self::{
     tip::{Found, Tip, within_segment},
 };
 use super::{
+    active_keys::ActiveKeys,
     archive::{Archive, GROUP, Stretch},
-    files::{damaged, decode},
+    files::{damage, damaged, decode},
     jobs::Jobs,
     leaves::Leaves,
     segment::Segment,
@@ -90,23 +91,59 @@ impl Ledger {
 
     /// Opens a ledger at its last snapshot, and gives the note that was saved with that.
     pub fn open<T: DeserializeOwned>(path: &Path, root: RootKey, jobs: Arc<Jobs>) -> io::Result<(Self, T)> {
+        Self::open_with(path, root, jobs, |archive, segments| match archive.active_keys(segments) {
+            // No other replica can be asked for that file yet.
+            Err(error) if damage(&error).is_some() && archive.mend_from_itself(segments - 1)? => {
+                tracing::error!(%error, "a sealed file was damaged, and has been made anew");
+                archive.active_keys(segments)
+            }
+            outcome => outcome,
+        })
+    }
+
+    /// Like [`open`](Self::open), only for reading. It needs no sealed file, and lists no earlier key as active.
+    pub(super) fn open_to_read<T: DeserializeOwned>(
+        path: &Path,
+        root: RootKey,
+        jobs: Arc<Jobs>,
+    ) -> io::Result<(Self, T)> {
+        Self::open_with(path, root, jobs, |_, _| Ok(ActiveKeys::default()))
+    }
+
+    /// `active` gives the keys that are active after that many segments.
+    fn open_with<T: DeserializeOwned>(
+        path: &Path,
+        root: RootKey,
+        jobs: Arc<Jobs>,
+        active: impl FnOnce(&Archive, u64) -> io::Result<ActiveKeys>,
+    ) -> io::Result<(Self, T)> {
         let (saved, Snapshot { height, head, note }, open) = SnapshotFiles::open(path)?;
         // A killed process may not have synced the snapshot's name, and Raft is about to purge what it covers.
         disk::sync_folder(path)?;
         let archive = Archive::open(path, height)?;
-        let tip = Tip::at(&head, &archive, open)?;
+        let active = active(&archive, open.number)?;
+        let tip = Tip::at(&head, &archive, open, active)?;
         Ok((Self::new(root, jobs, saved, archive, tip), decode(&note)?))
     }
 
     /// Opens the sealed segments of a ledger that doesn't [open](Self::open), only for reading. Its head has neither a time
-    /// nor revocations.
-    pub(super) fn open_remains(path: &Path, root: RootKey, jobs: Arc<Jobs>) -> Self {
+    /// nor revocations, and covers `most` segments or fewer.
+    pub(super) fn open_remains(path: &Path, root: RootKey, jobs: Arc<Jobs>, most: u64) -> Self {
         let archive = Archive::open_remains(path);
         let tip_after = |segments: u64| {
             let head = Head { checkpoint: archive.checkpoint(segments)?, ..Head::default() };
-            Tip::at(&head, &archive, Segment::new(segments, archive.height)).ok()
+            Tip::at(
+                &head,
+                &archive,
+                Segment::new(segments, archive.height),
+                archive.active_keys(segments).ok()?,
+            )
+            .ok()
         };
-        let tip = (0..=archive.count()).rev().find_map(tip_after).expect("the empty ledger needs no file");
+        let tip = (0..=archive.count().min(most))
+            .rev()
+            .find_map(tip_after)
+            .expect("the empty ledger needs no file");
         Self::new(root, jobs, SnapshotFiles::empty(path), archive, tip)
     }
 

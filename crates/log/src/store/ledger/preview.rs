@@ -1,6 +1,6 @@
 //! Judges batches that the ledger has not applied, and changes nothing.
 
-use std::{collections::HashMap, io};
+use std::{collections::HashMap, io, slice};
 
 use blindnotary_trust::{Entry, LostEntry, PublicKey, Revocation};
 
@@ -40,6 +40,25 @@ impl<'a> Preview<'a> {
             }
         }
         Ok(accepted)
+    }
+
+    /// Takes an attestation whose `commitment` may be hidden by damage. That counts only if the attestation then does.
+    pub fn apply_with(&mut self, commitment: &Entry, attestation: &Entry) -> io::Result<Vec<Entry>> {
+        let implied = self.apply(0, slice::from_ref(commitment))?;
+        let attested = self.apply(0, slice::from_ref(attestation));
+        if attested.as_ref().is_ok_and(|it| !it.is_empty()) {
+            return Ok([implied, attested?].concat());
+        }
+        for entry in &implied {
+            self.added.remove(&Subject::of(entry));
+            self.size -= 1;
+        }
+        attested
+    }
+
+    /// Log time.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
     }
 
     /// Takes an entry that the log is known to have accepted.

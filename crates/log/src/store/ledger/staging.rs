@@ -82,7 +82,8 @@ impl Ledger {
         } else {
             open.fill(staged.leaves.iter().take(count as usize))?;
         }
-        Tip::at(head, &self.archive, open)
+        let active = self.archive.active_keys(open.number)?;
+        Tip::at(head, &self.archive, open, active)
     }
 
     /// Whether segments are sealed that the head hasn't reached.

@@ -51,14 +51,15 @@ pub(super) struct Tip {
 
 impl Tip {
     /// The tip at `head`, whose last entries are in `open` and the rest in `archive`. Fails unless they give its hash.
-    pub fn at(head: &Head, archive: &Archive, open: Segment) -> io::Result<Self> {
+    /// `active` are the keys that were active before `open`.
+    pub fn at(head: &Head, archive: &Archive, open: Segment, active: ActiveKeys) -> io::Result<Self> {
         let size = head.checkpoint.size;
         let upper = archive.tree(open.number).filter(|_| open.end() == size);
         let mut tip = Self {
             upper: upper
                 .ok_or_else(|| damaged(format_args!("some of the first {size} entries are missing")))?,
             full: VecDeque::new(),
-            active: archive.active_keys(open.number)?,
+            active,
             open,
             time_ms: head.time_ms,
             clock_ms: head.time_ms,

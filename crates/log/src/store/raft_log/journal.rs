@@ -79,6 +79,8 @@ pub(in crate::store) struct Salvaged {
     pub batches: BTreeMap<u64, RaftEntry>,
     /// The bytes between the sound records.
     pub scraps: Vec<u8>,
+    /// The batches among those bytes that have kept their form, and fail only their checksums.
+    pub unsound: Vec<RaftEntry>,
 }
 
 impl Salvaged {
@@ -90,7 +92,7 @@ impl Salvaged {
             let bytes = files::unless_damaged(files::read(&path(folder, number)), known)?.unwrap_or_default();
             let mut end = 0;
             for (place, record) in files::sound_records(&bytes, 0) {
-                all.scraps.extend(&bytes[end..place.start as usize]);
+                all.add_scraps(&bytes[end..place.start as usize]);
                 end = place.end as usize;
                 match record {
                     Record::State(_) => {}
@@ -102,9 +104,18 @@ impl Salvaged {
                     Record::Truncate(from) => drop(all.batches.split_off(&from)),
                 }
             }
-            all.scraps.extend(&bytes[end..]);
+            all.add_scraps(&bytes[end..]);
         }
         Ok(all)
+    }
+
+    fn add_scraps(&mut self, bytes: &[u8]) {
+        self.scraps.extend(bytes);
+        for record in files::unchecked_records(bytes).unwrap_or_default() {
+            if let Record::Batch(batch) = record {
+                self.unsound.push(batch);
+            }
+        }
     }
 }
 

@@ -127,16 +127,16 @@ fn a_damaged_length_in_an_old_folders_journal_is_found_before_gigabytes_are_allo
 
 /// A start needs the list of active keys at that file's end, before the replica can ask another for anything.
 #[test]
-#[should_panic(expected = "a damaged segment is fetched, and needs no rebuild")]
-fn known_issue_a_start_rebuilds_the_folder_if_the_last_sealed_segments_end_is_damaged() {
+fn a_start_mends_the_end_of_the_last_sealed_segment() {
     let dir = SEALED.copy();
     let last = super::reopen(dir.path(), SEALED.root()).unwrap().ledger.size() / 16 - 1;
-    let flaws = [last - 1, last].map(|number| {
-        harm(&dir.path().join(format!("entries/segments/{number:06}")), Harm::Cut(7));
-        Folder::open_or_repair(dir.path(), SEALED.root(), 0).unwrap().1
-    });
-    assert_eq!(flaws[0], None);
-    assert_eq!(flaws[1], None, "a damaged segment is fetched, and needs no rebuild");
+    let file = dir.path().join(format!("entries/segments/{last:06}"));
+    let sound = fs::read(&file).unwrap();
+    for how in [Harm::Cut(7), Harm::Flip(7)] {
+        harm(&file, how);
+        assert_eq!(Folder::open_or_repair(dir.path(), SEALED.root(), 0).unwrap().1, None);
+        assert!(fs::read(&file).unwrap() == sound, "{how:?}");
+    }
 }
 
 /// A label of release 0.3.0 gets its checksum at the first start.

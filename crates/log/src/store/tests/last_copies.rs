@@ -156,17 +156,18 @@ async fn a_recovery_reads_the_last_batch_whichever_other_part_is_damaged() {
 
 #[tokio::test]
 async fn a_recovery_takes_no_commitment_whose_rival_lies_in_the_damage() {
-    leaves_out_the_second_commitment(|first, at| first[at] ^= 1).await;
+    leaves_out_the_second_commitment(|first, at| first[at] ^= 1, &[0, 2]).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the refused commitment is left out")]
-async fn known_issue_a_recovery_takes_a_second_commitment_if_damage_has_wiped_out_the_first() {
-    leaves_out_the_second_commitment(|first, _| first.fill(0)).await;
+async fn a_recovery_takes_no_second_commitment_though_damage_has_wiped_out_the_first() {
+    leaves_out_the_second_commitment(|first, _| first.fill(0), &[0]).await;
+    leaves_out_the_second_commitment(|first, at| first.fill(at as u8 + 1), &[0]).await;
 }
 
-/// `spoil` harms the bytes of a session's first commitment, given each place in turn.
-async fn leaves_out_the_second_commitment(spoil: fn(&mut [u8], usize)) {
+/// `spoil` harms the bytes of a session's first commitment, given each place in turn. Of the three first
+/// commitments, those that are `taken` must come back.
+async fn leaves_out_the_second_commitment(spoil: fn(&mut [u8], usize), taken: &[usize]) {
     let fleet = Fleet::new();
     let (dir, entries) = acknowledged(&fleet).await;
     let Entry::Commitment { session, .. } = entries[1] else { panic!("{entries:?}") };
@@ -182,7 +183,11 @@ async fn leaves_out_the_second_commitment(spoil: fn(&mut [u8], usize)) {
         fs::write(dir.path().join(JOURNAL), bytes).unwrap();
         await_closed(dir.path());
         let (found, _) = read_all(dir.path(), fleet.root.key()).await;
-        assert_eq!(found, [entries[0].clone(), entries[2].clone()], "the refused commitment is left out");
+        assert_eq!(
+            found,
+            Vec::from_iter(taken.iter().map(|it| entries[*it].clone())),
+            "the refused commitment is left out"
+        );
     }
 }
 

@@ -6,6 +6,7 @@ mod folders;
 mod last_copies;
 mod ledger;
 mod losses;
+mod mending;
 mod raft_log;
 mod raft_suite;
 

@@ -1,7 +1,7 @@
 //! Decides which lost entries the root approves, and logs those.
 
 use blindnotary_log::{LogClient, LogError, LostInterval, Refusal, Status};
-use blindnotary_trust::{Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Trust};
+use blindnotary_trust::{Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Trust};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::tally::{Outcome, Tally};
@@ -20,6 +20,8 @@ pub struct Intake<'a> {
     size: u64,
     /// Every revocation that is known, with the dates of former replicas.
     trust: Trust,
+    /// The number of the roster that signed in the folder which is being taken in, if that is known.
+    pub folders_roster: Option<u32>,
     pub tally: Tally,
 }
 
@@ -32,7 +34,16 @@ impl<'a> Intake<'a> {
         trust: Trust,
     ) -> Self {
         let tally = Tally::new(&intervals);
-        Self { log, root, intervals, logged: status.revocations, size: status.size, trust, tally }
+        Self {
+            log,
+            root,
+            intervals,
+            logged: status.revocations,
+            size: status.size,
+            trust,
+            folders_roster: None,
+            tally,
+        }
     }
 
     /// Logs those of `entries` that may be, commitments first. `receipt` is that of the proof which they come from.
@@ -127,5 +138,10 @@ impl<'a> Intake<'a> {
             None => !earlier.contains(&key),
         };
         self.tally.has_moved_dates |= self.trust.allow_for(lost.session, may_have_signed);
+        let may_have_followed = |roster: Roster| match receipt {
+            Some(receipt) => roster.supersedes(receipt.cosignatures.roster()),
+            None => self.folders_roster.is_some_and(|signed| roster.number > signed),
+        };
+        self.tally.has_moved_dates |= self.trust.allow_roster_for(lost.session, may_have_followed);
     }
 }

@@ -68,6 +68,8 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
             Err(failure) => failures.push(failure),
         }
     }
+    // A proof has its receipt, whereas a folder's last batches may never have been confirmed.
+    sources.sort_by_key(|(_, source)| matches!(source, Source::Folder(_)));
     let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
     let mut intake = Intake::new(&log, authority.root(), intervals, status, trust);
     for (path, source) in sources {
@@ -80,6 +82,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
                 }
             }
             Source::Folder(mut folder) => {
+                intake.folders_roster = folder.roster();
                 while let Some(found) = folder.next().await.unwrap_or_else(|error| {
                     failures.push(source_failure(&path, error));
                     None
