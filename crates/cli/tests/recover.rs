@@ -6,7 +6,7 @@ use std::fs;
 
 use blindnotary_log::{LogClient, WallClock};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Attestation, Role};
+use blindnotary_trust::{Attestation, Entry, Role, SigningKey};
 use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};
 use serde_json::{Value, json};
 use testbed::copy_folder;
@@ -220,6 +220,34 @@ async fn a_proof_by_a_key_that_was_retired_before_the_loss_is_refused() {
     recover(&stage, "page.proof").refused(1, "revoked");
     recover(&stage, &format!("lost-0 --until {}", now())).refused(1, "revoked");
     assert!(stage.kinds(forged.session).is_empty());
+}
+
+/// The test writes what a deposed leader's folder may hold: the same attestation at another index, under a key that was
+/// then retired.
+#[tokio::test]
+async fn a_restored_copy_that_holds_a_proof_elsewhere_and_under_another_key_accuses_nobody() {
+    let mut stage = backed_up().await;
+    let Entry::Attestation { session, digest, signature, .. } = prove(&stage, "page.proof").await.entry()
+    else {
+        panic!("a proof has an attestation");
+    };
+    lose_unnoticed(&mut stage, "backup").await;
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let (client, key) =
+        (LogClient::connect(&stage.config.replicas, &notary), SigningKey::generate(notary.identity()));
+    for entry in [
+        Entry::KeyRegistered(key.certificate().clone().into()),
+        Entry::Commitment { session, digest },
+        key.attest_with(session, digest, signature.key_digest),
+    ] {
+        client.append(&entry, tokio::time::Instant::now() + PATIENCE).await.unwrap();
+    }
+    // Without a noted loss, that is a fork.
+    log(&stage, "check page.proof").refused(1, "two histories");
+    restore(&mut stage, "lost-0").await;
+    assert_eq!(recover(&stage, "page.proof").ok()["already_logged"], 2);
+    log(&stage, "check page.proof").ok();
+    assert!(REPLICAS.iter().all(|it| stage.get(it, "/metrics").contains("recovery_conflicts_total 0\n")));
 }
 
 /// Only a loss that nobody noted lets a notary commit twice.

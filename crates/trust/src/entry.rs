@@ -82,6 +82,19 @@ impl Entry {
         }
     }
 
+    /// Whether the two say the same, be they recovered or not. A notary whose key was retired under an attestation signs
+    /// that again with its next key, so the keys may differ.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        let attested = |entry: &Self| match *entry {
+            Self::Attestation { session, digest, signature, .. } => {
+                Some((session, digest, signature.key_digest))
+            }
+            _ => None,
+        };
+        let (own, other) = (self.original(), other.original());
+        own == other || attested(&own).is_some_and(|it| Some(it) == attested(&other))
+    }
+
     /// The entry's kind, as `log dump` prints it.
     pub fn kind(&self) -> &'static str {
         match self {

@@ -285,6 +285,29 @@ async fn a_leased_notary_replaces_a_key_that_a_restore_has_lost() {
     stage.assert_proves("/api/accounts", &["--notary", &pod.addr.to_string()]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_proof_reopens_a_revocation_that_missed_its_lost_key() {
+    let mut stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    for is_backed_up in [true, false] {
+        let pod = stage.pods(0..1).remove(0);
+        pod.until_it_says("ready").await;
+        stage.assert_proves("/api/accounts", &["--notary", &pod.addr.to_string()]);
+        if is_backed_up {
+            until("a backup", async || stage.line("log backup backup --config client.toml").code == 0).await;
+        }
+    }
+    let replicas = ["replica-0", "replica-1", "replica-2"];
+    replicas.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
+    replicas.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    let revoke = async || stage.line("revoke --dir . --name pod-0@east --compromised-since always").code == 0;
+    until("the revocation", revoke).await;
+    stage.line("log recover --dir . page.proof").refused(1, "another key has that name");
+    until("the second revocation", revoke).await;
+    stage.verify(&[]).refused(1, "compromised");
+}
+
 #[test]
 fn each_mistake_in_starting_a_pod_is_named() {
     let stage = Stage::new(1, &[]);

@@ -124,9 +124,12 @@ async fn recover(core: &Core, issuer: &Issuer, recovered: Box<Recovered>) -> Res
     if !is_read_by_all && core.read(Ledger::lost_intervals).await?.is_empty() {
         return Err(Refusal::Outdated.into());
     }
-    let (_, verdict) = issuer.submit(Some(entry)).await?;
+    let (_, verdict) = issuer.submit(Some(entry.clone())).await?;
     let verdict = verdict.ok_or(Obstacle::NoQuorum)?;
-    if verdict == Err(Refusal::Conflict) {
+    let agrees = move |ledger: &Ledger| {
+        Ok(ledger.find(Subject::of(&entry))?.is_some_and(|(_, logged)| logged.agrees_with(&entry)))
+    };
+    if verdict == Err(Refusal::Conflict) && !core.read(agrees).await? {
         tracing::error!(%session, "a lost entry conflicts with the log: its notary has signed for one session twice");
         core.metrics.recovery_conflicts.inc();
     }

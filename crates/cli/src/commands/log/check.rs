@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use blindnotary_log::{EpochMemory, LogClient};
-use blindnotary_trust::{Entry, Trust};
+use blindnotary_trust::{Entry, Origin, Trust};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -45,7 +45,13 @@ pub async fn run(
         let live = log.find(session, true, deadline).await.map_err(Failure::log_unavailable)?;
         let is_recovered = matches!(live, Some((Entry::Recovered(_), _)));
         let Some((_, receipt)) = live.filter(|(entry, receipt)| {
-            *entry.original() == attestation.entry() && (is_recovered || receipt.index == index)
+            // A restore may keep a deposed leader's copy of the attestation, at another index or under an earlier key.
+            let follows_loss = receipt.cosignatures.origin != attestation.receipt.cosignatures.origin
+                && receipt.cosignatures.origin != Origin::Founded;
+            match is_recovered || follows_loss {
+                true => entry.agrees_with(&attestation.entry()),
+                false => *entry == attestation.entry() && receipt.index == index,
+            }
         }) else {
             let why = format!(
                 "the proof has a receipt for entry {index}, but the log doesn't hold that attestation there; \

@@ -1,11 +1,19 @@
 //! Decides which lost entries the root approves, and logs those.
 
 use blindnotary_log::{LogClient, LogError, LostInterval, Refusal, Status};
-use blindnotary_trust::{Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Trust};
+use blindnotary_net::FleetDir;
+use blindnotary_trust::{
+    Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope, Trust,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::tally::{Outcome, Tally};
-use crate::{commands::revoke::deadline, failure::Failure, operator::log_failure};
+use crate::{
+    commands::revoke::deadline,
+    deploy::{authority::Authority, unfinished},
+    failure::Failure,
+    operator::log_failure,
+};
 
 /// How many entries are under way at once. Every replica checks four signatures of each, ahead of borrowers' entries.
 const AT_ONCE: usize = 32;
@@ -13,6 +21,7 @@ const AT_ONCE: usize = 32;
 pub struct Intake<'a> {
     log: &'a LogClient,
     root: &'a Root,
+    fleet: &'a FleetDir,
     intervals: Vec<LostInterval>,
     /// The log's revocations, in its order.
     logged: Vec<Revocation>,
@@ -28,7 +37,7 @@ pub struct Intake<'a> {
 impl<'a> Intake<'a> {
     pub fn new(
         log: &'a LogClient,
-        root: &'a Root,
+        authority: &'a Authority,
         intervals: Vec<LostInterval>,
         status: Status,
         trust: Trust,
@@ -36,7 +45,8 @@ impl<'a> Intake<'a> {
         let tally = Tally::new(&intervals);
         Self {
             log,
-            root,
+            root: authority.root(),
+            fleet: &authority.fleet,
             intervals,
             logged: status.revocations,
             size: status.size,
@@ -58,6 +68,9 @@ impl<'a> Intake<'a> {
                     && matches!(outcome, Outcome::Recovered(_) | Outcome::RecoveredBefore)
                 {
                     self.move_dates(lost, receipt);
+                }
+                if matches!(outcome, Outcome::Recovered(_)) {
+                    self.reopen_revocations(lost)?;
                 }
                 self.tally.count(lost, outcome);
             }
@@ -81,13 +94,7 @@ impl<'a> Intake<'a> {
     async fn settle(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Result<Outcome, LogError> {
         let held = match self.objection(lost, receipt) {
             None => self.log.recover(&self.root.recover(lost.clone()), deadline()).await,
-            Some(objection) => {
-                return Ok(match self.log.find(lost.session, lost.signed.is_some(), deadline()).await? {
-                    None => objection,
-                    Some((entry, _)) if *entry.original() == lost.original() => Outcome::Held,
-                    Some(_) => Outcome::Conflict,
-                });
-            }
+            Some(objection) => return Ok(self.compare(lost).await?.unwrap_or(objection)),
         };
         match held {
             Ok((Entry::Recovered(_), receipt)) if receipt.index >= self.size => {
@@ -95,11 +102,34 @@ impl<'a> Intake<'a> {
             }
             Ok((Entry::Recovered(_), _)) => Ok(Outcome::RecoveredBefore),
             Ok(_) => Ok(Outcome::Held),
-            Err(LogError::Refused(Refusal::Conflict)) => Ok(Outcome::Conflict),
+            Err(LogError::Refused(Refusal::Conflict)) => {
+                Ok(self.compare(lost).await?.unwrap_or(Outcome::Conflict))
+            }
             Err(LogError::Refused(Refusal::Revoked)) => Ok(Outcome::Revoked),
             Err(LogError::Refused(Refusal::BadSignature | Refusal::NoCommitment)) => Ok(Outcome::Invalid),
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether the log's own entry of that session and kind agrees with `lost`, if it has one.
+    async fn compare(&self, lost: &LostEntry) -> Result<Option<Outcome>, LogError> {
+        let logged = self.log.find(lost.session, lost.signed.is_some(), deadline()).await?;
+        Ok(logged.map(
+            |(entry, _)| if entry.agrees_with(&lost.original()) { Outcome::Held } else { Outcome::Conflict },
+        ))
+    }
+
+    /// Reopens each revocation for theft of the signer's leased name that came after the loss, and so missed this key.
+    fn reopen_revocations(&self, lost: &LostEntry) -> Result<(), Failure> {
+        let Some(notary) = lost.signed.as_ref().map(|signed| signed.key.node()) else { return Ok(()) };
+        let (all, earlier) = (self.trust.revocations(), self.revoked_before(lost).unwrap_or_default());
+        let has_missed = |theft: &&Revocation| {
+            theft.name == notary.name()
+                && theft.scope != Scope::Retired
+                && !earlier.contains(theft)
+                && !all.iter().any(|it| it.key == notary.key() && it.scope == theft.scope)
+        };
+        unfinished::note(self.fleet, all.iter().filter(has_missed).map(|it| (it.name.clone(), it.scope)))
     }
 
     /// Why the root mustn't approve `lost`, if it mustn't.

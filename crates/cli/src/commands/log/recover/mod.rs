@@ -71,7 +71,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     // A proof has its receipt, whereas a folder's last batches may never have been confirmed.
     sources.sort_by_key(|(_, source)| matches!(source, Source::Folder(_)));
     let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
-    let mut intake = Intake::new(&log, authority.root(), intervals, status, trust);
+    let mut intake = Intake::new(&log, authority, intervals, status, trust);
     for (path, source) in sources {
         match source {
             Source::Proof(FleetAttestations { own, unchecked }) => {
