@@ -115,6 +115,7 @@ pub(super) fn needs(core: &Core) -> Needs {
         epoch: core.epoch_number(),
         term: core.inspect(|raft| raft.current_term).unwrap_or(core.found.vote.leader_id.term),
         holds_seat: core.peers.lineage.has_begun()
+            && !core.peers.is_outdated()
             && (core.found.last.is_some_and(|last| last.index > 0) || !is_recovering)
             && core.peers.members().voter_ids().filter(|id| id.seat() == core.id.seat()).eq([core.id]),
         nonce: is_recovering.then_some(waiting.nonce),

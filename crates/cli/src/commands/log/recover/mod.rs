@@ -42,7 +42,7 @@ pub struct Args {
 /// Something that may hold lost entries.
 enum Source {
     Proof(FleetAttestations),
-    Folder(LostSource),
+    Folder(Box<LostSource>),
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
@@ -118,7 +118,7 @@ async fn open(path: &Path, fleet: &FleetDir, trust: &mut Trust) -> Result<Source
     let folder =
         LostSource::open(path, fleet.root, &live).await.map_err(|error| source_failure(path, error))?;
     trust.add_revocations(folder.revocations()).map_err(|error| unreadable(path, error))?;
-    Ok(Source::Folder(folder))
+    Ok(Source::Folder(folder.into()))
 }
 
 /// The losses that the log has noted, and any that the root's holder has declared. An end that is left out is the last
