@@ -1,12 +1,16 @@
 //! `blindnotary registrar`
 
-use std::path::PathBuf;
+use std::{io, path::PathBuf, time::Duration};
 
-use blindnotary_net::lease::{Registrar, RegistrarConfig};
+use blindnotary_log::LogClient;
+use blindnotary_net::lease::{Registrar, RegistrarConfig, Revocations};
 use blindnotary_net::{Credentials, http};
-use blindnotary_trust::Role;
+use blindnotary_trust::{Certificate, Role};
+use tokio::time::Instant;
 
 use crate::{failure::Failure, output::Output, service};
+
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Give short-lived certificates to notaries and relays, so that they start without the root key
 #[derive(clap::Args)]
@@ -26,9 +30,15 @@ pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
         let stop = service::terminated();
         let (listener, listen) = service::listen(config.listen)?;
         tracing::info!(name = credentials.certificate().name(), %listen, "starting");
-        let registrar = Registrar::new(credentials, config.term());
+        let log =
+            (!config.replicas.is_empty()).then(|| LogClient::anonymous(&config.replicas, credentials.root()));
+        if log.is_none() {
+            tracing::warn!("revoked credentials get leases until you add `replicas` to the settings");
+        }
+        let registrar = Registrar::new(credentials, config.term(), Log(log.clone()));
         if let Some(addr) = config.http {
-            tokio::spawn(http::serve(service::listen(addr)?.0, registrar.routes()));
+            let routes = registrar.routes(move || log.as_ref().is_none_or(LogClient::is_reachable));
+            tokio::spawn(http::serve(service::listen(addr)?.0, routes));
         }
         tokio::select! {
             () = registrar.serve(listener) => {}
@@ -36,4 +46,17 @@ pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
         }
         Ok(())
     })
+}
+
+/// The log, if the settings name its replicas.
+struct Log(Option<LogClient>);
+
+impl Revocations for Log {
+    async fn bar(&self, member: &Certificate) -> io::Result<bool> {
+        let Some(log) = &self.0 else { return Ok(false) };
+        let answer = log.check_revoked(member, Instant::now() + PATIENCE).await;
+        answer
+            .inspect_err(|error| tracing::warn!(%error, "no lease without the log"))
+            .map_err(io::Error::other)
+    }
 }

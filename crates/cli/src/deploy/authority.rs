@@ -189,7 +189,7 @@ impl Authority {
             Member::TicketIssuer => (Role::TicketIssuer, None, None),
             Member::Registrar(at) => {
                 fleet.registrars.insert(name.to_owned(), address(&at.addr).map_err(Failure::usage)?);
-                let mut config = RegistrarConfig::new(at.listen());
+                let mut config = RegistrarConfig::new(at.listen(), fleet.replicas.clone());
                 config.http = at.http;
                 (Role::Registrar, None, Some(config.to_toml()))
             }

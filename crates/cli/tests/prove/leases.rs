@@ -408,8 +408,7 @@ async fn a_rotation_retires_the_key_of_a_leased_notary_that_does_not_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a revoked credential gets no lease")]
-async fn known_issue_a_registrar_gives_a_lease_to_a_revoked_credential() {
+async fn a_registrar_gives_no_lease_to_a_revoked_credential() {
     let stage = Stage::new(1, &[]);
     let registrar = stage.registrar(stage.enroll_pool());
     until("it is revoked", async || {
@@ -418,7 +417,9 @@ async fn known_issue_a_registrar_gives_a_lease_to_a_revoked_credential() {
     .await;
     let workload = Credentials::load(&stage.cluster.path("nodes/notary"), Role::Workload).unwrap();
     let joined = Lessee::join(&workload, &registrar.addr.to_string(), "pod").await;
-    assert!(joined.is_err(), "a revoked credential gets no lease");
+    assert!(joined.err().unwrap().to_string().contains("is revoked"));
+    let honest = Credentials::load(&stage.cluster.path("nodes/relay"), Role::Workload).unwrap();
+    Lessee::join(&honest, &registrar.addr.to_string(), "pod").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -160,6 +160,14 @@ mod tests {
         assert_eq!(times.map(|now_ms| is_due(&held, now_ms)), [true, false, false, true, true]);
     }
 
+    struct NoRevocations;
+
+    impl super::super::Revocations for NoRevocations {
+        async fn bar(&self, _: &Certificate) -> std::io::Result<bool> {
+            Ok(false)
+        }
+    }
+
     #[tokio::test]
     async fn a_node_that_last_heard_a_wrong_log_time_renews_its_lease() {
         let root = Fleet::new().root;
@@ -168,7 +176,8 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         tokio::spawn(
-            super::super::Registrar::new(registrar.into(), Duration::from_millis(HOUR)).serve(listener),
+            super::super::Registrar::new(registrar.into(), Duration::from_millis(HOUR), NoRevocations)
+                .serve(listener),
         );
         let lessee = Lessee::join(&workload.into(), &address, "pod").await.unwrap();
         let credentials = lessee.credentials().clone();

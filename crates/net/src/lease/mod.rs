@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::lessee::{LeaseError, Lessee};
 #[cfg(feature = "http")]
-pub use self::registrar::{Registrar, RegistrarConfig};
+pub use self::registrar::{Registrar, RegistrarConfig, Revocations};
 
 /// How long one exchange may take, from the dial to the answer.
 const EXCHANGE_TIME: Duration = Duration::from_secs(5);

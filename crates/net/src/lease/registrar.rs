@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_trust::MAX_LEASE;
+use blindnotary_trust::{Certificate, MAX_LEASE};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
@@ -32,6 +32,9 @@ pub struct RegistrarConfig {
     pub credentials: PathBuf,
     /// Where notaries and relays connect.
     pub listen: SocketAddr,
+    /// The log's replicas, as `HOST:PORT`, which tell of revocations. Settings of release 0.4.0 name none.
+    #[serde(default)]
+    pub replicas: Vec<String>,
     /// Where to serve metrics, health and readiness. Off if absent.
     pub http: Option<SocketAddr>,
     /// How long a lease runs, in seconds. By default, a day.
@@ -40,8 +43,8 @@ pub struct RegistrarConfig {
 
 impl RegistrarConfig {
     /// Settings with every default.
-    pub fn new(listen: SocketAddr) -> Self {
-        Self { version: VERSION, credentials: ".".into(), listen, http: None, lease_s: None }
+    pub fn new(listen: SocketAddr, replicas: Vec<String>) -> Self {
+        Self { version: VERSION, credentials: ".".into(), listen, replicas, http: None, lease_s: None }
     }
 
     /// Reads a settings file. Relative paths in it start from its folder.
@@ -50,6 +53,9 @@ impl RegistrarConfig {
         if !(MIN_LEASE..=MAX_LEASE).contains(&config.term()) {
             let (least, most) = (MIN_LEASE.as_secs(), MAX_LEASE.as_secs());
             return Err(FileError::at(path)(format!("lease_s must be from {least} to {most}")));
+        }
+        if !config.replicas.is_empty() {
+            crate::check_replicas(&config.replicas).map_err(FileError::at(path))?;
         }
         Ok(Self { credentials: disk::parent(path).join(&config.credentials), ..config })
     }
@@ -68,8 +74,15 @@ impl RegistrarConfig {
     }
 }
 
+/// Where a registrar learns of revocations.
+pub trait Revocations: Send + Sync + 'static {
+    /// Whether `member` is revoked by now. An error means that it can't tell.
+    fn bar(&self, member: &Certificate) -> impl Future<Output = io::Result<bool>> + Send;
+}
+
 /// Gives leases to the holders of its workload credentials.
-pub struct Registrar {
+pub struct Registrar<R> {
+    revocations: R,
     credentials: Credentials,
     acceptor: Acceptor,
     term: Duration,
@@ -77,15 +90,25 @@ pub struct Registrar {
     refusals: Counter,
 }
 
-impl Registrar {
+impl<R: Revocations> Registrar<R> {
     /// A registrar whose leases run for `term`.
-    pub fn new(credentials: Credentials, term: Duration) -> Self {
+    pub fn new(credentials: Credentials, term: Duration, revocations: R) -> Self {
         let acceptor = credentials.acceptor(Clients::Nodes);
-        Self { credentials, acceptor, term, leases: Counter::default(), refusals: Counter::default() }
+        Self {
+            revocations,
+            credentials,
+            acceptor,
+            term,
+            leases: Counter::default(),
+            refusals: Counter::default(),
+        }
     }
 
     /// Its metrics, health and readiness.
-    pub fn routes(&self) -> axum::Router {
+    pub fn routes(
+        &self,
+        is_log_reachable: impl Fn() -> bool + Clone + Send + Sync + 'static,
+    ) -> axum::Router {
         let mut registry = Registry::with_prefix("blindnotary_registrar");
         registry.register("leases", "Leases given, with renewals", self.leases.clone());
         registry.register(
@@ -93,7 +116,7 @@ impl Registrar {
             "Members of the fleet that were refused a lease",
             self.refusals.clone(),
         );
-        http::probes(Arc::new(registry), || Ok::<(), &str>(()))
+        http::probes(Arc::new(registry), move || is_log_reachable().then_some(()).ok_or("log_unavailable"))
     }
 
     /// Serves until the future is dropped.
@@ -123,19 +146,25 @@ impl Registrar {
         let caller = caller.ok_or(io::ErrorKind::PermissionDenied)?;
         let Application::LeaseV1 { name, key } = read_json(&mut stream).await?;
         let workload = caller.name();
-        let answer =
-            match self.credentials.identity().grant_lease(&caller, &name, key, own_clock_ms(), self.term) {
-                Ok(leased) => {
-                    self.leases.inc();
-                    tracing::info!(%from, workload, name = leased.name(), %key, "gave a lease");
-                    Answer::Granted(leased.to_string())
-                }
-                Err(error) => {
-                    self.refusals.inc();
-                    tracing::warn!(%from, workload, %error, "refused a lease");
-                    Answer::Refused(error.to_string())
-                }
-            };
+        // A caller that gets no answer asks again.
+        let lease = if self.revocations.bar(&caller).await? {
+            Err(format!("{workload} or its registrar is revoked"))
+        } else {
+            let identity = self.credentials.identity();
+            identity.grant_lease(&caller, &name, key, own_clock_ms(), self.term).map_err(|it| it.to_string())
+        };
+        let answer = match lease {
+            Ok(leased) => {
+                self.leases.inc();
+                tracing::info!(%from, workload, name = leased.name(), %key, "gave a lease");
+                Answer::Granted(leased.to_string())
+            }
+            Err(error) => {
+                self.refusals.inc();
+                tracing::warn!(%from, workload, %error, "refused a lease");
+                Answer::Refused(error)
+            }
+        };
         write_json(&mut stream, &answer).await
     }
 }

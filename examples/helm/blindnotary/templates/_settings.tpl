@@ -5,10 +5,8 @@ version = 1
 credentials = "/run/blindnotary"
 listen = "0.0.0.0:7000"
 http = "0.0.0.0:9100"
-{{- if ne $role "registrar" }}
 {{- if not $values.log.addresses }}{{ fail "log.addresses must list every seat's HOST:PORT" }}{{ end }}
 replicas = {{ toJson $values.log.addresses }}
-{{- end }}
 {{- if eq $role "replica" }}
 data_dir = "/var/lib/blindnotary/log"
 {{- end }}

@@ -18,7 +18,7 @@ metadata:
 spec:
   {{- if eq $role "replica" }}
   # maxUnavailable would overlook a seat that has no pod.
-  minAvailable: {{ max 0 (sub (len $.Values.log.replicas) 1) }}
+  minAvailable: {{ max 0 (sub (len (default list $.Values.log.replicas)) 1) }}
   {{- else }}
   maxUnavailable: {{ eq $role "registrar" | ternary 1 "20%" }}
   {{- end }}
