@@ -21,7 +21,9 @@ gains a thief nothing.
 Lenders on 0.3.0 refuse a file with a field that they don't know. So dates are first written when there are enough old
 keys to make a quorum. That loses nothing, since every such quorum has the key that left last, or a later one.
 
-## Why one signer in its seat is enough
+## Why one signer in its seat was enough
+
+Release 0.5.0 [takes the stricter rule after all](bugs/retired-key-adds-up-with-a-stolen-one.md), and dates every key. This was the earlier reasoning.
 
 The obvious rule refuses a receipt if *any* signer had left. It would refuse honest proofs. An operator retires a
 replica, and restores the log from last night's backup before the seat has a new key. The restored log doesn't know of
@@ -37,8 +39,6 @@ stricter rule spares every honest receipt.
 
 - A proof that was dated further ahead than the hour, and lost before `revoke` saw it, is refused until
   [`log recover`](recovering-entries.md) moves the dates.
-- Old keys add up with one that is in use, or that has no date yet. `--compromised-since` ends that for a key that
-  wasn't erased. `known_issue_retired_keys_and_one_in_use_add_up_to_a_quorum` in `crates/trust/tests/evidence.rs` shows it.
 - Old keys can sign for a session up to an hour after the last of them left. A lender's limit on age ends that a day
   later. The hour allows for clocks that had been ahead, in a proof that a restore has since lost. If the log holds a proof that
   was dated further ahead, before a `log reset-time`, old keys can sign up to that date.

@@ -14,7 +14,7 @@ Each case has a `known_issue_` test. The first group has no fix, by the argument
 
 **A lender with an old trust file.** Verifying needs no network, so the same file and proof give the same verdict. The hour in which retired keys still count is the allowance for clocks, and a thief chooses the session's date.
 
-**Retired keys that add up with a stolen one.** Such a receipt is also what an honest restored log signs before it has the retirement back. Revoking the old key as compromised from after it stopped ends that.
+**A thief who signs while the notary is down.** To a notary without a disk, the thief's key looks like one of its own earlier process. We worked through keeping a count in a file. A folder that is deployed anew from an image, or comes back from a backup, would then raise the same alarm, and its advice voids honest proofs. So an ordinary fault and a theft still look the same.
 
 **A stolen registrar's key or workload credential.** Its holder does just what an honest new process does.
 
@@ -30,6 +30,5 @@ Only the designs were thought through. None was built.
 
 - **A stolen replica key logs commitments in a notary's name.** Having the notary sign forwarded requests stops a follower, but a thief who leads writes batches directly. Each commitment and retirement would need the notary's signature in its batch, checked by every replica. That is a new format of batches, and one more signature a session.
 - **A stolen replica key halts the log.** Raft believes a leader. Ending that takes Byzantine agreement, which with five seats bears one fault instead of two.
-- **A late registration passes for a thief's, and a thief's during downtime for the notary's own.** Either needs a notary that remembers its keys across a restart, and notaries keep no data.
-- **The registrar answers a revoked credential.** It would have to read the log. The log and verifiers refuse such leases, but borrowers don't know of revocations when they dial.
+- **A late registration passes for a thief's.** A registration would have to name the count of keys before it.
 - **`log list` takes no registrar's name.** The index has only hashes of whole names.

@@ -99,6 +99,21 @@ async fn a_restore_says_how_far_its_copy_goes_and_no_number_is_signed_twice() {
     assert_eq!(adopt_everywhere(&stage.cluster, &backup, &[])["epoch"], 3);
 }
 
+#[tokio::test]
+async fn no_restore_is_signed_for_a_host_with_a_retired_key() {
+    let mut stage = Stage::new(1, &[]);
+    stage.proved().await;
+    stop(&mut stage);
+    let nodes = replicas(&stage);
+    nodes[1..].iter().for_each(|node| copy_folder(&nodes[0].data_dir, &node.data_dir).unwrap());
+    for (node, file) in nodes.iter().zip(["copy.json", "other.json", "retired.json"]) {
+        on_replica(&stage.cluster, node, "--describe", file).ok();
+    }
+    stage.run(&["revoke", "--dir", ".", "--name", &nodes[2].name, "--retired", "--offline"]).ok();
+    restore(&stage, &["other.json", "retired.json"]).refused(1, "Enroll a new key");
+    assert_eq!(restore(&stage, &["other.json"]).ok()["epoch"], 1);
+}
+
 /// Every host from before the restore returns, with its key, and each witness of the restore has restarted since.
 #[tokio::test]
 async fn no_command_notary_or_relay_that_has_seen_a_restore_follows_the_hosts_from_before_it() {

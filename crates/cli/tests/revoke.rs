@@ -383,7 +383,6 @@ async fn keys_of_replaced_replicas_sign_for_no_later_session() {
         stage.until_ready(NOTARY).await;
         let mut replaced = Vec::new();
         for (seat, why) in [(0, "--retired"), (1, second)] {
-            assert!(trust(&stage).to_json().contains(r#""version": 2"#));
             replaced.push(swap_key(&mut stage, seat).await);
             let flags = format!("--name replica-{seat} {why}");
             until("it is revoked", async || revoke(&stage, &flags).code == 0).await;
@@ -395,6 +394,19 @@ async fn keys_of_replaced_replicas_sign_for_no_later_session() {
         assert_eq!(forge(&stage, &replaced).verify(&trust(&stage)), Err(Error::FormerReplicas));
         revoke(&stage, "--publish").ok();
         assert_eq!(dated(), first);
+    }
+}
+
+#[tokio::test]
+async fn one_replaced_key_does_not_add_up_with_one_that_is_in_use() {
+    let mut stage = Stage::new(1, &[]);
+    let earlier = stage.proved().await.capture.attestation.clone();
+    let keys = [swap_key(&mut stage, 0).await, load(&stage, "replica-1", Role::Replica)];
+    assert!(forge(&stage, &keys).verify(&trust(&stage)).is_ok());
+    until("it is retired", async || revoke(&stage, "--name replica-0 --retired").code == 0).await;
+    assert_eq!(forge(&stage, &keys).verify(&trust(&stage)), Err(Error::FormerReplicas));
+    for honest in [earlier, stage.proved().await.capture.attestation.clone()] {
+        honest.verify(&trust(&stage)).unwrap();
     }
 }
 
@@ -456,7 +468,11 @@ async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {
     restart(&mut stage, "old", "");
     stage.cluster.restart(NOTARY).unwrap();
     until("it is held back", async || revoke(&stage, "--publish").stdout.contains("not_safe")).await;
-    assert!(forge(&stage, &replaced).verify(&trust(&stage)).is_ok());
+    let signs_on =
+        |old| forge(&stage, &[old, load(&stage, "replica-2", Role::Replica)]).verify(&trust(&stage));
+    // The log could spare the other, which has a new date.
+    assert_eq!(replaced.into_iter().map(signs_on).filter(Result::is_ok).count(), 1);
+    stage.verify(&[]).ok();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -59,8 +59,8 @@ pub enum Error {
         /// Which of its proofs are void.
         scope: Scope,
     },
-    /// The receipt was signed only by keys that the log had shut out before the session.
-    #[error("every replica that signed the receipt had been revoked before the session began")]
+    /// The receipt was signed by a key that the log had shut out before the session.
+    #[error("a replica that signed the receipt had been revoked before the session began")]
     FormerReplicas,
     /// The receipt was signed by a roster that the log had left before the session.
     #[error("the replicas that signed the receipt had handed the log to others before the session began")]

@@ -60,7 +60,10 @@ impl SecretKey {
 
     /// Reads a PKCS#8 PEM file's text.
     pub fn from_pem(pem: &str) -> Result<Self, Error> {
-        ed25519_dalek::SigningKey::from_pkcs8_pem(pem)
+        // Editors and shells add these, and OpenSSL reads past them.
+        let lines = pem.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|line| !line.is_empty());
+        let pem = Zeroizing::new(Vec::from_iter(lines).join("\n"));
+        ed25519_dalek::SigningKey::from_pkcs8_pem(&pem)
             .map(|key| Self(Box::new(key)))
             .map_err(|_| Error::Malformed("private key: expected Ed25519 in PKCS#8 PEM"))
     }

@@ -249,18 +249,15 @@ impl Trust {
         self.shut_out.retain(|key, _| replicas.contains(key));
     }
 
-    /// Checks that the roster of `receipt` may still have held the log, and some signer its seat, when `session` began.
-    ///
-    /// It can't be asked of every signer: after a restore, a retired replica may sign beside the others until the log
-    /// has its retirement again.
+    /// Checks that the roster of `receipt` may still have held the log, and each signer its seat, when `session` began.
     pub(crate) fn check_seats(&self, receipt: &Receipt, session: SessionId) -> Result<(), Error> {
         let signed = receipt.cosignatures.roster();
         if self.rosters.iter().any(|(roster, since)| roster.supersedes(signed) && had_left(*since, session)) {
             return Err(Error::FormerRoster);
         }
         let is_former = |key| self.shut_out.get(&key).is_some_and(|date| had_left(*date, session));
-        let all_had_left = receipt.cosignatures.iter().all(|signer| is_former(signer.replica.key()));
-        if all_had_left { Err(Error::FormerReplicas) } else { Ok(()) }
+        let one_had_left = receipt.cosignatures.iter().any(|signer| is_former(signer.replica.key()));
+        if one_had_left { Err(Error::FormerReplicas) } else { Ok(()) }
     }
 
     /// Checks that `member` isn't revoked in any way.

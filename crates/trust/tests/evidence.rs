@@ -182,15 +182,16 @@ fn shut_out(fleet: &Fleet, times_ms: &[u64]) -> Trust {
 }
 
 #[test]
-fn a_receipt_needs_a_signer_that_still_held_its_seat() {
+fn each_signer_of_a_receipt_must_still_have_held_its_seat() {
     let (fleet, attestation) = attested();
     let verdict = |times_ms: &[u64]| attestation.verify(&shut_out(&fleet, times_ms)).map(drop);
     let hour_before = attestation.session.time_ms() - 3_600_000;
     assert_eq!(verdict(&[0, hour_before - 1]), Err(Error::FormerReplicas));
     assert_eq!(verdict(&[hour_before, hour_before]), Ok(()));
-    assert_eq!(verdict(&[0, hour_before]), Ok(()));
-    // A retired replica that a restored log let in again has signed beside one in good standing.
-    assert_eq!(verdict(&[0]), Ok(()));
+    assert_eq!(verdict(&[hour_before]), Ok(()));
+    // A key that was replaced doesn't add up with a stolen one that is in use.
+    assert_eq!(verdict(&[0, hour_before]), Err(Error::FormerReplicas));
+    assert_eq!(verdict(&[0]), Err(Error::FormerReplicas));
 }
 
 /// A restored log may let every dated key in again, and hold only earlier proofs.
@@ -251,14 +252,6 @@ fn only_a_revoked_key_has_a_date() {
     assert_eq!(file["version"], 3);
     file["revocations"] = serde_json::json!([]);
     assert!(matches!(Trust::from_json(&file.to_string()), Err(Error::TrustFile(_))));
-}
-
-/// An honest receipt can have these very signers after a restore.
-#[test]
-#[should_panic(expected = "one key in use makes no receipt")]
-fn known_issue_retired_keys_and_one_in_use_add_up_to_a_quorum() {
-    let (fleet, attestation) = attested();
-    assert!(attestation.verify(&shut_out(&fleet, &[0])).is_err(), "one key in use makes no receipt");
 }
 
 #[test]
@@ -388,4 +381,14 @@ fn an_unchecked_attestation_reads_as_release_0_4_0_stored_it_whatever_its_signat
         assert!(matches!(entries[0], Entry::Attestation { signature, .. } if signature.key_digest.is_none()));
         assert_eq!(entries[1], honest);
     }
+}
+
+#[test]
+fn a_key_is_read_as_an_editor_or_a_shell_has_saved_it() {
+    let key = SecretKey::generate();
+    let pem = key.to_pem().to_string();
+    for saved in [format!("{pem}\n"), format!("\u{feff}\n{pem}"), pem.replace('\n', " \r\n")] {
+        assert_eq!(SecretKey::from_pem(&saved).unwrap().public(), key.public());
+    }
+    assert!(SecretKey::from_pem(&pem[..pem.len() / 2]).is_err());
 }

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use blindnotary_log::{Description, EpochMemory, Reader, write_epoch};
 use blindnotary_net::disk;
-use blindnotary_trust::FolderNonce;
+use blindnotary_trust::{FolderNonce, Trust};
 use futures::future::join_all;
 use serde_json::json;
 use tokio::time::timeout;
@@ -40,13 +40,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
-    let (copy, folders) = read_descriptions(&args.descriptions)?;
     let authority = Authority::open(&args.location)?;
+    let trust = authority.trust()?;
+    let (copy, folders) = read_descriptions(&args.descriptions, &trust)?;
     let fleet = &authority.fleet;
     if copy.root != fleet.root {
         return Err(Failure::local("description", "that is a copy of another fleet's log"));
     }
-    let (published, own) = (authority.trust()?.roster(), authority.root().roster());
+    let (published, own) = (trust.roster(), authority.root().roster());
     if published.supersedes(own) {
         let why = format!(
             "this folder is from before the log passed to {published}, so lenders would refuse what its keys sign. \
@@ -91,7 +92,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 }
 
 /// The one copy that all of `paths` describe, with the highest epoch that any of them has seen, and the folders that hold it.
-fn read_descriptions(paths: &[PathBuf]) -> Result<(Description, Vec<FolderNonce>), Failure> {
+fn read_descriptions(paths: &[PathBuf], trust: &Trust) -> Result<(Description, Vec<FolderNonce>), Failure> {
     let read = |path: &PathBuf| files::parse(path, "description", |text| serde_json::from_str(text));
     let copies: Vec<Description> = paths.iter().map(read).collect::<Result<_, _>>()?;
     let mut copy = copies[0];
@@ -102,6 +103,17 @@ fn read_descriptions(paths: &[PathBuf]) -> Result<(Description, Vec<FolderNonce>
                 "{} and {} describe different copies; put the one that `replica --compare` chooses on every seat",
                 paths[0].display(),
                 path.display()
+            );
+            return Err(Failure::local("description", why));
+        }
+        // The copy may lack the revocation, so the restored log would let that key sign.
+        if let Some(revoked) = trust.revocations().iter().find(|it| Some(it.key) == other.key) {
+            let why = format!(
+                "{} is from {}, which is {}, so lenders would refuse what it signs. Enroll a new key for that seat, \
+                 and describe its copy again",
+                path.display(),
+                revoked.name,
+                revoked.scope
             );
             return Err(Failure::local("description", why));
         }

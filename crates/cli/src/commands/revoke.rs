@@ -255,7 +255,7 @@ async fn exchange(fleet: &FleetDir, mut trust: Trust) -> Result<(), Failure> {
     append_all(&log, &due).await.map_err(unpublished)?;
     let leased = leased.and_then(|listed| check_leased(fleet, &trust, listed));
     let Status { size, time_ms, .. } = log.status(deadline()).await.map_err(unpublished)?;
-    let former = former_quorum(fleet, due, size);
+    let former = former_replicas(fleet, due, size);
     if !former.is_empty() {
         let undated = |error| {
             unfinished(error, &format!("the log has the revocations, but {TRUST_FILE} lacks their dates"))
@@ -324,21 +324,15 @@ fn barred(revocations: &[Revocation], size: u64) -> HashSet<PublicKey> {
     revocations.iter().filter(|it| it.bars(it.key, size)).map(|it| it.key).collect()
 }
 
-/// The replicas that the `logged` revocations shut out without naming a time, if there are enough to sign a receipt.
-/// Fewer need no dates, and `trust.json` then stays in the version that release 0.3.0 reads.
-fn former_quorum(fleet: &FleetDir, mut logged: Vec<Revocation>, size: u64) -> HashSet<PublicKey> {
+/// The replicas that the `logged` revocations shut out without naming a time.
+fn former_replicas(fleet: &FleetDir, mut logged: Vec<Revocation>, size: u64) -> HashSet<PublicKey> {
     logged.retain(|it| !matches!(it.scope, Scope::CompromisedSince(_)));
     let mut former = barred(&logged, size);
     // A key that the folder doesn't know may be a replica's.
     for other in fleet.certificates(|member| member.seat().is_none()) {
         former.remove(&other.key());
     }
-    // The folder's list grows before the log does, and the keys of a smaller roster make a quorum sooner.
-    let sizes = fleet
-        .certificates(|member| member.seat().is_some())
-        .into_iter()
-        .map(|it| it.cluster().replicas.into());
-    if former.len() > sizes.fold(fleet.replicas.len(), usize::min) / 2 { former } else { HashSet::new() }
+    former
 }
 
 /// Sends every one, since only a receipt shows that the log has it. The newest, which are the urgent ones, go first.

@@ -8,7 +8,7 @@ use std::{
 
 use blindnotary_net::disk;
 use blindnotary_trust::{
-    Certificate, Checkpoint, Epoch, FolderNonce, PledgedEpoch, Restore, RootKey, canonical,
+    Certificate, Checkpoint, Epoch, FolderNonce, PledgedEpoch, PublicKey, Restore, RootKey, canonical,
 };
 use openraft::{EntryPayload, LogIdOptionExt, StorageHelper, storage::RaftLogStorage};
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,8 @@ pub struct Description {
     pub root: RootKey,
     /// Names the folder that was described, so that no other can adopt in its place.
     pub folder: FolderNonce,
+    /// The newest key of the replica that described it. Descriptions of release 0.4.0 have none.
+    pub key: Option<PublicKey>,
     /// The epoch that the copy is in.
     pub epoch: u32,
     /// The highest epoch that the copy or its host knows the root to have signed.
@@ -187,6 +189,7 @@ impl Checked {
         let description = Description {
             root,
             folder: nonce::draw(path)?,
+            key: Some(replica.key()),
             epoch,
             highest_epoch: config.epoch_memory(root).highest_number().max(epoch),
             term: end.map_or(0, |(term, ..)| term),
