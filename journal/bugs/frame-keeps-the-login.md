@@ -10,8 +10,14 @@
 
 **Fix, for Android.** The script in the bank's page reports the origin of each frame that it loads, that sends it a message, or that sent the window to it. Those are wiped too, and so are each origin's private files. A new window now opens in the same WebView, where the filter on navigations applies; no test can show that here.
 
-**Still open.** A frame within another origin's frame, or within a page that isn't the bank's, is unseen. A model that tested the fix showed that so is one that reaches the sign-in host by a redirect, a script or a form, and answers with a redirect, as in OpenID Connect. Chromium's storage buckets stay too. So a list of origins was the wrong design. This needs native code of our own that clears Android's whole store, and we can't compile any here.
+**That wasn't enough.** A frame within another origin's frame is unseen. A model that tested the fix showed that so is one that reaches the sign-in host by a redirect, a script or a form, and answers with a redirect, as in OpenID Connect. Chromium's storage buckets stayed too.
 
-**Tests.** `web/phone/test/story.ts`: "a login that the bank's frame has stored is wiped too", and `known_issue_android_keeps_what_a_frame_within_a_frame_has_stored`.
+**Second fix.** The package has a small Android module of its own, which calls `WebStorage.deleteAllData()`. By Chromium's source, that deletes every origin's local storage, databases and files. No bank's page opens in an app without the module. The list of origins remains for service workers, their caches, and buckets.
 
-**Cost.** One more empty page to load for each such origin, before the proof is delivered.
+**Not shown.** We have no Android toolchain, so the module has never been compiled. Its stand-in has Chromium delete the same three kinds for all origins.
+
+**Still open.** An unseen frame's service worker and its caches stay. AndroidX has a call for those in recent WebViews, which we didn't add unrun.
+
+**Tests.** `web/phone/test/story.ts`: "a login that the bank's frame has stored is wiped too" and the three after it, of which two had been expected to fail. Also `known_issue_android_keeps_the_cache_storage_of_a_frame_that_sent_no_message`.
+
+**Cost.** The marketplace's own local storage goes at each check, as it already did on iOS. There is one more empty page to load for each origin, before the proof is delivered.

@@ -16,6 +16,8 @@ async function wipe(): Promise<boolean> {
   const names: string[] = [];
   for await (const name of files?.keys() ?? []) names.push(name);
   for (const name of names) await files!.removeEntry(name, { recursive: true });
+  const { storageBuckets } = navigator as { storageBuckets?: Pick<CacheStorage, "keys" | "delete"> };
+  for (const name of (await storageBuckets?.keys()) ?? []) await storageBuckets!.delete(name);
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 import CookieManager, { type Cookie } from "@preeternal/react-native-cookie-manager";
 import type { Counts, Parcel } from "blindnotary/host";
+import { NativeModules, Platform } from "react-native";
 
 import { readText, writeText } from "./texts";
 
@@ -84,9 +85,19 @@ export function wipeCookiesExcept(origin: string): Promise<void> {
   });
 }
 
-/** Deletes the cookies of a login that a killed app left behind, and expired proofs. Call it once a WebView is mounted. */
+/** Android doesn't tell an app of frames, so every origin's storage goes. On iOS a WebView's `clearCache` does that. */
+export async function wipeAndroidsStorage(): Promise<void> {
+  if (Platform.OS === "ios") return;
+  const storage = NativeModules.BlindnotaryWebStorage as { deleteAllData(): Promise<void> } | undefined;
+  if (!storage) throw new Error("the app was built without the Android module of blindnotary-react-native");
+  await storage.deleteAllData();
+}
+
+/** Deletes a login that a killed app left behind, and expired proofs. Call it once a WebView is mounted. */
 export async function wipeLeftovers(origin: string): Promise<void> {
-  if ((await load("visited"))?.length || (await load("spared"))?.length) await wipeCookiesExcept(origin);
+  const hasLogin = !!(await load("visited"))?.length;
+  if (hasLogin || (await load("spared"))?.length) await wipeCookiesExcept(origin);
+  if (hasLogin) await wipeAndroidsStorage();
   await inTurn(async () => {
     const parcels = await readParcels();
     const kept = parcels.filter((parcel) => parcel.expiresMs > Date.now());

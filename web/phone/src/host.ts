@@ -11,7 +11,16 @@ import type {
 } from "blindnotary/host";
 import type { SignedAsk } from "blindnotary/page";
 
-import { cookieHeader, load, loadCounts, loadParcels, store, storeCounts, wipeCookiesExcept } from "./device";
+import {
+  cookieHeader,
+  load,
+  loadCounts,
+  loadParcels,
+  store,
+  storeCounts,
+  wipeAndroidsStorage,
+  wipeCookiesExcept,
+} from "./device";
 import { ErrandPage, type Handle } from "./errands";
 import { type FromProver, originOf, telling } from "./messages";
 import { Reports } from "./reports";
@@ -104,9 +113,9 @@ export class Host {
     this.check.onClose();
   }
 
-  /** The app has stopped rendering the flow. Cookies need no WebView, and the next flow wipes the rest. */
+  /** The app has stopped rendering the flow. The next flow wipes what takes a WebView. */
   abandon(): void {
-    if (this.state.bank) wipeCookiesExcept(this.check.origin).catch(this.#fail);
+    if (this.state.bank) wipeCookiesExcept(this.check.origin).then(wipeAndroidsStorage).catch(this.#fail);
   }
 
   async #start(): Promise<void> {
@@ -128,6 +137,8 @@ export class Host {
         return this.tell({ type: "access", granted: true });
       case "open_bank":
         await this.#wiped;
+        // An earlier release may have left a frame's login, and no login may begin that couldn't be wiped.
+        await wipeAndroidsStorage();
         return this.#openBank(action, secret);
       case "show_bank":
         return this.#change({ isBankInFront: !!this.state.bank });
@@ -175,6 +186,7 @@ export class Host {
       this.#change({ bank: undefined, isBankInFront: false });
       await wipeCookiesExcept(this.check.origin);
       if (this.#visited.size === 0) return;
+      await wipeAndroidsStorage();
       for (const origin of [...this.#visited]) {
         const page = this.#errandsAt(origin);
         if (await page.run({ type: "wipe" })) this.#visited.delete(origin);

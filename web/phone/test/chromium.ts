@@ -55,6 +55,9 @@ export async function chromium(demo: Demo): Promise<Engine & { browser: Browser 
       jar.send("Network.setCookie", { name, value, domain, path, secure, httpOnly }),
     clearCookies: () => jar.send("Network.clearBrowserCookies"),
     clearCache: () => jar.send("Network.clearBrowserCache"),
+    // These are the kinds in Chromium's source for that call, and no origin means all.
+    deleteAllData: () =>
+      jar.send("Storage.clearDataForOrigin", { origin: "", storageTypes: "file_systems,indexeddb,local_storage" }),
     stop: () => browser.driver.close(),
   };
 }

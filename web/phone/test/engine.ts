@@ -38,5 +38,7 @@ export interface Engine {
   clearCookies(): Promise<unknown>;
   /** A WebView's `clearCache(true)`. On iOS that also deletes every origin's web storage and databases. */
   clearCache(): Promise<unknown>;
+  /** Android's `WebStorage.deleteAllData`. */
+  deleteAllData?(): Promise<unknown>;
   stop(): Promise<unknown>;
 }

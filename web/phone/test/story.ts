@@ -130,7 +130,7 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
   });
 
   /** Makes two checks at a bank whose page has a frame, and fails if the second finds what the first one stored. */
-  async function checkTwice(framed: "frame" | "outer" | "quiet"): Promise<void> {
+  async function checkTwice(framed: "frame" | "outer" | "quiet" | "bucket" | "cached"): Promise<void> {
     const origin = `https://${market.site}`;
     const pages: Record<string, string> = {
       // No element of the bank's page names the origin at which its frame ends up.
@@ -139,6 +139,10 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
       "/outer": `<script>onmessage = ({ data }) => parent.postMessage(data, "*")</script>
         <iframe src="https://api.${market.site}/frame"></iframe>`,
       "/quiet": `<script>const { length } = localStorage; localStorage.token = "secret"; location = "${origin}/back#" + length</script>`,
+      "/bucket": `<script type="module">const { length } = await navigator.storageBuckets.keys();
+        await navigator.storageBuckets.open("token"); parent.postMessage(length, "*")</script>`,
+      "/cached": `<script type="module">const { length } = await caches.keys();
+        await caches.open("token"); location = "${origin}/back#" + length</script>`,
       "/back": `<script>parent.postMessage(location.hash.slice(1), "*")</script>`,
       "/frame": `<script>const { length } = localStorage; localStorage.token = "secret"; parent.postMessage(length, "*")</script>`,
     };
@@ -160,13 +164,14 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
 
   test(`${brand}: a login that the bank's frame has stored is wiped too`, () => checkTwice("frame"));
 
+  test(`${brand}: so is one of a frame within a frame`, () => checkTwice("outer"));
+
+  test(`${brand}: so is one of a redirected frame that sent no message`, () => checkTwice("quiet"));
+
   if (brand === "chromium") {
-    test("known_issue_android_keeps_what_a_frame_within_a_frame_has_stored", () =>
-      assert.rejects(checkTwice("outer"), /found 1 items/));
-    test("known_issue_android_keeps_what_a_redirected_frame_has_stored_if_it_sent_no_message", () =>
-      assert.rejects(checkTwice("quiet"), /found 1 items/));
-  } else {
-    test(`${brand}: so is one of a frame within a frame`, () => checkTwice("outer"));
+    test(`${brand}: so is one in a storage bucket`, () => checkTwice("bucket"));
+    test("known_issue_android_keeps_the_cache_storage_of_a_frame_that_sent_no_message", () =>
+      assert.rejects(checkTwice("cached"), /found 1 items/));
   }
 
   test(`${brand}: the marketplace's cookie outlasts an app that is killed in the midst of a wipe`, async (t) => {

@@ -3,6 +3,7 @@
 
 import type Cookies from "@preeternal/react-native-cookie-manager";
 import { type ReactElement, type Ref, useEffect, useId, useImperativeHandle, useRef } from "react";
+import { NativeModules } from "react-native";
 import type { WebViewProps } from "react-native-webview";
 
 import { hear, post } from "../../page/bridge";
@@ -16,6 +17,8 @@ function call<Result>(name: string, ...args: unknown[]): Promise<Result> {
   post({ from, name, args });
   return new Promise((resolve) => listeners.set(from, resolve));
 }
+
+NativeModules.BlindnotaryWebStorage = { deleteAllData: () => call("deleteAllData") };
 
 export const cookies: Partial<typeof Cookies> = {
   getCookieHeader: (url: string) => call("getCookieHeader", url),
