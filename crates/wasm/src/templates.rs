@@ -191,7 +191,7 @@ impl Signal {
     }
 }
 
-/// A budget that tells `listener` of its changes. A listener that throws doesn't cost the session.
+/// A budget that tells `listener` of its changes. The package's own listener catches what its caller's throws.
 pub fn counting(lost: u32, listener: Option<Function>) -> Budget {
     Budget::resume(lost)
         .on_change(move |count| drop(listener.as_ref().map(|it| it.call1(&JsValue::NULL, &count.into()))))

@@ -14,6 +14,8 @@ interface Way {
   transport: Transport;
   /** Resolves once the call may send its requests, and rejects if it is aborted first. */
   beforeFetching: () => Promise<void>;
+  /** Ends the call with this error. No further byte reaches a notary. */
+  halt: (error: unknown) => void;
 }
 
 /** Runs `work` on the way to the fleet. It is given the options that aren't the fleet's. */
@@ -41,8 +43,15 @@ export function withFleet<Options extends FleetOptions, T>(
       Promise.resolve({ step, message })
         .then(onProgress)
         .catch(() => {});
-    let abort = () => {};
-    const cancelled = new Promise<never>((_, reject) => (abort = () => reject(signal?.reason as Error)));
+    let isHalted = false;
+    let halt!: Way["halt"];
+    const cancelled = new Promise<never>((_, reject) => {
+      halt = (error) => {
+        isHalted = true;
+        reject(error as Error);
+      };
+    });
+    const abort = () => halt(signal?.reason);
     // A call with a bad option ends before the module listens.
     cancelled.catch(() => {});
     signal?.addEventListener("abort", abort);
@@ -51,12 +60,19 @@ export function withFleet<Options extends FleetOptions, T>(
       const transport = {
         ...sockets,
         helper,
+        // The module hears of a halt only once it next waits.
+        notary(address: string) {
+          const socket = sockets.notary(address);
+          const write = socket.write.bind(socket);
+          socket.write = (bytes) => (isHalted ? undefined : write(bytes));
+          return socket;
+        },
         server: (host: string, port: number, relay?: string) => turn.watch(sockets.server(host, port, relay)),
         beforeArithmetic: () => turn.beforeArithmetic(),
       };
       const link = new rust.Link(encode({ configs, notaries, retrySeconds, cacert }), transport, listener, cancelled);
       const beforeFetching = () => Promise.race([cancelled, turn.beforeFetching()]);
-      return await work({ link, transport, beforeFetching }, others);
+      return await work({ link, transport, beforeFetching, halt }, others);
     } finally {
       turn.end();
       sockets.spares?.close();

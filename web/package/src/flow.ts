@@ -5,6 +5,7 @@ import { withFleet } from "./fleet.js";
 import type { Ask } from "./generated/Ask.js";
 import type { FlowAction, FlowEvent, FlowStart } from "./host.js";
 import { call, rust } from "./module.js";
+import { BlindnotaryError } from "./types.js";
 
 export interface Flow {
   /** Tells the flow what has happened. Events are taken in order. It rejects one that is malformed. */
@@ -60,7 +61,8 @@ export function startFlow(start: FlowStart, act: (action: FlowAction) => void): 
         try {
           await run(job);
         } catch (error) {
-          if (!job.fail((error as Error).message)) throw error;
+          // Any other error is this program's own, and says nothing of the ask.
+          if (!(error instanceof BlindnotaryError && job.fail(error.message))) throw error;
         }
       }
       environment.webSocket = webSocket;

@@ -1,5 +1,6 @@
 // Telling a proof that waits for its login that the login is about to end.
 
+import { storing } from "./counting.js";
 import { call, rust, usage } from "./module.js";
 
 export interface SignalOptions {
@@ -13,6 +14,9 @@ export interface SignalOptions {
   onSessionsLost?: (count: number) => void;
 }
 
+/** The event by which a signal tells its proofs that its count couldn't be stored. */
+export const UNSTORED = "blindnotary-unstored";
+
 const inModule = new WeakMap<EventTarget, () => rust.Signal>();
 
 /** Give it to `proveTemplate` as `loggingIn`. Use one for each borrower, and keep it across calls. */
@@ -21,7 +25,8 @@ export class LoginSignal extends EventTarget {
     super();
     if (sessionsLost !== sessionsLost >>> 0) throw usage("`sessionsLost` must be a count");
     let signal: rust.Signal | undefined;
-    inModule.set(this, () => (signal ??= new rust.Signal(sessionsLost, onSessionsLost)));
+    const store = storing(onSessionsLost, (detail) => this.dispatchEvent(new CustomEvent(UNSTORED, { detail })));
+    inModule.set(this, () => (signal ??= new rust.Signal(sessionsLost, store)));
   }
 
   /**

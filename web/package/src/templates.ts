@@ -1,11 +1,12 @@
 // Templates, which say once what a lender needs. `verify` takes one too.
 
+import { storing } from "./counting.js";
 import { pairs, withFleet } from "./fleet.js";
 import type { SeenRequest } from "./generated/SeenRequest.js";
 import type { Taken } from "./generated/Taken.js";
 import type { Template } from "./generated/Template.js";
 import { bytes, call, encode, plain, rust, text, unpack } from "./module.js";
-import { type LoginSignal, shareSignal } from "./signal.js";
+import { type LoginSignal, shareSignal, UNSTORED } from "./signal.js";
 import { serversOf } from "./spares.js";
 import { inTurn } from "./turns.js";
 import type { Choices, Counted, Losses, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
@@ -74,7 +75,7 @@ export async function proveTemplate(template: string, options: TemplateOptions):
   signal?.addEventListener("abort", abort);
   return withFleet(
     { ...rest, signal: ended.signal },
-    async ({ link, transport: { spares }, beforeFetching }, others) => {
+    async ({ link, transport: { spares }, beforeFetching, halt }, others) => {
       const sources = given.then((json) => beforeFetching().then(() => json, abandon));
       const servers = serversOf(await readTemplate(template));
       const renew = () => spares?.renew(servers);
@@ -84,8 +85,21 @@ export async function proveTemplate(template: string, options: TemplateOptions):
       // It is called in the midst of the work, so that a worker's message leaves before the slow part begins.
       const preview = onPreview && ((json: string) => onPreview(JSON.parse(json) as Verified));
       const proving = async () =>
-        rust.prove_template(link, template, encode(others), sources, shareSignal(loggingIn), onSessionsLost, preview);
-      const outcome = await proving().finally(stop);
+        rust.prove_template(
+          link,
+          template,
+          encode(others),
+          sources,
+          shareSignal(loggingIn),
+          storing(onSessionsLost, halt),
+          preview,
+        );
+      const unstored = (event: Event) => halt((event as CustomEvent).detail);
+      loggingIn?.addEventListener(UNSTORED, unstored);
+      const outcome = await proving().finally(() => {
+        stop();
+        loggingIn?.removeEventListener(UNSTORED, unstored);
+      });
       const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
       return { ...fields, ...files };
     },

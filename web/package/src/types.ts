@@ -93,7 +93,8 @@ export interface Losses {
   secrets?: Secrets;
   /**
    * With `sessionsLost`: hears what that count would be if the call ended now, before each session in which a notary
-   * could test a guess and again after it. Store the number, and give it with the login next time.
+   * could test a guess and again after it. Store the number, and give it with the login next time. If it throws
+   * before a session, the call ends with that error.
    */
   onSessionsLost?: (count: number) => void;
 }

@@ -277,6 +277,21 @@ test("a short value that is hidden allows one lost session, unless the borrower 
   await assert.rejects(api.prove(cut, { ...options, secrets: "none" as never }), { kind: "usage" });
 });
 
+test("no session runs whose count can't be stored, but a count that can't be lowered costs no proof", async () => {
+  const page = { url: request.url, headers: { Cookie: await newLogin() } };
+  const full = new Error("the disk is full");
+  const failingAt = (bad: number) => ({
+    ...borrower,
+    reveal: [BALANCE],
+    sessionsLost: 0,
+    onSessionsLost(count: number) {
+      if (count === bad) throw full;
+    },
+  });
+  await assert.rejects(api.prove(page, failingAt(1)), full);
+  assert.ok((await api.prove(page, failingAt(0))).proof.length > 0);
+});
+
 test("a proof advises a new login once the old one has lost a session, unless the caller counts", async () => {
   const page = { url: request.url, headers: { Cookie: await newLogin() } };
   const options = { ...borrower, reveal: [BALANCE], secrets: "random" as const };
