@@ -12,8 +12,8 @@ use crate::error::{Kind, Result};
 const MOST_UNPACKED: usize = 64 << 20;
 /// How often a text may have been packed: an attached file's stream may be in ASCII85, and compressed.
 const LAYERS: u8 = 3;
-/// How far before a stream its dictionary may start.
-const DICTIONARY: usize = 1024;
+/// How far before a stream its dictionary may start. A picture's palette alone can take 4,096 bytes, as four inks in octal.
+const DICTIONARY: usize = 8192;
 
 /// Each text that `file` has packed, and the strings of each text and of the file, joined as a reader prints them.
 pub(crate) fn unpacked(file: &[u8]) -> Result<Vec<Vec<u8>>> {

@@ -107,6 +107,8 @@ fn a_document_that_is_too_large_to_search_is_refused_unless_it_is_a_picture() {
     let huge = deflated(&vec![0; 65 << 20]);
     assert!(problem_with_stream("", &huge).contains("unpacks to over 64 MiB"));
     assert_eq!(problem_with_stream("/Type /XObject /Subtype /Image", &huge), "");
+    let scan = format!("/Subtype /Image /ColorSpace [/Indexed /DeviceCMYK 255 ({})]", r"\377".repeat(1024));
+    assert_eq!(problem_with_stream(&scan, &huge), "");
 }
 
 #[test]
