@@ -251,7 +251,7 @@ for (const brand of BRANDS) {
         const { answer } = market;
         const places: Record<string, string> = { "/start": next, "/other": `${site}/mail/chosen` };
         market.answer = (request, response) => {
-          response.setHeader("Set-Cookie", `login=${crypto.randomUUID()}; Secure; Path=/`);
+          response.setHeader("Set-Cookie", `login=${crypto.randomUUID()}; Secure`);
           const place = places[request.url!];
           return place ? void response.writeHead(302, { Location: place }).end() : answer(request, response);
         };
@@ -277,7 +277,7 @@ for (const brand of BRANDS) {
         serveSite();
         const { answer } = market;
         market.answer = (request, response) => {
-          response.setHeader("Set-Cookie", `login=${crypto.randomUUID()}; Secure; Path=/`);
+          response.setHeader("Set-Cookie", `login=${crypto.randomUUID()}; Secure`);
           if (request.url !== "/start") return answer(request, response);
           response.setHeader("Content-Type", "text/html").end(`<script>location = "/mail/next"</script>`);
         };

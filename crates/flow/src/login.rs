@@ -130,8 +130,12 @@ impl Login {
             body: None,
         });
         let jars = Zeroizing::new(Vec::from_iter(jars));
-        let (values, matches) =
+        let (mut values, matches) =
             take_values(template, sightings.iter().map(|it| &*it.seen).chain(jars.iter()));
+        // A borrower can't choose between two cookies of one name, but sees whose page the first gives before sharing it.
+        if accepted.only_gets() {
+            values.choose_first_cookies();
+        }
         let hindrance = match &template.missing(&values)[..] {
             [] => check_sending(template, &values, &choices()).err().map(|error| error.to_string()),
             missing => Some(format!("the bank's page has given no value for {}", missing.join(", "))),

@@ -48,6 +48,8 @@ pub enum Trouble {
     ListGoesOn,
     /// The page doesn't fit the template, or can't be fetched in a session.
     Unreadable,
+    /// The proof has grown too old for its template during the review.
+    TooOld,
     /// The login may lose no more sessions.
     LoginSpent,
     /// The device has no network.
@@ -199,7 +201,7 @@ impl Trouble {
             Self::Unmet | Self::LoginSpent => &[Choice::Another],
             Self::BankUnavailable | Self::BankSilent | Self::Unreadable => &[Choice::Retry],
             Self::ServiceBusy | Self::ServiceSilent | Self::RelayDown => &[Choice::Retry],
-            Self::Clock | Self::Offline | Self::Internal => &[Choice::Retry],
+            Self::Clock | Self::Offline | Self::TooOld | Self::Internal => &[Choice::Retry],
         }
     }
 

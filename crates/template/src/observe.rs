@@ -194,7 +194,8 @@ fn fit_form(body: &Body, own_keys: &[String], sent: &str, found: &mut Found) -> 
             && own_keys.iter().any(|key| decode(name_and_value(part).0) == format!("{key}=").as_bytes())
     };
     let [own, sent] = [&body.text, sent].map(|text| {
-        let mut parts = Vec::from_iter(text.split('&').filter(|part| !is_own(part)));
+        let is_idle = |part: &str| is_own(part) || (body.is_form && part.is_empty());
+        let mut parts = Vec::from_iter(text.split('&').filter(|part| !is_idle(part)));
         parts.sort_by_cached_key(|part| decode(name_and_value(part).0));
         Vec::from_iter(parts.into_iter().flat_map(|part| part.split(';').map(name_and_value).enumerate()))
     });

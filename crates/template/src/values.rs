@@ -50,6 +50,11 @@ impl Values {
         self.ambiguous.contains(name)
     }
 
+    /// Settles each [ambiguous](Self::is_ambiguous) hole for the first cookie, which is that of the longest path.
+    pub fn choose_first_cookies(&mut self) {
+        self.ambiguous.clear();
+    }
+
     /// Sets a hole to a value that the borrower gave in this cookie or header.
     pub(crate) fn take_from(&mut self, place: &Place, name: &str, value: &str) {
         self.set(name, value);

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use blindnotary_template::MaxAge;
+
 use super::{Finished, Machine, Phase};
-use crate::{Choice, ask::Accepted, screens::review::Disclosure};
+use crate::{Choice, Trouble, ask::Accepted, screens::review::Disclosure};
 
 pub(super) struct Review {
     /// The [digest](Disclosure::digest) of what the borrower was shown.
@@ -60,6 +62,10 @@ impl Machine {
         }
         let proof = std::mem::take(proof);
         let made_ms = review.shown_ms.min(self.now_ms).saturating_sub(age.as_millis() as u64);
+        let age = Duration::from_millis(self.now_ms - made_ms);
+        if matches!(accepted.template.max_age(), MaxAge::Limit(limit) if age >= limit) {
+            return self.explain(accepted, Trouble::TooOld.because(""));
+        }
         self.share(accepted, &proof, made_ms);
     }
 }

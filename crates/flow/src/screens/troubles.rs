@@ -48,7 +48,7 @@ impl Names {
             AskerGone | Reloaded | Outdated | BankClosed | BankHidden => {
                 self.either("In your browser", "In this app").into()
             }
-            Expired => "Nobody's fault".into(),
+            Expired | TooOld => "Nobody's fault".into(),
             Clock | Offline => "On this device".into(),
             Untrusted | Unreadable | ServiceBusy | ServiceSilent | RelayRefuses | RelayDown => {
                 format!("On {}'s side", self.market)
@@ -83,6 +83,7 @@ impl Names {
             Unmet => format!("Your account doesn't meet {market}'s condition"),
             ListGoesOn => "Your list may go on to another page".into(),
             Unreadable => format!("The details couldn't be read from {bank}"),
+            TooOld => "These details are out of date".into(),
             LoginSpent => "Please log in afresh".into(),
             Offline => "You're offline".into(),
             ServiceBusy => format!("{market}'s service is busy"),
@@ -147,6 +148,7 @@ impl Names {
                  shared. {other_way}"
             ),
             Unreadable => format!("Your bank may have changed its site. Nothing was shared. {tell}"),
+            TooOld => format!("{market} takes only fresh details, so nothing was shared. Try again to read them anew."),
             LoginSpent => format!(
                 "The check failed several times, so to keep your login safe it won't be used again. Log out of {bank} \
                  and log in again. If that doesn't help, try tomorrow."

@@ -29,6 +29,15 @@ fn a_cookie_that_is_set_before_the_login_costs_no_session() {
 }
 
 #[test]
+fn a_stale_second_cookie_of_the_logins_name_stops_only_a_post() {
+    let both = format!("{TOKEN}; id=stale{TOKEN}");
+    let mut sim = Sim::agreed(&template(json!({})));
+    assert_eq!(sim.log_in(&both).is_at(Proving).value("id"), Some(TOKEN));
+    let mut sim = Sim::agreed(&template(json!({ "method": "POST", "repeatable": true })));
+    sim.log_in(&both).press("I've logged in").is_in(Trouble::NotLoggedIn).says("the cookie id twice");
+}
+
+#[test]
 fn the_borrowers_word_lets_a_changed_page_be_named() {
     let mut sim = Sim::agreed(&template(json!({})));
     sim.direct = response(200, r#"{"holder":"Ann"}"#);

@@ -178,13 +178,14 @@ fn a_stored_proof_ages_from_its_pages_and_not_from_the_press() {
 }
 
 #[test]
-#[should_panic(expected = "a proof that is too old was delivered")]
-fn known_issue_a_proof_that_grows_too_old_during_its_review_is_delivered() {
+fn a_proof_that_grows_too_old_during_its_review_is_made_anew() {
     let mut own = template(json!({}));
     own["max_age"] = "30s".into();
     let mut sim = Sim::in_app(&own);
     sim.log_in(TOKEN).finish("Ann").wait(31_000).press("Share");
     assert!(sim.deliveries().is_empty(), "a proof that is too old was delivered");
+    sim.is_in(Trouble::TooOld).press("Try again").finish("Ann").wait(20_000).press("Share");
+    assert_eq!(sim.deliveries().len(), 1);
 }
 
 #[test]

@@ -295,8 +295,7 @@ async fn the_banks_own_form_is_known_as_the_templates() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "Your accounts haven't appeared yet")]
-async fn known_issue_the_banks_own_form_is_known_though_it_ends_in_an_ampersand() {
+async fn the_banks_own_form_is_known_though_it_ends_in_an_ampersand() {
     let scene = Scene::new();
     scene.apply_with_form("a=1&").await.press("I've logged in").reach(Review).await;
 }
