@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::idle::Activities;
+use crate::idle::{Activities, Watched};
 
 /// How often a full server looks for an idle connection to close.
 const ROOM_CHECK: Duration = Duration::from_millis(100);
@@ -47,7 +47,7 @@ const FOR_NODES: Limits = Limits {
     connections: 128,
     head_time: Duration::from_secs(5),
     lifetime: Duration::from_secs(60),
-    grace: Duration::ZERO,
+    grace: Duration::from_secs(30),
 };
 
 /// `/metrics` in Prometheus's text or, if asked, OpenMetrics; `/healthz`, and `/readyz`, which answers 503 and the reason
@@ -122,7 +122,7 @@ pub async fn serve_until(
             let activity = activities.add();
             let (routes, busy) = (service.clone(), activity.clone());
             let answer = service_fn(move |request| busy.clone().during(routes.call(request)));
-            let connection = http.serve_connection(TokioIo::new(socket), answer);
+            let connection = http.serve_connection(TokioIo::new(Watched(socket, activity.clone())), answer);
             let mut stopped = running.subscribe();
             connections.spawn(async move {
                 let mut connection = std::pin::pin!(connection);

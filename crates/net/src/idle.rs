@@ -1,9 +1,15 @@
 //! Which of a full listener's connections gives up its place.
 
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -14,6 +20,8 @@ const LEAST_IDLE: Duration = Duration::from_secs(1);
 pub(crate) struct Activity {
     /// None during a request, and once the connection has been dismissed.
     idle_since: Mutex<Option<Instant>>,
+    /// Whether a response waits for the client to read on.
+    is_sending: AtomicBool,
     dismissal: Notify,
 }
 
@@ -30,6 +38,57 @@ impl Activity {
     pub async fn dismissed(&self) {
         self.dismissal.notified().await;
     }
+
+    fn is_idle(&self) -> bool {
+        let is_quiet = self.idle_since.lock().is_some_and(|since| since.elapsed() >= LEAST_IDLE);
+        is_quiet && !self.is_sending.load(Ordering::Relaxed)
+    }
+
+    fn note_write<T>(&self, write: Poll<T>) -> Poll<T> {
+        self.idle_since.lock().iter_mut().for_each(|since| *since = Instant::now());
+        self.is_sending.store(write.is_pending(), Ordering::Relaxed);
+        write
+    }
+}
+
+/// A socket whose writes count as activity, since a response is made long before its last byte has left.
+pub(crate) struct Watched(pub TcpStream, pub Arc<Activity>);
+
+impl AsyncRead for Watched {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buf)
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let Self(socket, activity) = self.get_mut();
+        activity.note_write(Pin::new(socket).poll_write_vectored(cx, bufs))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
 }
 
 /// The activity of each open connection.
@@ -39,8 +98,11 @@ pub(crate) struct Activities(Vec<Weak<Activity>>);
 impl Activities {
     /// Follows a new connection until the result is dropped.
     pub fn add(&mut self) -> Arc<Activity> {
-        let activity =
-            Arc::new(Activity { idle_since: Some(Instant::now()).into(), dismissal: Notify::new() });
+        let activity = Arc::new(Activity {
+            idle_since: Some(Instant::now()).into(),
+            is_sending: false.into(),
+            dismissal: Notify::new(),
+        });
         self.0.retain(|it| it.strong_count() > 0);
         self.0.push(Arc::downgrade(&activity));
         activity
@@ -49,7 +111,7 @@ impl Activities {
     /// Dismisses the connection that has been idle longest, if any is.
     pub fn dismiss_one(&self) {
         let open = self.0.iter().filter_map(Weak::upgrade);
-        let idle = open.filter(|it| it.idle_since.lock().is_some_and(|since| since.elapsed() >= LEAST_IDLE));
+        let idle = open.filter(|it| it.is_idle());
         if let Some(longest) = idle.min_by_key(|it| *it.idle_since.lock()) {
             *longest.idle_since.lock() = None;
             longest.dismissal.notify_one();

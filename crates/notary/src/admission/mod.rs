@@ -182,7 +182,7 @@ impl Admission {
             self.orders.push((slot, Order::Refuse(Full { reason, retry_after })));
             return slot;
         }
-        let (memory, charged, progress, idle_since, resting_since) = Default::default();
+        let (started, memory, charged, progress, idle_since, resting_since) = Default::default();
         self.queue.push(
             rank,
             Waiter {
@@ -195,7 +195,18 @@ impl Admission {
         );
         self.seats.occupy(
             slot,
-            Seat { owner, cost, rank, priority, memory, charged, progress, idle_since, resting_since },
+            Seat {
+                owner,
+                cost,
+                rank,
+                priority,
+                started,
+                memory,
+                charged,
+                progress,
+                idle_since,
+                resting_since,
+            },
         );
         if is_low && !self.start(rank, true) {
             self.refuse(slot, RETRY_LOW);
@@ -206,10 +217,7 @@ impl Admission {
 
     /// Starts the hellos whose turn has come, and refuses those for which the queue is too long.
     pub fn serve(&mut self) {
-        let heads = |it: &Self| {
-            it.queue.heads(&it.downloads.origins, |tenant| it.has_room(tenant, BURST.as_secs_f64()))
-        };
-        while heads(self).into_iter().any(|rank| self.start(rank, false)) {}
+        while self.heads().into_iter().any(|rank| self.start(rank, false)) {}
         while self.is_queue_too_long()
             && let Some(((since_ms, slot), bytes_ahead)) = self.queue.turn_away()
         {
@@ -331,6 +339,17 @@ impl Admission {
         }
     }
 
+    /// The hellos whose turn has come, in order. One that must wait for an earlier session's memory anyway lets others
+    /// pass, if that session has already outlasted a hello's stay.
+    fn heads(&self) -> Vec<Rank> {
+        let long_ago_ms = self.now.as_millis() as i64 - LONGEST_HOLD.as_millis() as i64;
+        self.queue.heads(
+            &self.downloads.origins,
+            |tenant| self.has_room(tenant, BURST.as_secs_f64()),
+            |(since_ms, slot)| !self.seats.is_kept_out(slot, since_ms.min(long_ago_ms)),
+        )
+    }
+
     /// Whether the threads and the link have under so many `seconds` of work. A small tenant may be one past the link's
     /// window, so it needn't wait for another's download to end.
     fn has_room(&self, tenant: &Arc<str>, seconds: f64) -> bool {
@@ -362,12 +381,20 @@ impl Admission {
         let (_, slot) = rank;
         let Seat { owner, cost, .. } = self.seats.get(slot).expect("a hello that waits has a seat");
         let (owner, cost) = (owner.clone(), *cost);
+        if self.seats.is_reserved_from(cost.memory, self.now) {
+            return false;
+        }
         let fits =
             |seats: &Seats| seats.memory_use(0) < seats.limit(&owner) && seats.memory_use(cost.memory) <= 1.0;
         if !self.make_room(&owner, cost, is_low, fits) {
+            if !is_low {
+                self.seats.reserve(cost.memory, self.now);
+            }
             return false;
         }
+        self.seats.use_reservation(cost.memory);
         self.seats.change(slot, |seat| {
+            seat.started = self.now;
             seat.charged = self.budget.charge(cost.traffic as u64);
             seat.memory = cost.memory as u64;
             seat.progress = Some(Progress::default());

@@ -129,8 +129,13 @@ impl Queue {
 
     /// The next hello of each tenant that `has_room`, in turn. It is the oldest from the sources that have the fewest
     /// sessions, so a flood by one address or ticket doesn't hold up the rest of its tenant. A session counts until its
-    /// work has drained, and against its address for as long as it is `running`.
-    pub fn heads(&self, running: &Shares<Origin>, has_room: impl Fn(&Arc<str>) -> bool) -> Vec<Rank> {
+    /// work has drained, and against its address for as long as it is `running`. Only hellos that `may_start` count.
+    pub fn heads(
+        &self,
+        running: &Shares<Origin>,
+        has_room: impl Fn(&Arc<str>) -> bool,
+        may_start: impl Fn(Rank) -> bool,
+    ) -> Vec<Rank> {
         let sessions = |it: &Waiter| {
             it.sources()
                 .map(|source| match source {
@@ -139,11 +144,10 @@ impl Queue {
                 })
                 .sum::<u64>()
         };
-        let heads = self
-            .lines
-            .iter()
-            .filter(|line| has_room(&line.tenant))
-            .filter_map(|line| line.waiting.iter().map(|(rank, waiter)| (sessions(waiter), *rank)).min());
+        let heads = self.lines.iter().filter(|line| has_room(&line.tenant)).filter_map(|line| {
+            let ready = line.waiting.iter().filter(|(rank, _)| may_start(**rank));
+            ready.map(|(rank, waiter)| (sessions(waiter), *rank)).min()
+        });
         heads.map(|(_, rank)| rank).collect()
     }
 

@@ -2,6 +2,7 @@
 //!
 //! That can be minutes, so taking turns isn't enough to share them. Four fifths go to anyone. The less a tenant and an
 //! address hold compared with others, the further they may go into the rest. Idle sessions give way to active ones.
+//! A hello whose turn has come reserves the memory that it lacks, or smaller ones would keep taking it.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -22,6 +23,8 @@ use crate::config::Capacity;
 const TENANT_WEIGHT: f64 = 0.6;
 /// The part of memory or of the seats beyond which idle sessions give way to any newcomer.
 const IDLE_SHARE: f64 = 0.5;
+/// How long a reservation outlasts its hello, whose borrower may have been told to ask again.
+const RESERVED_FOR: Duration = Duration::from_millis(1500);
 
 /// A session, or a hello that waits.
 pub(super) struct Seat {
@@ -29,6 +32,8 @@ pub(super) struct Seat {
     pub cost: Cost,
     pub rank: Rank,
     pub priority: Priority,
+    /// When it was admitted.
+    pub started: Duration,
     pub memory: u64,
     /// The seconds that the threads were charged for it.
     pub charged: f64,
@@ -51,6 +56,8 @@ pub(super) struct Seats {
     capacity: Capacity,
     taken: HashMap<Slot, Seat>,
     memory: u64,
+    /// The memory that a hello waits for, and until when that is kept for it.
+    reserved: Option<(usize, Duration)>,
     /// The weight of the idle sessions.
     idle: u64,
     /// The bytes of each tenant's sessions that are at work.
@@ -61,8 +68,8 @@ pub(super) struct Seats {
 
 impl Seats {
     pub fn new(capacity: Capacity) -> Self {
-        let (taken, memory, idle, unfinished, tenants, origins) = Default::default();
-        Self { capacity, taken, memory, idle, unfinished, tenants, origins }
+        let (taken, memory, reserved, idle, unfinished, tenants, origins) = Default::default();
+        Self { capacity, taken, memory, reserved, idle, unfinished, tenants, origins }
     }
 
     pub fn len(&self) -> usize {
@@ -81,6 +88,37 @@ impl Seats {
     /// The part of memory that would be taken with so many bytes `more`.
     pub fn memory_use(&self, more: usize) -> f64 {
         (self.memory + more as u64) as f64 / self.capacity.memory as f64
+    }
+
+    /// Whether the sessions that had started by this millisecond leave a hello no memory, whatever else ends.
+    pub fn is_kept_out(&self, slot: Slot, started_by_ms: i64) -> bool {
+        let needed = self.taken[&slot].cost.memory;
+        let earlier = self.taken.values().filter(|seat| seat.started.as_millis() as i64 <= started_by_ms);
+        self.memory_use(needed) > 1.0
+            && earlier.map(|seat| seat.memory).sum::<u64>() + needed as u64 > self.capacity.memory
+    }
+
+    /// Keeps `memory` for a hello that lacks it. Another's reservation that came first stays.
+    pub fn reserve(&mut self, memory: usize, now: Duration) {
+        let reserved = self.reserved(now).unwrap_or(memory);
+        if self.memory_use(memory) > 1.0 && reserved == memory {
+            self.reserved = Some((memory, now + RESERVED_FOR));
+        }
+    }
+
+    /// Whether a session of so much `memory` would take what a larger one waits for.
+    pub fn is_reserved_from(&self, memory: usize, now: Duration) -> bool {
+        self.reserved(now)
+            .is_some_and(|reserved| memory < reserved && self.memory_use(memory + reserved) > 1.0)
+    }
+
+    /// Ends the reservation if a session that starts takes that much `memory`.
+    pub fn use_reservation(&mut self, memory: usize) {
+        self.reserved.take_if(|(reserved, _)| *reserved <= memory);
+    }
+
+    fn reserved(&self, now: Duration) -> Option<usize> {
+        self.reserved.filter(|(_, until)| now < *until).map(|(memory, _)| memory)
     }
 
     /// The use up to which this owner gets more.

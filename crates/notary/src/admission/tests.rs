@@ -328,6 +328,72 @@ fn a_hello_that_finds_no_memory_waits_for_it_but_is_answered_before_its_borrower
     assert_eq!(ledger.take_orders(), [(second, Order::Start), (third, refusal)]);
 }
 
+/// A notary has memory for one long request, or for several short ones. Two tenants send short ones that last
+/// `short_s`, after a first that lasts `first_s`. The long one comes at 10 s, and asks again when it is told to.
+/// Returns the seconds that it waited, and how many of its tenant's short ones started meanwhile.
+fn long_request_among_short_ones(first_s: u64, short_s: u64) -> (u64, usize) {
+    let long = cost(16_384);
+    let mut ledger = Admission::new(Capacity { threads: 8, memory: long.memory as u64, ..ROOMY });
+    let came = Duration::from_secs(10);
+    let (mut ask_at, mut long_slot, mut passed) = (Some(came), None, 0);
+    let (mut ends, mut tenants) = (Vec::new(), HashMap::new());
+    for step in 0..5000 {
+        let now = step * TICK;
+        ledger.advance(now, 0);
+        ends.extract_if(.., |(end, _)| *end <= now).for_each(|(_, slot)| ledger.leave(slot));
+        if step % (20 * short_s as u32) == 0 {
+            let tenant = ["b", "a"][tenants.len() % 2];
+            tenants.insert(ledger.ask(Request { cost: cost(0), ..request(owner(tenant, step), 0) }), tenant);
+        }
+        if ask_at.take_if(|time| *time <= now).is_some() {
+            let hello = Request { cost: long, waited: now - came, ..request(owner("a", u32::MAX), 0) };
+            long_slot = Some(ledger.ask(hello));
+        }
+        ledger.serve();
+        for (slot, order) in ledger.take_orders() {
+            match order {
+                Order::Start if long_slot == Some(slot) => return ((now - came).as_secs(), passed),
+                Order::Refuse(full) if long_slot == Some(slot) => ask_at = Some(now + full.retry_after),
+                Order::Start => {
+                    deliver(&mut ledger, slot);
+                    ends.push((now + Duration::from_secs(if step == 0 { first_s } else { short_s }), slot));
+                    passed += usize::from(now >= came && tenants[&slot] == "a");
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("the long request never started among sessions of {short_s} s");
+}
+
+#[test]
+fn a_long_request_gets_its_memory_once_the_sessions_before_it_have_ended() {
+    for short_s in [1, 3, 7, 12, 20] {
+        let (waited_s, _) = long_request_among_short_ones(short_s, short_s);
+        assert!(waited_s <= 2 * short_s, "{waited_s} s among sessions of {short_s} s");
+    }
+}
+
+#[test]
+fn short_requests_pass_a_long_one_that_must_wait_for_a_slow_session_anyway() {
+    let (waited_s, passed) = long_request_among_short_ones(40, 2);
+    assert!((30..=32).contains(&waited_s) && passed >= 10, "{passed} passed in {waited_s} s");
+}
+
+#[test]
+fn a_flood_of_long_requests_reserves_no_memory_out_of_turn() {
+    let long = cost(16_384);
+    let mut ledger = Admission::new(Capacity { threads: 8, memory: long.memory as u64, ..ROOMY });
+    let flood =
+        [1, 2, 3].map(|address| ledger.ask(Request { cost: long, ..request(owner("a", address), 30) }));
+    let short = ledger.ask(request(owner("b", 4), 0));
+    for slot in [flood[0], flood[1], short, flood[2]] {
+        ledger.serve();
+        assert_eq!(ledger.take_orders(), [(slot, Order::Start)]);
+        ledger.leave(slot);
+    }
+}
+
 #[test]
 fn a_hello_of_low_priority_leaves_room_for_others_and_never_waits() {
     let mut ledger = Admission::new(ROOMY);
