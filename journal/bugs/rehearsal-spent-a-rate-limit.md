@@ -6,6 +6,12 @@
 
 **Cause.** The rehearsal's first request asked to keep the connection, so even a server that closes when asked served two.
 
-**Still open.** We had both requests ask to close, so that such a server served only one. But Node takes a request behind a closing one for an error, and hangs up even if its application keeps connections open. Its POSTs then got no marker, and waited 60 s. The tests against stock servers showed that, and the change was undone. One closing request, and then the full rehearsal if the server stays open, should serve both.
+**Fix.** A lone request's rehearsal begins with one `HEAD /` that asks to close. Only a server that stays open gets the two together.
 
-**Test.** `known_issue_a_bank_that_closes_gets_two_requests_ahead_of_a_post`.
+**Wrong guess.** We first had both requests ask to close, so that such a server served only one. But Node takes a request behind a closing one for an error, and hangs up even if its application keeps connections open. Its POSTs then got no marker, and waited 60 s. The tests against stock servers showed that.
+
+**Cost.** At a server that stays open, the rehearsal takes a further connection and at least 250 ms more, beside the set-up.
+
+**Still open.** A limit of one request at a time counts the one that is left.
+
+**Tests.** `a_bank_that_closes_gets_one_request_ahead_of_a_post`, and `known_issue_a_rehearsal_counts_against_a_banks_rate_limit`.

@@ -127,8 +127,6 @@ impl Hop {
             only_tls13: self.request.is_only_tls13(),
             methods: vec![self.request.method_name().to_owned()],
             marked: with_marker(&request).ok(),
-            hides_end: false,
-            needs_marker: false.into(),
             shared_silence: None,
             declared_silence: None,
             template: None,

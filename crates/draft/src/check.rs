@@ -13,6 +13,7 @@ use crate::{
     draft::{Body, ONE_CUSTOMER},
     file,
     interview::Interview,
+    lengths,
 };
 
 /// What stands in a spoiled sample for a value that is held.
@@ -135,6 +136,8 @@ pub fn run(
     let shape = shape_of((request, link), &body.keys, fields)?;
     let readings = Vec::from_iter(pages.iter().map(|page| reading(&shape, page)));
     check_fit(&shape, pages, &readings)?;
+    interview.counts_bytes =
+        request.get(lengths::KEY).is_none() && lengths::counts_bytes(interview, &shape, pages)?;
     let has_cursor = body.placed.iter().any(|it| request["pages"]["cursor"] == it.name);
     if has_cursor && shape.peek(0, &pages[0]).is_ok_and(|peek| peek.cursor.is_none()) {
         let problem = "with these answers, the list ends on a page that has a cursor. Hold its flag to what the last \

@@ -13,7 +13,7 @@ use crate::{
     file::{self, BODY_KEYS, BOUNDS},
     head,
     interview::{Applied, Interview},
-    json, markup,
+    json, lengths, markup,
     upgrade::UNDECIDED,
 };
 
@@ -184,6 +184,9 @@ impl Draft {
         }
         self.placed.extend(body.placed.iter().map(|it| (it.name.clone(), request)));
         self.nestings.insert(request, body.meant.nestings());
+        if interview.counts_bytes {
+            self.file["requests"][request][lengths::KEY] = true.into();
+        }
         self.applied = interview.applied;
         self.fields = interview.fields;
         for (key, value) in body.keys.as_object().into_iter().flatten() {

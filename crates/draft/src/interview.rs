@@ -152,6 +152,8 @@ pub struct Interview<'a> {
     pub earlier: Vec<(Pointer, usize)>,
     /// Whether the request has later pages.
     pub has_pages: bool,
+    /// Whether the bank has been found to count bytes for its Content-Length.
+    pub counts_bytes: bool,
     /// For each field of the type `word`, all that the samples' rows have there.
     pub words: BTreeMap<String, BTreeSet<String>>,
     /// The id with which the request asks for its next page.
@@ -180,6 +182,7 @@ impl<'a> Interview<'a> {
             request,
             earlier: Vec::new(),
             has_pages: false,
+            counts_bytes: false,
             words: BTreeMap::new(),
             cursor: None,
             is_last: false,

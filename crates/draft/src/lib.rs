@@ -31,6 +31,7 @@ mod file;
 mod head;
 mod interview;
 mod json;
+mod lengths;
 mod lists;
 mod markup;
 mod pointer;

@@ -8,6 +8,7 @@ use crate::{
     error::{Kind, Result},
     html::Document,
     http::{Framing, Response},
+    lengths::is_whole_xml,
     tape::Tape,
 };
 
@@ -85,6 +86,7 @@ impl Page {
             false => {
                 is_json_container(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body))
                     || (self.has_exact_length() && is_whole_pdf(body))
+                    || (!self.has_surplus && self.may_be_xml(body) && is_whole_xml(body))
             }
         }
     }
@@ -134,6 +136,10 @@ impl Page {
         self.media_type == "text/html" || self.is_xhtml()
     }
 
+    fn may_be_xml(&self, body: &[u8]) -> bool {
+        self.media_type.ends_with("xml") || body.starts_with(b"<?xml")
+    }
+
     pub(crate) fn is_xhtml(&self) -> bool {
         self.media_type == "application/xhtml+xml"
     }
@@ -163,5 +169,6 @@ pub(crate) fn is_json_container(body: &[u8]) -> bool {
 }
 
 fn is_whole_pdf(body: &[u8]) -> bool {
-    body.starts_with(b"%PDF-") && body.trim_ascii_end().ends_with(b"%%EOF")
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii();
+    body.starts_with(b"%PDF-") && body.ends_with(b"%%EOF")
 }

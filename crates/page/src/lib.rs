@@ -10,6 +10,7 @@ mod encoding;
 pub mod error;
 pub mod http;
 mod legacy;
+mod lengths;
 pub mod tape;
 
 pub use coding::inflate;

@@ -7,14 +7,13 @@ use blindnotary_tls::Plaintext;
 use crate::{
     error::{Kind, Result},
     http::{self, Pipeline, Response},
-    page::Page,
     tape::Tape,
 };
 
 /// Why a page that has all the bytes of its Content-Length isn't known to be whole.
-pub(crate) const MAY_GO_ON: &str = "the page may go on beyond its Content-Length, since its text doesn't show its end and \
-    the server sent no close_notify. At such a server, only a page in ASCII that was fetched with the marker is known to \
-    be whole";
+pub(crate) const MAY_GO_ON: &str = "the page may go on beyond its Content-Length: its text doesn't show its end, and \
+    some servers count an accent of two bytes as one. If this bank counts bytes, the template's request needs \
+    \"length_counts_bytes\": true";
 
 /// Whether decrypted data is a whole response.
 #[derive(Clone, PartialEq, Eq)]
@@ -89,20 +88,6 @@ pub fn completeness_of_each(plaintext: &Plaintext, pipeline: &Pipeline) -> Resul
 pub(crate) fn may_be_miscounted(response: &Response) -> bool {
     let has_body = response.body.iter().any(|piece| !piece.is_empty());
     response.framing == http::Framing::Length && response.codings.is_empty() && has_body
-}
-
-/// Whether no lender could tell that the last of these answers is whole, but could if the marker's answer followed it.
-pub fn needs_marker(plaintext: &Plaintext, pipeline: &Pipeline) -> bool {
-    if plaintext.close_notify() || pipeline.has_marker {
-        return false;
-    }
-    let last = pipeline.walk(&mut Tape::open(&plaintext.data), false).ok().and_then(|mut it| it.pages.pop());
-    last.filter(|last| last.head.status < 300 && may_be_miscounted(last) && !last.has_surplus).is_some_and(
-        |last| {
-            let body = &plaintext.data[last.body[0].clone()];
-            body.is_ascii() && !Page::of(&last).shows_own_end(body)
-        },
-    )
 }
 
 #[cfg(test)]

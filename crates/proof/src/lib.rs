@@ -59,7 +59,7 @@ pub use blindnotary_tls::Roots;
 pub use blindnotary_trust::Trust;
 pub use blindnotary_zk::relation::HeadStart;
 pub use capture::{Capture, Kept, TemplateCapture};
-pub use completeness::{Completeness, completeness, completeness_of_each, needs_marker, retry_after};
+pub use completeness::{Completeness, completeness, completeness_of_each, retry_after};
 pub use consent::{CODE_LEN, ConsentItem, ConsentKind, has_code};
 pub use contents::Contents;
 pub use draft::{

@@ -38,6 +38,7 @@
 
 mod changed;
 mod compile;
+mod cut;
 mod describe;
 mod document;
 mod edition;
@@ -57,6 +58,7 @@ mod veil;
 pub use blindnotary_zk::relation::reading::Pick;
 
 pub use self::compile::{Claim, ClaimError, Compiled, Shown};
+pub use self::cut::Cut;
 pub use self::describe::{Declared, decimal};
 pub use self::document::Document;
 pub use self::edition::Edition;

@@ -37,6 +37,7 @@ pub struct Request {
     /// The author's word that the bank refuses it if the link that it sends is another customer's.
     pub(crate) refuses_others: bool,
     pub(crate) allow_unreadable_date: bool,
+    pub(crate) length_counts_bytes: bool,
     pub(crate) repeatable: bool,
     pub(crate) ends_after_silence_ms: Option<usize>,
     pub(crate) certificate: Pins,
@@ -112,6 +113,11 @@ impl Request {
     /// Whether an `Age` or a `Date` that can't be read counts as missing.
     pub fn allows_unreadable_date(&self) -> bool {
         self.allow_unreadable_date
+    }
+
+    /// Whether the author has seen that the response's Content-Length counts bytes, and not characters.
+    pub fn length_counts_bytes(&self) -> bool {
+        self.length_counts_bytes
     }
 
     /// Whether the session must use TLS 1.3.

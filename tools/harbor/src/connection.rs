@@ -59,6 +59,9 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
             received.clear();
         }
         let is_rehearsal = request.method == "HEAD" && request.target == "/";
+        if is_rehearsal && connection.shared.history().heads.is_empty() {
+            style.delay_ms += options.first_head_ms;
+        }
         let status = page.status;
         let body = page.body;
         let set_cookie = page.cookie.map(|(_, value)| value);

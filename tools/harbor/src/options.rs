@@ -69,6 +69,9 @@ pub struct Options {
     /// After close_notify, keep the socket open until the client closes, as Python's asyncio does.
     #[arg(long)]
     pub linger: bool,
+    /// Take this many milliseconds over the first `HEAD /`, as a server does that has just started.
+    #[arg(long, default_value_t = 0)]
+    pub first_head_ms: u64,
     /// Close connections without close_notify.
     #[arg(long)]
     pub no_close_notify: bool,

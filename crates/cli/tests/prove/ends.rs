@@ -5,14 +5,13 @@ use serde_json::json;
 use crate::rig::Stage;
 
 #[test]
-fn a_csv_is_fetched_again_with_the_marker_only_if_nothing_else_shows_its_end() {
+fn a_csv_is_fetched_once_however_its_server_ends() {
     let mut stage = Stage::simulated(1, &[]);
-    for (flags, is_repeatable, fetches) in [
-        ("", true, 1),
-        ("--ignore-close", true, 2),
-        ("--no-close-notify --only tls13", true, 2),
-        ("--ignore-close", false, 1),
-        ("--no-close-notify", false, 1),
+    for (flags, is_repeatable) in [
+        ("--ignore-close", true),
+        ("--no-close-notify --only tls13", true),
+        ("--ignore-close", false),
+        ("--no-close-notify --pipelined close", false),
     ] {
         stage.change_bank(&format!("--key p256 {flags}"));
         let request = json!({"url": stage.bank.url("/rates.csv"), "repeatable": is_repeatable, "content_type": "text/csv",
@@ -25,7 +24,7 @@ fn a_csv_is_fetched_again_with_the_marker_only_if_nothing_else_shows_its_end() {
         let once = format!("GET {}", stage.bank.url("/rates.csv"));
         stage.prove_template(&["--allow", &once]).ok();
         stage.verify_template(&[]).ok();
-        assert_eq!(stage.bank.exchanges().len(), fetches, "{flags}");
+        assert_eq!(stage.bank.exchanges().len(), 1, "{flags}");
     }
 }
 
@@ -34,9 +33,9 @@ fn a_whole_csv_or_pdf_is_valid_by_its_url_at_a_bank_that_stays_open_or_hangs_up(
     let mut stage = Stage::simulated(1, &[]);
     for flags in ["--ignore-close", "--no-close-notify"] {
         stage.change_bank(&format!("--key p256 {flags}"));
-        for (path, attempts) in [("/rates.csv", 2), ("/terms.pdf", 1)] {
+        for path in ["/rates.csv", "/terms.pdf"] {
             let url = stage.bank.url(path);
-            assert_eq!(stage.prove_url(&url, &[], "").ok()["attempts"], attempts, "{path} {flags}");
+            assert_eq!(stage.prove_url(&url, &[], "").ok()["attempts"], 1, "{path} {flags}");
             stage
                 .run(&["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--url", &url])
                 .ok();

@@ -67,7 +67,7 @@ async fn known_issue_a_login_far_above_its_usual_length_needs_a_second_download(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the server had been kept waiting")]
+#[should_panic(expected = "kind: Timeout, party: Notary")]
 async fn known_issue_a_third_of_a_megabit_is_too_slow_for_the_handshake() {
     let stage = Stage::new(1, &[]);
     let (client, puppet) = stage.puppet(vec![stage.notary(0).to_string()], "", |_| {});

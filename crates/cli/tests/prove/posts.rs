@@ -34,8 +34,7 @@ fn a_post_outlasts_a_pause_after_a_record_that_passes_for_the_markers_answer() {
 }
 
 #[test]
-#[should_panic(expected = "a limit of two requests is spent")]
-fn known_issue_a_bank_that_closes_gets_two_requests_ahead_of_a_post() {
+fn a_bank_that_closes_gets_one_request_ahead_of_a_post() {
     let mut stage = Stage::simulated(1, &[]);
     for flags in ["", "--only tls13 --tickets"] {
         stage.change_bank(&format!("--key p256 {flags}"));

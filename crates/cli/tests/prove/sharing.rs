@@ -33,7 +33,7 @@ impl Stage {
     }
 
     /// How many markers the bank got behind a request with a login.
-    fn markers(&self) -> usize {
+    pub fn markers(&self) -> usize {
         let exchanges = self.bank.exchanges();
         let follows =
             |head: &&harbor::Exchange| exchanges.iter().any(|it| it.client_random == head.client_random);
@@ -215,6 +215,26 @@ fn a_post_gets_the_marker_only_where_the_server_stays_open_and_pipelines() {
         assert_eq!(stage.assert_proves("/api/accounts?pause_ms=1500&size=40000", &POST), 1);
         assert_eq!((stage.bank.exchanges().len(), stage.markers()), (1, markers), "{flags}");
     }
+}
+
+#[test]
+fn one_slow_answer_to_a_rehearsal_costs_no_shared_session_and_no_marker() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --first-head-ms 200000");
+    stage.write_template(json!({}));
+    assert_eq!(stage.prove_name(), (1, 1));
+
+    stage.change_bank("--key p256 --first-head-ms 200000 --ignore-close");
+    assert_eq!(stage.assert_proves("/api/accounts", &POST), 1);
+    assert_eq!(stage.markers(), 1);
+}
+
+#[test]
+fn requests_go_apart_at_a_slow_server_that_turns_out_not_to_pipeline() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --first-head-ms 200000 --pipelined close");
+    stage.write_template(json!({}));
+    assert_eq!(stage.prove_name().0, 2);
 }
 
 /// No ordinary handshake shows these tickets, and the page comes long after the silence that follows a marker.

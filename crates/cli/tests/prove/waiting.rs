@@ -23,6 +23,11 @@ fn skip(seconds: u64) -> impl FnOnce(&mut World) {
     move |world| world.now += Duration::from_secs(seconds)
 }
 
+/// Speeds [`creep`] up to half the true speed, if the bank `stalls` each rehearsal for seconds.
+fn outlast_rehearsals(stalls: bool) -> impl Fn(&mut World) {
+    move |world| world.now += Duration::from_millis(if stalls { 40 } else { 0 })
+}
+
 /// The budget, and whether a session has begun its key exchange under it.
 fn watch(budget: Budget) -> (Budget, Arc<AtomicBool>) {
     let is_exposed = Arc::new(AtomicBool::new(false));
@@ -171,7 +176,7 @@ async fn a_post_does_not_outwait_a_server_that_has_said_close_notify_and_keeps_i
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     let clock = async {
         // So slowly that the rehearsal is never late.
-        until("the rehearsal", async || stage.bank.heads().len() == 2).await;
+        until("the rehearsal", async || stage.bank.heads().len() == 1).await;
         for _ in 0..60 {
             tokio::time::sleep(Duration::from_millis(50)).await;
             puppet.change(|world| world.now += Duration::from_millis(5));
@@ -204,7 +209,12 @@ async fn two_bytes_end_a_post_without_a_marker_only_where_close_notify_leaves_th
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
         let mut show = puppet.show(stage.prove_with(&client, stage.request_for(&query).body("a=1")));
         tokio::select! {
-            () = show.until("the question", |world| world.has("receiving") && stage.bank.heads().len() == 2) => {}
+            () = show.until("the page", |world| world.has("receiving")) => {}
+            never = creep(&puppet, outlast_rehearsals(lingers)) => never,
+        }
+        let rehearsed = stage.bank.heads().len();
+        tokio::select! {
+            () = show.until("the question", |_| stage.bank.heads().len() > rehearsed) => {}
             never = creep(&puppet, |_| {}) => never,
         }
         let limit = puppet.world().now + Duration::from_secs(if lingers { 25 } else { 5 });
@@ -347,10 +357,8 @@ async fn silence_ends_a_post(delay: u64, silence: u64, declared_ms: Option<u64>)
     puppet.change(|world| world.drops_half_close = declared_ms.is_some());
     puppet.change(skip(silence));
     show.advance_until(100, |world| world.has_half_closed || world.has("attesting")).await;
-    if puppet.world().has_half_closed && declared_ms.is_some() {
-        puppet.change(skip(silence));
-        show.advance_until(100, |world| world.has("attesting")).await;
-    } else if puppet.world().has_half_closed {
+    if puppet.world().has_half_closed {
+        assert!(declared_ms.is_none(), "a declared silence brings no half-close");
         show.until("the bank's close", |world| world.has("attesting")).await;
     }
     puppet.world().has("attesting")
@@ -394,7 +402,7 @@ async fn outwait_tickets(flags: &str, tickets: u32) {
 /// drops a second request gets no marker, and its POST waits a minute.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_answer_is_split() {
-    for (flags, heads) in [("", 3), ("--record 100", 3), ("--pipelined drop", 1)] {
+    for (flags, markers) in [("", 1), ("--record 100", 1), ("--pipelined drop", 0)] {
         let mut stage = Stage::new(1, &[]);
         stage.change_bank(&format!("--key p256 --ignore-close {flags}"));
         let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
@@ -408,12 +416,12 @@ async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_
         }
         assert!(puppet.world().now > Duration::from_secs(5));
         puppet.change(|world| (world.servers_held, world.byte_time) = (false, Duration::ZERO));
-        show.until("the rehearsal", |_| stage.bank.heads().len() == heads.min(2)).await;
+        show.until("the rehearsal", |_| stage.bank.heads().len() == 1).await;
         tokio::select! {
             () = show.until("the request", |world| world.has("waiting")) => {}
-            never = creep(&puppet, |_| {}) => never,
+            never = creep(&puppet, outlast_rehearsals(markers == 0)) => never,
         }
-        show.until("the page", |world| world.has("receiving") && stage.bank.heads().len() == heads).await;
+        show.until("the page", |world| world.has("receiving") && stage.markers() == markers).await;
         // A page that is still coming starts the silence anew.
         let began = puppet.world().now;
         while !puppet.world().has("attesting") {
@@ -423,9 +431,9 @@ async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_
             show.advance_until(3_000, |world| world.has("attesting")).await;
         }
         let waited = puppet.world().now - began;
-        assert_eq!(waited < Duration::from_secs(55), heads == 3, "{flags}: {waited:?}");
+        assert_eq!(waited < Duration::from_secs(55), markers == 1, "{flags}: {waited:?}");
         show.finish().await.unwrap();
-        assert_eq!((stage.bank.exchanges().len(), stage.bank.heads().len()), (1, heads));
+        assert_eq!((stage.bank.exchanges().len(), stage.markers()), (1, markers));
     }
 }
 
@@ -615,4 +623,26 @@ async fn a_post_outwaits_a_pause_after_a_record_as_long_as_the_markers_answer() 
     show.until("a record", |world| world.server_bytes == Some(0)).await;
     show.advance_until(3_000, |world| world.has("attesting")).await;
     assert!(!puppet.world().has("attesting"), "a pause was taken for the page's end");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_whose_half_close_is_ignored_leaves_the_unanswered_requests_their_time() {
+    let stage = Stage::without_pipelining(1);
+    let template = stage.write_three_requests(|request| {
+        request["repeatable"] = false.into();
+        request["url"] = format!("{}?end=open", request["url"].as_str().unwrap()).into();
+    });
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    puppet.change(|world| world.drops_half_close = true);
+    let options = crate::template::options();
+    let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
+    show.until("a page", |world| world.has("receiving")).await;
+    puppet.change(skip(14));
+    show.until("the half-close", |world| world.has_half_closed).await;
+    let heard = |world: &World| Vec::from_iter(world.lines.iter().map(|line| line.bytes_read));
+    let before = heard(&puppet.world());
+    show.until("a heartbeat", |world| heard(world) != before).await;
+    puppet.change(skip(12));
+    show.advance_until(100, |world| world.has("attesting")).await;
+    assert!(puppet.world().has("attesting"), "the third request would miss the minute");
 }

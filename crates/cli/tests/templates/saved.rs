@@ -183,6 +183,30 @@ fn a_draft_judges_its_samples_with_their_own_framing_and_heads() {
 }
 
 #[test]
+fn a_draft_trusts_a_length_only_if_its_samples_or_its_author_show_that_it_counts_bytes() {
+    let desk = Desk::new();
+    let response = |rows: &str| {
+        let body = format!("Sum,Memo\r\n{rows}");
+        format!("HTTP/1.1 200 OK\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+    };
+    let drafted = |anns: &str, more: &str| {
+        desk.write("ann", &response(anns));
+        desk.write("bob", &response("70.00,car\r\n"));
+        let debt = "--amount debt=60.00 --set debt.sum_at_most=1000 --set debt.end=fewer_than:50 --free rest";
+        desk.run(&format!("draft request.json -o t.json {debt} {more} --response ann --next --response bob"))
+    };
+    let accented = response("20.00,crêpes\r\n");
+    drafted("60.00,cafe\r\n", "").ok();
+    assert_eq!(desk.tried(&accented, 1)["reason"], "end");
+    drafted("60.00,café\r\n", "").ok();
+    desk.tried(&accented, 0);
+    // A bank that counts characters has lost a byte of this one.
+    assert_eq!(drafted("60.00,café\r", "").json(2)["questions"][0]["name"], "length_counts_bytes");
+    drafted("60.00,café", "--set length_counts_bytes=true").ok();
+    desk.tried(&accented, 0);
+}
+
+#[test]
 fn a_trial_refuses_a_page_that_a_cache_says_it_held() {
     let desk = Desk::drafted();
     let head = format!("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: {}", ANN.len());

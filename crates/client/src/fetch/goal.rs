@@ -65,7 +65,7 @@ impl<'a> Goal<'a> {
             _ => {
                 let habits = context.known_habits(self.target(context));
                 let order = self.order();
-                let may_mark = order.hides_end || habits.is_none_or(|habits| order.wants_marker(habits));
+                let may_mark = habits.is_none_or(|habits| habits.marker_answer().is_some());
                 let marked_len = order.marked().filter(|_| may_mark).map_or(0, <[_]>::len);
                 Plan::cold(terms.mode, marked_len.max(order.record.len()))
             }

@@ -76,7 +76,10 @@ impl<'a, P: Platform> Job<'a, P> {
             Self::Permit(request) => Event::Permit(request.granted().await),
             Self::Submission => Event::Permit(Ok(goal.submission().await)),
             Self::Rehearse => {
-                context.habits(goal.target(context)).await;
+                match goal {
+                    Goal::Fetch { order, .. } => order.habits(context).await,
+                    _ => context.lone_habits(goal.target(context)).await,
+                };
                 Event::Tick
             }
             Self::Survey(surveyed) => {

@@ -1,12 +1,6 @@
 //! What one fetch is for.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use blindnotary_proof::{Binding, Draft, HeadStart, Recording, Template};
 use blindnotary_tls::{Intermediate, ServerName};
@@ -56,10 +50,6 @@ pub struct Order<'a> {
     pub record: Zeroizing<Vec<u8>>,
     /// The requests and then the marker, for a server that ignores that. See [`marked`](Self::marked).
     pub marked: Option<Zeroizing<Vec<u8>>>,
-    /// Whether the template's last page doesn't show its own end, so that the server must.
-    pub hides_end: bool,
-    /// Set once a session has shown that only the marker's answer can prove the last page whole.
-    pub needs_marker: AtomicBool,
     /// Whether sending them twice is harmless.
     pub repeatable: bool,
     /// The silence that it shares with a proof's other sessions, if there are any and it isn't repeatable.
@@ -101,20 +91,15 @@ impl Order<'_> {
     /// a brief silence ends it. A server may take a body that it doesn't expect for the next request.
     pub fn marked(&self) -> Option<&[u8]> {
         let expects_body = self.methods.last().is_some_and(|it| ["POST", "PUT", "PATCH"].contains(&&**it));
-        let helps = self.is_shared() || !self.repeatable || self.needs_marker.load(Relaxed);
+        let helps = self.is_shared() || !self.repeatable;
         let is_safe = expects_body || self.record.ends_with(b"\r\n\r\n");
         self.marked.as_deref().map(Vec::as_slice).filter(|it| helps && is_safe && it.len() <= MAX_REQUEST)
     }
 
-    /// Whether a server with these habits should get the marker.
-    pub fn wants_marker(&self, habits: Habits) -> bool {
-        let is_only_witness = self.hides_end && habits == Habits::HangsUp;
-        habits.marker_answer().is_some() || is_only_witness || self.needs_marker.load(Relaxed)
-    }
-
     /// Its server's habits.
     pub async fn habits<P: Platform>(&self, context: &Context<P>) -> Habits {
-        context.habits(self.target(context)).await
+        let target = self.target(context);
+        if self.is_shared() { context.habits(target).await } else { context.lone_habits(target).await }
     }
 
     /// The server that the requests go to.

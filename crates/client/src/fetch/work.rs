@@ -102,7 +102,7 @@ impl<'a, P: Platform> Held<'a, P> {
         let (plan, target) = (start.plan(), order.target(context));
         // Another set-up takes far less than the silence that the marker saves.
         let lacks_room = order.marked().is_some_and(|marked| plan.request_capacity() < marked.len());
-        if lacks_room && order.wants_marker(order.habits(context).await) {
+        if lacks_room && order.habits(context).await.marker_answer().is_some() {
             return false;
         }
         context.surveys.known(target).is_none_or(|terms| terms.mode == plan.mode())

@@ -60,9 +60,9 @@ impl Expectation {
         Self { patience: silence, is_declared: true, ..Self::ONCE }
     }
 
-    /// The most silence to wait out. A declared one is waited for once before a half-close, and once after it.
+    /// The most silence to wait out, before and after a half-close together.
     pub(super) fn longest_silence(self) -> Duration {
-        if self.is_declared { 2 * self.patience } else { STALL }
+        if self.is_declared { self.patience } else { STALL }
     }
 
     /// Whether nothing but close_notify could spare the response a long silence, if its server keeps the socket.

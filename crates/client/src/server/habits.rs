@@ -10,15 +10,19 @@ use super::marker::MarkerAnswer;
 const KEEP_ALIVE: usize = 5;
 
 /// How a server treats requests that share a record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Habits {
-    /// It doesn't answer them all, or nothing would show when it has, or the rehearsal failed.
-    #[default]
+    /// The rehearsal got no answer in time. Requests may share a session all the same, since nearly every server answers
+    /// them all, and they go apart if this one doesn't.
+    Unknown,
+    /// It answered the first, and then neither answered the second in time nor closed.
+    Stalls,
+    /// It closes after the first, or nothing would show when it has answered them all, or the rehearsal failed.
     OneAtATime,
+    /// It closes when a lone request asks it to. It hasn't been sent several.
+    ClosesAlone,
     /// It answers them all, and closes when the last one asks it to.
     Closes,
-    /// Like [`Closes`](Self::Closes), but without close_notify, so that no proof shows it.
-    HangsUp,
     /// It answers them all and keeps its socket. After the marker, its stream ends so.
     StaysOpen { marker_answer: MarkerAnswer },
 }
@@ -26,7 +30,7 @@ pub enum Habits {
 impl Habits {
     /// Whether requests may share a session.
     pub fn pipelines(self) -> bool {
-        self != Self::OneAtATime
+        !matches!(self, Self::Stalls | Self::OneAtATime)
     }
 
     /// How the marker's answer looks, if the marker is both needed and safe.
@@ -42,19 +46,32 @@ pub fn marker_room(authority: &str) -> usize {
 
 /// A server's habits, for as long as they can be trusted not to have changed.
 #[derive(Default)]
-pub struct Remembered(Option<(Habits, Duration)>);
+pub struct Remembered {
+    /// With the time until which they hold.
+    known: Option<(Habits, Duration)>,
+    /// Whether the last rehearsal ran out of time.
+    was_late: bool,
+}
 
 impl Remembered {
     const FOR: Duration = Duration::from_secs(600);
-    /// For [`Habits::OneAtATime`], which one slow answer can bring about.
-    const BRIEFLY: Duration = Duration::from_secs(10);
+    /// For a server that was late twice running, so that one proof's sessions don't each wait for it.
+    const BRIEFLY: Duration = Duration::from_secs(30);
 
     pub fn recall(&self, now: Duration) -> Option<Habits> {
-        self.0.filter(|(_, until)| now < *until).map(|(habits, _)| habits)
+        self.known.filter(|(_, until)| now < *until).map(|(habits, _)| habits)
     }
 
     pub fn note(&mut self, habits: Habits, now: Duration) -> Habits {
-        self.0 = Some((habits, now + if habits.pipelines() { Self::FOR } else { Self::BRIEFLY }));
+        let is_late = matches!(habits, Habits::Unknown | Habits::Stalls);
+        let lasts = match (is_late, self.was_late) {
+            (true, false) => Duration::ZERO,
+            (true, true) => Self::BRIEFLY,
+            // A server that is restarting closes early too.
+            (false, _) if habits == Habits::OneAtATime => Self::BRIEFLY,
+            (false, _) => Self::FOR,
+        };
+        *self = Self { known: Some((habits, now + lasts)), was_late: is_late };
         habits
     }
 }
@@ -64,12 +81,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_what_a_server_did_is_remembered_for_long() {
-        for (habits, is_kept) in [(Habits::Closes, true), (Habits::OneAtATime, false)] {
+    fn one_slow_answer_is_not_remembered_and_two_only_briefly() {
+        use Habits::{Closes, Stalls, Unknown};
+        for (rehearsals, kept) in [
+            (&[Unknown][..], [false, false]),
+            (&[Unknown, Closes, Stalls], [false, false]),
+            (&[Unknown, Stalls], [true, false]),
+            (&[Unknown, Closes], [true, true]),
+        ] {
             let mut remembered = Remembered::default();
-            remembered.note(habits, Duration::ZERO);
-            assert_eq!(remembered.recall(Duration::from_secs(5)), Some(habits));
-            assert_eq!(remembered.recall(Duration::from_secs(30)).is_some(), is_kept);
+            for &habits in rehearsals {
+                remembered.note(habits, Duration::ZERO);
+            }
+            let recalled = [0, 60].map(|seconds| remembered.recall(Duration::from_secs(seconds)).is_some());
+            assert_eq!(recalled, kept, "{rehearsals:?}");
         }
     }
 }

@@ -26,22 +26,44 @@ const REHEARSAL: Duration = Duration::from_secs(5);
 /// How long the server may think before its first answer. A slower marker would cost more than it saves.
 const FIRST_ANSWER: Duration = Duration::from_secs(2);
 /// How much longer than the first answer the second may take.
-const SECOND_ANSWER: Duration = Duration::from_millis(300);
+const SECOND_ANSWER: Duration = Duration::from_secs(2);
 
 impl<P: Platform> Context<P> {
     /// The server's habits: as remembered, or else from a rehearsal. If that fails, a session will say why.
     pub async fn habits(&self, target: Target<'_>) -> Habits {
+        self.find_habits(target, false).await
+    }
+
+    /// The habits as far as they matter to a lone request. A server that closes when asked then gets only one request
+    /// ahead of the borrower's, since it may limit their rate.
+    pub async fn lone_habits(&self, target: Target<'_>) -> Habits {
+        self.find_habits(target, true).await
+    }
+
+    async fn find_habits(&self, target: Target<'_>, is_lone: bool) -> Habits {
         let notes = self.surveys.notes(target);
         let mut habits = notes.habits.lock().await;
-        if let Some(known) = habits.recall(self.platform.now()) {
+        let known = habits.recall(self.platform.now());
+        if let Some(known) = known.filter(|&known| is_lone || known != Habits::ClosesAlone) {
             return known;
         }
-        let found = self.within_idle(REHEARSAL, Box::pin(self.rehearse(target))).await;
+        let found = async {
+            if is_lone {
+                match self
+                    .within_idle(REHEARSAL, Box::pin(self.ask_to_close(target)))
+                    .await
+                    .transpose()?
+                    .flatten()
+                {
+                    None => return Ok(Habits::Unknown),
+                    Some(End::Closed) => return Ok(Habits::ClosesAlone),
+                    Some(End::Quiet) => {}
+                }
+            }
+            self.within_idle(REHEARSAL, Box::pin(self.rehearse(target))).await.unwrap_or(Ok(Habits::Unknown))
+        };
         // A connection that failed says nothing about the server.
-        if let Some(Err(_)) = found {
-            return Habits::default();
-        }
-        habits.note(found.and_then(Result::ok).unwrap_or_default(), self.platform.now())
+        found.await.map_or(Habits::OneAtATime, |found| habits.note(found, self.platform.now()))
     }
 
     /// The server's habits, if they are remembered.
@@ -49,16 +71,35 @@ impl<P: Platform> Context<P> {
         self.surveys.notes(target).habits.try_lock()?.recall(self.platform.now())
     }
 
-    async fn rehearse(&self, target: Target<'_>) -> Result<Habits, Error> {
-        let record = with_marker(marker(&target.authority()).as_bytes())?;
-        let pipeline = Pipeline::of(&record)?;
+    /// Sends a `record` of requests, and waits for the first answer to begin. There is no result if that is late.
+    async fn begin(&self, target: Target<'_>, record: &[u8]) -> Result<Option<Answering<'_, P>>, Error> {
         let direct = self.connect_directly(target).await?;
         let patience = FIRST_ANSWER + 2 * direct.server.round_trip;
-        let mut answering = direct.send(&record).await?;
-        let habits = self.observe(&mut answering, &pipeline, patience).await;
-        // Some servers send their tickets only once a request has come.
-        self.ticket_lengths(target).note_count(&answering.response.collector.ticket_lengths());
+        let mut answering = direct.send(record).await?;
+        let begins = answering.response.read(Expectation::AT_ONCE, |_| {});
+        Ok(self.within_idle(patience, begins).await.transpose()?.map(|_| answering))
+    }
+
+    /// How the server ends its answer to a lone request that asks it to close, unless that answer is late.
+    async fn ask_to_close(&self, target: Target<'_>) -> Result<Option<End>, Error> {
+        let request = marker(&target.authority());
+        let Some(mut answering) = self.begin(target, request.as_bytes()).await? else { return Ok(None) };
+        let end = answering.response.await_close().await?;
+        self.count_tickets(target, &answering);
+        Ok(Some(end))
+    }
+
+    async fn rehearse(&self, target: Target<'_>) -> Result<Habits, Error> {
+        let record = with_marker(marker(&target.authority()).as_bytes())?;
+        let Some(mut answering) = self.begin(target, &record).await? else { return Ok(Habits::Unknown) };
+        let habits = self.observe(&mut answering, &Pipeline::of(&record)?).await;
+        self.count_tickets(target, &answering);
         habits
+    }
+
+    /// Some servers send their tickets only once a request has come.
+    fn count_tickets(&self, target: Target<'_>, answering: &Answering<'_, P>) {
+        self.ticket_lengths(target).note_count(&answering.response.collector.ticket_lengths());
     }
 
     /// Whether the server answers a lone request with close_notify, and then keeps its socket.
@@ -73,27 +114,17 @@ impl<P: Platform> Context<P> {
         Box::pin(asking).await.unwrap_or(false)
     }
 
-    /// Reads a rehearsal's answers, of which the first may take as long as `patience`.
-    async fn observe(
-        &self,
-        answering: &mut Answering<'_, P>,
-        pipeline: &Pipeline,
-        patience: Duration,
-    ) -> Result<Habits, Error> {
-        let platform = &*self.platform;
-        let sent = platform.now();
-        let begins = answering.response.read(Expectation::AT_ONCE, |_| {});
-        if self.within_idle(patience, begins).await.transpose()?.is_none() {
-            return Ok(Habits::OneAtATime);
+    /// Reads the rest of a rehearsal's answers.
+    async fn observe(&self, answering: &mut Answering<'_, P>, pipeline: &Pipeline) -> Result<Habits, Error> {
+        let mut answers = answering.plaintext()?;
+        if !is_whole(&answers, pipeline) {
+            let patience = 2 * (self.platform.now() - answering.response.began) + SECOND_ANSWER;
+            let Some(rest) = self.within_idle(patience, answering.read_all(pipeline)).await else {
+                return Ok(Habits::Stalls);
+            };
+            answers = rest?;
         }
-        let first = answering.plaintext()?;
-        let patience = 2 * (platform.now() - sent) + SECOND_ANSWER;
-        let rest = match is_whole(&first, pipeline) {
-            true => None,
-            false => self.within_idle(patience, answering.read_all(pipeline)).await.transpose()?,
-        };
-        let answers = rest.as_ref().unwrap_or(&first);
-        if !is_whole(answers, pipeline) {
+        if !is_whole(&answers, pipeline) {
             return Ok(Habits::OneAtATime);
         }
         let end = answering.response.await_close().await?;
@@ -101,8 +132,7 @@ impl<P: Platform> Context<P> {
         let found =
             last_head_len(&answers.data).and_then(|len| MarkerAnswer::find(records, &answering.keys, len));
         Ok(match (end, found) {
-            (End::Closed, _) if answering.plaintext()?.close_notify() => Habits::Closes,
-            (End::Closed, _) => Habits::HangsUp,
+            (End::Closed, _) => Habits::Closes,
             // A session can't tell close_notify from two bytes of a page, so a server that then keeps its socket is open.
             (End::Quiet, Some(marker_answer)) => Habits::StaysOpen { marker_answer },
             (End::Quiet, _) if answering.plaintext()?.close_notify() => Habits::Closes,

@@ -39,7 +39,8 @@ const WHOLE: Duration = Duration::from_secs(230);
 pub struct Response<'a, P: Platform> {
     pub server: Server<'a, P>,
     pub collector: Collector,
-    began: Duration,
+    /// When its request left.
+    pub(super) began: Duration,
     last_heard: Duration,
     /// The length of its records when it last seemed to have ended.
     seen: Option<usize>,
@@ -164,15 +165,26 @@ impl<'a, P: Platform> Response<'a, P> {
             };
             let silence = race(silence, closed);
             let latest = platform.now() + self.longest_silence().min(expectation.longest_silence());
+            let (began, others) = (self.began, self.shared_silence.as_deref());
+            let time_to_close = || {
+                let until = others.map_or(latest, |others| latest.min(others.close_due(began)));
+                until.checked_sub(platform.now()).filter(|left| !left.is_zero())
+            };
             let heard = match race(self.server.receive().map(Some), silence.map(|()| None)).await {
                 Some(bytes) => Some(bytes),
                 None if expectation.is_once
                     && may_end
                     && can_end(&self.collector, self.seen)
-                    && platform.now() < latest =>
+                    && time_to_close().is_some() =>
                 {
                     self.server.half_close().await;
-                    within(platform, latest.saturating_sub(platform.now()), self.server.receive()).await
+                    let given_up = async {
+                        while let Some(left) = time_to_close() {
+                            platform.sleep(left).await;
+                        }
+                        None
+                    };
+                    race(self.server.receive().map(Some), given_up).await
                 }
                 None => None,
             };

@@ -17,6 +17,8 @@ use super::expectation::LONG;
 const IN_ALL: Duration = Duration::from_secs(40);
 /// How long after the first of them has left a session can still be ended in time.
 const LATEST: Duration = Duration::from_secs(55);
+/// What a request that has half-closed leaves to each unanswered one: a set-up and the least share.
+const TURN: Duration = Duration::from_secs(15);
 
 /// One proof's account of that silence.
 pub struct SharedSilence {
@@ -26,18 +28,35 @@ pub struct SharedSilence {
     first_left: OnceLock<Duration>,
     /// The requests that have used their share or may yet, and the repeatable ones that still need time of their own.
     claims: AtomicU32,
+    unanswered: AtomicU32,
 }
 
 impl SharedSilence {
     /// For so many `requests`, of which some are `unrepeatable`. None leaves before `now`.
     pub fn among(requests: u32, unrepeatable: u32, now: Duration) -> Self {
         let share = (IN_ALL / unrepeatable.max(1)).max(LONG);
-        Self { share, ends: now + IN_ALL, first_left: OnceLock::new(), claims: requests.into() }
+        Self {
+            share,
+            ends: now + IN_ALL,
+            first_left: OnceLock::new(),
+            claims: requests.into(),
+            unanswered: requests.into(),
+        }
     }
 
     /// The most silence that a request which `left` then can wait out from `now` on, and not lose the proof by that.
     pub fn at_most(&self, left: Duration, now: Duration) -> Duration {
-        (*self.first_left.get_or_init(|| left) + LATEST).saturating_sub(now).max(LONG)
+        self.latest(left).saturating_sub(now).max(LONG)
+    }
+
+    /// Until when a request which `left` then can wait for a server that may ignore its half-close.
+    pub fn close_due(&self, left: Duration) -> Duration {
+        let others = self.unanswered.load(Relaxed).saturating_sub(1);
+        self.latest(left).saturating_sub(TURN * others)
+    }
+
+    fn latest(&self, left: Duration) -> Duration {
+        *self.first_left.get_or_init(|| left) + LATEST
     }
 
     /// How much longer a request that has had its share can wait, and still leave theirs to the others.
@@ -51,5 +70,6 @@ impl SharedSilence {
         // A page that is fetched anew is answered twice.
         let less = |claims: u32| claims.checked_sub(1).filter(|_| silence < self.share);
         _ = self.claims.fetch_update(Relaxed, Relaxed, less);
+        _ = self.unanswered.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
     }
 }

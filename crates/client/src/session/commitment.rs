@@ -1,8 +1,6 @@
 //! The response: collecting it encrypted, committing to it, and seeing what it was.
 
-use std::sync::atomic::Ordering::Relaxed;
-
-use blindnotary_proof::{Binding, Completeness, Pipeline, completeness_of_each, needs_marker};
+use blindnotary_proof::{Binding, Completeness, Pipeline, completeness_of_each};
 use blindnotary_session::borrower;
 use blindnotary_tls::{Collector, Keys, Plaintext, record::ContentType};
 
@@ -23,8 +21,6 @@ pub enum Contents {
     Redirect(Redirect),
     /// Only the start of a response, since the server had merely paused.
     Unfinished,
-    /// A page that only the marker's answer could prove whole, in a session that sent no marker.
-    Unmarked,
     /// Less than a provable answer to each of several requests, for this reason.
     Unshared(Error),
 }
@@ -78,8 +74,6 @@ impl<P: Platform> Session<'_, P> {
             judged => judged?,
         };
         let answers = judged.iter().filter_map(|it| ResponseSummary::new(it, &plaintext.data)).collect();
-        let may_mark =
-            (self.order.hides_end || self.order.template.is_none()) && !self.order.needs_marker.load(Relaxed);
         let contents = match judged.remove(0) {
             Completeness::Incomplete { missing } if end == End::Closed => return Err(cut_short(missing)),
             Completeness::Incomplete { .. } if self.may_repeat() => Contents::Unfinished,
@@ -95,11 +89,6 @@ impl<P: Platform> Session<'_, P> {
                 ..
             } if self.order.follow_redirects => {
                 Contents::Redirect(Redirect { status, location, set_cookies })
-            }
-            Completeness::Complete { .. }
-                if self.may_repeat() && may_mark && needs_marker(&plaintext, pipeline) =>
-            {
-                Contents::Unmarked
             }
             Completeness::Complete { .. } => Contents::Pages(answers),
         };

@@ -13,7 +13,7 @@ mod passed;
 mod ready;
 mod set_up;
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use blindnotary_proof::Pipeline;
 use blindnotary_tls::v13::TicketLengths;
@@ -32,7 +32,7 @@ use crate::{
     platform::{along_with, on_heap, within},
     server::{
         habits::Habits,
-        response::{End, Expectation, Response},
+        response::{End, Response},
     },
 };
 
@@ -143,12 +143,6 @@ impl<'a, P: Platform> Session<'a, P> {
                     .await
                     .map(Outcome::TooEarly);
             }
-            Contents::Unmarked => {
-                exposure.clear(passed);
-                admitted.notary.leave();
-                order.needs_marker.store(true, Relaxed);
-                return Ok(Outcome::TooEarly(Expectation::SHARED));
-            }
             Contents::Unshared(why) => {
                 exposure.clear(passed);
                 admitted.notary.leave();
@@ -176,16 +170,15 @@ impl<'a, P: Platform> Session<'a, P> {
         let Self { context, order, expectation, .. } = *self;
         let marked = order.marked().filter(|marked| marked.len() <= capacity);
         let habits = match marked {
-            Some(_) => {
-                within(&*context.platform, REHEARSAL_GRACE, order.habits(context)).await.unwrap_or_default()
-            }
-            None => Habits::default(),
+            Some(_) => within(&*context.platform, REHEARSAL_GRACE, order.habits(context)).await,
+            None => None,
         };
-        let marked = marked.filter(|_| order.wants_marker(habits));
+        let answer = habits.and_then(Habits::marker_answer);
+        let marked = marked.filter(|_| answer.is_some());
         Sending {
             record: marked.unwrap_or(&order.record),
             pipeline: Pipeline { methods: order.methods.clone(), has_marker: marked.is_some() },
-            expectation: expectation.or_marker(habits.marker_answer()),
+            expectation: expectation.or_marker(answer),
         }
     }
 

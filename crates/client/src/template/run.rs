@@ -137,7 +137,6 @@ impl<'a> Run<'a> {
         let (Some(values), group) = (&self.values_for(share), &share.group) else { return Ok(None) };
         let Self { template, options, .. } = *self;
         let first = template.request(group[0]);
-        let last = template.request(group[group.len() - 1]);
         let is_only_session =
             (0..template.requests().len()).all(|it| group.contains(&it)) && template.fetches() == 1;
         let shares_silence = !first.repeatable() && !is_only_session && first.ends_after_silence().is_none();
@@ -163,8 +162,6 @@ impl<'a> Run<'a> {
             methods: group.iter().map(|&index| template.request(index).method().to_owned()).collect(),
             record: template.fill_group(group, values, false)?,
             marked: template.fill_group(group, values, true).ok(),
-            hides_end: template.shape().is_some_and(|shape| !shape.shows_very_end(last.origin())),
-            needs_marker: false.into(),
             repeatable: first.repeatable(),
             shared_silence: shares_silence.then(|| self.silence.clone()),
             declared_silence: first.ends_after_silence(),

@@ -40,19 +40,26 @@ impl Policy {
                 self.doubts_of_shape(template, proof)
             }
             (Form::Template(template), Some(findings)) if template.is_strict() => {
-                of_version_2(template, findings, proof.views(), &self.certificate)
+                of_version_2(template, findings, proof.views(), self)
             }
-            (Form::Template(_), Some(findings)) => of_version_1(findings, proof.views(), &self.certificate),
+            (Form::Template(_), Some(findings)) => of_version_1(findings, proof.views(), self),
             (Form::Url(_), _) if !self.at_least.is_empty() || proof.has_bounds() => {
                 let problem = "a bound needs a template, since nothing else says which currency and which sign the page \
                                must have";
                 Ok(vec![Doubt::new("bound", problem)])
             }
             (Form::Url(_), _) => {
-                of_whole_page(proof, self.certificate.check_key_pin(&proof.server(), names(proof)?))
+                of_whole_page(self, proof, self.certificate.check_key_pin(&proof.server(), names(proof)?))
             }
             _ => Ok(Vec::new()),
         }
+    }
+
+    /// Whether the page may be longer than its Content-Length, for all that the lender and the template say.
+    pub(super) fn may_go_on(&self, view: &View) -> bool {
+        let is_stated =
+            matches!(&self.form, Form::Template(it) if it.request(view.fetch.request).length_counts_bytes());
+        view.may_go_on && !is_stated && !self.length_counts_bytes
     }
 
     /// The flag that accepts a proof in spite of `doubt`, if there is one, and whether it is set.
@@ -81,7 +88,11 @@ pub(super) fn check_key_pin(
 }
 
 /// Where nothing says what a page must look like, the lender must see all of it.
-fn of_whole_page(view: &View, key_pin: std::result::Result<(), String>) -> Result<Vec<Doubt>> {
+fn of_whole_page(
+    policy: &Policy,
+    view: &View,
+    key_pin: std::result::Result<(), String>,
+) -> Result<Vec<Doubt>> {
     let mut doubts = Vec::new();
     let mut languages =
         view.response_headers().iter().filter(|it| it.name.eq_ignore_ascii_case("content-language"));
@@ -92,8 +103,10 @@ fn of_whole_page(view: &View, key_pin: std::result::Result<(), String>) -> Resul
         doubts.push(Doubt::new("part", problem));
     } else if !shows_end(view) {
         let problem = "nothing shows that the body is whole: it is no complete JSON, no HTML that ends with </html>, and \
-                       no other file with a Content-Length after which the server is known to have stopped";
+                       no other file with a Content-Length";
         doubts.push(Doubt::new("end", problem));
+    } else if policy.may_go_on(view) {
+        doubts.push(Doubt::new("end", format!("{MAY_GO_ON}. Without a template, add --length-counts-bytes")));
     } else if shows_text_after_json(view) {
         doubts.push(Doubt::new("end", "other text follows the page's JSON, and may be an error"));
     }
@@ -105,8 +118,7 @@ fn of_whole_page(view: &View, key_pin: std::result::Result<(), String>) -> Resul
 fn shows_end(view: &View) -> bool {
     let page = &view.body.page;
     view.body().is_some_and(|body| {
-        page.shows_own_end(body)
-            || (page.has_exact_length() && !view.may_go_on && (body.is_empty() || !page.is_html()))
+        page.shows_own_end(body) || (page.has_exact_length() && (body.is_empty() || !page.is_html()))
     })
 }
 
@@ -118,12 +130,14 @@ fn shows_text_after_json(view: &View) -> bool {
     values.next().is_some_and(|first| first.is_ok()) && values.next().is_some()
 }
 
-fn of_version_1(findings: &Findings, views: &[View], lenders: &Pins) -> Result<Vec<Doubt>> {
+fn of_version_1(findings: &Findings, views: &[View], policy: &Policy) -> Result<Vec<Doubt>> {
     let mut open = findings.open_questions();
     for view in views.iter().filter(|_| findings.open_questions().is_empty()) {
         let request = &findings.template.requests()[view.fetch.request];
         open.extend(
-            of_whole_page(view, check_key_pin(request, view, lenders)?)?.into_iter().map(|it| it.problem),
+            of_whole_page(policy, view, check_key_pin(request, view, &policy.certificate)?)?
+                .into_iter()
+                .map(|it| it.problem),
         );
         open.extend(request.check_type(&content_type(view)).err());
     }
@@ -140,7 +154,7 @@ fn of_version_2(
     template: &Template,
     findings: &Findings,
     views: &[View],
-    lenders: &Pins,
+    policy: &Policy,
 ) -> Result<Vec<Doubt>> {
     let faults = template.check_faults().err();
     let mut doubts =
@@ -151,9 +165,9 @@ fn of_version_2(
         let request = &template.requests()[view.fetch.request];
         let has_language = !view.header_starts("content-language").is_empty();
         let checks = [
-            ("certificate", check_key_pin(request, view, lenders)?),
+            ("certificate", check_key_pin(request, view, &policy.certificate)?),
             ("content_type", request.check_head(&content_type(view), has_language)),
-            ("end", check_end(request, view)),
+            ("end", check_end(policy, request, view)),
             ("form", placeholders::check(request, findings)),
         ];
         doubts
@@ -177,24 +191,29 @@ fn content_type(view: &View) -> String {
 }
 
 /// A server closes in the same way when it gives up.
-fn check_end(request: &Request, view: &View) -> std::result::Result<(), String> {
+fn check_end(policy: &Policy, request: &Request, view: &View) -> std::result::Result<(), String> {
     if view.body.page.may_be_cut() && rests_on_framing(request, view) {
         return Err(
             "only the close of the connection ends the body, so it may have been cut short".to_owned()
         );
     }
-    if view.may_go_on && rests_on_framing(request, view) {
+    if policy.may_go_on(view) && reads_up_to_framing(request) {
         return Err(MAY_GO_ON.to_owned());
     }
     Ok(())
 }
 
-/// Whether only HTTP says that the body is whole. Readers follow JSON to its end, and HTML unless it is a fragment.
+/// Whether only HTTP says that the body is whole.
 fn rests_on_framing(request: &Request, view: &View) -> bool {
+    reads_up_to_framing(request) && !shows_end(view)
+}
+
+/// Whether fields lie in a body that isn't read to an end of its own, as JSON is, and HTML unless it is a fragment.
+fn reads_up_to_framing(request: &Request) -> bool {
     let selectors = || request.fields().iter().map(|field| &field.selector);
     let is_read_to_end = selectors().any(|it| it.is_in_body() && !(it.is_html() && request.is_fragment()));
     let rests_on_body = selectors().any(|it| !matches!(it.part, Part::Header(_)));
-    rests_on_body && !is_read_to_end && !shows_end(view)
+    rests_on_body && !is_read_to_end
 }
 
 /// Whether anything follows the body's JSON but white space and a few hidden bytes.

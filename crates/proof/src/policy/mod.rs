@@ -47,6 +47,8 @@ pub struct Policy {
     pub max_age: MaxAge,
     /// Whether a `Date` that can't be read counts as missing. It is otherwise refused.
     pub allow_unreadable_date: bool,
+    /// Whether the server is known to count bytes for its Content-Length, and not characters.
+    pub length_counts_bytes: bool,
     /// Whether to accept a proof that nothing but the borrower's choice describes: one of a template of version 1, or
     /// a part of a page with no template. A true page can then mislead, as a debt does that is marked beside its
     /// amount. It is for stored proofs.
@@ -97,6 +99,7 @@ impl Policy {
             bind: None,
             max_age,
             allow_unreadable_date: false,
+            length_counts_bytes: false,
             allow_v1_template: false,
             allow_v2_template: false,
             amendments: Vec::new(),

@@ -72,6 +72,9 @@ macro_rules! with_verify_options {
             /// Accept a proof that ignores the new names in this amendment, which the template's author signed. Such a
             /// proof is otherwise refused with the reason "changed".
             amendments: Vec<File> = [], (long = "amendment", value_name = "FILE");
+            /// Take a disclosed text with accents, such as CSV, for whole by its Content-Length. Only for a bank that
+            /// counts bytes there, and not characters.
+            length_counts_bytes: bool = false, (long);
         }
     };
 }

@@ -113,6 +113,7 @@ impl Policy {
         policy.handshake.require_tls13 = options.require_tls13;
         options.bind.as_deref().map_or(Ok(()), crate::check_reference)?;
         policy.allow_unreadable_date = options.allow_unreadable_date;
+        policy.length_counts_bytes = options.length_counts_bytes;
         policy.allow_v1_template = options.allow_v1_template;
         policy.allow_v2_template = options.allow_v2_template;
         policy.inspect = options.inspect;

@@ -59,7 +59,7 @@ impl Policy {
         for view in proof.views() {
             let pin = check_key_pin(template.request(view.fetch.request), view, &self.certificate)?;
             doubts.extend(pin.err().map(|problem| Doubt::new("certificate", problem)));
-            doubts.extend(view.may_go_on.then(|| Doubt::new("end", MAY_GO_ON)));
+            doubts.extend(self.may_go_on(view).then(|| Doubt::new("end", MAY_GO_ON)));
         }
         doubts.extend(proof.check_documents().err().map(|error| Doubt::new("document", error.to_string())));
         self.amendments.iter().try_for_each(|amendment| amendment.check(template))?;

@@ -7,12 +7,13 @@ use std::{ops::Range, sync::LazyLock};
 
 use blindnotary_template::{
     Request,
-    shape::{Header, public_headers},
+    shape::{Cut, Header, public_headers},
 };
 use blindnotary_zk::relation::{Automaton, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    completeness::MAY_GO_ON,
     error::{Error, Kind, Result},
     format::few,
     http::{NO_CODING, is_token, number, without_status_line},
@@ -71,6 +72,8 @@ pub(crate) struct Asked<'t> {
     pub shows_end: bool,
     /// Whether no memo can follow what that reader takes for the end.
     pub shows_very_end: bool,
+    /// What it would do to drop the end of its body.
+    pub cut: Cut,
     /// Whether its body is disclosed.
     pub is_document: bool,
 }
@@ -97,16 +100,30 @@ pub(crate) struct Layout {
     pub stop: Stop,
 }
 
-/// What shows that the last page goes no further than its framing says. The borrower can end a stream at any record.
+/// What shows that nothing of the last page which matters lies beyond its framing.
 #[derive(Clone, Default)]
 pub(crate) enum Stop {
-    /// Its own text, its last chunk, or close_notify.
+    /// Its own text, its last chunk, or a length that is known to count bytes.
     #[default]
     Proved,
-    /// The marker's answer, if the body in this run is ASCII. Its length is then right in characters as in bytes, so the
-    /// answer can't be a memo of the page.
-    IfAscii(Range<usize>),
+    /// Its length, if the body in this run has this shape.
+    If(Shape, Range<usize>),
     Unproved,
+}
+
+impl Asked<'_> {
+    /// The [`Stop`] of a `body` in `stream` that only a Content-Length ends.
+    fn stop(&self, stream: &[u8], body: Range<usize>) -> Stop {
+        let page = Page::new(self.request.page_type().unwrap_or_default());
+        match self.cut {
+            _ if self.request.length_counts_bytes() => Stop::Proved,
+            _ if self.is_document && page.may_go_on(&stream[body.clone()]) => Stop::Unproved,
+            _ if self.is_document => Stop::Proved,
+            Cut::Shows => Stop::Proved,
+            Cut::IsHarmlessAfter(boundary) => Stop::If(page.sure_of_length(Some(boundary)), body),
+            Cut::Misleads => Stop::If(page.sure_of_length(None), body),
+        }
+    }
 }
 
 pub(crate) struct Response {
@@ -218,7 +235,8 @@ impl Stream<'_> {
     /// first byte's in the stream.
     pub fn walk(&self, asked: &[Asked], head_at: impl Fn(usize, usize) -> Result<Head>) -> Result<Layout> {
         let mut walker = Walker { data: self.data, at: 0, layout: Layout::default() };
-        for (position, Asked { request, shows_end, shows_very_end, is_document }) in asked.iter().enumerate()
+        for (position, Asked { request, shows_end, shows_very_end, is_document, .. }) in
+            asked.iter().enumerate()
         {
             let stated = head_at(position, walker.at)?;
             let head = walker.take(stated.len.into())?;
@@ -265,15 +283,10 @@ impl Stream<'_> {
                     [] => (without_status_line(self.is_closed), head.end..self.data.len()),
                     _ => (LONE_HEAD.clone(), walker.at..self.data.len()),
                 });
-                let body = head.end..walker.at;
-                let is_whole_file = *is_document && Page::new("").shows_own_end(&self.data[body.clone()]);
-                walker.layout.stop = match walker.rest() {
-                    _ if is_end_sure || self.is_closed || is_whole_file => Stop::Proved,
-                    [] => Stop::Unproved,
-                    _ if !self.data[body.clone()].is_ascii() => Stop::Unproved,
-                    _ if *is_document => Stop::Proved,
-                    _ => Stop::IfAscii(body),
-                };
+                if !is_end_sure && framing != Framing::Close {
+                    let run = document.clone().unwrap_or_else(|| body[0].clone());
+                    walker.layout.stop = asked[position].stop(self.data, run);
+                }
                 let may_lack_answer = is_end_sure || *shows_end || self.is_closed || stated.announces_close();
                 walker.end(self.has_marker, may_lack_answer)?;
             }
@@ -296,6 +309,15 @@ impl Layout {
             Ok(())
         } else {
             Err(malformed("may not end where its Content-Length says").because("end"))
+        }
+    }
+
+    /// Checks [`Layout::stop`] in a stream of which nothing is hidden.
+    pub fn check_stop(&self, stream: &[u8]) -> Result<()> {
+        match &self.stop {
+            Stop::Proved => Ok(()),
+            Stop::If(shape, body) if shape.admits(&stream[body.clone()]) => Ok(()),
+            _ => Err(Kind::Response.error(MAY_GO_ON).because("end")),
         }
     }
 

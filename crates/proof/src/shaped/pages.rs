@@ -25,7 +25,7 @@ use crate::{
         SentValues,
         locate::{Locator, may_spell},
     },
-    error::{Kind, Result},
+    error::{Error, Kind, Result},
 };
 
 /// What a cursor has escaped in a URL or a form.
@@ -56,6 +56,8 @@ pub struct Pages<'t> {
     pub(super) documents: BTreeMap<usize, Arc<Text>>,
     /// The requests for unattested pages that a cache says it held.
     pub(super) cached: BTreeSet<usize>,
+    /// Why an unattested page isn't known to be whole.
+    pub(super) unsure_end: Option<Error>,
     /// The requests for pages that their servers have said not to exist.
     ended: BTreeSet<usize>,
     /// Those whose pages can't be used, though their lists may go on, each with whether it was too long.
@@ -86,6 +88,7 @@ impl<'t> Pages<'t> {
             filled: BTreeMap::new(),
             documents: BTreeMap::new(),
             cached: BTreeSet::new(),
+            unsure_end: None,
             ended: BTreeSet::new(),
             stopped: BTreeMap::new(),
         })
@@ -126,7 +129,7 @@ impl<'t> Pages<'t> {
     /// Adds the page that came over an ordinary connection, when request `index` was `sent` with these bytes.
     pub fn add_unattested(&mut self, index: usize, sent: &[u8], response: &Plaintext) -> Result<()> {
         let (_, mut layout) = self.add(&[index], sent, (&response.data, response.close_notify()))?;
-        self.note_cache(index, &mut layout.responses[0], &response.data);
+        self.note_doubts(index, &mut layout, &response.data);
         Ok(())
     }
 

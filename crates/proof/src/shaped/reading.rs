@@ -194,11 +194,13 @@ impl<'a> Reader<'a> {
         let mut shaped_runs = Vec::from_iter(layout.last_end.clone());
         let may_go_on = match layout.stop.clone() {
             Stop::Proved => false,
-            Stop::IfAscii(body) if self.shape.edition() > Edition::V5 => {
-                shaped_runs.push((zk::Shape::Without(ByteSet::of(&Vec::from_iter(0x80..=0xff))), body));
+            Stop::If(shape, body) if self.shape.edition() > Edition::V5 => {
+                shaped_runs.push((shape, body));
                 false
             }
-            Stop::IfAscii(_) | Stop::Unproved => true,
+            // Format 5 is valid only for picked rows of markup, which no cut can change.
+            Stop::If(..) => false,
+            Stop::Unproved => true,
         };
         for misses in layout
             .responses

@@ -16,6 +16,7 @@ pub(super) fn asked<'t>(template: &'t Template, shape: &Shape, group: &[usize]) 
             request,
             shows_end: shape.shows_end(request.origin()),
             shows_very_end: shape.shows_very_end(request.origin()),
+            cut: shape.cut(request.origin()),
             is_document: shape.document(request.origin()).is_some(),
         })
         .collect()

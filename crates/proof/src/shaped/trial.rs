@@ -13,7 +13,7 @@ use super::{
     consent::{self, Told},
     documents::{self, summary},
     findings::texts_of,
-    framing::{Head, Response, Stream, status_of},
+    framing::{Head, Layout, Stream, status_of},
     pages::Met,
     sharing, unmet,
 };
@@ -66,13 +66,15 @@ impl Pages<'_> {
         let cursor = request.cursor().and_then(|name| values.get(name)).unwrap_or_default();
         layout.heads(data).for_each(|head| self.secrets.add_head(head));
         self.veil_secrets();
-        self.note_cache(index, &mut layout.responses[0], data);
+        self.note_doubts(index, &mut layout, data);
         self.keep(index, (&layout.responses[0], data), cursor.as_bytes());
         Ok(())
     }
 
-    /// Notes whether a proof would have to admit that a cache held this `response` to request `index`.
-    pub(super) fn note_cache(&mut self, index: usize, response: &mut Response, stream: &[u8]) {
+    /// Notes whether a proof would leave open that the one response in `stream`, to request `index`, is cut or old.
+    pub(super) fn note_doubts(&mut self, index: usize, layout: &mut Layout, stream: &[u8]) {
+        self.unsure_end = self.unsure_end.take().or(layout.check_stop(stream).err());
+        let response = &mut layout.responses[0];
         response.admit_reports(stream, self.shape.edition());
         self.cached.extend(response.stated.may_be_cached.then_some(index));
     }
@@ -86,6 +88,7 @@ impl Pages<'_> {
     pub fn trial_at(&self, stopped: Option<Error>, fetched_ms: Option<u64>) -> Trial {
         let near = stopped.as_ref().map_or_else(|| self.near_unmet(), |_| self.near_unread());
         let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
+        let met = met.and_then(|met| self.unsure_end.clone().map_or(Ok(met), Err));
         let met = met.and_then(|met| documents::check(self.documents()).map(|()| met));
         match met
             .and_then(|met| self.check_secrets(&met).and_then(|()| self.check_ages(fetched_ms)).map(|()| met))

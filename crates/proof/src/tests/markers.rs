@@ -169,17 +169,20 @@ fn a_whole_page_that_names_the_protocol_may_end_the_stream_unless_it_holds_a_sta
 }
 
 #[test]
-fn a_whole_page_is_valid_only_if_its_text_or_its_server_shows_its_end() {
+fn a_whole_page_is_valid_only_if_its_text_or_a_sure_length_shows_its_end() {
     const GET: &str = "GET / HTTP/1.1\r\nHost: harbor.test\r\nConnection: close\r\n\r\n";
     let world = World::new();
     let policy = Policy::url(world.trust.clone(), "https://harbor.test/").unwrap();
     let policy = Policy { roots: world.roots.clone(), ..policy };
     let cut = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nTransfer-Encoding: chunked\r\n\r\n9\r\n<html><p>\r\n0\r\n\r\n";
     for (response, is_marked, closes, reason) in [
-        (page("text/csv", "20,é\n"), false, true, None),
+        (page("text/csv", "20,é\n"), false, true, Some("end")),
+        (page("text/csv", "20,é\n"), true, true, Some("end")),
         (page("text/csv", "20,e\n"), true, false, None),
-        (page("text/csv", "20,e\n"), false, false, Some("end")),
-        (page("text/csv", "20,é\n"), true, false, Some("end")),
+        (page("text/csv", "20,e\n"), false, false, None),
+        (page("text/xml", "\u{feff}<?xml version='1.0'?>\n<a><a>é</a><b/></a>\n"), false, false, None),
+        (page("text/xml", "<a><a>é</a>"), false, true, Some("end")),
+        (page("text/xml", "<a>é<![CDATA[</a>"), false, true, Some("end")),
         (page("application/json", "[\"é\"]"), false, false, None),
         (page("application/pdf", "%PDF-1.4\n%é\n%%EOF\n"), false, false, None),
         (page("text/html", "<html><html>é</html></html>"), false, false, None),
@@ -192,6 +195,8 @@ fn a_whole_page_is_valid_only_if_its_text_or_its_server_shows_its_end() {
         let (proof, _) = world.script(&request, records).disclose(&reveal(&["body"])).unwrap();
         let refusal = verify(&proof, &policy, world.now_ms).err();
         assert_eq!(refusal.map(|error| error.reason.unwrap()), reason, "{stream}");
+        let trusting = Policy { length_counts_bytes: true, ..policy.clone() };
+        assert!(!stream.contains("text/csv") || verify(&proof, &trusting, world.now_ms).unwrap().is_valid());
     }
 }
 

@@ -94,7 +94,12 @@ impl View {
         body: Body,
     ) -> Self {
         let received = &opened.received;
-        let is_followed = response.extent.end < received.bytes.len() && body.text.bytes.is_ascii();
+        let is_followed = response.extent.end < received.bytes.len();
+        let may_go_on = match body.text.hidden.is_empty() {
+            true => body.page.may_go_on(&body.text.bytes),
+            // Such a proof says nothing of rows that it doesn't select, so it only needs a sign that the server stopped.
+            false => !opened.is_closed() && !is_followed,
+        };
         let line = |range| display::inline(&received.pieces(range, &Utf8));
         let interim = response.interim.iter().map(|head| ResponseReport {
             status_line: line(head.line.clone()),
@@ -112,7 +117,7 @@ impl View {
         };
         Self {
             fields: fields.clone(),
-            may_go_on: may_be_miscounted(&response) && !opened.is_closed() && !is_followed,
+            may_go_on: may_be_miscounted(&response) && may_go_on,
             body_encoding: body.page.display_encoding(&body.text.bytes, &body.text.hidden),
             ..Self::of(evidence, (sent, layout), (response.head.status, report), body)
         }

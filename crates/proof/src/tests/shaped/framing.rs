@@ -7,6 +7,7 @@ use crate::shaped::{
     claim::VersionedEvidence,
     framing::{Asked, Head, Stream},
 };
+use crate::tests::liar::page as typed_page;
 
 const MARKERS_ANSWER: &str =
     "HTTP/1.1 200 OK\r\nSet-Cookie: visit=8f2a6c1e9b7d4035\r\nContent-Length: 9\r\n\r\n";
@@ -131,6 +132,7 @@ impl Loan {
             request: self.template.request(0),
             shows_end: false,
             shows_very_end: false,
+            cut: blindnotary_template::shape::Cut::Shows,
             is_document: false,
         };
         let layout = stream.walk(&[asked], |_, _| Head::of(stream.data))?;
@@ -197,30 +199,6 @@ fn no_page_follows_one_that_is_read_only_up_to_an_inner_tag() {
     assert_eq!(reason(share("</header>")), "pipelining");
 }
 
-/// The borrower may have dropped the records beyond a length that was counted in characters.
-#[test]
-fn a_stream_that_just_stops_proves_no_end() {
-    let mut loan = Loan { has_marker: false, ..debts() };
-    let page = html_of_length(19, "<ul><li>5</li></ul>");
-    loan.only(&page).assert_valid();
-    let honest = loan.plan();
-    loan.closes = false;
-    assert_eq!(reason(loan.only(&page).proof()), "end");
-    assert_eq!(reason(loan.submit_as(&honest)), "end");
-}
-
-#[test]
-fn without_close_notify_the_markers_answer_counts_only_after_ascii() {
-    let mut loan = debts();
-    let page = |memo: &str| html_of_length(21, &format!("<ul><li>5</li></ul>{memo}{MARKERS_ANSWER}"));
-    loan.only(&page("é")).assert_valid();
-    loan.closes = false;
-    loan.only(&page("ee")).assert_valid();
-    let honest = loan.plan();
-    assert_eq!(reason(loan.only(&page("é")).proof()), "end");
-    refused(loan.submit_as(&honest), Kind::Disclosure, UNPROVED);
-}
-
 #[test]
 fn a_page_that_stops_after_a_document_that_it_includes_is_not_whole() {
     let mut template: Value = serde_json::from_str(&debts().template.to_json()).unwrap();
@@ -234,12 +212,79 @@ fn a_page_that_stops_after_a_document_that_it_includes_is_not_whole() {
     );
 }
 
-/// A borrower can have some servers stop early and send close_notify, and a proxy does so at the stated length.
+/// What a proxy passes on of `text`, from a bank that counts characters.
+fn cut_to_characters(kind: &str, text: &str) -> String {
+    typed_page(kind, &text[..text.chars().count()])
+}
+
 #[test]
-#[should_panic(expected = "the cut page is proved")]
-fn known_issue_close_notify_passes_for_the_end_of_a_page_whose_length_counts_characters() {
-    let page = format!("<ul><li>5</li></ul>{}<ul><li>900</li></ul>", "é".repeat(21));
-    let length = page.chars().count();
-    let mut loan = Loan { has_marker: false, ..debts() };
-    assert!(loan.only(&html_of_length(length, &page[..length])).proof().is_err(), "the cut page is proved");
+fn accents_cannot_push_a_debt_beyond_a_length_that_counts_characters() {
+    let debt = "<ul><li>9000</li></ul>";
+    for (has_marker, closes) in [(false, true), (false, false), (true, true), (true, false)] {
+        let mut loan = Loan { has_marker, closes, ..debts() };
+        let answer = if has_marker { MARKERS_ANSWER } else { "" };
+        let plain = format!("<ul><li>5</li></ul>{}", "ee".repeat(debt.len()));
+        loan.only(&(cut_to_characters("text/html", &plain) + answer)).assert_valid();
+        let honest = loan.plan();
+        let cheating = format!("<ul><li>5</li></ul>{}{debt}", "é".repeat(debt.len()));
+        loan.only(&(cut_to_characters("text/html", &cheating) + answer));
+        assert_eq!(reason(loan.proof()), "end");
+        refused(loan.submit_as(&honest), Kind::Disclosure, UNPROVED);
+    }
+}
+
+/// A loan on a CSV file, whose request has `more` keys.
+fn on_csv(take: &str, more: Value) -> Loan {
+    let mut csv = json!({"columns": ["Memo", "Sum"], "row": ["{any}", "{sum}"], "take": take});
+    let mut field = json!({"type": "amount", "like": "1234", "negative": "1234 DR", "at_least": "5"});
+    if take == "all" {
+        csv["most"] = 4.into();
+        csv["end"] = json!({"fewer_than": 9});
+        field = json!({"type": "amount", "like": "1234", "sum_at_most": "1000"});
+    }
+    let mut request = json!({"url": "https://harbor.test/", "content_type": "text/csv", "csv": csv});
+    request.as_object_mut().unwrap().extend(more.as_object().cloned().unwrap_or_default());
+    Loan::new(&json!({"version": 3, "fields": {"sum": field}, "requests": [request]}))
+}
+
+#[test]
+fn all_rows_of_a_csv_with_accents_are_proved_only_at_a_bank_that_counts_bytes() {
+    let honest = typed_page("text/csv", "Memo,Sum\ncafé,20\n");
+    assert_eq!(reason(on_csv("all", Value::Null).only(&honest).proof()), "end");
+    for closes in [true, false] {
+        Loan { closes, ..on_csv("all", json!({"length_counts_bytes": true})) }.only(&honest).assert_valid();
+    }
+}
+
+#[test]
+fn a_label_of_one_byte_for_each_character_does_not_excuse_utf_8() {
+    let kind = "text/csv; charset=windows-1252";
+    let mut loan = on_csv("all", json!({"content_type": kind}));
+    let cheating = cut_to_characters(kind, "Memo,Sum\nééééééé,20\nx,9000\n");
+    assert_eq!(reason(loan.only(&cheating).proof()), "end");
+    let is_sure = |kind: &str| crate::page::Page::new(kind).sure_of_length(None).admits(b"caf\xe9,\xa320\n");
+    assert!(is_sure(kind) && !is_sure("text/csv; charset=shift_jis"));
+}
+
+#[test]
+fn a_picked_row_with_accents_counts_only_if_its_line_ends() {
+    let mut loan = on_csv("one", Value::Null);
+    loan.only(&typed_page("text/csv", "Memo,Sum\néééé,900\n")).assert_valid();
+    let honest = loan.plan();
+    loan.only(&cut_to_characters("text/csv", "Memo,Sum\néééé,9000 DR\n"));
+    assert_eq!(reason(loan.proof()), "end");
+    refused(loan.submit_as(&honest), Kind::Disclosure, UNPROVED);
+}
+
+#[test]
+fn xml_with_accents_shows_its_end_by_its_root() {
+    let unit = json!({"inside": ["<debts>"], "take": "all", "most": 2, "end": {"fewer_than": 9}, "row": "<d>{debt}</d>"});
+    let request = json!({"url": "https://harbor.test/", "content_type": "text/xml", "last_tag": "</all>", "markup": [unit]});
+    let fields = json!({"debt": {"type": "amount", "like": "1234", "sum_at_most": "1000"}});
+    let mut loan =
+        Loan { closes: false, ..Loan::new(&json!({"version": 3, "fields": fields, "requests": [request]})) };
+    let rest = "<debts><d>9000</d></debts></all>";
+    let start = format!("<all><memo>{}</memo><debts><d>5</d></debts>", "é".repeat(rest.len()));
+    loan.only(&typed_page("text/xml", &format!("{start}</all>"))).assert_valid();
+    assert!(loan.only(&cut_to_characters("text/xml", &(start + rest))).proof().is_err());
 }

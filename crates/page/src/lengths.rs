@@ -1,0 +1,75 @@
+//! Whether a body may go on beyond its Content-Length.
+//!
+//! Some applications count characters there. With accents in a memo, a customer then chooses how many bytes go
+//! uncounted, and a proxy or the borrower drops them. Nothing in the stream shows that: a proxy ends it properly. But if
+//! each character so far has one byte, both counts agree, and the body is whole.
+
+use blindnotary_zk::relation::{Automaton, Shape};
+use encoding_rs::UTF_8;
+use quick_xml::{Reader, events::Event};
+
+use crate::body::Page;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Seen {
+    /// Only characters of one byte. In UTF-8, the last byte may start a longer one.
+    Narrow {
+        may_lead: bool,
+    },
+    Wide {
+        is_at_boundary: bool,
+    },
+}
+
+impl Page {
+    /// The bodies that have one byte for each character. With a `boundary`, also any that end with it and white space.
+    pub fn sure_of_length(&self, boundary: Option<u8>) -> Shape {
+        let has_wide_charset = self.has_wide_charset();
+        let step = |&seen: &Seen, byte: u8| {
+            Some(match (seen, byte) {
+                (Seen::Narrow { .. }, 0x80..) if has_wide_charset => Seen::Wide { is_at_boundary: false },
+                // A server may send UTF-8 under another label.
+                (Seen::Narrow { may_lead: true }, 0x80..=0xbf) => Seen::Wide { is_at_boundary: false },
+                (Seen::Narrow { .. }, _) => Seen::Narrow { may_lead: matches!(byte, 0xc2..=0xf4) },
+                (Seen::Wide { is_at_boundary }, _) => Seen::Wide {
+                    is_at_boundary: boundary == Some(byte) || (is_at_boundary && byte.is_ascii_whitespace()),
+                },
+            })
+        };
+        let accepts = |&seen: &Seen| seen != Seen::Wide { is_at_boundary: false };
+        let automaton = Automaton::explore(Seen::Narrow { may_lead: false }, step, accepts);
+        Shape::Automaton(automaton.expect("it has few states"))
+    }
+
+    /// Whether all of a `body` may be the start of a longer text, whose length was counted in characters.
+    pub fn may_go_on(&self, body: &[u8]) -> bool {
+        let is_binary = str::from_utf8(body).is_err_and(|error| error.error_len().is_some());
+        (self.has_wide_charset() || !is_binary) && !body.is_ascii() && !self.shows_own_end(body)
+    }
+
+    /// Whether its charset is Shift_JIS or another, besides UTF-8, whose characters may have several bytes.
+    fn has_wide_charset(&self) -> bool {
+        matches!(self.charset, Ok(Some(encoding)) if encoding != UTF_8 && !encoding.is_single_byte())
+    }
+}
+
+/// Whether `body` is one element of XML, with no text around it.
+pub(crate) fn is_whole_xml(body: &[u8]) -> bool {
+    let mut reader = Reader::from_reader(body);
+    let mut depth: usize = 0;
+    let mut roots: usize = 0;
+    loop {
+        match reader.read_event() {
+            Ok(Event::Start(_)) => {
+                roots += usize::from(depth == 0);
+                depth += 1;
+            }
+            Ok(Event::End(_)) => depth = depth.saturating_sub(1),
+            Ok(Event::Empty(_)) => roots += usize::from(depth == 0),
+            Ok(Event::Text(text)) if depth == 0 && !text.trim_ascii().is_empty() => return false,
+            Ok(Event::Eof) => return depth == 0 && roots == 1,
+            Ok(_) => {}
+            Err(_) => return false,
+        }
+    }
+}
