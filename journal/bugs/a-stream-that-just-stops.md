@@ -8,8 +8,6 @@
 
 **Fix.** A body that doesn't show its own end needs close_notify, or the marker's answer and a proof that it is ASCII. This holds for shapes, whole pages and templates of version 2. The client sends the marker where it is needed. Asking that the marker's answer have its own record was considered, but the borrower can align records too. Accepting any ASCII body with no marker would have refused fewer borrowers, but fails at a bank that miscounts in another way. Such a bank is still a risk if its memos can hold a whole HTTP head.
 
-**Still open.** A model that tested the fix showed that close_notify proves no end either. Node stops in mid-page at a half-close and sends one, and nginx forwards only the stated length. The sound rule is to demand ASCII then too, unless the template's author has seen the bank count bytes. That needs a new key in templates. See `known_issue_close_notify_passes_for_the_end_of_a_page_whose_length_counts_characters`.
-
-**Test.** `a_stream_that_just_stops_proves_no_end`, `without_close_notify_the_markers_answer_counts_only_after_ascii`, `a_whole_page_is_valid_only_if_its_text_or_its_server_shows_its_end`, and the honest cases in `crates/cli/tests/prove/ends.rs`.
+**Replaced.** A model that tested the fix showed that close_notify proves no end either. [The rule that took its place](a-length-that-counts-characters.md) has the tests.
 
 **Cost.** Nothing at a server that sends close_notify, or for JSON, whole HTML and PDF. Elsewhere a GET of CSV, XML or a fragment takes two sessions, and its proof shows that it is ASCII. Honest borrowers are refused there if the page has any other byte, or if the server answers no second request. `template try` doesn't foresee that. Stored proofs of such pages without close_notify become only genuine.
