@@ -134,6 +134,11 @@ pub enum Fault {
         "a row like those of a list of `all` stands outside its place: widen the place, or name the other in `except`"
     )]
     Elsewhere,
+    #[error(
+        "an amount outside the place of a list of `all` may be one of its rows in other markup. If not, add the tag before \
+         it to `other_amounts`"
+    )]
+    OtherAmount,
     #[error("the row is hidden or struck out. If a script shows it, name the hidden element in `inside`")]
     Hidden,
     #[error(

@@ -37,6 +37,7 @@ pub(super) fn shortfall(template: &Template, unmet: &Unmet) -> Error {
         | Fault::Quotes
         | Fault::Hidden
         | Fault::Elsewhere
+        | Fault::OtherAmount
         | Fault::TooManyRows
         | Fault::SameRow
         | Fault::Cursor

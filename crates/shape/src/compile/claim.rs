@@ -138,7 +138,7 @@ impl Compiled {
             for (index, page) in pages[copy.request].iter().enumerate() {
                 let is_picked = |offset: usize| picked.contains(&Pick { page: first + index, offset });
                 let values = self.bodies[copy.request].locate(page.body, is_picked).into_iter().flatten();
-                let values = values.filter(|(field, ..)| copy.fields.contains(field));
+                let values = values.filter(|(field, ..)| copy.pairs.iter().any(|pair| pair.0 == *field));
                 all.extend(values.map(|(_, offset, _)| Pick { page: first_copy + index, offset }));
             }
         }
@@ -158,14 +158,15 @@ impl Compiled {
         for (copy, pages) in self.copies(counts) {
             reading.readers[pages[1]..][..counts[copy.request]].fill(copy.reader.clone());
             let pages = pages.map(|index| index as u8);
-            reading.checks.extend(copy.fields.iter().map(|&field| Check::Twinned {
+            reading.checks.extend(copy.pairs.iter().map(|&(field, twin)| Check::Twinned {
                 field,
-                twin: copy.twin,
+                twin,
                 pages,
             }));
         }
         // A borrower seldom needs them all, so a shape isn't refused for want of these picks.
-        let twins = BTreeSet::from_iter(self.layout.copies.iter().map(|copy| usize::from(copy.twin.0)));
+        let pairs = self.layout.copies.iter().flat_map(|copy| &copy.pairs);
+        let twins = BTreeSet::from_iter(pairs.map(|(_, twin)| usize::from(twin.0)));
         let picks: usize = twins.into_iter().map(|twin| reading.fields[twin].values.end()).sum();
         reading.most_picks += picks.min(MAX_COUNT.saturating_sub(reading.most_picks));
     }

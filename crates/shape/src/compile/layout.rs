@@ -28,7 +28,7 @@ impl Per {
 enum Values {
     One(Per),
     UpTo(usize),
-    /// Up to one for each value of a watched field.
+    /// Up to one for each value of the fields whose twin it is.
     Twins,
     /// One for each page but the last of a request, and this many more at most.
     BeforeLast {
@@ -46,14 +46,13 @@ pub struct Cursors {
     pub sent: Field,
 }
 
-/// A further reader of a request's bodies. In its copies of them, the prover picks wherever a value of `fields` starts.
+/// A further reader of a request's bodies. In its copies of them, the prover picks wherever some fields' values start.
 #[derive(Clone)]
 pub struct Rereading {
     pub request: usize,
     pub reader: Reader,
-    pub fields: Vec<Field>,
-    /// Gets an empty value at each pick.
-    pub twin: Field,
+    /// Each of those fields, with its twin, which must get an empty value at each such pick.
+    pub pairs: Vec<(Field, Field)>,
 }
 
 #[derive(Clone)]
@@ -118,22 +117,27 @@ impl Layout {
         self.add(0, Values::One(per))
     }
 
-    /// A new field for the twins of the watched fields' values, if there are any.
-    pub fn twin(&mut self) -> Option<Field> {
-        (!self.watched.is_empty()).then(|| self.add(0, Values::Twins))
+    /// A new field for the twins of a [`Rereading`].
+    pub fn twin(&mut self) -> Field {
+        self.add(0, Values::Twins)
     }
 
-    /// The most values of the watched fields, if the requests have `counts` pages.
-    fn most_twins(&self, shape: &Shape, counts: &[usize]) -> usize {
-        let most = |&(request, field): &(usize, Field)| match shape
-            .fields
-            .get(usize::from(field.0))
-            .map(|it| &it.home)
-        {
-            Some(&Home::List(list)) => shape.lists[list].most,
-            _ => counts[request],
-        };
-        self.watched.iter().map(most).sum()
+    /// The most values of the fields that have this `twin`, if the requests have `counts` pages.
+    fn most_twins(&self, twin: Field, shape: &Shape, counts: &[usize]) -> usize {
+        let mut most = 0;
+        for copy in &self.copies {
+            for (field, _) in copy.pairs.iter().filter(|pair| pair.1 == twin) {
+                let index = usize::from(field.0);
+                let own = index.checked_sub(self.first).map(|index| self.rooms[index].1);
+                most += match (shape.fields.get(index).map(|it| &it.home), own) {
+                    (Some(&Home::List(list)), _) | (_, Some(Values::One(Per::Row(list)))) => {
+                        shape.lists[list].most
+                    }
+                    _ => counts[copy.request],
+                };
+            }
+        }
+        most
     }
 
     /// A new field for up to this many empty values.
@@ -148,11 +152,11 @@ impl Layout {
 
     /// The fields' rooms, if the requests have `counts` pages.
     pub fn rooms(&self, shape: &Shape, counts: &[usize]) -> impl Iterator<Item = Room> {
-        self.rooms.iter().map(|&(width, values)| {
+        (self.first..).zip(&self.rooms).map(|(index, &(width, values))| {
             let values = match values {
                 Values::One(per) => per.times(shape, counts),
                 Values::UpTo(most) => 0..=most,
-                Values::Twins => 0..=self.most_twins(shape, counts),
+                Values::Twins => 0..=self.most_twins(super::slot(index), shape, counts),
                 Values::BeforeLast { request, more } => counts[request] - 1..=counts[request] - 1 + more,
             };
             Room { width, values }

@@ -59,6 +59,7 @@ impl Shape {
                     unit.list = index;
                     unit.takes_all = false;
                     unit.likeness = None;
+                    unit.other_amounts = None;
                 }
             }
             Body::Csv(csv) => csv.list = csv.list.or(index),

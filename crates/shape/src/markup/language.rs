@@ -1,7 +1,8 @@
 //! A valid shape of a page of markup.
 
+use super::parse::text::{is_free, kind_of};
 use super::{Dialect, Grammar, HEADINGS};
-use crate::language::{Kind, Node};
+use crate::language::{Kind, Node, Shape};
 use crate::like::{DateLike, Piece};
 use crate::{Edition, NewName};
 
@@ -19,7 +20,7 @@ pub const MAX_COLUMNS: usize = 32;
 /// How often a page may enter the places of its lists of all, and those that they except.
 pub const MAX_STRETCHES: usize = 16;
 
-/// How many `html` elements may be open, in a page that [balances them](Markup::balances_documents).
+/// How many elements with the name of the last tag may be open, in a page that [balances them](Markup::balances_documents).
 pub const MAX_DOCUMENTS: u8 = 2;
 
 /// The most ancestors that a unit names.
@@ -65,9 +66,11 @@ impl Markup {
         self.takes_all() && self.edition > Edition::V5
     }
 
-    /// Whether each `<html>` needs its end tag. Otherwise a list of all could be cut after a document that its page includes.
-    pub fn balances_documents(&self) -> bool {
-        self.closes_containers() && self.last_tag.as_deref() == Some("html")
+    /// The name of the last tag, if each such element needs its end tag. Otherwise a list of all could be cut after a
+    /// document that its page includes.
+    pub fn balances_documents(&self) -> Option<&str> {
+        let is_root = |name: &&str| *name == "html" || self.dialect == Dialect::Xml;
+        self.last_tag.as_deref().filter(|name| self.closes_containers() && is_root(name))
     }
 
     /// Whether a row of XML has a `<` that was taken for text.
@@ -152,6 +155,9 @@ pub struct Unit {
     /// If it takes all rows, what the page can't have outside its place and `exceptions`.
     pub likeness: Option<Row>,
     pub exceptions: Vec<Position>,
+    pub other_amounts: Option<OtherAmounts>,
+    /// See [`depths`](super::depths).
+    pub depth: Option<u8>,
     /// Tells it from the other units whose rows start with the same two letters.
     pub rank: usize,
     /// The classes that its tags may have besides their own, and the attributes, each with a final `=`.
@@ -184,6 +190,17 @@ impl Unit {
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         [&self.row].into_iter().chain(&self.skips)
     }
+}
+
+/// The amounts that a page may have where a list of all expects no row. Any other could be a row in other markup.
+#[derive(Clone, Debug)]
+pub struct OtherAmounts {
+    /// The texts that count as an amount.
+    pub texts: Vec<Text>,
+    /// If the amounts have no currency, their decimal mark, which tells them from years and counts.
+    pub mark: Option<u8>,
+    /// The tags after which such a text may stand. Each is a row of one part.
+    pub tags: Vec<Row>,
 }
 
 /// A place in a page. Its members are like a [`Unit`]'s.
@@ -240,6 +257,18 @@ impl Row {
         scripts.flat_map(|part| &part.attributes).any(|(name, held)| {
             name == "id" && matches!(held, Held::Value(id) if id.holes.is_empty() && !id.start.is_empty())
         })
+    }
+
+    /// Whether nothing but its tags tells it from a row of another kind, and some hole could take an amount.
+    pub fn is_loose(&self, shape: &Shape) -> bool {
+        let texts = || self.parts.iter().flat_map(Part::texts);
+        let takes_amount =
+            |hole: &Hole| is_free(shape, hole) || matches!(kind_of(shape, hole), Some(Kind::Amount { .. }));
+        let is_told = self.parts.iter().flat_map(|part| &part.attributes).any(|(_, held)| held.is_needed())
+            || texts().flat_map(Text::constants).any(|it| it.contains(char::is_alphabetic));
+        !is_told
+            && (self.parts.iter().any(Part::has_free_tags)
+                || texts().flat_map(|text| &text.holes).any(|(hole, _)| takes_amount(hole)))
     }
 
     /// The fields of its texts and attributes.

@@ -4,6 +4,7 @@
 
 pub(crate) mod compile;
 pub(crate) mod csv;
+mod depth;
 pub(crate) mod language;
 pub(crate) mod parse;
 pub(crate) mod read;
@@ -11,6 +12,7 @@ pub(crate) mod references;
 pub(crate) mod sight;
 mod tokens;
 
+pub use self::depth::depths;
 pub use self::tokens::{Spelled, Tag, Token, tokens};
 use crate::Edition;
 

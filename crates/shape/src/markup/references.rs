@@ -42,6 +42,12 @@ pub fn first(bytes: &[u8]) -> Option<(char, usize)> {
     Some((c?, len))
 }
 
+/// Takes a byte of a text, unless it is a digit outside a reference. Returns whether a reference is then open.
+pub fn pass_no_digit(is_within: bool, byte: u8) -> Option<bool> {
+    let goes_on = is_within && (byte.is_ascii_alphanumeric() || byte == b'#');
+    (is_within || !byte.is_ascii_digit()).then_some(goes_on || byte == b'&')
+}
+
 pub fn has_bare_ampersand(spelling: &str) -> bool {
     spelling.match_indices('&').any(|(at, _)| first(&spelling.as_bytes()[at..]).is_none())
 }

@@ -7,80 +7,128 @@ use std::sync::LazyLock;
 
 use super::compile::lexer::ends_name;
 use super::compile::names::Prefix;
-use super::language::{Content, Held, Markup, Part, Unit};
-use super::{Dialect, RAW, Token, VOID};
+use super::language::{Content, Held, Markup, Part, Row, Text, Unit};
+use super::{Dialect, HEADINGS, RAW, Token, VOID};
 use crate::Edition;
 use crate::language::{Home, Kind, Shape};
 
-/// The elements whose content a browser never shows as it is.
-const HIDING: &[&str] =
-    &["template", "del", "s", "strike", "iframe", "noscript", "noembed", "noframes", "xmp"];
+/// The elements whose content a browser never shows as it is, unless a script asks for that.
+const HIDING: &[&str] = &[
+    "template",
+    "del",
+    "s",
+    "strike",
+    "dialog",
+    "datalist",
+    "iframe",
+    "noscript",
+    "noembed",
+    "noframes",
+    "xmp",
+    "plaintext",
+];
 
 /// Besides void and raw elements, those that hide nothing. A page that starts hidden is shown by its script.
-const UNCOUNTED: &[&str] =
-    &["html", "head", "body", "option", "optgroup", "caption", "colgroup", "rt", "rp", "param"];
+const UNCOUNTED: &[&str] = &["html", "head", "body", "option", "optgroup", "colgroup", "rt", "rp", "param"];
 
-/// What a `style` that hides has at the start of a declaration or of a value.
-const STYLES: [&str; 3] = ["display:none", "visibility:hidden", "line-through"];
+/// What a `style` that hides has at the start of a declaration or of a value. A reference that spells the first letter
+/// ends with a `;`, so the rest then seems to start one.
+const STYLES: [&str; 8] = [
+    "display:none",
+    "visibility:hidden",
+    "visibility:collapse",
+    "line-through",
+    "isplay:none",
+    "isibility:hidden",
+    "isibility:collapse",
+    "ine-through",
+];
 
 /// The starts of [`STYLES`] that a value follows.
 const PROPERTIES: [&str; 2] = ["display", "visibility"];
 
-/// Elements that end alike.
+/// Elements that end alike. A browser ignores a spare end tag, so each name that often has one is a family of its own.
 struct Family {
     names: &'static [&'static str],
-    /// The elements that are counted inside one. An end tag too many ends it.
-    counted: &'static [&'static str],
-    /// The other tags that end it, if no counted element is open. An end tag's name starts with `/`.
-    enders: &'static [&'static str],
-    /// How many counted elements may be open inside one.
+    /// How many more of them may be open inside one.
     depth: u8,
+    /// If its end tag is optional, the tags that end it. An end tag's name starts with `/`.
+    enders: &'static [&'static str],
+    /// The elements inside which no tag ends it.
+    walls: &'static [&'static str],
+    /// How many of those may be open inside one.
+    most_walls: u8,
 }
 
 impl Family {
     const fn paired(names: &'static [&'static str], depth: u8) -> Self {
-        Self { names, counted: names, enders: &[], depth }
+        Self { names, depth, enders: &[], walls: &[], most_walls: 0 }
+    }
+
+    const fn optional(names: &'static [&'static str], enders: &'static [&'static str]) -> Self {
+        Self { names, depth: 0, enders, walls: WALLS, most_walls: 1 }
     }
 }
 
+const WALLS: &[&str] = &["table", "template", "noscript"];
+
+/// Deeper in a hidden element than this, walls aren't followed, since each depth copies their states.
+const WALLED_DEPTH: u8 = 3;
+
 /// The first is that of every other name. Only the first two have elements that `/>` ends.
-const FAMILIES: [Family; 13] = [
+const FAMILIES: [Family; 30] = [
     Family::paired(&[], 6),
     Family::paired(&["svg"], 2),
-    Family::paired(&["div"], 16),
+    Family { walls: WALLS, most_walls: 4, ..Family::paired(&["div"], 16) },
     Family::paired(&["span"], 3),
-    Family::paired(&["table", "ul", "ol", "dl"], 3),
-    Family::paired(&["section", "nav", "form", "aside", "article", "header", "footer", "main", "dialog"], 3),
-    Family::paired(HIDING, 2),
+    Family::paired(&["table"], 3),
+    Family::paired(&["ul"], 3),
+    Family::paired(&["section"], 2),
+    Family::paired(&["form"], 0),
+    Family::paired(&["a"], 0),
+    Family::paired(&["b"], 1),
+    Family::paired(&["i"], 1),
+    Family::paired(&["em"], 1),
+    Family::paired(&["strong"], 1),
+    Family::paired(&["font"], 1),
+    Family::paired(&HEADINGS, 0),
+    Family::paired(&["template"], 2),
+    Family::paired(&["del", "s", "strike"], 2),
+    Family::paired(&["noscript"], 1),
+    Family::paired(&["iframe", "noembed", "noframes", "xmp"], 1),
+    Family::paired(&["button"], 0),
     Family {
-        names: &["tr"],
-        counted: &["table"],
-        enders: &["tr", "/tr", "tbody", "/tbody", "tfoot"],
-        depth: 1,
+        most_walls: 2,
+        ..Family::optional(&["tr"], &["tr", "/tr", "tbody", "/tbody", "tfoot", "/table"])
+    },
+    Family::optional(&["td"], &["td", "/td", "th", "tr", "/tr", "/table"]),
+    Family::optional(&["th"], &["td", "th", "/th", "tr", "/tr", "/table"]),
+    Family::optional(&["tbody"], &["tbody", "/tbody", "tfoot", "/table"]),
+    Family::optional(&["thead", "tfoot"], &["/thead", "tbody", "tfoot", "/tfoot", "/table"]),
+    Family {
+        most_walls: 0,
+        ..Family::optional(&["caption"], &["/caption", "thead", "tbody", "tr", "/table"])
     },
     Family {
-        names: &["td", "th"],
-        counted: &["table"],
-        enders: &["td", "/td", "th", "/th", "tr", "/tr"],
-        depth: 1,
+        walls: &["ul", "ol", "menu", "table", "template", "noscript"],
+        most_walls: 3,
+        ..Family::optional(&["li"], &["li", "/li", "/ul", "/ol"])
     },
     Family {
-        names: &["thead", "tbody", "tfoot"],
-        counted: &["table"],
-        enders: &["/thead", "tbody", "/tbody", "tfoot", "/tfoot"],
-        depth: 1,
+        walls: &["dl", "table", "template", "noscript"],
+        ..Family::optional(&["dt", "dd"], &["dt", "/dt", "dd", "/dd", "/dl"])
     },
-    Family { names: &["li"], counted: &["ul", "ol"], enders: &["li", "/li"], depth: 2 },
-    Family { names: &["dt", "dd"], counted: &["dl"], enders: &["dt", "/dt", "dd", "/dd"], depth: 0 },
     Family {
-        names: &["p"],
-        counted: &[],
-        enders: &[
-            "p", "/p", "div", "/div", "/section", "/nav", "/form", "/aside", "/article", "/header",
-            "/footer", "/main", "/dialog", "/li",
-        ],
-        depth: 0,
+        walls: &["button", "object", "table", "template", "noscript"],
+        ..Family::optional(&["p"], AFTER_P)
     },
+    Family::paired(&["label"], 0),
+];
+
+/// The tags that end a paragraph. A table does so only under some doctypes.
+const AFTER_P: &[&str] = &[
+    "p", "/p", "div", "/div", "h1", "h2", "h3", "h4", "h5", "h6", "ul", "ol", "dl", "section", "/section",
+    "/nav", "/form", "/aside", "/article", "/header", "/footer", "/main", "/dialog", "/li",
 ];
 
 /// The index of an element's family, unless it can't hide anything.
@@ -96,6 +144,7 @@ pub enum Sight {
     Hidden {
         family: u8,
         depth: u8,
+        walls: u8,
     },
     /// A hidden element nested too deep to find its end.
     Lost,
@@ -117,20 +166,14 @@ impl Sight {
     /// For each family and then for what is shown, the names that matter there. Any other is like an empty one.
     pub fn names() -> Vec<Vec<String>> {
         let both = |name: &&str| [name.to_string(), format!("/{name}")];
-        let uncounted = || VOID.iter().chain(&RAW).chain(UNCOUNTED);
-        let unpaired = FAMILIES.iter().filter(|it| !it.enders.is_empty()).flat_map(|it| it.names);
-        let mut names = vec![Vec::from_iter(uncounted().chain(unpaired).flat_map(both))];
+        let known =
+            || VOID.iter().chain(&RAW).chain(UNCOUNTED).chain(FAMILIES.iter().flat_map(|it| it.names));
+        let mut names = vec![Vec::from_iter(known().flat_map(both))];
         names.extend(FAMILIES[1..].iter().map(|family| {
-            family
-                .counted
-                .iter()
-                .flat_map(both)
-                .chain(family.enders.iter().map(|it| it.to_string()))
-                .collect()
+            let paired = family.names.iter().chain(family.walls).flat_map(both);
+            paired.chain(family.enders.iter().map(|it| it.to_string())).collect()
         }));
-        names.push(
-            uncounted().chain(FAMILIES.iter().flat_map(|it| it.names)).map(|it| it.to_string()).collect(),
-        );
+        names.push(known().chain(HIDING).map(|it| it.to_string()).collect());
         names
     }
 
@@ -143,27 +186,26 @@ impl Sight {
     pub fn named(self, tag: &str) -> (Self, Pending) {
         let name = tag.strip_prefix('/').unwrap_or(tag);
         let is_end = name.len() < tag.len();
-        match self {
-            Self::Shown if !is_end => {
-                let pending = if HIDING.contains(&name) { Pending::Hides } else { Pending::Starts };
-                (self, family_of(name).map_or(Pending::Nothing, pending))
-            }
-            Self::Hidden { family, depth } => {
-                let Family { counted, enders, .. } = FAMILIES[usize::from(family)];
-                let is_paired =
-                    || family_of(name).is_some_and(|it| FAMILIES[usize::from(it)].enders.is_empty());
-                let is_counted = counted.contains(&name) || family == 0 && is_paired();
-                match (is_counted, is_end) {
-                    _ if depth == 0 && (is_counted && is_end || enders.contains(&tag)) => {
-                        Self::Shown.named(tag)
-                    }
-                    (true, true) => (Self::Hidden { family, depth: depth - 1 }, Pending::Nothing),
-                    (true, false) => (self, Pending::Counts),
-                    (false, _) => (self, Pending::Nothing),
-                }
-            }
-            _ => (self, Pending::Nothing),
-        }
+        let Self::Hidden { family, depth, walls } = self else {
+            let pending = if HIDING.contains(&name) { Pending::Hides } else { Pending::Starts };
+            let family = family_of(name).filter(|_| self == Self::Shown && !is_end);
+            return (self, family.map_or(Pending::Nothing, pending));
+        };
+        let of = &FAMILIES[usize::from(family)];
+        let is_wall = of.walls.contains(&name) && depth <= WALLED_DEPTH;
+        let is_own = of.enders.is_empty() && family_of(name) == Some(family);
+        let next = match is_end {
+            false if is_wall && walls == of.most_walls => Self::Lost,
+            false if is_wall => Self::Hidden { family, depth, walls: walls + 1 },
+            true if is_wall && walls > 0 => Self::Hidden { family, depth, walls: walls - 1 },
+            _ if walls > 0 => self,
+            _ if of.enders.contains(&tag) => return Self::Shown.named(tag),
+            true if is_own && depth == 0 => Self::Shown,
+            true if is_own => Self::Hidden { family, depth: depth - 1, walls },
+            false if is_own => return (self, Pending::Counts),
+            _ => self,
+        };
+        (next, Pending::Nothing)
     }
 
     /// Takes that tag's `>`. Only an element that HTML lacks, such as SVG's, can be empty.
@@ -174,11 +216,11 @@ impl Sight {
             {
                 self
             }
-            (_, Pending::Hides(family)) => Self::Hidden { family, depth: 0 },
-            (Self::Hidden { family, depth }, Pending::Counts)
+            (_, Pending::Hides(family)) => Self::Hidden { family, depth: 0, walls: 0 },
+            (Self::Hidden { family, depth, walls }, Pending::Counts)
                 if depth < FAMILIES[usize::from(family)].depth =>
             {
-                Self::Hidden { family, depth: depth + 1 }
+                Self::Hidden { family, depth: depth + 1, walls }
             }
             (_, Pending::Counts) => Self::Lost,
             _ => self,
@@ -200,7 +242,7 @@ impl Style {
     }
 
     /// There is no next state once it hides. Between a property and its value, any character reference counts as
-    /// the colon or as a space, since nothing else can stand there.
+    /// the colon or as a space, since nothing else can stand there. Within a word, it counts as the next letter.
     pub fn step(self, byte: u8) -> Option<Self> {
         /// For each property, the prefixes before and after its colon.
         static COLONS: LazyLock<[[Prefix; 2]; 2]> = LazyLock::new(|| {
@@ -219,6 +261,10 @@ impl Style {
                 prefix.whole(&STYLES).is_none().then_some(Self { prefix, ..self })
             }
             (b'&' | b':', Some(prefix)) => Some(Self { prefix, is_in_reference: byte == b'&' }),
+            (b'&', None) if ![Prefix::default(), Prefix::UNKNOWN].contains(&self.prefix) => {
+                let next = self.step(self.prefix.next(&STYLES).next()?)?;
+                Some(Self { is_in_reference: true, ..next })
+            }
             _ if byte.is_ascii_whitespace() && self.prefix != Prefix::UNKNOWN => Some(self),
             _ if byte.is_ascii_whitespace() || b":;".contains(&byte) => Some(Self::default()),
             // A reference may have been the `;` after an empty value.
@@ -277,35 +323,28 @@ impl Markup {
         if unit.takes_all && !has_floor && unit.list.is_some_and(|list| shape.lists[list].least == 0) {
             return Vec::new();
         }
-        let is_own =
-            |&field: &usize| !matches!(&shape.fields[field].home, Home::Requests(it) if it.len() > 1);
-        let mut fields = Vec::from_iter(unit.row.fields().filter(is_own));
-        // A value that the row itself hides is where its author wants it.
-        if unit.row.parts.iter().any(is_hiding) {
-            if unit.list.is_none() {
-                return vec![Watched::Row];
-            }
-            let hiding = unit.row.parts.iter().filter(|part| is_hiding(part));
-            for (_, held) in hiding.flat_map(|part| &part.attributes) {
-                if let Held::Value(text) = held {
-                    fields.retain(|&field| text.fields().all(|it| it != field));
-                }
-            }
-            if fields.is_empty() {
-                return Vec::new();
-            }
-        } else {
-            let is_claimed = |&field: &usize| {
-                matches!(kind(field), Kind::Amount { each, total, .. }
-                    if shape.fields[field].show || [each, total] != [&(i128::MIN..=i128::MAX); 2])
-            };
-            let amounts = Vec::from_iter(fields.iter().copied().filter(is_claimed).map(Watched::Field));
-            if !amounts.is_empty() {
-                return amounts;
+        let is_own = |field: usize| !matches!(&shape.fields[field].home, Home::Requests(it) if it.len() > 1);
+        let is_amount = |field: usize| matches!(kind(field), Kind::Amount { .. });
+        let is_claimed = |field: usize| match kind(field) {
+            _ if shape.fields[field].show => true,
+            Kind::Amount { each, total, .. } => [each, total] != [&(i128::MIN..=i128::MAX); 2],
+            Kind::Word { .. } | Kind::Date { .. } => true,
+            Kind::Name | Kind::Text | Kind::Id => false,
+        };
+        let mut fields = unit.row.fields_in_sight();
+        fields.retain(|(field, _)| is_own(*field));
+        fields.sort_by_key(|&(field, _)| (!is_claimed(field), !is_amount(field)));
+        // Each watched field costs a pick, so one is left out if another has all that could hide it.
+        let mut watched = Vec::new();
+        let mut judged: Vec<usize> = Vec::new();
+        for (field, loose) in fields {
+            let is_apart = is_amount(field) || loose.iter().any(|part| !judged.contains(part));
+            if watched.is_empty() || is_claimed(field) && is_apart {
+                watched.push(Watched::Field(field));
+                judged.extend(loose);
             }
         }
-        let field = fields.into_iter().max_by_key(|&it| matches!(kind(it), Kind::Amount { .. }));
-        vec![field.map_or(Watched::Row, Watched::Field)]
+        if watched.is_empty() { vec![Watched::Row] } else { watched }
     }
 
     fn names_hidden_place(&self, unit: &Unit) -> bool {
@@ -316,6 +355,41 @@ impl Markup {
         }) || unit.row.parts.iter().any(|part| matches!(part.content, Content::Script(_)))
             || is_hiding(&unit.row.parts[0])
     }
+}
+
+impl Row {
+    /// Its fields, each with the indices of the parts around it that a page is free to hide. A field that the row itself
+    /// hides is where its author wants it, and is left out.
+    fn fields_in_sight(&self) -> Vec<(usize, Vec<usize>)> {
+        let mut fields = Vec::new();
+        // The parts that could hide what comes next, each with the sight if it did.
+        let mut open: Vec<(usize, Sight)> = Vec::new();
+        for (index, part) in self.parts.iter().enumerate() {
+            let tag = format!("{}{}", if part.is_end { "/" } else { "" }, part.name);
+            open.retain_mut(|(_, sight)| {
+                let (named, pending) = sight.named(&tag);
+                *sight = named.closed(pending, false);
+                named != Sight::Shown
+            });
+            let family =
+                family_of(&part.name).filter(|_| !part.is_end && (is_hiding(part) || is_loose(part)));
+            open.extend(family.map(|family| (index, Sight::Hidden { family, depth: 0, walls: 0 })));
+            let around = Vec::from_iter(open.iter().map(|(index, _)| *index));
+            if !around.iter().any(|&index| is_hiding(&self.parts[index])) {
+                fields.extend(part.texts().flat_map(Text::fields).map(|field| (field, around.clone())));
+            }
+        }
+        fields
+    }
+}
+
+/// Whether a row leaves this part's `hidden` or `style` free.
+fn is_loose(part: &Part) -> bool {
+    let is_fixed = |(name, held): &&(String, Held)| {
+        matches!(name.as_str(), "hidden" | "style")
+            && !matches!(held, Held::Value(it) if !it.holes.is_empty())
+    };
+    part.attributes.iter().filter(is_fixed).count() < 2
 }
 
 /// Whether a row holds this part to be hidden.

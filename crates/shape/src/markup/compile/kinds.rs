@@ -9,6 +9,10 @@ use crate::compile::machine::{self, Machine, Pattern};
 
 pub const SPACES: ByteSet = ByteSet::of(b" \t\n\x0c\r");
 
+pub const DIGITS: ByteSet = ByteSet::of(b"0123456789");
+
+pub const LETTERS: ByteSet = ByteSet::of(b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ");
+
 /// Makes each of `bytes` a kind of its own.
 pub fn split_each(kinds: &mut Kinds, bytes: impl IntoIterator<Item = u8>) {
     bytes.into_iter().for_each(|byte| kinds.split(ByteSet::of(&[byte])));
@@ -83,7 +87,9 @@ mod tests {
     fn no_state_tells_the_bytes_of_one_kind_apart() {
         let all = json!({"heading": "My {any} é", "columns": ["A"], "take": "all", "most": 2, "end": {"fewer_than": 5},
             "row": "<tr><td>{word}<td>{id}: {any}", "skip": ["<tr class='Sum'><td>"]});
-        let one = json!({"inside": ["<nav class='a Bc' id='x Y'>"], "nesting": 1,
+        let debts = json!({"inside": ["<ul>"], "take": "all", "most": 2, "end": {"fewer_than": 5},
+            "row": "<li id='{id}' lang='{word}'>{sum}</li>", "other_amounts": ["<b class='a'>", "</i>"]});
+        let one = json!({"inside": ["<nav class='a Bc' id='x Y'>"], "nesting": 1, "depth": 1,
             "row": "<b class='k Lm n?' id='{word}'><title>{any}</title>{id}</b>"});
         let script = json!({"row": "<script>a={json};</script>", "json": {"id": "{id}", "rows": [{"a": "{word}"}]},
             "lists": {"/rows": {"take": "some", "most": 1}}});
@@ -91,7 +97,10 @@ mod tests {
             "take": "all", "most": 2, "end": {"fewer_than": 5}});
         for request in [
             json!({"content_type": "text/html", "markup": [all]}),
+            json!({"content_type": "text/html", "markup": [debts]}),
             json!({"content_type": "text/html", "markup": [one]}),
+            json!({"content_type": "text/csv", "csv": {"columns": ["A", "B", "C", "D"], "take": "one",
+                "row": ["{word}", "{id}", "{sum} €", "{any}"]}}),
             json!({"content_type": "text/xml", "markup": [one]}),
             json!({"content_type": "text/html", "markup": [script]}),
             json!({"content_type": "text/csv", "csv": csv}),
@@ -99,6 +108,9 @@ mod tests {
             let mut fields = json!({"id": {"type": "id"}, "word": {"type": "word", "take": ["Ok"]}});
             if request.to_string().contains("fewer_than") {
                 fields["word"]["skip"] = json!(["No"]);
+            }
+            if request.to_string().contains("{sum}") {
+                fields["sum"] = json!({"type": "amount", "like": "1 234,56"});
             }
             let shape = crate::Shape::parse(&json!({"requests": [request], "fields": fields}).to_string());
             shape.unwrap().compile().unwrap();

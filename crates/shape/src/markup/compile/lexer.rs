@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use super::kinds::{ByteSet, Kinds, SPACES, split_each, split_letters};
+use super::kinds::{ByteSet, Kinds, LETTERS, SPACES, split_each, split_letters};
 use super::names::Prefix;
 use crate::markup::tokens::CDATA;
 use crate::markup::{Dialect, ESCAPE, Grammar, RAW};
@@ -121,7 +121,6 @@ pub fn ends_name(byte: u8) -> bool {
 impl Lexer {
     /// Parts the bytes that the lexer itself tells apart.
     pub fn split(self, kinds: &mut Kinds) {
-        const LETTERS: ByteSet = ByteSet::of(b"abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ");
         const ONLY_XML: ByteSet = ByteSet::of(b"_:");
         kinds.split(ByteSet::of(&[ESCAPE]));
         let punctuation: &[u8] = match self {

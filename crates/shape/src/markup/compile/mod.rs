@@ -1,10 +1,12 @@
 //! The reader of a page of markup. It follows the context, and hands each row to that row's own reader.
 
 mod context;
+mod depth;
 pub(super) mod kinds;
 pub(super) mod lexer;
 mod lookout;
 pub(super) mod names;
+mod others;
 mod row;
 mod script;
 pub(crate) mod sight;
@@ -13,11 +15,12 @@ pub(super) mod text;
 use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
 
 use self::context::{Context, Follower, Outside};
-use self::kinds::{ByteSet, Inner, Kinds, explore, split_each};
-use self::lexer::Lexer;
+use self::kinds::{ByteSet, DIGITS, Inner, Kinds, LETTERS, explore, split_each};
+use self::lexer::{Event, Lexer};
 
 use self::row::RowMachine;
 use super::language::{MAX_KINDS_OF_ROW, Markup, Row, Unit};
+use super::references::pass_no_digit;
 use super::sight::Watched;
 use crate::compile::layout::{Layout, Per};
 use crate::compile::slot;
@@ -53,22 +56,30 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
     let lead = target.lead();
     let mut rows = Vec::new();
     let mut needed = 0;
+    let mut depths = Vec::new();
     for (index, unit) in markup.units.iter().enumerate() {
         needed |= u8::from(unit.takes_all) << index;
         let tally = target.tally(unit.list, lead);
-        let watched = markup.watched(target.shape, unit).into_iter().filter_map(|watched| match watched {
+        let watched = markup.watched(target.shape, unit);
+        // A list's tally counts its skipped rows too, so other readers need a mark of the taken ones.
+        let is_judged = unit.depth.is_some() || matches!(watched[..], [Watched::Row]);
+        let mark = unit.list.filter(|_| is_judged).map(|list| target.layout.mark(Per::Row(list)));
+        depths.extend(unit.depth.zip(mark.or(tally)));
+        let watched = watched.into_iter().filter_map(|watched| match watched {
             Watched::Field(field) => Some(slot(field)),
-            Watched::Row => tally,
+            Watched::Row => mark.or(tally),
         });
         target.layout.watched.extend(watched.map(|field| (target.request, field)));
         for (number, row) in unit.rows().enumerate() {
             let is_taken = number == 0;
-            let machine = RowMachine::of(&mut target, markup.grammar(), unit, row, is_taken, tally)?;
+            let marks = tally.into_iter().chain(mark.filter(|_| is_taken)).collect();
+            let machine = RowMachine::of(&mut target, markup.grammar(), unit, row, is_taken, marks)?;
             rows.push(RowReader {
                 unit,
                 row,
                 is_taken,
                 has_heading: row.has_heading(),
+                is_loose: markup.is_loose(target.shape, unit),
                 rivals: (markup.units.iter())
                     .filter(|all| all.takes_all && !unit.takes_all && unit.may_hide_row_of(target.shape, all))
                     .collect(),
@@ -77,6 +88,7 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
         }
     }
     let page = Page { markup, follower, rows, needed, lead };
+    depth::add(&mut target, markup.grammar(), &depths)?;
     let edge = lookout::add(&mut target, markup)?;
     // Beside the state stands whether the last edge has told the lookout to expect rows.
     explore(
@@ -107,6 +119,8 @@ struct RowReader<'a> {
     row: &'a Row,
     is_taken: bool,
     has_heading: bool,
+    /// See [`Markup::is_loose`].
+    is_loose: bool,
     /// The units that take all rows, of which this row may hide one.
     rivals: Vec<&'a Unit>,
     reader: Inner,
@@ -141,11 +155,13 @@ struct Around {
     context: Context,
     /// Where the page would be without the pick, if [`Markup::follows_rows`] asks for that.
     unpicked: Option<Outside>,
+    /// Whether a row that can have no digit is in a character reference.
+    is_in_reference: bool,
 }
 
 impl From<Context> for Around {
     fn from(context: Context) -> Self {
-        Self { context, unpicked: None }
+        Self { context, unpicked: None, is_in_reference: false }
     }
 }
 
@@ -191,6 +207,11 @@ impl Page<'_> {
             State::Row(around, rows) => {
                 split_rows(rows, kinds);
                 around.unpicked.iter().for_each(|outside| self.follower.split(outside, kinds));
+                if self.refuses_digits(around, rows) {
+                    split_each(kinds, *b"&#");
+                    kinds.split(DIGITS);
+                    kinds.split(LETTERS);
+                }
                 if is_picked {
                     split_each(kinds, *b"<");
                 } else if let Some(outside) = self.reopen(*around, rows, false) {
@@ -306,7 +327,7 @@ impl Page<'_> {
         }
         let state = if is_picked {
             let unpicked = self.markup.follows_rows().then_some(outside);
-            self.go_on(Around { context: after_titles?, unpicked }, rows)?
+            self.go_on(Around { unpicked, ..after_titles?.into() }, rows)?
         } else {
             State::Outside { outside, rows, unclosed, longer: NO_ROWS }
         };
@@ -368,7 +389,7 @@ impl Page<'_> {
     }
 
     /// Follows a byte that `rows` have read as if none were picked. It refuses a tag that may start a rival's row.
-    fn follow(&self, around: Around, rows: &Rows, byte: u8) -> Option<Around> {
+    fn follow(&self, mut around: Around, rows: &Rows, byte: u8) -> Option<Around> {
         let other = self.rows.iter().zip(rows).find(|(it, state)| **state != 0 && !it.unit.takes_all);
         let Some((outside, (other, _))) = around.unpicked.zip(other) else {
             return Some(around.context.into());
@@ -377,8 +398,24 @@ impl Page<'_> {
             let mut here = other.rivals.iter().filter(|all| self.follower.holds(context, all));
             here.any(|all| all.rows().any(|row| row.name() == name))
         };
+        if self.refuses_digits(&around, rows) {
+            outside.lexer.step(self.markup.grammar(), byte, &mut |event| {
+                around.is_in_reference = match event {
+                    _ if matches!(outside.lexer, Lexer::Tag(..)) => false,
+                    Event::Text(byte) | Event::Late(byte) => pass_no_digit(around.is_in_reference, byte)?,
+                    _ => around.is_in_reference && event == Event::Comment,
+                };
+                Some(())
+            })?;
+        }
         let (outside, named) = self.follower.step(outside, byte, is_rivals)?;
         named.is_none_or(|named| !named.is_stopped).then_some(Around { unpicked: Some(outside), ..around })
+    }
+
+    /// Whether a loose row is being read among the rows of a list of all.
+    fn refuses_digits(&self, around: &Around, rows: &Rows) -> bool {
+        self.rows.iter().zip(rows).any(|(it, &state)| state != 0 && it.is_loose)
+            && self.follower.list_of_all(&around.context).is_some()
     }
 
     /// A row without an end tag ends with the `<` of its closer, which may be the next row's. This is the
@@ -391,7 +428,7 @@ impl Page<'_> {
 
 impl RowReader<'_> {
     /// The state after the row. A row is balanced, so it opens and closes nothing.
-    fn leave(&self, follower: &Follower, Around { mut context, unpicked }: Around) -> Outside {
+    fn leave(&self, follower: &Follower, Around { mut context, unpicked, .. }: Around) -> Outside {
         if self.has_heading {
             context.forget_heading();
         }

@@ -19,8 +19,8 @@ pub struct RowMachine<'a> {
     parts: Vec<PartMachine<'a>>,
     /// Whether each of the row's first bytes must be picked.
     opening: Vec<bool>,
-    /// Gets an empty value for the row.
-    tally: Option<Field>,
+    /// Each gets an empty value for the row, on the first free bytes after its first name.
+    marks: Vec<Field>,
 }
 
 struct PartMachine<'a> {
@@ -58,6 +58,8 @@ struct State {
     /// The needed attributes that this tag has had.
     seen: u16,
     ending: Option<Field>,
+    /// How many of the marks are due.
+    owed: u8,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -93,7 +95,7 @@ impl<'a> RowMachine<'a> {
         unit: &'a Unit,
         row: &'a Row,
         is_taken: bool,
-        tally: Option<Field>,
+        marks: Vec<Field>,
     ) -> Result<Self, ReadingError> {
         let mut parts = Vec::new();
         for (index, part) in row.parts.iter().enumerate() {
@@ -103,7 +105,7 @@ impl<'a> RowMachine<'a> {
         let len = if row.name().len() == 1 { 3 } else { 4 };
         let opening =
             (0..len).map(|offset| is_taken && unit.opening_picks().any(|it| it == offset)).collect();
-        Ok(Self { grammar, row, parts, opening, tally })
+        Ok(Self { grammar, row, parts, opening, marks })
     }
 
     /// The reader accepts the row up to its last `>`. If the row's end tag is left out, it accepts it up to
@@ -111,12 +113,12 @@ impl<'a> RowMachine<'a> {
     pub fn reader(&self) -> Result<Inner, ReadingError> {
         let reader = explore(
             |state, is_picked, kinds| self.split(state, is_picked, kinds),
-            State { lexer: Lexer::Text, opened: 0, part: 0, at: At::Start, seen: 0, ending: None },
+            State { lexer: Lexer::Text, opened: 0, part: 0, at: At::Start, seen: 0, ending: None, owed: 0 },
             |&state, byte, is_picked| self.step(state, byte, is_picked),
             |state| {
                 let is_before_closer =
                     state.lexer == Lexer::Open && self.is_last(state) && self.text_may_end(state);
-                (state.at == At::End || is_before_closer).then_some(Label::None)
+                (state.owed == 0 && (state.at == At::End || is_before_closer)).then_some(Label::None)
             },
         );
         Inner::new(reader?)
@@ -203,9 +205,14 @@ impl<'a> RowMachine<'a> {
         state.lexer =
             state.lexer.step(self.grammar, byte, &mut |event| self.on(&mut state, event, &mut effect))?;
         state.ending = effect.ending;
+        if state.owed > 0 && effect.label == Label::None {
+            state.owed -= 1;
+            effect.label = Label::End(self.marks[usize::from(state.owed)]);
+        }
         // The page's reader takes over at a closer, and a script's value ends before its end tag starts.
         let is_beyond = match state.at {
             At::Script(at) => !at.allows(state.lexer),
+            At::Start => false,
             _ => state.lexer == Lexer::EndOpen && self.is_last(&state),
         };
         (!effect.is_picked && !is_beyond).then_some((state, effect.label))
@@ -215,7 +222,7 @@ impl<'a> RowMachine<'a> {
         let machine = self.part(state);
         let name = machine.part.name.as_bytes();
         state.at = match (state.at, event) {
-            (At::Start, Event::Open { is_end: false }) => At::Name(0),
+            (At::Start, Event::Open { is_end }) if is_end == machine.part.is_end => At::Name(0),
             (At::Text(_), Event::Open { is_end }) => {
                 self.text_may_end(state).then_some(())?;
                 state.part += 1;
@@ -227,8 +234,8 @@ impl<'a> RowMachine<'a> {
                 At::Name(len + 1)
             }
             (At::Name(len), Event::TagNamed) if usize::from(len) == name.len() => {
-                if let (0, Some(tally)) = (state.part, self.tally) {
-                    effect.label = Label::End(tally);
+                if state.part == 0 {
+                    state.owed = self.marks.len() as u8;
                 }
                 if machine.part.is_end { At::Closing } else { At::Attribute(Prefix::default()) }
             }

@@ -39,11 +39,14 @@ const LOST: State = State { sight: Sight::Lost, ..START };
 
 /// Has each request with a watched field read again.
 pub fn add(layout: &mut Layout) -> Result<(), ReadingError> {
-    let Some(twin) = layout.twin() else { return Ok(()) };
+    if layout.watched.is_empty() {
+        return Ok(());
+    }
+    let twin = layout.twin();
     let reader = reader(twin)?;
     for watched in layout.watched.chunk_by(|one, other| one.0 == other.0) {
-        let fields = watched.iter().map(|(_, field)| *field).collect();
-        layout.copies.push(Rereading { request: watched[0].0, reader: reader.clone(), fields, twin });
+        let pairs = watched.iter().map(|&(_, field)| (field, twin)).collect();
+        layout.copies.push(Rereading { request: watched[0].0, reader: reader.clone(), pairs });
     }
     Ok(())
 }

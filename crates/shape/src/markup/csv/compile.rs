@@ -7,7 +7,7 @@ use super::section::{Scan, Section};
 use super::{Csv, MAX_SKIPS, Quoted, Quotes};
 use crate::markup::ESCAPE;
 use crate::markup::compile::Target;
-use crate::markup::compile::kinds::{ByteSet, Kinds, SPACES, explore, split_each};
+use crate::markup::compile::kinds::{Kinds, SPACES, explore, split_each};
 use crate::markup::compile::lexer::Event;
 use crate::markup::compile::text::{Effect, TextMachine, TextState};
 use crate::markup::language::Text;
@@ -155,9 +155,9 @@ impl File<'_> {
 
     fn split(&self, state: &State, kinds: &mut Kinds) {
         split_each(kinds, [self.csv.separator, b'"', b'\r', b'\n', ESCAPE]);
-        if let Some(section) = &self.csv.section {
+        if let Some(section) = self.section(state) {
             kinds.split(SPACES);
-            section.sets(state.scan).into_iter().for_each(|set| kinds.split(ByteSet::of(set)));
+            section.split(state.scan, kinds);
         }
         if matches!(state.at, At::Mark(_) | At::BeforeLine) {
             split_each(kinds, 0..=u8::MAX);

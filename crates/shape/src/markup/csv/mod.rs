@@ -136,6 +136,7 @@ impl Csv {
         let names =
             if is_current { Names::parse(shape, &mut object, &row, takes_all)? } else { Names::default() };
         let section = (is_current && (!takes_all || names.own > 0)).then(|| Section::of(shape, &row));
+        let section = section.transpose().map_err(|error| cells.error(error))?;
         let csv = Self {
             place,
             separator,

@@ -1,29 +1,32 @@
 //! Tells a row that isn't picked from a line that starts another section, such as loans' titles after savings.
 
+use blindnotary_zk::relation::reading::ReadingError;
+
 use super::Text;
-use crate::escapes::forms;
+use crate::Escapes;
+use crate::compile::machine::{self, Machine, Out, Pattern};
+use crate::compile::spelling;
 use crate::language::{Kind, Shape};
-use crate::like::{DateLike, Piece};
+use crate::markup::compile::kinds::Kinds;
 use crate::markup::language::Hole;
 
 /// For each column that has an amount or a date, how its cells are spelled.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Section(Vec<Option<Column>>);
 
-#[derive(Clone, Debug)]
-struct Column {
-    /// The bytes that spell a cell, besides its free text.
-    alphabet: Vec<u8>,
-    free: Free,
+impl std::fmt::Debug for Section {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Section").finish_non_exhaustive()
+    }
 }
 
-/// Where a cell may have free text, such as a date's `*`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Free {
-    Nowhere,
-    AfterDigit,
-    /// A digit then doesn't tell a value from a title.
-    Anywhere,
+#[derive(Clone)]
+struct Column {
+    spelling: Machine,
+    /// For each byte, the lowest that is treated alike.
+    kinds: [u8; 256],
+    /// Whether a cell may start with any word, as a title does.
+    starts_free: bool,
 }
 
 /// What a line has had so far.
@@ -31,6 +34,10 @@ enum Free {
 pub struct Scan {
     column: u8,
     cell: Cell,
+    /// The state of the column's spelling.
+    state: u16,
+    /// Whether white space has come that the spelling hasn't had yet.
+    is_spaced: bool,
     line: Evidence,
 }
 
@@ -40,8 +47,8 @@ enum Cell {
     Empty,
     /// It has only signs, as a dash for no amount.
     Blank,
-    Symbols,
-    Number,
+    /// It starts as its column's values do.
+    Value,
     Text,
 }
 
@@ -63,28 +70,37 @@ enum Evidence {
 const SIGNS: &str = "+-−()";
 
 impl Section {
-    pub fn of(shape: &Shape, row: &[Text]) -> Self {
+    pub fn of(shape: &Shape, row: &[Text]) -> Result<Self, ReadingError> {
+        let is_typed =
+            |field: usize| matches!(shape.fields[field].kind, Kind::Amount { .. } | Kind::Date { .. });
         let column = |cell: &Text| {
-            let is_typed =
-                |field: usize| matches!(shape.fields[field].kind, Kind::Amount { .. } | Kind::Date { .. });
-            cell.fields().any(is_typed).then(|| {
-                let free = free(shape, cell);
-                let holes = String::from_iter(cell.holes.iter().filter_map(|(hole, _)| letters(shape, hole)));
-                let alphabet = match free {
-                    Free::Anywhere => (0..=u8::MAX).collect(),
-                    _ => {
-                        String::from_iter(forms(&(holes + &String::from_iter(cell.constants())))).into_bytes()
+            let mut parts = vec![Pattern::bytes(&cell.start, Out::Nothing)];
+            for (index, (hole, after)) in cell.holes.iter().enumerate() {
+                parts.push(match *hole {
+                    Hole::Field(field) if is_typed(field) => {
+                        spelling::value(&shape.fields[field], Escapes::Csv)
                     }
-                };
-                Column { alphabet, free }
-            })
+                    Hole::Digits => spelling::digits(),
+                    _ => Pattern::byte(0..=u8::MAX, Out::Nothing).repeated(),
+                });
+                let is_last = index + 1 == cell.holes.len();
+                parts
+                    .push(Pattern::bytes(if is_last { after.trim_ascii_end() } else { after }, Out::Nothing));
+            }
+            let spelling = Machine::of(Pattern::InTurn(parts).silent())?;
+            let own_kind = |byte: u8| if is_sign(byte) { byte } else { byte.is_ascii_digit().into() };
+            let starts_free = (b'a'..=b'z').filter(|&letter| spelling.step(0, letter).is_none()).count() <= 1;
+            Ok(Column { kinds: machine::kinds([&spelling], own_kind), spelling, starts_free })
         };
-        Self(row.iter().map(column).collect())
+        let columns = row.iter().map(|cell| cell.fields().any(is_typed).then(|| column(cell)).transpose());
+        columns.collect::<Result<_, _>>().map(Self)
     }
 
-    /// The sets of bytes that the next step tells apart, besides white space.
-    pub fn sets(&self, scan: Scan) -> [&[u8]; 3] {
-        [self.column(scan).map_or(&[], |it| &it.alphabet), b"0123456789", SIGNS.as_bytes()]
+    /// Parts the bytes that the next step tells apart, besides white space.
+    pub fn split(&self, scan: Scan, kinds: &mut Kinds) {
+        if let Some(column) = self.column(scan) {
+            kinds.split_like(&Kinds::by(|byte| column.kinds[usize::from(byte)]));
+        }
     }
 
     fn column(&self, scan: Scan) -> Option<&Column> {
@@ -93,28 +109,36 @@ impl Section {
 
     /// Takes a byte of a cell's text.
     pub fn step(&self, scan: Scan, byte: u8) -> Scan {
-        let cell = match self.column(scan) {
-            _ if byte.is_ascii_whitespace() => Cell::Empty,
-            None => Cell::Blank,
-            _ if SIGNS.as_bytes().contains(&byte) => Cell::Blank,
-            _ if byte.is_ascii_digit() => Cell::Number,
-            Some(column) if column.alphabet.contains(&byte) => Cell::Symbols,
-            Some(column) if column.free == Free::AfterDigit && scan.cell == Cell::Number => Cell::Number,
-            Some(_) => Cell::Text,
+        let column = self.column(scan);
+        if byte.is_ascii_whitespace() {
+            return Scan { is_spaced: column.is_some() && scan.cell == Cell::Value, ..scan };
+        }
+        let Some(Column { spelling, .. }) = column.filter(|_| scan.cell != Cell::Text) else {
+            return Scan { cell: scan.cell.max(Cell::Blank), ..scan };
         };
-        Scan { cell: scan.cell.max(cell), ..scan }
+        let next = |state: u16, byte: u8| Some(spelling.step(state, byte)?.0);
+        let state = next(scan.state, b' ').filter(|_| scan.is_spaced).unwrap_or(scan.state);
+        // A row that isn't picked may have a sign or a decimal that the field doesn't read.
+        let is_spare = is_sign(byte) || byte.is_ascii_digit() && spelling.accepts(state).is_some();
+        let (cell, state) = match next(state, byte).or(is_spare.then_some(state)) {
+            Some(state) if is_sign(byte) => (scan.cell.max(Cell::Blank), state),
+            Some(state) => (Cell::Value, state),
+            None => (Cell::Text, 0),
+        };
+        Scan { cell, state, is_spaced: false, ..scan }
     }
 
     pub fn end_cell(&self, scan: Scan) -> Scan {
-        let evidence = match scan.cell {
-            Cell::Blank if scan.column > 0 || self.0.len() == 1 => Evidence::Filled,
-            Cell::Empty | Cell::Blank => Evidence::None,
-            Cell::Symbols | Cell::Text => Evidence::Title,
-            Cell::Number if self.column(scan).is_some_and(|it| it.free == Free::Anywhere) => Evidence::Filled,
-            Cell::Number => Evidence::Value,
+        let spelled = self.column(scan).filter(|it| it.spelling.accepts(scan.state).is_some());
+        let evidence = match (scan.cell, spelled) {
+            (Cell::Blank, _) if scan.column > 0 || self.0.len() == 1 => Evidence::Filled,
+            (Cell::Empty | Cell::Blank, _) => Evidence::None,
+            (Cell::Value, Some(column)) if column.starts_free => Evidence::Filled,
+            (Cell::Value, Some(_)) => Evidence::Value,
+            (Cell::Value | Cell::Text, _) => Evidence::Title,
         };
         let column = scan.column + u8::from(usize::from(scan.column) <= self.0.len());
-        Scan { column, cell: Cell::Empty, line: scan.line.max(evidence) }
+        Scan { column, line: scan.line.max(evidence), ..Scan::default() }
     }
 
     /// Whether a line whose cells have all ended is a row.
@@ -123,43 +147,6 @@ impl Section {
     }
 }
 
-fn free(shape: &Shape, cell: &Text) -> Free {
-    // What free text would be, if it came next.
-    let mut free = Free::Anywhere;
-    for (hole, _) in &cell.holes {
-        if let Hole::Field(field) = *hole
-            && let Kind::Date { like: DateLike::Calendar(like), .. } = &shape.fields[field].kind
-        {
-            for piece in &like.pieces {
-                match piece {
-                    Piece::Any => return free,
-                    Piece::Literal(_) | Piece::Named(_) => {}
-                    _ => free = Free::AfterDigit,
-                }
-            }
-        } else if letters(shape, hole).is_none() {
-            return free;
-        }
-        free = Free::AfterDigit;
-    }
-    Free::Nowhere
-}
-
-/// What a hole can have besides digits and a date's `*`, unless that is nearly anything.
-fn letters(shape: &Shape, hole: &Hole) -> Option<String> {
-    let Hole::Field(field) = *hole else { return (*hole == Hole::Digits).then(String::new) };
-    let of_piece = |piece: &Piece| match piece {
-        Piece::Literal(c) => c.to_string(),
-        Piece::Named(names) => names.iter().map(|(_, name)| name.as_str()).collect(),
-        _ => String::new(),
-    };
-    match &shape.fields[field].kind {
-        Kind::Amount { like, .. } => Some(
-            like.signs.iter().map(|it| it.outline()).chain(like.group.map(String::from)).collect::<String>()
-                + ".,",
-        ),
-        Kind::Date { like: DateLike::Calendar(like), .. } => Some(like.pieces.iter().map(of_piece).collect()),
-        Kind::Date { like: DateLike::Epoch(like), .. } => Some(like.prefix.clone() + &like.suffix),
-        _ => None,
-    }
+fn is_sign(byte: u8) -> bool {
+    SIGNS.as_bytes().contains(&byte)
 }

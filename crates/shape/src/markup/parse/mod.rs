@@ -2,6 +2,7 @@
 
 mod amounts;
 mod labels;
+mod others;
 mod rivals;
 mod row;
 pub(super) mod text;
@@ -147,6 +148,15 @@ impl Parser<'_> {
         let (place, ignored) = (source.place.clone(), Vec::new());
         let likeness = (takes_all && is_current).then(|| row::likeness(self.shape, &row));
         let exceptions = if likeness.is_some() { self.exceptions(&mut object)? } else { Vec::new() };
+        let other_amounts = match &likeness {
+            Some(row) => {
+                object.optional("other_amounts", |it| others::parse(self.shape, &self.markup, row, it))?
+            }
+            None => None,
+        };
+        let has_depth = is_current && !takes_all;
+        let depth =
+            if has_depth { object.optional("depth", |it| Ok(it.number(0..=255)? as u8))? } else { None };
         self.markup.units.push(Unit {
             place,
             inside,
@@ -159,6 +169,8 @@ impl Parser<'_> {
             skips,
             likeness,
             exceptions,
+            other_amounts,
+            depth,
             rank: 0,
             ignored,
         });

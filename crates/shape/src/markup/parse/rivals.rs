@@ -3,6 +3,7 @@
 use super::row::differ;
 use crate::ShapeError;
 use crate::language::Shape;
+use crate::markup::Dialect;
 use crate::markup::language::{Held, Markup, Row, Unit};
 
 impl Unit {
@@ -45,6 +46,15 @@ impl Markup {
     /// Whether some unit takes all rows.
     pub fn takes_all(&self) -> bool {
         self.units.iter().any(|unit| unit.takes_all)
+    }
+
+    /// Whether an odd row of a list of all could pass for this unit's. Among such a list's rows, its own can then have no
+    /// digit. In XML, an element's name says what it is.
+    pub fn is_loose(&self, shape: &Shape, unit: &Unit) -> bool {
+        self.closes_containers()
+            && self.dialect == Dialect::Html
+            && !unit.takes_all
+            && unit.row.is_loose(shape)
     }
 
     /// The next ancestor that each list of all needs where `innermost` is open, after the list's index. One that is

@@ -35,6 +35,21 @@ pub fn parse(
     Ok(Row { place: source.place.clone(), parts, closers, labels: [0; 2] })
 }
 
+/// Parses a lone start tag or end tag, whose style is free.
+pub fn tag(source: &Source, grammar: Grammar) -> Result<Row, ShapeError> {
+    let written = source.text()?;
+    let tokens = tokens_so_far(written.as_bytes(), grammar).whole().unwrap_or_default();
+    let is_alone = matches!(&tokens[..], [token] if token.offset == 0 && token.span.is_empty());
+    source.require(is_alone, "expected one tag")?;
+    let Tag { name, is_end, .. } = tokens[0].tag.clone();
+    source.require(name.len() <= MAX_NAME, "a tag's name may have 128 bytes")?;
+    let mut attributes =
+        attributes(&tokens[0].tag, &mut text::no_field).map_err(|cause| source.error(cause))?;
+    attributes.retain(|(_, held)| !is_end && matches!(held, Held::Value(_) | Held::Classes(_)));
+    let part = Part { name, is_end, attributes, content: Content::Text(Text::default()) };
+    Ok(Row { place: source.place.clone(), parts: vec![part], closers: &[] })
+}
+
 fn parts(
     written: &str,
     grammar: Grammar,

@@ -197,8 +197,20 @@ pub fn differ(shape: &Shape, one: &Text, other: &Text, escapes: Escapes) -> bool
         constant.holes.is_empty() && fit(shape, text, &page, escapes).is_err()
     };
     let end = |text: &Text| text.holes.last().map_or(&text.start, |last| &last.1).clone();
+    // An amount starts with a digit or with one of its prefixes.
+    let is_no_amount = |constant: &Text, text: &Text| {
+        let first = text.holes.first().filter(|_| text.start.is_empty() && shape.edition > Edition::V5);
+        let Some(Kind::Amount { like, .. }) = first.and_then(|(hole, _)| kind_of(shape, hole)) else {
+            return false;
+        };
+        constant
+            .start
+            .starts_with(|c: char| c.is_alphabetic() && like.signs.iter().all(|it| !it.prefix.starts_with(c)))
+    };
     misses(one, other)
         || misses(other, one)
+        || is_no_amount(one, other)
+        || is_no_amount(other, one)
         || one.start.chars().zip(other.start.chars()).any(|(left, right)| left != right)
         || end(one).chars().rev().zip(end(other).chars().rev()).any(|(left, right)| left != right)
 }

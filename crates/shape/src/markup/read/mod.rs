@@ -10,13 +10,14 @@ use std::ops::Range;
 use self::context::Context;
 pub(super) use self::labels::{Labels, labels_of};
 use self::row::{Fit, Fitter};
-use super::Token;
+use super::depth::{DEPTHS, depths};
 use super::language::{MAX_DOCUMENTS, MAX_STRETCHES, Markup, Row, Unit};
 use super::sight::{self, Watched};
 use super::tokens::{Tokenized, tokens_so_far};
+use super::{Dialect, Token, references};
 use crate::interpret::{self, Matched};
 use crate::language::Shape;
-use crate::{Fault, Unmet};
+use crate::{Escapes, Fault, Unmet};
 
 /// The keys that say where a unit stands, in the order in which a page must meet them.
 const KEYS: [&str; 5] = ["inside", "heading", "labels", "columns", "row"];
@@ -26,6 +27,7 @@ const KEYS: [&str; 5] = ["inside", "heading", "labels", "columns", "row"];
 pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>) -> Result<Matched, Unmet> {
     let tokenized = tokens_so_far(page, markup.grammar());
     let hidden = &sight::hidden_parts(page, &tokenized.tokens);
+    let depths = &depths(&tokenized.tokens, markup.dialect);
     let walk = |progress: &mut [Progress]| {
         let context = Context::new(shape, markup);
         Walk {
@@ -36,6 +38,7 @@ pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>
             context,
             progress,
             hidden,
+            depths,
             likenesses: Vec::new(),
             edges: 0,
             matched: Matched::default(),
@@ -71,6 +74,8 @@ struct Walk<'a> {
     progress: &'a mut [Progress],
     /// The parts of the page that a browser hides or strikes out.
     hidden: &'a [Range<usize>],
+    /// For each token.
+    depths: &'a [u8],
     /// What looks like a row of a list of all: its unit, its offset, and that of its last token.
     likenesses: Vec<(&'a Unit, usize, usize)>,
     /// How often rows of such a list have started or ceased to be expected.
@@ -123,8 +128,7 @@ impl<'a> Walk<'a> {
             if is_last && self.context.is_closed() {
                 if markup.closes_containers() {
                     (1..tokens.len()).try_for_each(|index| self.look_out(&tokens[index..], true))?;
-                    let is_whole = page.is_closed
-                        && (!markup.balances_documents() || open_documents(&page.tokens) == Some(0));
+                    let is_whole = page.is_closed && open_documents(markup, &page.tokens) == Some(0);
                     is_whole.then_some(()).ok_or(cut)?;
                     check_grammar(usize::MAX)?;
                 }
@@ -159,7 +163,52 @@ impl<'a> Walk<'a> {
                 return Err(Unmet::at(&unit.place, Fault::Elsewhere).near(start));
             }
         }
-        Ok(())
+        if !is_after_end && self.context.expects_rows() {
+            return Ok(());
+        }
+        self.markup.units.iter().try_for_each(|unit| {
+            self.check_amount(unit, tokens).map_err(|fault| Unmet::at(&unit.place, fault).near(offset))
+        })
+    }
+
+    /// Refuses an amount after the first of `tokens`, unless `unit` allows one there.
+    fn check_amount(&self, unit: &'a Unit, tokens: &[Token]) -> Result<(), Fault> {
+        let Some(others) = unit.other_amounts.as_ref().filter(|_| !self.is_raw(&tokens[0])) else {
+            return Ok(());
+        };
+        let found = &tokens[0].text;
+        let allows =
+            |tag: &'a Row| self.fitter(unit).fit(tag, tokens).is_ok_and(|it| it.matched.new_names.is_empty());
+        if others.mark.is_some_and(|mark| !found.bytes.contains(&mark)) || others.tags.iter().any(allows) {
+            return Ok(());
+        }
+        others.texts.iter().try_for_each(|amount| {
+            match text::fit(self.shape, amount, found, Escapes::Markup) {
+                Ok(_) => Err(Fault::OtherAmount),
+                Err(fault @ Fault::Secret { .. }) => Err(fault),
+                Err(_) => Ok(()),
+            }
+        })
+    }
+
+    fn is_raw(&self, Token { tag, .. }: &Token) -> bool {
+        !tag.is_end && !tag.is_empty && self.markup.dialect.is_raw(&tag.name)
+    }
+
+    /// Whether these `tokens`, which fit the row of `unit`, may as well be an odd row of the list of all that stands here.
+    fn may_be_odd_row(&self, unit: &Unit, tokens: &[Token]) -> bool {
+        let with_text = &tokens[..tokens.len() - usize::from(unit.row.closers.is_empty())];
+        let has_digit = |token: &Token| {
+            let mut bytes = token.text.bytes.iter();
+            // Whether a secret has a digit mustn't matter.
+            self.shape.veil.within(token.span.clone()).is_some()
+                || bytes
+                    .try_fold(false, |is_within, &byte| references::pass_no_digit(is_within, byte))
+                    .is_none()
+        };
+        self.context.list_of_all().is_some()
+            && self.markup.is_loose(self.shape, unit)
+            && with_text.iter().any(|token| !self.is_raw(token) && has_digit(token))
     }
 
     /// Whether a browser hides a byte by which a proof judges the row that starts with `first`.
@@ -241,7 +290,16 @@ impl<'a> Walk<'a> {
 
     /// Fits a unit's own row, with the picks that take it.
     fn take(&self, unit: &'a Unit, tokens: &[Token]) -> Result<Fit<'a>, Unmet> {
+        if unit
+            .depth
+            .is_some_and(|depth| depth % DEPTHS != self.depths[self.depths.len() - tokens.len()] % DEPTHS)
+        {
+            return Err(Unmet::at(&format!("{}/depth", unit.place), Fault::Differs).near(tokens[0].offset));
+        }
         let mut fit = self.fitter(unit).fit(&unit.row, tokens)?;
+        if self.may_be_odd_row(unit, &tokens[..fit.len]) {
+            return Err(Unmet::at(&unit.row.place, Fault::Stray).near(tokens[0].offset));
+        }
         if self.markup.takes_all() && !unit.takes_all && self.context.would_hide_row(unit, &tokens[..fit.len])
         {
             return Err(Unmet::at(&unit.row.place, Fault::Differs).near(tokens[0].offset));
@@ -370,10 +428,13 @@ impl<'a> Walk<'a> {
     }
 }
 
-/// How many `html` elements are left open, unless they nest too deep.
-fn open_documents(tokens: &[Token]) -> Option<u8> {
-    tokens.iter().filter(|it| it.tag.name == "html").try_fold(0_u8, |open, it| match it.tag.is_end {
+/// How many of the elements that the page must balance are left open, unless they nest too deep.
+fn open_documents(markup: &Markup, tokens: &[Token]) -> Option<u8> {
+    let mut tags =
+        tokens.iter().map(|it| &it.tag).filter(|tag| Some(&*tag.name) == markup.balances_documents());
+    tags.try_fold(0_u8, |open, tag| match tag.is_end {
         true => Some(open.saturating_sub(1)),
+        false if tag.is_empty && markup.dialect == Dialect::Xml => Some(open),
         false => (open < MAX_DOCUMENTS).then_some(open + 1),
     })
 }

@@ -262,13 +262,17 @@ fn the_reader_finds_the_covered_places_that_the_interpreter_does() {
 }
 
 #[test]
-#[should_panic(expected = "a debt passed for the name")]
-fn known_issue_an_odd_debt_cannot_pass_for_a_loose_units_row() {
+fn an_odd_debt_cannot_pass_for_a_loose_units_row() {
     let beside = |other| Rig::new(json!({"markup": [all(loans()), other]}));
     let odd = page("^<em>Tax $900,00^0</em>");
     assert!(!beside(json!({"row": "<em>{holder}</em>"})).proves(&odd));
     let among = beside(json!({"inside": loans()["inside"], "row": "<em>{holder}</em>"}));
     assert!(!among.proves(&odd), "a debt passed for the name");
+    among.refuses(&odd.replace('^', ""), "markup/0", Fault::Stray);
+    assert_eq!(among.accepts(&page("<em title=7>Al O&#39;Neil<!-- 7 --></em>")), "holder=Al O'Neil");
+    beside(json!({"row": "<em>{holder}</em>"})).accepts(&format!("<em>3M</em>{}</html>", section("")));
+    let told = beside(json!({"inside": loans()["inside"], "row": "<em class='who'>{holder}</em>"}));
+    told.accepts(&page("<em class=who>3M</em>"));
 }
 
 #[test]
@@ -279,8 +283,7 @@ fn a_debt_outside_the_container_refuses_the_page() {
 }
 
 #[test]
-#[should_panic(expected = "it must differ from `row`")]
-fn known_issue_a_total_with_a_word_before_its_amount_can_be_skipped() {
+fn a_total_with_a_word_before_its_amount_can_be_skipped() {
     let mut unit = all(loans());
     unit["skip"] = json!(["<p><b>Total {any}</b></p>"]);
     let rig = Rig::new(json!({"markup": [unit]}));

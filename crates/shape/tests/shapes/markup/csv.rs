@@ -117,8 +117,12 @@ fn a_title_with_a_digit_is_no_date() {
 }
 
 #[test]
-#[should_panic(expected = "the loan is in another section")]
-fn known_issue_a_title_that_starts_with_a_digit_passes_for_a_date_with_a_time() {
-    let file = dated_file("2027-01-05 10:00", "24h time,Loan,Owed");
-    assert!(dated("2026-12-31 *").verdict(file.as_bytes()).is_err(), "the loan is in another section");
+fn a_title_that_starts_with_a_digit_is_no_value() {
+    let rig = dated("2026-12-31 *");
+    for titles in ["24h time,Loan,Owed", "2026,Loan,Owed", "2026-12,Loan,Owed", "Time,Loan,2026"] {
+        rig.newly_refuses(&dated_file("2027-01-05 10:00", titles));
+    }
+    for sum in ["$4.125", "$4-", "\"-$1,000 \"", "$ 4"] {
+        rig.accepts(&dated_file("2027-01-05 10:00", &format!("Pending,Shop,{sum}")));
+    }
 }

@@ -4,7 +4,8 @@ use blindnotary_shape::{Fault, Pick};
 use serde_json::{Value, json};
 
 use super::Rig;
-use crate::support::{CONTEXT, at, prove, relation};
+use super::omissions::all;
+use crate::support::{CONTEXT, Rng, at, prove, relation};
 
 fn debts(mut unit: Value) -> Rig {
     let all = json!({"take": "all", "least": 0, "most": 3, "end": {"fewer_than": 9}});
@@ -86,4 +87,67 @@ fn a_list_of_all_cannot_be_cut_after_a_document_that_its_page_includes() {
     assert_eq!(rig.newly_refuses(cut), at("/requests/0/markup", Fault::Cut));
     rig.accepts(&format!("{cut}<!--<html>--><html-x></html>"));
     rig.refuses(&format!("<html>{cut}</html></html>"), "markup", Fault::Cut);
+}
+
+#[test]
+fn a_list_of_all_in_xml_cannot_be_cut_after_an_inner_element_with_the_roots_name() {
+    let unit = all(json!({"inside": ["<loans>"], "row": "<loan>{debt}</loan>"}));
+    let rig = Rig::new(json!({"content_type": "text/xml", "last_tag": "</list>", "markup": [unit]}));
+    let cut = "<list><loans><loan>$5</loan></loans><list/><list></list>";
+    assert_eq!(rig.newly_refuses(cut), at("/requests/0/markup", Fault::Cut));
+    rig.accepts(&format!("{cut}</list>"));
+}
+
+#[test]
+fn an_amount_in_other_markup_refuses_the_page_unless_its_tag_is_named() {
+    let rig =
+        debts(json!({"inside": ["<ul>"], "row": "<li>Owed {debt}</li>", "except": [{"inside": ["<aside>"]}],
+        "other_amounts": ["<b class='total'>", "</i>"]}));
+    let page = |rest: &str| format!("<ul><li>Owed $20</li></ul>{rest}</html>");
+    for debt in [
+        "<div class=card>Visa <span>$900,000.00</span></div>",
+        "<b class='total late'> $900,000 </b>",
+        "<p>Tax: -$900,000</p>",
+        "<p>Owed $900,000</p>",
+        "<p><b>Tax</b> &#36;900,000</p>",
+        "</html><p>$900,000",
+    ] {
+        rig.refuses(&page(debt), "markup/0", Fault::OtherAmount);
+    }
+    for other in [
+        "<b class=total style='color:red'>$20</b><i>Limit</i> $5,000",
+        "<aside><span>$900,000</span></aside>",
+        "<p>Borrow $900,000 today</p><p>2027</p><script>$5</script><!--$5-->",
+    ] {
+        assert_eq!(rig.accepts(&page(other)), "debt=2000");
+    }
+}
+
+#[test]
+fn without_a_currency_only_a_number_with_decimals_is_another_amount() {
+    let rig = debts(
+        json!({"inside": ["<ul>"], "row": "<li id='{tx}'>{pay}</li>", "distinct": "tx", "other_amounts": []}),
+    );
+    let page = |text: &str| format!("<ul><li id=a>950.00</li></ul><p>{text}</p></html>");
+    rig.accepts(&page("2027"));
+    rig.refuses(&page("2,027.00"), "markup/0", Fault::OtherAmount);
+}
+
+#[test]
+fn the_reader_finds_the_other_amounts_that_the_interpreter_does() {
+    let pieces = "$5|$5|$|5|a|: |:| |<b>|<b class=t>|<b class=t/>|</b>|<i>|<i/>|</i>|<!---->|<|<aside>|</aside>|<ul></ul>|\
+        <title>|</title>|<![CDATA[$5]]>";
+    let pieces = Vec::from_iter(pieces.split('|'));
+    let unit = all(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>", "except": [{"inside": ["<aside>"]}],
+        "other_amounts": ["<b class='t'>", "<i>", "</b>"]}));
+    let rng = &mut Rng::new(0);
+    for kind in ["text/html", "text/xml"] {
+        let rig = Rig::new(json!({"content_type": kind, "last_tag": null, "markup": [unit]}));
+        let mut is_found = || {
+            let page = format!("<ul><li>$1</li></ul>{}", [(); 4].map(|()| rng.choose(&pieces)).concat());
+            rig.verdict(page.as_bytes()).is_err_and(|unmet| unmet.kind() == "other_amount")
+        };
+        let found = (0..2000).filter(|_| is_found()).count();
+        assert!((50..1000).contains(&found), "{found}");
+    }
 }

@@ -88,12 +88,42 @@ fn no_pick_in_the_copy_gives_a_proof_of_a_hidden_row() {
 }
 
 #[test]
+fn a_spare_end_tag_of_another_element_ends_no_hidden_one() {
+    let rig = funds();
+    let common =
+        ["a", "b", "i", "em", "strong", "font", "span", "div", "form", "ul", "section", "label", "h2"];
+    for name in common.iter().chain(&["x-card", "aside", "small", "del", "template"]) {
+        for spare in common.iter().filter(|spare| *spare != name) {
+            let hidden = format!("<{name} hidden></{spare}>#</{name}>");
+            rig.refuses(&(hidden.replace('#', ROW) + "</html>"), "markup/0/row", Fault::Hidden);
+            rig.accepts(&format!("{hidden}{ROW}</html>"));
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "the row is still hidden")]
-fn known_issue_a_spare_end_tag_does_not_end_a_hidden_custom_element() {
-    let proves =
-        |name: &str| funds().verdict(format!("<{name} hidden></a>{ROW}</{name}></html>").as_bytes()).is_ok();
-    assert!(!proves("aside"));
-    assert!(!proves("x-card"), "the row is still hidden");
+fn known_issue_a_spare_end_tag_of_one_rare_element_ends_a_hidden_one_of_another() {
+    let page = format!("<x-card hidden></x-icon>{ROW}</x-card></html>");
+    assert!(funds().verdict(page.as_bytes()).is_err(), "the row is still hidden");
+}
+
+#[test]
+fn no_tag_in_a_table_or_a_template_ends_the_hidden_element_around_that() {
+    let rig = funds();
+    for wrapper in [
+        "<div hidden><div><table><tr><td></div><tr><td></div></table></div>#</div>",
+        "<div hidden><noscript></div></noscript>#</div>",
+        "<p hidden><template><div>#</div></template></p>",
+        "<ul><li hidden><template><li>#</template></ul>",
+        "<table><tr hidden><td><template><tr><td>#</template></table>",
+        "<table><tr><td hidden></th>#</table>",
+        "<table><caption hidden>#</caption></table>",
+        "<dialog>#</dialog>",
+    ] {
+        rig.refuses(&(wrapper.replace('#', ROW) + "</html>"), "markup/0/row", Fault::Hidden);
+        rig.accepts(&format!("{wrapper}{ROW}</html>"));
+    }
 }
 
 #[test]
@@ -125,6 +155,9 @@ fn an_escaped_style_hides_too() {
         "color&#x3A;red&#x3B;&#x20;visibility&colon;&#x20;hidden",
         "display&#x3A;&#x3B;visibility&#x3A;hidden",
         "text-decoration&#x3A;line-through",
+        "text-decoration:line&#45;through",
+        "&#100;isplay:n&#111;n&#101;",
+        "visibility:collapse",
     ] {
         rig.refuses(&page(style), "markup/0/row", Fault::Hidden);
     }
@@ -190,34 +223,38 @@ fn a_row_may_hold_a_hidden_tag_for_its_attributes() {
 }
 
 #[test]
-#[should_panic(expected = "the heading has ended the paragraph")]
-fn known_issue_a_heading_does_not_end_a_hidden_paragraph() {
-    let proves =
-        |end: &str| funds().verdict(format!("<p hidden>a{end}<h1>b</h1>{ROW}</html>").as_bytes()).is_ok();
-    assert!(proves("</p>"));
-    assert!(proves(""), "the heading has ended the paragraph");
+fn a_heading_ends_a_hidden_paragraph() {
+    funds().accepts(&format!("<p hidden>a<h1>b</h1>{ROW}</html>"));
 }
 
 #[test]
-#[should_panic(expected = "the amount is struck out")]
-fn known_issue_a_row_that_holds_a_hidden_part_is_judged_at_one_place() {
+fn a_row_that_holds_a_hidden_part_is_judged_at_its_other_amounts() {
     let rig = Rig::new(json!({"markup": [{"row": "<p><i hidden></i><b style='{any}'>{funds}</b></p>"}]}));
     let page = |style: &str| format!("<p><i hidden></i><b style='{style}'>$9,000</b></p></html>");
     rig.accepts(&page("color:red"));
-    assert!(
-        rig.verdict(page("text-decoration:line-through").as_bytes()).is_err(),
-        "the amount is struck out"
-    );
+    rig.refuses(&page("text-decoration:line-through"), "markup/0/row", Fault::Hidden);
 }
 
 #[test]
-#[should_panic(expected = "the row is struck out")]
-fn known_issue_a_reference_within_a_word_of_a_style_is_not_read() {
-    let proves = |hyphen: &str| {
-        funds()
-            .verdict(format!("<p style='text-decoration:line{hyphen}through'>{ROW}</p></html>").as_bytes())
-            .is_ok()
-    };
-    assert!(!proves("-"));
-    assert!(!proves("&#45;"), "the row is struck out");
+fn a_list_whose_fields_are_all_in_its_hidden_parts_is_judged_at_each_rows_start() {
+    let some = json!({"take": "some", "most": 1});
+    let all = json!({"take": "all", "least": 1, "most": 1, "inside": ["<ul>"], "skip": ["<hr>"], "end": {"fewer_than": 9}});
+    for mut unit in [some, all] {
+        for row in ["<p><i hidden data-b='{funds}'></i></p>", "<p><i hidden>{funds}</i></p>"] {
+            unit["row"] = row.into();
+            let rig = Rig::new(json!({"markup": [unit]}));
+            let page =
+                |state: &str| format!("<ul {state}><hr>{}</ul></html>", row.replace("{funds}", "$9,000"));
+            rig.accepts(&page("open"));
+            rig.newly_refuses(&page("hidden"));
+        }
+    }
+}
+
+#[test]
+fn a_tested_word_must_be_shown_too() {
+    let rig = Rig::new(json!({"markup": [{"row": "<p><i style='{any}'>{kind}</i><b>{funds}</b></p>"}]}));
+    let page = |style: &str| format!("<p><i style='{style}'>SALARY</i><b>$9,000</b></p></html>");
+    rig.accepts(&page("color:red"));
+    rig.refuses(&page("text-decoration:line-through"), "markup/0/row", Fault::Hidden);
 }

@@ -5,6 +5,7 @@ mod attributes;
 mod captions;
 mod containers;
 mod csv;
+mod depth;
 mod elsewhere;
 mod generate;
 mod grammar;

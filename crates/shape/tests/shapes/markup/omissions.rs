@@ -68,7 +68,7 @@ fn an_ignored_class_cannot_turn_a_debt_into_another_units_row() {
     let debts = all(json!({"row": "<li class=loan>{debt}</li>"}));
     let rig = in_main([debts, json!({"row": "<li>{tx}</li>"})]);
     assert!(!rig.ignoring(1, "loan").unwrap().proves("<main>^<^li class=loan>$90,00^0</li></main></html>"));
-    assert!(rig.ignoring(1, "wide").unwrap().proves("<main>^<^li class=wide>^7</li></main></html>"));
+    assert!(rig.ignoring(1, "wide").unwrap().proves("<main>^<^li class=wide>^a</li></main></html>"));
 }
 
 #[test]

@@ -5,6 +5,7 @@ use scraper::{ElementRef, Html, Selector};
 use serde_json::json;
 
 use super::Rig;
+use super::omissions::all;
 use crate::support::Rng;
 
 const PAGES: usize = 1500;
@@ -25,11 +26,15 @@ fn html_proves_only_what_html5ever_shows() {
         <x-a hidden>#</x-a>|<section HIDDEN=1>#</section>|<ul><li hidden>#<li></ul>|<table><tr hidden><td>#</table>|\
         <table><tr><td hidden>#<td></table>|<table><tbody hidden><tr><td>#</table>|<dl><dd hidden>#</dl>|\
         <template>#</template>|<del>#</del>|<!--#-->|<script>#</script>|<textarea/>#</textarea>|<iframe>#</iframe>|\
-        <xmp>#</xmp>|<noscript>#</noscript>|<div title=\"#\"></div>";
-    const NOISE: &str = "|a < b|<p>a<p>b</p>|<br/>|<svg><g hidden/><title>a</title></svg>|<img hidden>|<![if IE]>|<p hidden>a</p>";
+        <xmp>#</xmp>|<noscript>#</noscript>|<div title=\"#\"></div>|<table>#</table>|<table><tr>#<td></table>|\
+        <svg><foreignObject>#</foreignObject></svg>|<math><mi>#</mi></math>|<svg hidden><desc>#</desc></svg>|\
+        <table><caption hidden>#</caption></table>|<dialog>#</dialog>|<em><i>#</em></i>|<style>#</style>";
+    const NOISE: &str = "|a < b|<p>a<p>b</p>|<br/>|<svg><g hidden/><title>a</title></svg>|<img hidden>|<![if IE]>|<p hidden>a</p>|\
+        </a>|</font>|</p>|</form>|</th>|</br>|<u><i>a</u></i>|<select><option>a<option hidden>b</select>|<svg><style>a</style></svg>|\
+        <script><!--<script></script>--></script>|<template><tr><td><li><dd></template>|<noscript></div></noscript>";
     let rig = Rig::new(json!({"last_tag": null, "markup": [{"row": "<b>{funds}</b>"}]}));
     let rows = Selector::parse("b").unwrap();
-    let hiding = Selector::parse("[hidden], [style], template, del").unwrap();
+    let hiding = Selector::parse("[hidden], [style], template, del, dialog").unwrap();
     let rng = &mut Rng::new(0);
     let [mut shown, mut proved] = [0; 2];
     for _ in 0..PAGES {
@@ -44,6 +49,71 @@ fn html_proves_only_what_html5ever_shows() {
         proved += usize::from(is_proved);
     }
     assert!(shown < PAGES * 3 / 4 && proved > shown * 9 / 10, "{proved} of {shown}");
+}
+
+#[test]
+fn a_row_is_inside_its_ancestor_only_if_html5ever_puts_it_there() {
+    const WRAPPERS: &str = "#|<div id=a>#</div>|<div id=a>#</div>|<DIV class=x ID='a'>#</DIV>|<div id=a />#</div>|\
+        <div>#</div>|<div/>#</div>|<section>#</section>|<ul><li>#</ul>|<table><tr><td>#</table>|<p>#|<i><u>#</i></u>";
+    const NOISE: &str = "|</a>|</p>|<!--<div id=a>-->|<script><div id=a></script>|<textarea></div></textarea>|<i title='</div>'></i>|\
+        <table><div id=a>a</div></table>|<svg><g/></svg>|<noscript><div></div></noscript>";
+    let rig = Rig::new(
+        json!({"last_tag": null, "markup": [{"inside": ["<div id='a'>"], "row": "<b>{funds}</b>"}]}),
+    );
+    let rows = Selector::parse("div#a b").unwrap();
+    let rng = &mut Rng::new(0);
+    let mut proved = 0;
+    for _ in 0..PAGES {
+        let page = format!("<!doctype html><body>{}", nested(rng, WRAPPERS, NOISE, "<b>$9,000</b>"));
+        let is_proved = rig.verdict(page.as_bytes()).is_ok();
+        assert_eq!(is_proved, Html::parse_document(&page).select(&rows).next().is_some(), "{page}");
+        proved += usize::from(is_proved);
+    }
+    assert!((PAGES / 10..PAGES * 9 / 10).contains(&proved), "{proved}");
+}
+
+#[test]
+fn a_page_meets_a_cap_only_if_html5evers_rows_do() {
+    const PIECES: &str = "<tr><td>$20,000</td></tr>|<tr><td>$20,000</td></tr>|<tr><td>$5</td></tr>|<tr><td>$20,000|<td>$20,000|\
+        </tr>|</td>|<tbody>|</tbody>|<tfoot>|</table><table>|</div>|</body>|</html>|<!--|-->|<!-->|--!>|<!|<?|>|</ |<script>|</script>|\
+        <script/>|<title/>|<style>|</style>|<svg>|</svg>|<![CDATA[|]]>|<noscript>|</noscript>|<tbody title='|'>|<template>|</template>";
+    let pieces = Vec::from_iter(PIECES.split('|'));
+    let rig =
+        Rig::new(json!({"markup": [all(json!({"columns": ["Owed"], "row": "<tr><td>{debt}</td></tr>"}))]}));
+    let [tables, cells] = ["table", "td"].map(|it| Selector::parse(it).unwrap());
+    let rng = &mut Rng::new(0);
+    let mut proved = 0;
+    for _ in 0..4 * PAGES {
+        let rows = [(); 4].map(|()| rng.choose(&pieces)).concat();
+        let page = format!("<!doctype html><div><table><tr><th>Owed</th></tr>{rows}</table></div></html>");
+        let tree = Html::parse_document(&page);
+        let mut debts =
+            tree.select(&tables).take(1).flat_map(|table| table.select(&cells)).flat_map(|cell| cell.text());
+        let is_proved = rig.verdict(page.as_bytes()).is_ok();
+        assert!(!is_proved || !debts.any(|text| text.contains("$20,000")), "{page}");
+        proved += usize::from(is_proved);
+    }
+    assert!(proved > 100, "{proved}");
+}
+
+#[test]
+fn a_row_of_xml_has_the_depth_and_the_ancestor_that_roxmltree_finds() {
+    const WRAPPERS: &str =
+        "<k>#</k>|<k n='/'>#</k >|<a>#</a>|<_a b='>'>#</_a>|<kk>#</kk>|<!--#-->|<![CDATA[#]]>";
+    const NOISE: &str = "|<a/>|<k/>|<a b='1' />|<!--<a>-->|<![CDATA[</k>]]>|<?a b?>";
+    let unit = json!({"inside": ["<k>"], "nesting": 8, "depth": 2, "row": "<s>{funds}</s>"});
+    let rig = Rig::new(json!({"content_type": "text/xml", "markup": [unit]}));
+    let rng = &mut Rng::new(0);
+    let mut proved = 0;
+    for _ in 0..PAGES {
+        let page = format!("<r>{}</r>", nested(rng, WRAPPERS, NOISE, "<s>$9,000</s>"));
+        let Ok(tree) = roxmltree::Document::parse(&page) else { continue };
+        let parents = tree.root_element().children().filter(|it| it.has_tag_name("k"));
+        let has_row = parents.flat_map(|it| it.children()).any(|it| it.has_tag_name("s"));
+        assert_eq!(rig.verdict(page.as_bytes()).is_ok(), has_row, "{page}");
+        proved += usize::from(has_row);
+    }
+    assert!(proved > 50, "{proved}");
 }
 
 #[test]

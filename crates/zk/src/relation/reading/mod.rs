@@ -79,8 +79,11 @@ pub(super) use self::symbols::{SYMBOL_COLUMNS, SymbolClaim, picked};
 pub(super) use self::trace::Trace;
 pub(super) use self::verifier::verify;
 
-/// The most states of a [`Reader`], and of a [`Reading`]'s different readers together.
+/// The most states of a [`Reader`].
 pub const MAX_STATES: usize = 1 << 16;
+
+/// The most states of a [`Reading`]'s different readers together.
+const MAX_ALL_STATES: usize = 2 * MAX_STATES;
 
 /// The most bytes of a [`Reading`]'s pages together.
 pub const MAX_TEXT: usize = 1 << 22;
@@ -193,7 +196,7 @@ impl Reading {
         ReadingError::limit("picks", self.most_picks, MAX_COUNT)?;
         ReadingError::limit("checks", self.checks.len(), MAX_COUNT)?;
         let readers = self.different_readers();
-        ReadingError::limit("states", readers.iter().map(|reader| reader.states()).sum(), MAX_STATES)?;
+        ReadingError::limit("states", readers.iter().map(|reader| reader.states()).sum(), MAX_ALL_STATES)?;
         let edges = readers.iter().map(|reader| reader.graph().edges().len()).sum();
         ReadingError::limit("transitions", edges, reader::MAX_EDGES)?;
         for (field, room) in (0..).map(Field).zip(&self.fields) {

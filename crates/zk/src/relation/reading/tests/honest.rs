@@ -196,3 +196,17 @@ fn a_seeded_proof_is_the_same_everywhere() {
     assert_eq!(case.relation.verify(&CONTEXT, &proof), Ok(()));
     assert_eq!(&blake3::hash(&proof).to_hex()[..32], "af1085ce5e068fe5c5626f9069ba5d7b");
 }
+
+#[test]
+fn two_readers_may_have_more_states_than_one() {
+    let counter = |states: usize| {
+        let step = |&at: &usize, _, _| Some(((at + 1) % states, Label::None));
+        Reader::explore(|_| 0, 0, step, |&at| (at == 0).then_some(Label::None)).unwrap()
+    };
+    let lens = [MAX_STATES, MAX_STATES - 1];
+    let reading =
+        Reading { readers: lens.map(counter).into(), fields: Vec::new(), most_picks: 0, checks: Vec::new() };
+    let [first, second] = lens.map(|len| vec![b'x'; len]);
+    let case = hidden(&reading, &[&first, &second]);
+    assert_eq!(case.relation.verify(&CONTEXT, &prove(&case, &[]).unwrap()), Ok(()));
+}

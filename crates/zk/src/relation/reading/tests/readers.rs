@@ -136,7 +136,9 @@ fn readings_have_limits() {
     let large = counter(MAX_STATES).unwrap();
     assert_eq!(changed(&|it| it.readers = vec![large.clone(); MAX_COUNT]), Ok(()));
     assert_eq!(changed(&|it| it.checks = vec![amounts(28), dates(9999, 99)]), Ok(()));
-    assert_eq!(too_many(changed(&|it| it.readers.push(large.clone()))), "states");
+    let pair = [large.clone(), counter(MAX_STATES - 1).unwrap()];
+    assert_eq!(changed(&|it| it.readers = pair.to_vec()), Ok(()));
+    assert_eq!(too_many(changed(&|it| it.readers.extend(pair.clone()))), "states");
     assert_eq!(too_many(changed(&|it| it.readers = vec![lines(); MAX_COUNT + 1])), "pages");
     assert_eq!(too_many(changed(&|it| it.fields = vec![it.fields[0].clone(); 257])), "fields");
     assert_eq!(too_many(changed(&|it| it.most_picks = MAX_COUNT + 1)), "picks");

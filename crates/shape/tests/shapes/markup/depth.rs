@@ -1,0 +1,52 @@
+//! Rows that must stand at one depth.
+
+use blindnotary_shape::Fault;
+use blindnotary_shape::markup::{Dialect, depths, tokens};
+use serde_json::json;
+
+use super::Rig;
+use crate::support::{CONTEXT, Rng, prove, relation};
+
+#[test]
+fn a_loan_in_a_further_element_of_xml_is_no_account() {
+    let unit = json!({"inside": ["<accounts>"], "depth": 2, "row": "<sum>{funds}</sum>"});
+    let rig = Rig::new(json!({"content_type": "text/xml", "markup": [unit]}));
+    let page = |saved: &str, owed: &str| {
+        format!("<r><id/><accounts><loans><sum>{owed}</sum></loans><sum>{saved}</sum></accounts></r>")
+    };
+    assert_eq!(rig.accepts(&page("$6,000", "$90,000")), "funds=600000");
+    rig.refuses(&page("$6", "$90,000"), "markup/0/row", Fault::Test);
+}
+
+#[test]
+fn each_unit_of_html_has_its_own_depth_in_a_real_proof() {
+    let rig = Rig::new(json!({"markup": [{"depth": 0, "row": "<i>{holder}</i>"},
+        {"inside": ["<main>"], "depth": 1, "take": "some", "most": 2, "row": "<b>{funds}</b>"}]}));
+    let [honest, lying] = ["span", "form"]
+        .map(|it| format!("<i>Al</i><main><{it}><b>$6,000</b></{it}></main></html>").into_bytes());
+    let picks = rig.compiled.picks(&rig.pages(&[&honest]), &rig.shape.pick(&rig.pages(&[&honest])).unwrap());
+    let [honest, lying] = [&honest, &lying].map(|page| {
+        relation(rig.claim(1, &Default::default()).unwrap(), &rig.compiled.texts(rig.pages(&[page])))
+    });
+    honest.verify(&CONTEXT, &prove(&honest, &picks).unwrap()).unwrap();
+    assert!(prove(&lying, &picks).is_none());
+}
+
+#[test]
+fn the_reader_finds_the_depths_that_the_interpreter_does() {
+    let pieces = "<div>|<DIV a='>'>|</div>|</div/>|<div/>|<divx>|<ul>|</ul>|<p>|</p>|<!--<div>-->|<script><div></script>";
+    let pieces = Vec::from_iter(pieces.split('|'));
+    let rng = &mut Rng::new(0);
+    for kind in ["text/html", "text/xml"] {
+        let unit = json!({"depth": 1, "row": "<div>{funds}</div>"});
+        let rig = Rig::new(json!({"content_type": kind, "last_tag": null, "markup": [unit]}));
+        let mut is_accepted = || {
+            let page = [(); 4].map(|()| rng.choose(&pieces)).concat() + "<div>$6,000</div>";
+            let depths = depths(&tokens(page.as_bytes(), Dialect::of(kind)).unwrap(), Dialect::of(kind));
+            let is_accepted = rig.verdict(page.as_bytes()).is_ok();
+            assert_eq!(is_accepted, depths[depths.len() - 2] == 1, "{page}");
+            is_accepted
+        };
+        assert!((0..1000).filter(|_| is_accepted()).count() > 100);
+    }
+}
