@@ -3,7 +3,8 @@
 use crate::language::{Body, Field, Kind, Shape};
 use crate::like::{DateLike, Piece};
 use crate::markup::Dialect;
-use crate::{ShapeError, parse};
+use crate::markup::language::Markup;
+use crate::{Found, ShapeError, Value, parse};
 
 /// The rules by which a shape is parsed, read and compiled. Each is named after the format of its proofs.
 ///
@@ -26,6 +27,21 @@ impl Shape {
     pub fn may_take_hidden_rows(&self) -> bool {
         let is_html = |body: &Body| matches!(body, Body::Markup(markup) if markup.dialect == Dialect::Html);
         self.edition == Edition::V5 && self.requests.iter().any(|request| is_html(&request.body))
+    }
+
+    /// Whether its edition may have decoded a reference in this value that stood in XML's CDATA, where it is plain text.
+    pub fn may_misread(&self, name: &str, found: &Found) -> bool {
+        let has_field = |body: &Body| {
+            let Body::Markup(markup @ Markup { dialect: Dialect::Xml, .. }) = body else { return false };
+            markup
+                .units
+                .iter()
+                .flat_map(|unit| unit.row.fields())
+                .any(|field| self.fields[field].name == name)
+        };
+        self.edition == Edition::V5
+            && matches!(&found.value, Value::Text(text) if *text != found.spelling.replace('\0', ""))
+            && self.requests.iter().any(|request| has_field(&request.body))
     }
 
     /// Each part of the shape whose claim may be false though its edition's readers accept the pages.

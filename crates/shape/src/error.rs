@@ -165,6 +165,8 @@ pub enum Fault {
     Total,
     #[error("the value differs between pages")]
     Varies,
+    #[error("the link is masked or a placeholder, so other customers may have it too")]
+    Masked,
     #[error("too few rows fit and pass their tests")]
     NoRow,
     #[error("the list has more rows than can be taken or counted")]

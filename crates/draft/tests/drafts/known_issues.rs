@@ -64,18 +64,3 @@ fn known_issue_a_section_name_before_the_titles_of_csv_is_not_held() {
     let pages = [&*file("Active", "$6,000.50"), &file("Closed", "$1.25")];
     draft("text/csv", &pages, &format!("{FUNDS}; free rest")).judge(&[], &[&file("Closed", "$9,000.00")]);
 }
-
-#[test]
-#[should_panic(expected = "1.25E7")]
-fn known_issue_a_number_with_an_exponent_is_not_read() {
-    let said = "amount funds=6000.5; set funds.at_least=5000";
-    draft(crate::JSON, &[r#"{"sum":6000.5}"#, r#"{"sum":7.5}"#], said).judge(&[r#"{"sum":1.25E7}"#], &[]);
-}
-
-#[test]
-#[should_panic(expected = "99999999")]
-fn known_issue_a_placeholder_fits_a_links_pattern() {
-    let said = "id owner=10000001; link owner; set owner.pattern=[0-9]{5,}";
-    draft(crate::JSON, &[r#"{"id":"10000001"}"#, r#"{"id":"10000002"}"#], said)
-        .judge(&[], &[r#"{"id":"99999999"}"#]);
-}

@@ -39,6 +39,8 @@ pub(crate) struct Walk {
     pub probed: Vec<Range<usize>>,
     /// Where its JSON ends, unless only white space is known to follow.
     pub json_end: Option<usize>,
+    /// Whether the page's last `</html>` may be that of a document which it includes.
+    pub ends_in_inner_document: bool,
 }
 
 /// A further reading of a body, such as a template's.
@@ -133,7 +135,15 @@ impl Fields {
         reader.finish()?;
         let objections = reader.objections().to_vec();
         let json_end = reader.json_end();
-        Ok(Walk { values, objections, json_end, tested: body.tested(), probed: body.probed() })
+        let ends_in_inner_document = reader.ends_in_inner_document();
+        Ok(Walk {
+            values,
+            objections,
+            json_end,
+            ends_in_inner_document,
+            tested: body.tested(),
+            probed: body.probed(),
+        })
     }
 }
 

@@ -176,6 +176,10 @@ fn of_version_2(
         if !view.body.page.has_exact_length() && rests_on_framing(request, view) {
             withdrawn.push("a fragment without a Content-Length may have been cut short".to_owned());
         }
+        let is_whole_html = view.body.page.is_html() && !request.is_fragment();
+        if view.body.walk.ends_in_inner_document || is_whole_html && rests_on_framing(request, view) {
+            withdrawn.push("the page may have been cut after a document that it includes".to_owned());
+        }
         if has_tail(view) {
             withdrawn.push("more than a line break follows the page's JSON, and may be an error".to_owned());
         }

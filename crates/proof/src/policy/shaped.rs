@@ -40,7 +40,10 @@ pub(super) fn check_notaries(template: &Template, proof: &Verified) -> Result<()
 /// What a proof of format 5 leaves in doubt, if anything.
 fn doubt_of_format(template: &Template, proof: &Verified) -> Option<Doubt> {
     (proof.template()?.shape()?.edition() == Edition::V5).then_some(())?;
-    let mistakes = template.check_format_5().err()?;
+    let misread = proof.established.as_ref().and_then(|it| it.misread.as_ref());
+    let misread = misread
+        .map(|name| format!("`{name}` has a character reference, which is plain text if it stood in CDATA"));
+    let mistakes = template.check_format_5().err().map(|it| it.to_string()).or(misread)?;
     let remedy = match template.check_shape() {
         Ok(()) => "Ask for a new proof, which this release's `disclose` can also make from the capture",
         Err(_) => "Mend what `template check` names, and ask for a new proof",

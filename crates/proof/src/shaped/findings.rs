@@ -21,6 +21,8 @@ pub(crate) struct Established {
     /// The text of each value of each shown field.
     fields: BTreeMap<String, Vec<String>>,
     pub ignored: BTreeSet<NewName>,
+    /// A shown field that format 5 [may have misread](Shape::may_misread).
+    pub misread: Option<String>,
 }
 
 /// A key, class or word that the pages may have, and that the template doesn't know. The borrower supplies it.
@@ -41,7 +43,9 @@ pub(super) fn texts_of(shape: &Shape, fields: &Fields) -> BTreeMap<String, Vec<S
 
 impl Established {
     pub fn new(shape: &Shape, shown: &Fields, ignored: BTreeSet<NewName>) -> Self {
-        Self { fields: texts_of(shape, shown), ignored }
+        let misread =
+            shown.keys().find(|name| shown[*name].iter().any(|found| shape.may_misread(name, found)));
+        Self { fields: texts_of(shape, shown), ignored, misread: misread.cloned() }
     }
 
     /// The text of each value of a shown field.

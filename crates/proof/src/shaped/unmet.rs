@@ -28,7 +28,7 @@ pub(super) fn shortfall(template: &Template, unmet: &Unmet) -> Error {
         return Kind::Selector.error("your page doesn't show that its list ends").because("next_page");
     }
     match fault {
-        Fault::Varies => {
+        Fault::Varies | Fault::Masked => {
             let error = mismatch(unmet).because("link");
             field_of(shape, unmet).into_iter().fold(error, |error, field| error.of_field(&field.name))
         }

@@ -10,7 +10,7 @@ use super::{Compiled, json, lone, slot, spelling};
 use crate::head::public_values;
 use crate::language::{End, Field, Home, Kind, Take};
 use crate::like::DateLike;
-use crate::{Escapes, Fields, Found, Header, Page, Pages, Pick};
+use crate::{Edition, Escapes, Fields, Found, Header, Page, Pages, Pick};
 
 /// What a proof states of the shown fields: by their names, each value as the page spells it.
 pub type Shown = BTreeMap<String, Vec<String>>;
@@ -221,6 +221,9 @@ impl Compiled {
         reading.checks.extend(
             links.windows(2).filter_map(<[_]>::as_array).map(|&[one, other]| Check::Same(one, other)),
         );
+        if shape.edition > Edition::V5 {
+            reading.checks.extend(links.first().copied().map(Check::Unmasked));
+        }
         reading.fields.extend(self.layout.rooms(shape, counts));
         for (request, count) in shape.requests.iter().zip(counts) {
             reading.most_picks += count * request.body.picks();
@@ -261,7 +264,16 @@ fn test(declared: &Field, field: reading::Field) -> Option<Check> {
         }
         Kind::Amount { like, each, total } if *each != UNBOUNDED || *total != UNBOUNDED => {
             let (decimals, each, total) = (like.decimals, each.clone(), total.clone());
-            Some(if like.minds_cut {
+            Some(if like.has_exponents {
+                Check::ScaledAmounts {
+                    field,
+                    width: declared.longest,
+                    decimals,
+                    is_cut: like.cuts,
+                    each,
+                    total,
+                }
+            } else if like.minds_cut {
                 Check::CutAmounts { field, decimals, each, total }
             } else {
                 Check::Amounts { field, decimals, each, total }

@@ -11,15 +11,18 @@ use crate::language::{Node, Shape};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// The bit that a slot's byte has if it follows a backslash which became a filler.
-const ESCAPED: u8 = 0x80;
+/// What a slot gets for a byte after a backslash, which itself became a filler. None of these can start a character, so
+/// no text without escapes has the same slot.
+fn escaped(byte: u8) -> u8 {
+    if byte == b'\\' { 0xff } else { byte | 0x80 }
+}
 
 /// Makes a copy of a text what its slot has, if its field [is in a string](crate::language::Field::is_in_string).
 pub fn mark_escapes(mut text: &mut [u8]) {
     while let Some(at) = text.iter().position(|&byte| byte == b'\\') {
         text[at] = 0;
         text = &mut text[at + 1..];
-        text.iter_mut().take(1).for_each(|byte| *byte |= ESCAPED);
+        text.iter_mut().take(1).for_each(|byte| *byte = escaped(*byte));
     }
 }
 
@@ -147,7 +150,7 @@ impl Automaton {
                 let (at, out) = token.quoted.step(at, byte)?;
                 let (escape, out) = match (state.escape, byte) {
                     _ if !token.marks_escapes || out != Out::Copy => (Escape::None, out),
-                    (Escape::Backslash, _) => (Escape::None, Out::Write(byte | ESCAPED)),
+                    (Escape::Backslash, _) => (Escape::None, Out::Write(escaped(byte))),
                     (_, b'\\') => (Escape::Backslash, Out::FILLER),
                     _ => (Escape::None, out),
                 };

@@ -2,12 +2,12 @@
 //!
 //! The proof's checks skip bytes that they don't know, so these patterns alone refuse a wrong spelling.
 
-use blindnotary_zk::relation::reading::DatePart;
+use blindnotary_zk::relation::reading::{DatePart, EXPONENT, TINY};
 
 use super::machine::{Out, Pattern};
 use crate::escapes::{Escapes, forms};
 use crate::language::{Field, Kind, Word};
-use crate::like::{AmountLike, Calendar, DateLike, IdPattern, Piece, Run, Sign, is_in_time};
+use crate::like::{AmountLike, Calendar, DateLike, IdPattern, MAX_EXPONENT, Piece, Run, Sign, is_in_time};
 
 /// A value of the field, without any quotes. For a word, that includes its test.
 pub fn value(field: &Field, escapes: Escapes) -> Pattern {
@@ -26,7 +26,12 @@ pub fn value(field: &Field, escapes: Escapes) -> Pattern {
             fillers(&epoch.prefix, escapes).then(above_zero()).then(fillers(&epoch.suffix, escapes))
         }
         Kind::Amount { like, .. } => {
-            Pattern::Either(like.signs.iter().map(|it| amount(like, it, escapes)).collect())
+            let sign = |c: char| {
+                Escapes::None.char(c, Out::FILLER, if c == '+' { Out::FILLER } else { Out::Write(b'-') })
+            };
+            let scaled = Pattern::Either(['+', '-', '−'].map(sign).into()).optional().then(scaled(like));
+            let plain = like.signs.iter().map(|it| amount(like, it, escapes));
+            Pattern::Either(plain.chain(like.has_exponents.then_some(scaled)).collect())
         }
     }
 }
@@ -47,7 +52,8 @@ pub fn bare(field: &Field) -> Pattern {
         Kind::Word { take, .. } => bare_words(take, of_escapes(field)),
         Kind::Date { like, .. } if like.is_plain() => value(field, Escapes::None),
         Kind::Amount { like, .. } if like.is_plain() => {
-            Pattern::bytes("-", Out::Copy).optional().then(whole_number()).then(fraction(like, Escapes::None))
+            let plain = whole_number().then(fraction(like, Escapes::None));
+            Pattern::bytes("-", Out::Copy).optional().then(plain.or(scaled(like)))
         }
         _ => Pattern::NEVER,
     }
@@ -191,6 +197,47 @@ fn fraction(like: &AmountLike, escapes: Escapes) -> Pattern {
         escapes.char(mark, Out::FILLER, Out::Write(b'.')).then(digit().times(1, decimals).or(long))
     };
     like.mark.map_or(Pattern::NEVER, fraction).optional()
+}
+
+/// A number with one digit before its point, and an exponent. The digits that this may move become letters too.
+fn scaled(like: &AmountLike) -> Pattern {
+    if !like.has_exponents {
+        return Pattern::NEVER;
+    }
+    let decimals = usize::from(like.decimals);
+    let letter = |digit: u8| Pattern::byte([b'0' + digit], Out::Write(b'a' + digit));
+    let any_letter =
+        || Pattern::Byte((0..10).map(|digit| (b'0' + digit, Out::Write(b'a' + digit))).collect());
+    let mantissa = |first: Pattern, digit: Pattern, letter: Pattern, letters: Option<usize>| {
+        let more =
+            letters.map_or(letter.clone().repeated(), |most| letter.clone().times(0, most.saturating_sub(1)));
+        let short = (decimals > 0).then(|| digit.clone().times(1, decimals));
+        let long = (letters != Some(0)).then(|| digit.times(decimals, decimals).then(letter).then(more));
+        let fraction = Pattern::bytes(".", Out::Write(b'.'))
+            .then(Pattern::Either(short.into_iter().chain(long).collect()));
+        first.then(fraction.optional()).then(Pattern::byte(*b"Ee", Out::Write(EXPONENT)))
+    };
+    let large = |exponent: u8| {
+        let part = |digit: u8, bits: u8| Pattern::byte([b'0' + digit], Out::Write(EXPONENT | bits));
+        let tens = exponent / 10;
+        mantissa(digit(), digit(), any_letter(), (!like.cuts).then_some(exponent.into()))
+            .then(Pattern::bytes("+", Out::FILLER).optional())
+            .then(part(tens, tens).times(tens.into(), 1))
+            .then(part(exponent % 10, exponent ^ tens))
+    };
+    let minus = || Pattern::bytes("-", Out::Write(TINY));
+    let zero = || Pattern::bytes("0", Out::Copy);
+    let places = Pattern::byte(b'0'..=b'9', Out::FILLER).times(1, 2);
+    let mut all = vec![mantissa(zero(), zero(), letter(0), None).then(minus()).then(places)];
+    if like.cuts {
+        // These letters say that something was cut off.
+        let places = (like.decimals + 1..100)
+            .map(|it| letter(it / 10).times((it >= 10).into(), 1).then(letter(it % 10)));
+        let mantissa = mantissa(Pattern::byte(b'1'..=b'9', Out::Copy), digit(), any_letter(), None);
+        all.push(mantissa.then(minus()).then(Pattern::Either(places.collect())));
+    }
+    all.extend((0..=MAX_EXPONENT).map(large));
+    Pattern::Either(all)
 }
 
 /// Tags each digit with its part, and fits only days that exist. A time is kept only if it `is_shown`.

@@ -9,13 +9,15 @@ pub mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use blindnotary_zk::relation::reading::is_unmasked;
+
 pub use self::offers::Offer;
 use self::rows::Taken;
 pub use self::value::{Found, Value, is_letter};
 use crate::changed::are_within_limits;
 use crate::language::{Body, Request, Shape};
 use crate::markup::{self, csv};
-use crate::{Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
+use crate::{Edition, Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
 
 /// Values by their fields' names. A list's field has one for each taken row, in the pages' order, and any
 /// other field has one.
@@ -165,6 +167,13 @@ impl Shape {
             self.links().next().filter(|_| owners.iter().any(|it| it.value != owners[0].value))
         {
             return Err(Unmet::at(&self.fields[link].place, Fault::Varies));
+        }
+        let is_shared =
+            |owner: &&Found| matches!(&owner.value, Value::Text(id) if !is_unmasked(id.as_bytes()));
+        if let Some(link) =
+            self.links().next().filter(|_| self.edition > Edition::V5 && owners.iter().any(is_shared))
+        {
+            return Err(Unmet::at(&self.fields[link].place, Fault::Masked));
         }
         let mut fields = Fields::new();
         for (field, values) in self.fields.iter().zip(taken.values) {

@@ -10,6 +10,9 @@ use crate::{Fault, Pages, Pick, Spot, Unmet};
 /// The most owners of joint lists that are tried, since each costs a pass over all rows.
 const MAX_OWNERS: usize = 256;
 
+/// The most sets of rows that are tried for an outermost list, if its best rows don't do together.
+const MAX_SETS: usize = 2000;
+
 /// A page or a row, with all choices made but those in lists that take `some`.
 #[derive(Default)]
 struct Choice<'a> {
@@ -204,17 +207,37 @@ impl Shape {
 
         let wants_all = sum.is_none() && self.fields_of(index).any(|(_, field)| field.show);
         let mut taken: Vec<&Choice> = Vec::new();
-        for row in rows {
-            let id = |row: &Choice| row.value(list.distinct).map(|found| found.value.clone());
-            if list.distinct.is_none() || taken.iter().all(|earlier| id(earlier) != id(row)) {
+        let id = |row: &Choice| row.value(list.distinct).map(|found| found.value.clone());
+        let is_new = |taken: &[&Choice], row: &Choice| {
+            list.distinct.is_none() || taken.iter().all(|earlier| id(earlier) != id(row))
+        };
+        for &row in &rows {
+            if is_new(&taken, row) {
                 taken.push(row);
             }
             if taken.len() == list.most || !wants_all && taking(&taken).misses == 0 {
                 break;
             }
         }
-        taking(&taken)
+        let best = taking(&taken);
+        let has_lists = self.outer_of(index).is_none() && rows.iter().any(|row| !row.open.is_empty());
+        if best.misses == 0 || !has_lists || taking(&rows).misses > 0 {
+            return best;
+        }
+        // The best rows' own lists may repeat each other, or all lack the same.
+        let sets = sets(rows.len(), taken.len()).take(MAX_SETS);
+        let sets = sets.map(|set| Vec::from_iter(set.into_iter().map(|at| rows[at])));
+        let distinct = sets.filter(|set| (0..set.len()).all(|at| is_new(&set[..at], set[at])));
+        distinct.map(|set| taking(&set)).find(|selection| selection.misses == 0).unwrap_or(best)
     }
+}
+
+/// Each set of `size` numbers below `count`, those of low numbers first.
+fn sets(count: usize, size: usize) -> impl Iterator<Item = Vec<usize>> {
+    std::iter::successors(Some(Vec::from_iter(0..size)), move |set| {
+        let raised = (0..size).find(|&at| set[at] + 1 < set.get(at + 1).copied().unwrap_or(count))?;
+        Some((0..raised).chain([set[raised] + 1]).chain(set[raised + 1..].iter().copied()).collect())
+    })
 }
 
 /// Whether the value that `text` starts with has a digit. Without one it is a blank, such as `null` or a dash.

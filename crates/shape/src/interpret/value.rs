@@ -55,7 +55,19 @@ impl Field {
 
     /// Reads a value, and applies the tests that concern it alone.
     pub(crate) fn read(&self, spelling: &str, escapes: Escapes) -> Result<Found, Fault> {
-        let value = escapes.decode(spelling).and_then(|text| self.meaning(text)).ok_or(Fault::Type)?;
+        let text = escapes.decode(spelling).ok_or(Fault::Type)?;
+        let value = self.meaning(text.clone()).ok_or(Fault::Type)?;
+        if let Kind::Amount { like, .. } = &self.kind
+            && let Some(exponent) = like.exponent_of(&text)
+        {
+            // No reader follows an escape in such a number.
+            if escapes.unclosed(spelling) != text {
+                return Err(Fault::Type);
+            }
+            if like.scaled_len(&text, exponent) > self.longest {
+                return Err(Fault::TooWide);
+            }
+        }
         if self.has_escaped_digit(spelling) {
             return Err(Fault::Type);
         }

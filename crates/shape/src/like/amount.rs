@@ -3,6 +3,9 @@
 /// The decimals that an example may have.
 const DECIMALS: &str = "567890";
 
+/// What may stand before or after an example's prefix.
+const SIGNS: [&str; 4] = ["", "+", "-", "−"];
+
 /// How a page spells 1234 and some decimals, such as `$1,234.56`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AmountLike {
@@ -17,6 +20,8 @@ pub struct AmountLike {
     pub cuts: bool,
     /// Whether those that are cut off count against each bound.
     pub minds_cut: bool,
+    /// Whether a value may have an exponent.
+    pub has_exponents: bool,
 }
 
 /// What may stand around the number.
@@ -54,6 +59,11 @@ impl AmountLike {
         self.signs[0].outline() == "0" && self.group.is_none() && self.mark != Some(',')
     }
 
+    /// Whether it has a further way to be below zero.
+    pub fn has_negative(&self) -> bool {
+        self.signs.len() > 2 * SIGNS.len()
+    }
+
     pub fn parse(like: &str) -> Option<Self> {
         let (prefix, rest) = like.split_once('1')?;
         let (group, rest) = rest.split_once("234")?;
@@ -70,13 +80,21 @@ impl AmountLike {
             && mark
                 .is_none_or(|mark| ".,".contains(mark) && group != Some(mark) && !suffix.starts_with(mark))
             && DECIMALS.starts_with(decimals);
-        let signs = ["", "+", "-", "−"].into_iter().flat_map(|sign| {
+        let signs = SIGNS.into_iter().flat_map(|sign| {
             let is_negative = !"+".contains(sign);
             let prefixes = [format!("{sign}{prefix}"), format!("{prefix}{sign}")];
             prefixes.map(|prefix| Sign { prefix, suffix: suffix.to_owned(), is_negative })
         });
         let (decimals, cuts) = (decimals.len() as u8, suffix != after);
-        is_valid.then(|| Self { signs: signs.collect(), group, mark, decimals, cuts, minds_cut: false })
+        is_valid.then(|| Self {
+            signs: signs.collect(),
+            group,
+            mark,
+            decimals,
+            cuts,
+            minds_cut: false,
+            has_exponents: false,
+        })
     }
 
     /// Adds another way to spell the example below zero, such as `($1,234.56)`.
@@ -104,6 +122,7 @@ impl AmountLike {
 
     /// The amount, and what it is if any decimals that were cut off make a whole unit. A bound must hold of both.
     pub fn readings(&self, text: &str) -> Option<[i128; 2]> {
+        let text = self.without_exponent(text)?;
         self.signs.iter().find_map(|sign| {
             let number = text.strip_prefix(&sign.prefix)?.strip_suffix(&sign.suffix)?;
             let units = self.units(number)?;

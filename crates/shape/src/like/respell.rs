@@ -8,6 +8,7 @@ use super::{AmountLike, Calendar, DateLike, Piece, Sign, is_in_time};
 impl AmountLike {
     /// The amount that a page has as `spelling`, which decodes to `text`.
     pub fn respell(&self, spelling: &str, text: &str) -> Option<String> {
+        let text = &self.without_exponent(text)?;
         let start = text.find(|c: char| c.is_ascii_digit())?;
         let end = text.rfind(|c: char| c.is_ascii_digit())? + 1;
         let stated = self.signs.iter().find(|it| it.prefix == text[..start] && it.suffix == text[end..])?;

@@ -183,6 +183,14 @@ impl Shape {
         } else {
             field.later_escapes.push(escapes);
         }
+        if let Kind::Amount { like, .. } = &mut field.kind {
+            let is_json = matches!(escapes, Escapes::Json | Escapes::JsonTwice) && self.edition > Edition::V5;
+            like.has_exponents =
+                (is_first || like.has_exponents) && is_json && like.is_plain() && !like.has_negative();
+            if is_first && like.has_exponents {
+                field.longest = field.longest_escaped.min(field.longest + "E9".len());
+            }
+        }
         field.is_in_string |= escapes == Escapes::JsonTwice && self.edition > Edition::V5;
         if escapes == Escapes::Markup || field.is_in_string {
             field.longest = field.longest_escaped;

@@ -1,6 +1,6 @@
 //! The specification's example, from its text to a verified proof.
 
-use blindnotary_shape::{ClaimError, Fault, Shown, Value};
+use blindnotary_shape::{ClaimError, Edition, Fault, Shape, Shown, Value};
 use serde_json::json;
 
 use crate::support::{CONTEXT, Rig, at, plain, prove, relation};
@@ -115,7 +115,12 @@ fn a_claim_needs_the_shapes_pages_and_shown_fields() {
 /// Stored proofs will verify only while these stay the same.
 #[test]
 fn the_examples_readers_are_the_same_everywhere() {
-    let readers = Rig::new(example()).claim(&[plain(&[b""])], &holder("Ann")).unwrap().reading.readers;
-    let found: Vec<_> = readers.iter().map(|it| (it.states(), hex::encode(&it.digest()[..8]))).collect();
-    assert_eq!(found, [(1129, "b61e453cd0cd01f8".into()), (426, "75f05d164b36e254".into())]);
+    let readers = |edition: Edition| {
+        let shape = Shape::parse_as(&example().to_string(), edition).unwrap();
+        let rig = Rig { compiled: shape.compile().unwrap(), shape, text: example(), may_respell: false };
+        let readers = rig.claim(&[plain(&[b""])], &holder("Ann")).unwrap().reading.readers;
+        Vec::from_iter(readers.iter().map(|it| format!("{} {}", it.states(), hex::encode(&it.digest()[..8]))))
+    };
+    assert_eq!(readers(Edition::V5), ["1129 b61e453cd0cd01f8", "426 75f05d164b36e254"]);
+    assert_eq!(readers(Edition::V6), ["1343 0faaec22ff7ec5c3", "426 75f05d164b36e254"]);
 }

@@ -57,6 +57,7 @@ fn every_check_across_pages_stops_a_lie() {
         ("'of':7,'more':true,'rows':[],'next':1", "1", "'of':7,'more':true,'rows':[]"),
         ("'of':7,'more':true,'more':false,'rows':[],'next':1", "1", "'of':7,'rows':[]"),
         ("'of':7,'more':true,'rows':[],'next':1", "1", "'of':8,'more':false,'rows':[]"),
+        ("'of':7777,'more':true,'rows':[],'next':1", "1", "'of':7777,'more':false,'rows':[]"),
         ("'of':7,'of':7,'more':true,'rows':[],'next':1", "1", "'more':false,'rows':[]"),
         ("'of':7,'more':true,'rows':[],'rows':[],'next':1", "1", "'of':7,'more':false"),
         ("'of':7,'more':true,'rows':[{}],'next':1", "1", "'of':7,'more':false,'rows':[]"),

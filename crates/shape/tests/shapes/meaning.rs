@@ -184,8 +184,7 @@ fn the_outer_row_is_picked_whose_inner_rows_qualify() {
 }
 
 #[test]
-#[should_panic(expected = "a choice that exists was missed")]
-fn known_issue_two_outer_rows_qualify_though_neither_is_the_best() {
+fn two_outer_rows_qualify_though_neither_is_the_best() {
     let mut shape = payments(json!({"take": "some", "most": 2})).text;
     shape["requests"][0]["lists"]["/0"]["most"] = 4.into();
     let rig = Rig::new(shape);
@@ -207,4 +206,41 @@ fn a_row_in_another_currency_is_no_unread_row_in_any_order_of_its_keys() {
     };
     let rows = [r#"{"has":"€50","in":"EUR"}"#, r#"{"in":"EUR","has":"€50"}"#, r#"{"has":"€50","in":"USD"}"#];
     assert_eq!(rows.map(cause), ["no_row", "no_row", "unread"]);
+}
+
+#[test]
+fn no_other_text_can_be_shown_for_an_escape_in_a_strings_json() {
+    let rig = Rig::new(json!({"fields": {"it": {"type": "name", "show": true}},
+        "requests": [{"json": [{"{json}": ["{it}"]}]}]}));
+    for texts in [[r#"A\\\"b"#, "A\u{722}b"], [r"A\\\/b", "A\u{72f}b"]] {
+        for (own, stated) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            let page = format!(r#"["[\"{}\"]"]"#, texts[own]);
+            let pages = vec![plain(&[page.as_bytes()])];
+            let claim =
+                rig.claim(&pages, &[("it".to_owned(), vec![texts[stated].to_owned()])].into()).unwrap();
+            let holds = claim.reading.interpret(&rig.compiled.texts(pages), &[]).is_ok();
+            assert_eq!(holds, own == stated, "{page} as {}", texts[stated]);
+        }
+    }
+}
+
+#[test]
+fn a_link_is_no_mask_and_no_repeated_digit() {
+    let rig = Rig::new(json!({"link": "it", "fields": {"it": {"type": "id", "pattern": "[0-9A-Za-z*-]+"}},
+        "requests": [{"json": ["{it}"]}]}));
+    for shared in ["99999999", r#""0000-0000""#, r#""4111XXXX1111""#, r#""4111xx\u0078x1111""#, r#""*1234""#]
+    {
+        rig.refuses(&format!("[{shared}]"), "/fields/it", Fault::Masked);
+    }
+    for own in ["99999998", "111", r#""c-0000000000""#, r#""Maxx-xx1""#] {
+        rig.accepts(&format!("[{own}]"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a word linked two people")]
+fn known_issue_a_placeholder_that_is_a_word_fits_a_links_pattern() {
+    let rig = Rig::new(json!({"link": "it", "fields": {"it": {"type": "id", "pattern": "[0-9a-z]+"}},
+        "requests": [{"json": ["{it}"]}]}));
+    assert!(rig.verdict(r#"["unknown"]"#).is_err(), "a word linked two people");
 }

@@ -21,6 +21,11 @@ impl Document {
         self.is_complete() && self.open_documents == 0
     }
 
+    /// Whether the page's last `</html>` leaves another `<html>` open.
+    pub fn ends_in_inner_document(&self) -> bool {
+        self.is_complete() && self.open_documents > 0
+    }
+
     /// Whether nothing but disclosed white space follows the page's `</html>`.
     pub fn ends_at_html(&self, tape: &Tape) -> bool {
         self.html_end

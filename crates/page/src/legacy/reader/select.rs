@@ -134,6 +134,11 @@ impl Reader<'_, '_> {
         }
     }
 
+    /// Whether the `</html>` that ends a page may be that of a document which it includes.
+    pub fn ends_in_inner_document(&self) -> bool {
+        self.document.as_ref().is_some_and(|page| page.ends_in_inner_document())
+    }
+
     /// Whether the page has a link with the relation `next`, as HTML or a standard for JSON writes one.
     pub fn links_to_next(&mut self, decided: &Neighbours) -> Result<bool> {
         let edition = self.edition;

@@ -102,14 +102,31 @@ fn only_an_older_session_can_have_a_proof_of_format_5() {
     loan.template = loan.template.in_format_5().unwrap();
     refused(loan.only(&page(FUNDED)).lie(|_| {}), Kind::Statement, "older than its sessions");
 
-    let as_older = |statement: &mut Statement| {
-        let Statement::V6(timed) = statement.clone() else { panic!("another version") };
-        *statement = Statement::V4(timed);
-    };
     as_older(&mut loan.sessions[0].1.recording.statement);
     refused(loan.lie(|_| {}), Kind::Attestation, "another statement");
 
     loan.sessions.clear();
     loan.fetch_with(&[0], &page(FUNDED), |recording| as_older(&mut recording.statement));
     assert!(loan.lie(|_| {}).unwrap().is_valid());
+}
+
+#[test]
+fn a_proof_of_format_5_that_shows_a_reference_of_xml_is_only_genuine() {
+    let verdict = |name: &str| {
+        let request = json!({"url": "https://harbor.test/", "content_type": "text/xml", "last_tag": "</r>",
+            "markup": [{"row": "<n>{holder}</n>"}]});
+        let mut loan = Loan::new(&json!({"version": 3, "requests": [request],
+            "fields": {"holder": {"type": "name", "show": true}}}));
+        loan.template = loan.template.in_format_5().unwrap();
+        let page = ok("Content-Type: text/xml\r\n", format!("<r><n>{name}</n></r>").as_bytes());
+        loan.fetch_with(&[0], str::from_utf8(&page).unwrap(), |recording| as_older(&mut recording.statement));
+        loan.submit(&loan.plan())
+    };
+    assert_eq!(reason(verdict("<![CDATA[A&amp;B]]>")), "format_5");
+    assert!(verdict("<![CDATA[A  and B]]>").unwrap().is_valid());
+}
+
+fn as_older(statement: &mut Statement) {
+    let Statement::V6(timed) = statement.clone() else { panic!("another version") };
+    *statement = Statement::V4(timed);
 }

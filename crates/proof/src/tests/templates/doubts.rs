@@ -476,6 +476,18 @@ fn a_fragment_in_chunks_is_only_genuine() {
 }
 
 #[test]
+fn a_page_that_ends_with_an_included_document_is_only_genuine() {
+    let debt =
+        json!({"debt": {"select": "#owed", "at_most": "500", "surroundings": "<p id=owed>{value}</p>"}});
+    let cut = "<html><body><p id=owed>100</p><div><html><body>Offers</body></html>";
+    for fields in [debt, json!({"file": {"select": "body", "members": "any"}})] {
+        let mut loan = strict(json!({"fields": fields}));
+        assert_eq!(verdicts(&mut loan, &page("text/html", cut)), WITHDRAWN, "{fields}");
+        assert_eq!(verdicts(&mut loan, &page("text/html", &format!("{cut}</div></body></html>"))), VALID);
+    }
+}
+
+#[test]
 fn what_version_2_cannot_check_is_only_genuine() {
     let bets = json!({"select": "$.rows[*].bet", "sum": true, "at_most": "100"});
     let accounts = json!({"select": "$.rows[?@.id!=null && @.id!=''].sum", "sum": true, "item": "/id", "at_least": "5000"});

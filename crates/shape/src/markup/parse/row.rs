@@ -46,8 +46,9 @@ pub fn tag(source: &Source, grammar: Grammar) -> Result<Row, ShapeError> {
     let mut attributes =
         attributes(&tokens[0].tag, &mut text::no_field).map_err(|cause| source.error(cause))?;
     attributes.retain(|(_, held)| !is_end && matches!(held, Held::Value(_) | Held::Classes(_)));
-    let part = Part { name, is_end, attributes, content: Content::Text(Text::default()) };
-    Ok(Row { place: source.place.clone(), parts: vec![part], closers: &[] })
+    let part =
+        Part { name, is_end, attributes, free_attributes: None, content: Content::Text(Text::default()) };
+    Ok(Row { place: source.place.clone(), parts: vec![part], closers: &[], labels: Default::default() })
 }
 
 fn parts(

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
-use super::{Field, MAX_VALUES, MAX_WIDTH, Pick, ReadingError, Room, gaps};
+use super::{Field, MAX_VALUES, MAX_WIDTH, Pick, ReadingError, Room, gaps, is_unmasked, scaled};
 
 /// The most that an amount's width and decimals add up to. Any total of such amounts fits in an `i128`.
 const MAX_DIGITS: usize = 36;
@@ -100,6 +100,25 @@ pub enum Check {
         /// The bounds of the sum.
         total: RangeInclusive<i128>,
     },
+    /// Like [`Check::CutAmounts`], where a value may have an [exponent](super::EXPONENT) of up to 15, or be
+    /// [tiny](super::TINY). That many of its letters from `a` to `j`, and then of the slot's bytes from the exponent on,
+    /// count as further digits before the point. A tiny value's digits don't count.
+    ScaledAmounts {
+        /// The field.
+        field: Field,
+        /// The width of its room.
+        width: usize,
+        /// The most decimals that a value keeps.
+        decimals: u8,
+        /// Whether letters that are left over count as decimals that were cut off.
+        is_cut: bool,
+        /// The bounds of each amount.
+        each: RangeInclusive<i128>,
+        /// The bounds of the sum.
+        total: RangeInclusive<i128>,
+    },
+    /// The field's first value [is no mask and no placeholder](is_unmasked).
+    Unmasked(Field),
     /// Every value is a date within bounds. The reader writes its digits with [`DatePart::digit`].
     ///
     /// Each part is the number that its last digits spell: four for the year, two for the day, one for the
@@ -180,6 +199,8 @@ impl Check {
             | Self::Distinct(field)
             | Self::Amounts { field, .. }
             | Self::CutAmounts { field, .. }
+            | Self::ScaledAmounts { field, .. }
+            | Self::Unmasked(field)
             | Self::Spell { field, .. }
             | Self::Dates { field, .. } => vec![field],
         }
@@ -195,10 +216,23 @@ impl Check {
                 limit("texts in a check", values.len(), MAX_VALUES)?;
                 limit("bytes in a value", values.iter().map(Vec::len).max().unwrap_or(0), MAX_WIDTH)
             }
-            Self::Same(..) | Self::Starts(..) | Self::Follows { .. } | Self::Twinned { .. } => Ok(()),
+            Self::Same(..)
+            | Self::Starts(..)
+            | Self::Follows { .. }
+            | Self::Twinned { .. }
+            | Self::Unmasked(_) => Ok(()),
             Self::Counted { count, .. } => limit("bytes in a count", rooms[count.index()].width, MAX_DIGITS),
             Self::Distinct(field) => compared(field),
-            Self::Amounts { field, decimals, .. } | Self::CutAmounts { field, decimals, .. } => {
+            Self::Amounts { field, decimals, .. }
+            | Self::CutAmounts { field, decimals, .. }
+            | Self::ScaledAmounts { field, decimals, .. } => {
+                if let Self::ScaledAmounts { width, .. } = self {
+                    limit(
+                        "bytes between a check's width and its field's",
+                        width.abs_diff(rooms[field.index()].width),
+                        0,
+                    )?;
+                }
                 compared(field)?;
                 let digits = rooms[field.index()].width + usize::from(*decimals);
                 limit("bytes and decimals in an amount", digits, MAX_DIGITS)
@@ -229,15 +263,17 @@ impl Check {
                         .contains(&Pick { page: start.page + usize::from(copy - first), ..*start })
                 })
             }
-            Self::CutAmounts { field, decimals, each, total } => [false, true].into_iter().all(|is_lowest| {
-                let bounded = |value: &Vec<u8>| {
-                    let grows =
-                        value.iter().any(|it| CUT_DIGITS.contains(it)) && value.contains(&b'-') == is_lowest;
-                    let step = i128::from(grows) * if is_lowest { -1 } else { 1 };
-                    Some(amount(value, *decimals)? + step).filter(|units| each.contains(units))
-                };
-                of(field).iter().map(bounded).sum::<Option<i128>>().is_some_and(|sum| total.contains(&sum))
-            }),
+            Self::CutAmounts { field, decimals, each, total } => {
+                let digits =
+                    |value: &[u8]| Some((value.to_vec(), value.iter().any(|it| CUT_DIGITS.contains(it))));
+                are_within(of(field), *decimals, [each, total], digits)
+            }
+            Self::ScaledAmounts { field, width, decimals, is_cut, each, total } => {
+                let digits =
+                    |value: &[u8]| scaled::in_the_clear(value, *width).map(|it| (it.0, it.1 && *is_cut));
+                are_within(of(field), *decimals, [each, total], digits)
+            }
+            Self::Unmasked(field) => of(field).first().is_none_or(|value| is_unmasked(value)),
             Self::Follows { lead, field, but_last } => {
                 let [leads, partners] = [lead, field].map(|field| &starts[field.index()]);
                 (partners.len()..=partners.len() + usize::from(*but_last)).contains(&leads.len())
@@ -254,8 +290,7 @@ impl Check {
             Self::Starts(left, right) => closed(right).starts_with(&closed(left)),
             Self::Distinct(field) => closed(field).iter().collect::<HashSet<_>>().len() == of(field).len(),
             Self::Amounts { field, decimals, each, total } => {
-                let bounded = |value: &Vec<u8>| amount(value, *decimals).filter(|units| each.contains(units));
-                of(field).iter().map(bounded).sum::<Option<i128>>().is_some_and(|sum| total.contains(&sum))
+                are_within(of(field), *decimals, [each, total], |value| Some((value.to_vec(), false)))
             }
             Self::Dates { field, within } => {
                 let within = within.start().packed()..=within.end().packed();
@@ -280,13 +315,20 @@ impl Check {
             Self::Counted { field, count } => out.extend([7, field.0, count.0]),
             Self::Same(left, right) => out.extend([2, left.0, right.0]),
             Self::Starts(left, right) => out.extend([3, left.0, right.0]),
+            Self::Unmasked(field) => out.extend([12, field.0]),
             Self::Distinct(field) => out.extend([4, field.0]),
             Self::Twinned { field, twin, pages: [first, copy] } => {
                 out.extend([10, field.0, twin.0, *first, *copy])
             }
             Self::Amounts { field, decimals, each, total }
-            | Self::CutAmounts { field, decimals, each, total } => {
-                out.extend([if matches!(self, Self::Amounts { .. }) { 5 } else { 9 }, field.0, *decimals]);
+            | Self::CutAmounts { field, decimals, each, total }
+            | Self::ScaledAmounts { field, decimals, each, total, .. } => {
+                match *self {
+                    Self::ScaledAmounts { width, is_cut, .. } => out.extend([11, width as u8, is_cut.into()]),
+                    Self::CutAmounts { .. } => out.push(9),
+                    _ => out.push(5),
+                }
+                out.extend([field.0, *decimals]);
                 let bounds = [each.start(), each.end(), total.start(), total.end()];
                 out.extend(bounds.into_iter().flat_map(|bound| bound.to_le_bytes()));
             }
@@ -300,12 +342,25 @@ impl Check {
     }
 }
 
-/// The value in units of its last possible decimal, unless it has more.
-fn amount(value: &[u8], decimals: u8) -> Option<i128> {
-    let found = value.iter().skip_while(|&&byte| byte != b'.').filter(|byte| byte.is_ascii_digit()).count();
-    let missing = u32::from(decimals).checked_sub(found as u32)?;
-    let magnitude = number(value) * 10_i128.pow(missing);
-    Some(if value.contains(&b'-') { -magnitude } else { magnitude })
+/// Whether each of `values` and their sum are within bounds. `digits` gives a value's, and whether some were cut off.
+fn are_within(
+    values: &[Vec<u8>],
+    decimals: u8,
+    [each, total]: [&RangeInclusive<i128>; 2],
+    digits: impl Fn(&[u8]) -> Option<(Vec<u8>, bool)>,
+) -> bool {
+    [false, true].into_iter().all(|is_lowest| {
+        let bounded = |value: &Vec<u8>| {
+            let (digits, is_cut) = digits(value)?;
+            let is_negative = value.contains(&b'-');
+            let found = value.iter().skip_while(|&&byte| byte != b'.').filter(|byte| byte.is_ascii_digit());
+            let missing = u32::from(decimals).checked_sub(found.count() as u32)?;
+            let size =
+                number(&digits) * 10_i128.pow(missing) + i128::from(is_cut && is_negative == is_lowest);
+            Some(if is_negative { -size } else { size }).filter(|units| each.contains(units))
+        };
+        values.iter().map(bounded).sum::<Option<i128>>().is_some_and(|sum| total.contains(&sum))
+    })
 }
 
 /// The number that the value's digits spell.

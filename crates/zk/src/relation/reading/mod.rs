@@ -56,6 +56,7 @@ mod plan;
 mod prover;
 mod reader;
 mod rules;
+mod scaled;
 mod slot;
 mod sparse;
 mod stored;
@@ -63,6 +64,7 @@ mod symbols;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod unmasked;
 mod verifier;
 
 use std::collections::BTreeSet;
@@ -75,8 +77,10 @@ pub(super) use self::plan::Plan;
 pub(super) use self::prover::prove;
 pub use self::reader::{Label, Reader};
 pub(super) use self::rules::constrain;
+pub use self::scaled::{EXPONENT, TINY};
 pub(super) use self::symbols::{SYMBOL_COLUMNS, SymbolClaim, picked};
 pub(super) use self::trace::Trace;
+pub use self::unmasked::is_unmasked;
 pub(super) use self::verifier::verify;
 
 /// The most states of a [`Reader`].

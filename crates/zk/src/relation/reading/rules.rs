@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::check::CUT_DIGITS;
 use super::slot::Slot;
-use super::{Check, Date, DatePart, Field, Plan, gaps};
+use super::{Check, Date, DatePart, Field, Plan, gaps, scaled, unmasked};
 use crate::relation::algebra::{Octet, Ring};
 use crate::relation::shape::{Checker, is_among};
 use crate::relation::total::{add_signed, bits_of, magnitude};
@@ -106,15 +106,22 @@ impl Rule {
                 Check::Starts(left, right) => starts(slots(*left), slots(*right), checker),
                 // Comparing them needs a challenge, so that is proved with the messages.
                 Check::Distinct(field) => slots(*field).for_each(|slot| drop(gaps::close(&slot, checker))),
+                Check::Unmasked(field) => {
+                    slots(*field).take(1).for_each(|slot| unmasked::require(&slot.bytes, checker))
+                }
                 check @ (Check::Amounts { field, decimals, each, total }
-                | Check::CutAmounts { field, decimals, each, total }) => {
+                | Check::CutAmounts { field, decimals, each, total }
+                | Check::ScaledAmounts { field, decimals, each, total, .. }) => {
                     let room = &plan.reading.fields[field.index()];
                     // No sum of these amounts reaches the top bit but one, so none wraps around.
                     let bits = bits_of(room.width + usize::from(*decimals))
                         + room.slots().next_power_of_two().ilog2() as usize
                         + 2;
-                    let is_cut = matches!(check, Check::CutAmounts { .. });
-                    amounts(slots(*field), ((*decimals).into(), is_cut), bits, [each, total], checker);
+                    let is_cut =
+                        matches!(check, Check::CutAmounts { .. } | Check::ScaledAmounts { is_cut: true, .. });
+                    let is_scaled = matches!(check, Check::ScaledAmounts { .. });
+                    let notation = Notation { decimals: (*decimals).into(), is_cut, is_scaled };
+                    amounts(slots(*field), notation, bits, [each, total], checker);
                 }
                 Check::Dates { field, within } => slots(*field).for_each(|slot| date(&slot, within, checker)),
             },
@@ -234,10 +241,17 @@ fn twinned<C: Checker>(slot: &Slot<C::Bit>, shift: usize, twins: &[Slot<C::Bit>]
     checker.require_zero(is_missing);
 }
 
+/// How a field's amounts are written.
+struct Notation {
+    decimals: usize,
+    is_cut: bool,
+    is_scaled: bool,
+}
+
 /// Adds in two's complement of `bits` bits. An unused slot has no digits, and adds zero.
 fn amounts<C: Checker>(
     slots: impl Iterator<Item = Slot<C::Bit>>,
-    (decimals, is_cut): (usize, bool),
+    Notation { decimals, is_cut, is_scaled }: Notation,
     bits: usize,
     [each, total]: [&RangeInclusive<i128>; 2],
     checker: &mut C,
@@ -246,13 +260,16 @@ fn amounts<C: Checker>(
     // The highest sum, and if decimals may have been cut off, the lowest.
     let mut sums = vec![zero.clone(); 1 + usize::from(is_cut)];
     for slot in slots {
-        let mut is_negative = C::Bit::zero();
-        for byte in &slot.bytes {
-            is_negative = checker.commit(is_negative ^ (is_negative.not() * is_among(byte, b"-")));
-        }
-        let digits = [&slot.bytes[..], &missing_decimals(&slot.bytes, decimals, checker)].concat();
+        let is_negative = has_among(&slot.bytes, b"-", checker);
+        let (digits, has_lost) = match (is_scaled, is_cut) {
+            (true, _) => scaled::constrained(&slot.bytes, checker),
+            (_, true) => (slot.bytes.clone(), has_among(&slot.bytes, CUT_DIGITS, checker)),
+            _ => (slot.bytes.clone(), C::Bit::zero()),
+        };
+        let digits = [&digits[..], &missing_decimals(&slot.bytes, decimals, checker)].concat();
         let amount = add_signed(&zero, &magnitude(&digits, checker), is_negative, checker);
-        let ends = if is_cut { extremes(&slot, &amount, is_negative, checker).into() } else { vec![amount] };
+        let ends =
+            if is_cut { extremes(has_lost, &amount, is_negative, checker).into() } else { vec![amount] };
         for (sum, amount) in sums.iter_mut().zip(ends) {
             bounded_signed(slot.is_used(), amount.clone(), each, checker);
             *sum = add_signed(sum, &amount, C::Bit::zero(), checker);
@@ -261,17 +278,17 @@ fn amounts<C: Checker>(
     sums.into_iter().for_each(|sum| bounded_signed(Ring::bit(true), sum, total, checker));
 }
 
-/// The most and the least that the `amount` in `slot` may have been before its decimals were cut off.
+fn has_among<C: Checker>(text: &[Octet<C::Bit>], members: &[u8], checker: &mut C) -> C::Bit {
+    text.iter().fold(C::Bit::zero(), |any, byte| checker.commit(any ^ (any.not() * is_among(byte, members))))
+}
+
+/// The most and the least that an `amount` may have been before its decimals were cut off.
 fn extremes<C: Checker>(
-    slot: &Slot<C::Bit>,
+    is_cut: C::Bit,
     amount: &[C::Bit],
     is_negative: C::Bit,
     checker: &mut C,
 ) -> [Vec<C::Bit>; 2] {
-    let mut is_cut = C::Bit::zero();
-    for byte in &slot.bytes {
-        is_cut = checker.commit(is_cut ^ (is_cut.not() * is_among(byte, CUT_DIGITS)));
-    }
     [(is_negative.not(), false), (is_negative, true)].map(|(has_sign, subtracts)| {
         let step = checker.commit(is_cut * has_sign);
         add_signed(amount, &[step], Ring::bit(subtracts), checker)

@@ -263,3 +263,38 @@ fn each_value_has_a_twin_at_its_place_in_the_copy() {
         !checker.broken
     });
 }
+
+#[test]
+fn an_exponent_moves_letters_and_spare_bytes_before_the_point() {
+    let check = |is_cut, each, total| Check::ScaledAmounts {
+        field: FIRST,
+        width: 8,
+        decimals: 1,
+        is_cut,
+        each,
+        total,
+    };
+    let is =
+        |value: &str, units| holds(&check(true, units, ANY), [8, 0], 1, [vec![value.into()], Vec::new()]);
+    assert!(is("1.2fPS", 12_500..=12_500));
+    assert!(is("-1.2fdQ", -126..=-125) && !is("-1.2fdQ", -125..=-125));
+    assert!(is("7W", 700_000_000..=700_000_000) && !is("7X", ANY));
+    assert!(is("7.5P~e", 0..=1) && !is("7.5P~e", 0..=0));
+    both_ways(|case| {
+        let [each, total] = [(); 2].map(|()| -(case.below(300) as i128)..=case.below(30_000) as i128);
+        holds(
+            &check(case.below(2) == 0, each, total),
+            [8, 0],
+            2,
+            [texts(case, b"0019-.abijkPQR_~\0", 8, 2), Vec::new()],
+        )
+    });
+}
+
+#[test]
+fn masks_and_placeholders_are_told_as_in_the_clear() {
+    both_ways(|case| {
+        let alphabet = [&b"99999-\08"[..], b"xxxXX1\0\0", b"aaaaaA*\xe1"][case.below(3)];
+        holds(&Check::Unmasked(FIRST), [7, 0], 2, [texts(case, alphabet, 7, 2), Vec::new()])
+    });
+}
