@@ -11,10 +11,12 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use blindnotary_trust::{Scope, Ticket, Trust};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use testbed::Node;
+use tokio::time::{sleep, timeout};
 
-use rig::{BINARY, Stage, blindnotary};
+use rig::{BINARY, Stage, blindnotary, until};
 
 const INIT: &str = "init --dir fleet --replica a.test:7000 --replica b.test:7000 --replica c.test:7000";
 
@@ -34,9 +36,16 @@ fn trust(fleet: &Path) -> Trust {
 
 /// Starts `cluster up` in `dir` and waits until it serves.
 fn cluster_up(dir: &Path, extra: &[&str]) -> (Child, Vec<Node>) {
+    await_cluster(start_cluster(dir, extra))
+}
+
+fn start_cluster(dir: &Path, extra: &[&str]) -> Child {
     let mut command = Command::new(BINARY);
     command.args(["cluster", "up", "--json", "--dir"]).arg(dir).args(extra).env("BLINDNOTARY_TETHERED", "1");
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+}
+
+fn await_cluster(mut child: Child) -> (Child, Vec<Node>) {
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     (child, serde_json::from_str(&line).expect(&line))
 }
@@ -147,6 +156,42 @@ fn a_cluster_dies_with_its_supervisor_and_comes_back_the_same() {
     assert_eq!((second.len(), trust(dir).root()), (5, root));
     assert!(first.iter().zip(&second).all(|(a, b)| a.addr == b.addr && a.argv == b.argv));
     crash(supervisor, &second);
+}
+
+/// The process of the node called `name`, in the cluster that is starting in `dir`.
+fn process_of(dir: &Path, name: &str) -> Pid {
+    let folder = dir.canonicalize().unwrap().join("nodes").join(name);
+    let found = fs::read_dir("/proc").unwrap().flatten().find(|process| {
+        let command = fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
+        command.contains(folder.to_str().unwrap())
+    });
+    Pid::from_raw(found.unwrap().file_name().to_str().unwrap().parse().unwrap()).unwrap()
+}
+
+#[cfg_attr(not(target_os = "linux"), ignore = "needs /proc")]
+#[tokio::test]
+async fn a_new_cluster_comes_back_from_a_crash_at_its_first_moment_though_a_founder_was_slow() {
+    // The freeze must fall between the founders' first words and their first election, half a second later.
+    for delay_ms in [200, 300, 400] {
+        let temporary = tempfile::tempdir().unwrap();
+        let dir = temporary.path();
+        let supervisor = start_cluster(dir, &["--notaries", "1"]);
+        let has_begun =
+            |seat| fs::read(dir.join(format!("logs/replica-{seat}.log"))).is_ok_and(|log| !log.is_empty());
+        until("the founders run", async || (0..3).all(has_begun)).await;
+        let founder = process_of(dir, "replica-2");
+        sleep(Duration::from_millis(delay_ms)).await;
+        kill_process(founder, Signal::STOP).unwrap();
+        let listed = until("the cluster serves", async || dir.join("nodes.json").exists());
+        let serves_without_it = timeout(Duration::from_secs(4), listed).await.is_ok();
+        kill_process(founder, if serves_without_it { Signal::KILL } else { Signal::CONT }).unwrap();
+        let (supervisor, nodes) = await_cluster(supervisor);
+        crash(supervisor, &nodes);
+
+        let (supervisor, nodes) = cluster_up(dir, &[]);
+        assert!(!entries(dir).is_empty());
+        crash(supervisor, &nodes);
+    }
 }
 
 /// The lines that `log dump` prints for a running cluster.

@@ -259,7 +259,7 @@ impl Cluster {
         self.await_every_node()
     }
 
-    /// Waits until every node is ready. A quorum of replicas is enough for the cluster to start.
+    /// Waits until every node is ready.
     pub(crate) fn await_every_node(&self) -> io::Result<()> {
         wait_until("every node to serve", || Ok(self.nodes().all(Node::is_ready)))
     }

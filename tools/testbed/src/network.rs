@@ -48,7 +48,8 @@ impl Network {
     /// Kills every node, and has it reach the replicas by routes of its own from its next start on.
     pub fn insert(cluster: &mut Cluster) -> io::Result<Self> {
         let network = Self::new(cluster.nodes().cloned().collect())?;
-        // A new log that crashes before a founder has joined waits for that seat.
+        // A new log that crashes before a founder has joined waits for that seat. An earlier release's `cluster up`
+        // returns before then.
         cluster.await_every_node()?;
         cluster.pause_together(&Vec::from_iter(network.nodes.iter().map(|node| &node.name)))?;
         for node in &network.nodes {

@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
 
+use blindnotary_log::Reader;
 use blindnotary_net::{FileError, FleetDir, disk};
 use blindnotary_trust::Role;
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::folder::ClusterShape;
 use self::folder::{Prepared, addresses, config_path, data_dir, prepare};
@@ -24,8 +25,9 @@ use crate::files;
 use crate::tether::Tether;
 
 const NODES_FILE: &str = "nodes.json";
+const CLIENT_FILE: &str = "client.toml";
 const TICKET_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-/// How long the start may go without another notary becoming ready.
+/// How long the start may go without another node becoming ready.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// One entry of `nodes.json`.
@@ -83,7 +85,7 @@ impl LocalCluster {
 
         let ticket = super::mint_ticket(&issuer, "local", TICKET_LIFETIME)?;
         let config = super::client_config(&fleet, &fleet.notaries, ticket);
-        files::write_secret(&cluster.dir.join("client.toml"), config.as_bytes())?;
+        files::write_secret(&cluster.dir.join(CLIENT_FILE), config.as_bytes())?;
         let listing = cluster.dir.join(NODES_FILE);
         let json = serde_json::to_string_pretty(&cluster.nodes).map_err(FileError::at(&listing))?;
         disk::write_text(&listing, &(json + "\n"))?;
@@ -138,8 +140,10 @@ impl LocalCluster {
 
     async fn wait_until_serving(&mut self, fleet: &FleetDir) -> Result<(), Failure> {
         let log = super::operator_log(fleet)?;
-        let reporting = self.nodes.iter().filter(|node| node.role != Role::Replica);
-        let mut waiting: HashSet<String> = reporting.map(|node| node.name.clone()).collect();
+        // A new log that stops before a founder has its first entry waits for that seat, as for an emptied one.
+        let is_new = !self.dir.join(CLIENT_FILE).exists();
+        let awaited = self.nodes.iter().filter(|node| is_new || node.role != Role::Replica);
+        let mut waiting: HashSet<String> = awaited.map(|node| node.name.clone()).collect();
         let mut deadline = Instant::now() + PATIENCE;
         while !waiting.is_empty() {
             if let Some((node, status)) = self.reap() {
@@ -160,6 +164,12 @@ impl LocalCluster {
                     deadline = Instant::now() + PATIENCE;
                 }
             }
+            for node in self.nodes.iter().filter(|node| node.role == Role::Replica) {
+                if waiting.contains(&node.name) && replica_serves(node, fleet).await {
+                    waiting.remove(&node.name);
+                    deadline = Instant::now() + PATIENCE;
+                }
+            }
             sleep(Duration::from_millis(25)).await;
         }
         Ok(())
@@ -169,6 +179,11 @@ impl LocalCluster {
     fn unlist(&self) {
         let _ = fs::remove_file(self.dir.join(NODES_FILE));
     }
+}
+
+async fn replica_serves(replica: &Node, fleet: &FleetDir) -> bool {
+    let reader = Reader::new(&replica.addr.to_string(), fleet.root);
+    matches!(timeout(Duration::from_secs(5), reader.status()).await, Ok(Ok(status)) if status.state.serves())
 }
 
 impl Drop for LocalCluster {
