@@ -72,6 +72,9 @@ pub struct Job {
     pub balance: String,
     /// When it began, or when its login ended if it prepared meanwhile.
     pub began: Ms,
+    /// How long it had prepared by then. It chose its notary in that time.
+    #[serde(default)]
+    pub prepared: Ms,
     /// When it ended.
     pub ended: Ms,
     /// The longest that a connection kept its bank waiting, for the request or the hang-up.
@@ -115,6 +118,8 @@ pub enum Kind {
     Ready,
     /// An honest POST whose bank leaves the connection open. Its proof shows the whole page.
     OpenPost,
+    /// An honest GET with a PIN in its query. It declares nothing, so the client must itself allow only one lost session.
+    Pin,
 }
 
 impl Kind {
@@ -310,6 +315,9 @@ pub struct Fault {
     pub to: Ms,
     /// What it means for the checks.
     pub effect: Effect,
+    /// The notaries of a region that it cut off.
+    #[serde(default)]
+    pub cut_off: Vec<String>,
 }
 
 /// What a fault means for the checks.

@@ -14,7 +14,13 @@ type Doctoring = (&'static str, fn(&mut Record));
 #[test]
 fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
     let dir = tempfile::tempdir().unwrap();
-    let only = ["kill-notary-at-reply", "rotate", "empty-disk-follower", "kill-notary-at-release"];
+    let only = [
+        "kill-notary-at-reply",
+        "rotate",
+        "empty-disk-follower",
+        "kill-notary-at-release",
+        "kill-notary-with-pin",
+    ];
     let only = only.iter().map(|name| name.parse().unwrap()).collect();
     let scenario = Scenario {
         notaries: 2,
@@ -53,8 +59,13 @@ fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
     assert!(check::timing(&steady).holds(), "{}", check::timing(&steady));
     assert_caught(&steady, check::timing, TIMING);
 
-    let within_limits: [fn(&mut Record); 3] =
-        [|it| keep_post(it, 5000, 0), |it| keep_post(it, 8000, 3000), |it| lose_post(it, 10_000)];
+    let within_limits: [fn(&mut Record); 5] = [
+        |it| keep_post(it, 5000, 0),
+        |it| keep_post(it, 8000, 3000),
+        |it| lose_post(it, 10_000),
+        |it| cut_post_off(it, 14_000),
+        |it| stray_after_a_fault(it, 1001),
+    ];
     for change in within_limits {
         let mut record = steady.clone();
         change(&mut record);
@@ -159,6 +170,11 @@ const ONCE: &[Doctoring] = &[
         record.history.jobs[post].outcome = failure("notary_lost", Some(1000));
     }),
     ("sent 4 requests", |record| proved(record).calls = vec![finished(record).clone(); 4]),
+    ("risked its PIN in a second session", |record| {
+        let job = with_pin(record);
+        job.calls.push(Call { bank_dialled: Some(job.ended + 1), ..Call::default() });
+    }),
+    ("wasn't told to log in again", |record| advise(with_pin(record), Some("retry"))),
 ];
 
 const PROOFS: &[Doctoring] = &[
@@ -184,6 +200,7 @@ const PROOFS: &[Doctoring] = &[
             from: now,
             to: now + 1,
             effect: Effect::Rotation,
+            cut_off: Vec::new(),
         });
     }),
 ];
@@ -240,9 +257,15 @@ const TIMING: &[Doctoring] = &[
         record.history.polls.iter_mut().for_each(|poll| poll.answer = Reply::Nothing);
         record.history.halts_declared = true;
     }),
-    ("another region, waited 11.00 s", |record| {
+    ("another region, waited 5.00 s", |record| {
         finished(record).far = true;
-        proved(record).ended += 11_001;
+        proved(record).ended += 5001;
+    }),
+    ("2 of 2 borrowers went to another region", |record| stray_after_a_fault(record, 1000)),
+    ("kept its session, waited 14.00 s", |record| cut_post_off(record, 14_001)),
+    ("during an election, waited 5.00 s", |record| {
+        cut_post_off(record, 5001);
+        record.history.faults[0].cut_off = vec!["another notary".into()];
     }),
     ("not hit, waited 6.00 s", |record| proved(record).ended += 6001),
     ("lost their notary, waited 6.00 s", |record| {
@@ -267,11 +290,7 @@ const TIMING: &[Doctoring] = &[
         proved(record).outcome = failure("unreachable", Some(1000));
     }),
     ("during an election, waited", |record| {
-        record.history.appends.last_mut().unwrap().ended += 1000;
-        let Reply::Served { term, .. } = &mut record.history.polls.last_mut().unwrap().answer else {
-            panic!()
-        };
-        *term += 1;
+        elect(record);
         proved(record).ended += 7000;
     }),
 ];
@@ -310,7 +329,7 @@ fn bad_proofs_are_caught(record: &Record, lender: &Lender, dir: &Path) {
 fn keep_time(record: &mut Record) {
     const NOW: Ms = 1_000_000;
     let calls = vec![finished(record).clone()];
-    let job = Job { kind: Kind::Get, began: NOW, ended: NOW, calls, ..proved(record).clone() };
+    let job = Job { kind: Kind::Get, began: NOW, prepared: 0, ended: NOW, calls, ..proved(record).clone() };
     let history = &mut record.history;
     history.jobs = vec![job];
     history.faults = Vec::new();
@@ -348,7 +367,13 @@ fn entry<'a>(record: &'a mut Record, kind: &str) -> &'a mut Line {
 
 /// Adds a fault that lasts the whole run.
 fn declare(record: &mut Record, effect: Effect) {
-    record.history.faults.push(Fault { what: "doctored".into(), from: 0, to: Ms::MAX, effect });
+    record.history.faults.push(Fault {
+        what: "doctored".into(),
+        from: 0,
+        to: Ms::MAX,
+        effect,
+        cut_off: Vec::new(),
+    });
 }
 
 fn failure(kind: &str, retry_after_ms: Option<u64>) -> Outcome {
@@ -369,7 +394,41 @@ fn keep_post(record: &mut Record, wait: Ms, pause: Ms) {
     let job = proved(record);
     (job.kind, job.ended) = (Kind::Post, job.began + wait);
     let (from, to) = (job.began - 1000, job.began + pause);
-    record.history.faults.push(Fault { what: "doctored".into(), from, to, effect: Effect::Loss });
+    record.history.faults.push(loss(from, to));
+}
+
+fn loss(from: Ms, to: Ms) -> Fault {
+    Fault { what: "doctored".into(), from, to, effect: Effect::Loss, cut_off: Vec::new() }
+}
+
+/// Has the log pause for a second, and come back with another leader.
+fn elect(record: &mut Record) {
+    record.history.appends.last_mut().unwrap().ended += 1000;
+    let Reply::Served { term, .. } = &mut record.history.polls.last_mut().unwrap().answer else { panic!() };
+    *term += 1;
+}
+
+/// Makes the only job a POST that waits `wait` ms, while its notary and the leader are cut off for 9 s.
+fn cut_post_off(record: &mut Record, wait: Ms) {
+    keep_post(record, wait, 9000);
+    elect(record);
+    finished(record).requested_at = Some(proved(record).began);
+    record.history.faults[0].cut_off = vec![finished(record).notary.clone()];
+}
+
+/// Has another region serve two jobs, which prepared for `prepared` ms of a login that ended a second after a fault.
+fn stray_after_a_fault(record: &mut Record, prepared: Ms) {
+    finished(record).far = true;
+    let job = proved(record);
+    job.prepared = prepared;
+    let fault = loss(0, job.began - 1000);
+    record.history.faults.push(fault);
+    record.history.jobs.extend_from_within(..);
+}
+
+/// The job with a PIN whose notary was killed.
+fn with_pin(record: &mut Record) -> &mut Job {
+    record.history.jobs.iter_mut().rfind(|job| job.kind == Kind::Pin).unwrap()
 }
 
 /// Makes the only job a POST that fails `wait` ms after it has left.

@@ -6,7 +6,7 @@ use std::hash::Hash;
 
 use super::lookup::by_session;
 use super::verdict::Verdict;
-use crate::record::{Call, Kind, Line, Outcome, Record, Tls};
+use crate::record::{Call, Job, Kind, Line, Outcome, Record, Tls};
 
 /// The most sessions of one job that may get as far as the bank. Each lets a notary test a guess.
 const MAX_HANDSHAKES: usize = 3;
@@ -46,7 +46,27 @@ pub fn once(record: &Record) -> Verdict {
     }
 
     requests(record, &mut verdict);
+    pins(record, &mut verdict);
     verdict
+}
+
+/// A request with a PIN gets no session after one that it has lost, and its borrower is told to log in again.
+fn pins(record: &Record, verdict: &mut Verdict) {
+    let mut losers = 0;
+    for Job { id, calls, outcome, .. } in record.history.jobs.iter().filter(|job| job.kind == Kind::Pin) {
+        let lost = calls.iter().filter(|call| call.released.is_none());
+        let Some(lost_at) = lost.filter_map(|call| call.requested_at).min() else { continue };
+        losers += 1;
+        verdict.require(
+            calls.iter().all(|call| call.bank_dialled.is_none_or(|at| at <= lost_at)),
+            format_args!("job {id} risked its PIN in a second session"),
+        );
+        verdict.require(
+            matches!(outcome, Outcome::Failed { advice: Some(advice), .. } if advice == "log_in_again"),
+            format_args!("job {id} lost a session with its PIN, and wasn't told to log in again"),
+        );
+    }
+    verdict.saw(losers, "requests with a PIN that lost their one session");
 }
 
 fn requests(record: &Record, verdict: &mut Verdict) {

@@ -5,14 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::verdict::Verdict;
-use crate::record::{Effect, Job, Kind, Ms, Outcome, Poll, Record, Reply};
+use crate::record::{Call, Effect, Fault, Job, Kind, Ms, Outcome, Poll, Record, Reply};
 
 /// The log must confirm again within this long, if it has a quorum.
 const STALL_LIMIT_MS: Ms = 2000;
 /// The longest wait for a proof, whether or not the record shows that a fault hit the borrower.
 const WAIT_LIMIT_MS: Ms = 5000;
-/// The longest wait of a borrower whom another region serves. A session's 26 round trips take 5 s more at 200 ms.
-const FAR_WAIT_LIMIT_MS: Ms = 10_000;
 /// How long a POST that has left waits for a silent notary, since it can't go to another.
 const POST_PATIENCE_MS: Ms = 10_000;
 /// A pause between receipts that is shorter than this is no stall.
@@ -94,6 +92,8 @@ pub fn timing(record: &Record) -> Verdict {
         } else if job.kind == Kind::Weak {
             // Its link alone takes longer than the limit, but it must not fail.
             weak.push(job);
+        } else if is_cut_off_post(record, job) {
+            posts.push(job);
         } else if is_far(job) {
             far.push(job);
         } else if job.calls.iter().any(|call| call.served() && (call.attested.is_none() || call.reply_lost)) {
@@ -119,7 +119,7 @@ pub fn timing(record: &Record) -> Verdict {
         verdict.needs(ready.count(), "proofs whose session was ready before the login");
     }
     verdict.spread("borrowers on weak links", waits(&weak));
-    let is_untroubled = |job: &&&Job| cause(record, &(job.began..job.ended)).is_empty();
+    let is_untroubled = |job: &&&Job| cause(record, &(job.began - job.prepared..job.ended)).is_empty();
     let strayed = far.iter().filter(is_untroubled).count();
     let untroubled = strayed + calm.iter().chain(&posts).filter(is_untroubled).count();
     verdict.require(
@@ -132,14 +132,14 @@ pub fn timing(record: &Record) -> Verdict {
                 .require(false, format_args!("job {} failed with the fleet in service: {message}", job.id));
         }
     }
-    for (what, judged, limit) in [
-        ("borrowers not hit", calm, WAIT_LIMIT_MS),
-        ("borrowers who lost their notary", by_notary, WAIT_LIMIT_MS),
-        ("borrowers during an election", by_leader, WAIT_LIMIT_MS),
-        ("borrowers served by another region", far, FAR_WAIT_LIMIT_MS),
+    for (what, judged) in [
+        ("borrowers not hit", calm),
+        ("borrowers who lost their notary", by_notary),
+        ("borrowers during an election", by_leader),
+        ("borrowers served by another region", far),
     ] {
         verdict.spread(what, waits(&judged));
-        for job in judged.iter().filter(|job| wait(job) > limit) {
+        for job in judged.iter().filter(|job| wait(job) > WAIT_LIMIT_MS) {
             let id = job.id;
             let wait = spell(wait(job));
             let cause = cause(record, &(job.began..job.ended));
@@ -232,6 +232,16 @@ fn term(poll: &Poll) -> Option<u64> {
 
 fn is_far(job: &Job) -> bool {
     job.calls.iter().any(|call| call.far && call.served())
+}
+
+/// Whether a POST had to sit out the loss of its notary's region, since it had left by then.
+fn is_cut_off_post(record: &Record, job: &Job) -> bool {
+    let sat_out = |call: &Call, fault: &Fault| {
+        fault.cut_off.contains(&call.notary)
+            && call.requested_at.is_some_and(|at| overlap(&(at..job.ended), &(fault.from..fault.to)))
+    };
+    job.kind.is_post()
+        && job.calls.iter().any(|call| record.faults(Effect::Loss).any(|fault| sat_out(call, fault)))
 }
 
 /// Whether a POST left, and its notary was lost before the attestation.

@@ -61,6 +61,7 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
         template,
         balance,
         began,
+        prepared: 0,
         ended: began,
         bank_kept: 0,
         was_ready: false,
@@ -108,13 +109,16 @@ impl Trip {
             // A crowd's bank is slow, so that its seats stay taken.
             Kind::Crowd => "delay_ms=2000",
             Kind::OpenPost => OPEN_STYLES[id % OPEN_STYLES.len()],
+            Kind::Pin => "pin=4821",
             _ => "delay_ms=0",
         };
         let url = self.bank().url(&format!("/api/accounts?size=2048&{style}&job={id}"));
         let mut request =
             Request::new(&url)?.header("Cookie", &login.cookie)?.header("X-Padding", "x".repeat(PADDING))?;
-        // The query only names the job, and tells the test bank how to answer.
-        request = request.secrets(Secrets::Random);
+        if self.kind != Kind::Pin {
+            // The query only names the job, and tells the test bank how to answer.
+            request = request.secrets(Secrets::Random);
+        }
         if self.kind.is_post() {
             request = request.method("POST")?.body("transfer=1");
         }
@@ -200,7 +204,9 @@ impl Trip {
         sleep(LOGIN - SUBMITTED).await;
         signal.into_iter().for_each(LoginSignal::submitted);
         sleep(SUBMITTED).await;
-        self.job.lock().began = self.shared.now();
+        let mut job = self.job.lock();
+        job.prepared = self.shared.now() - job.began;
+        job.began += job.prepared;
     }
 
     /// Notes the steps that don't show on the link to the notary.

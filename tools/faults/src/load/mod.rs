@@ -135,8 +135,15 @@ impl Load {
 
     /// Records a fault that has been in force since `from`.
     pub fn note(&self, what: &str, from: Ms, effect: Effect) {
-        let fault = Fault { what: what.to_owned(), from, to: self.now(), effect };
+        let fault = Fault { what: what.to_owned(), from, to: self.now(), effect, cut_off: Vec::new() };
         self.shared.history.lock().faults.push(fault);
+    }
+
+    /// Adds to the last fault the notaries that it cut off.
+    pub fn note_cut_off(&self, notaries: Vec<String>) {
+        if let Some(fault) = self.shared.history.lock().faults.last_mut() {
+            fault.cut_off = notaries;
+        }
     }
 
     /// Records a proof that the previous release made, whose attestation the log must keep at `index`.

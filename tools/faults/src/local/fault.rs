@@ -59,6 +59,8 @@ pub enum Fault {
     Grey(Grey),
     /// One between borrowers and the nodes that they use.
     Reach(Reach),
+    /// A notary gets SIGKILL once a request with a PIN has left.
+    KillWithPin,
     /// The notaries go back to the previous release and forward again, while borrowers of both keep coming.
     UpgradeNotaries,
     /// The fleet begins on the previous release, and is upgraded one node at a time.
@@ -110,13 +112,19 @@ impl Fault {
     pub fn all() -> Vec<Self> {
         let grey = Grey::value_variants().iter().copied().map(Self::Grey);
         let reach = Reach::value_variants().iter().copied().map(Self::Reach);
-        Plain::all().into_iter().map(Self::Plain).chain(grey).chain(reach).collect()
+        Plain::all()
+            .into_iter()
+            .map(Self::Plain)
+            .chain(grey)
+            .chain(reach)
+            .chain([Self::KillWithPin])
+            .collect()
     }
 
     /// One fault of each sort, with victims drawn by `rng`.
     pub fn sample(rng: &mut impl Rng) -> Vec<Self> {
         let grey = [Grey::UnheardLeader, Grey::UnsignedLeader, Grey::LostFile].map(Self::Grey);
-        Plain::sample(rng).into_iter().map(Self::Plain).chain(grey).collect()
+        Plain::sample(rng).into_iter().map(Self::Plain).chain(grey).chain([Self::KillWithPin]).collect()
     }
 }
 
@@ -126,6 +134,7 @@ impl fmt::Display for Fault {
             Self::Plain(fault) => fault.fmt(f),
             Self::Grey(fault) => f.pad(fault.to_possible_value().ok_or(fmt::Error)?.get_name()),
             Self::Reach(fault) => f.pad(fault.to_possible_value().ok_or(fmt::Error)?.get_name()),
+            Self::KillWithPin => f.pad("kill-notary-with-pin"),
             Self::UpgradeNotaries => f.pad("upgrade-notaries"),
             Self::Upgrade => f.pad("upgrade"),
         }

@@ -149,6 +149,7 @@ fn inflict(saboteur: &mut Saboteur<'_>, fault: Fault) -> Result<()> {
             saboteur.fleet.spread()?;
         }
         Fault::Reach(fault) => reach::inflict(saboteur, fault)?,
+        Fault::KillWithPin => saboteur.kill_with_pin()?,
         Fault::UpgradeNotaries => upgrade::notaries(saboteur)?,
         Fault::Upgrade => upgrade::whole_fleet(saboteur)?,
     }

@@ -3,13 +3,14 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::seq::IndexedRandom;
 use testbed::link::Direction;
 
 use super::fault::{Reach, Victim};
 use super::saboteur::Saboteur;
-use crate::record::Effect;
+use crate::load::{Held, Point};
+use crate::record::{Effect, Kind};
 
 /// What a sick node's link still sends.
 const SICK_MBIT: f64 = 2.0;
@@ -21,11 +22,15 @@ const HALF_USED_MBIT: f64 = 160.0;
 const RECOVERY_FROM_BURST: Duration = Duration::from_secs(20);
 /// How many seconds' worth of borrowers come at once in that burst.
 const BURST_SECONDS: usize = 30;
+/// How many borrowers may go to other regions before one is served in the region that is to be lost.
+const REGION_AIMS: usize = 60;
 
 /// Does the fault to a healthy fleet, and undoes it.
 pub(super) fn inflict(saboteur: &mut Saboteur<'_>, fault: Reach) -> Result<()> {
     match fault {
-        Reach::LoseRegion => lose_region(saboteur),
+        Reach::LoseRegion => {
+            [Kind::Get, Kind::Post].into_iter().try_for_each(|kind| lose_region(saboteur, kind))
+        }
         Reach::FullLinks => full_links(saboteur),
         Reach::SlowNotary => {
             let names = saboteur.choose(Victim::Notary);
@@ -51,17 +56,36 @@ pub(super) fn inflict(saboteur: &mut Saboteur<'_>, fault: Reach) -> Result<()> {
 }
 
 /// Cuts every node of the leader's region off from everyone, that region's borrowers included.
-fn lose_region(saboteur: &mut Saboteur<'_>) -> Result<()> {
+///
+/// The cut falls just as a borrower of this `kind` commits there, which is when it costs the most.
+fn lose_region(saboteur: &mut Saboteur<'_>, kind: Kind) -> Result<()> {
+    saboteur.leader = saboteur.fleet.await_health()?;
     let regions = saboteur.fleet.regions.clone();
     let lost = regions.of_node(&saboteur.leader).context("a region can be lost only with --distances")?;
     let is_lost = |name: &str| regions.of_node(name) == Some(lost);
     let replicas = saboteur.fleet.replicas.iter().filter(|name| is_lost(name)).count();
     ensure!(replicas <= saboteur.spare(), "the log can't spare the {replicas} replicas of region {lost}");
-    saboteur.what += &format!(" ({lost})");
+    saboteur.what += &format!(" ({lost}) in a {kind:?}");
+    let held = hold_at(saboteur, kind, is_lost)?;
     saboteur.fleet.network.part(|from, to| is_lost(from) != is_lost(to));
+    drop(held);
     saboteur.endure_longer(Effect::Loss, LONGER);
+    saboteur
+        .load
+        .note_cut_off(saboteur.fleet.notaries.iter().filter(|name| is_lost(name)).cloned().collect());
     saboteur.fleet.network.heal();
     Ok(())
+}
+
+/// Stops a borrower's commitment on its way to a notary that `is_meant`.
+fn hold_at(saboteur: &Saboteur<'_>, kind: Kind, is_meant: impl Fn(&str) -> bool) -> Result<Held> {
+    for _ in 0..REGION_AIMS {
+        let held = saboteur.hold(kind, Point::Commit)?;
+        if is_meant(&held.notary) {
+            return Ok(held);
+        }
+    }
+    bail!("the leader's region served none of {REGION_AIMS} borrowers in a row")
 }
 
 /// Makes the notaries' links their only limit, sends a burst, and then keeps them so while the waits are judged.

@@ -73,10 +73,14 @@ impl Saboteur<'_> {
                 self.load.note(&self.what, from, Effect::Rotation);
             }
             Plain::Crowd => self.load.crowd(5 * self.capacity),
-            Plain::CrashAt(victim, point) => self.crash(victim, point, None)?,
+            Plain::CrashAt(victim, point) => {
+                let held = self.aim(point)?;
+                self.crash(victim, held, None)?;
+            }
             Plain::CrashAfter(victim, point) => {
                 let delay = Duration::from_micros(self.rng.random_range(0..APPEND_US));
-                self.crash(victim, point, Some(delay))?;
+                let held = self.aim(point)?;
+                self.crash(victim, held, Some(delay))?;
             }
             Plain::FreezeAt(point) => self.freeze(point, Duration::ZERO)?,
             Plain::PauseAt(point) => {
@@ -207,9 +211,14 @@ impl Saboteur<'_> {
         self.fleet.operate(&["revoke", "--name", &retired, "--retired"])
     }
 
+    /// Crashes the notary of a request with a PIN, where a dishonest one could have tested a guess.
+    pub fn kill_with_pin(&mut self) -> Result<()> {
+        let held = self.hold(Kind::Pin, Point::Commit)?;
+        self.crash(Victim::Notary, held, None)
+    }
+
     /// Crashes the victims while the message is held, or `delay` after it has passed.
-    fn crash(&mut self, victim: Victim, point: Point, delay: Option<Duration>) -> Result<()> {
-        let held = self.aim(point)?;
+    fn crash(&mut self, victim: Victim, held: Held, delay: Option<Duration>) -> Result<()> {
         let names = match victim {
             Victim::Notary => self.name(vec![held.notary.clone()]),
             _ => self.choose(victim),
@@ -247,6 +256,11 @@ impl Saboteur<'_> {
     fn aim(&mut self, point: Point) -> Result<Held> {
         let kind = if self.rng.random() { Kind::Get } else { Kind::Post };
         self.what += &format!(" in a {kind:?}");
+        self.hold(kind, point)
+    }
+
+    /// Sends borrowers until one's session is stopped at `point`.
+    pub fn hold(&self, kind: Kind, point: Point) -> Result<Held> {
         let held = (0..AIMS).find_map(|_| self.load.hold(kind, point));
         held.with_context(|| format!("{AIMS} borrowers in a row failed on a healthy fleet"))
     }

@@ -17,12 +17,13 @@ const PAUSE_MS: u64 = 800;
 
 /// Rages for about a quarter of a minute, and then leaves every node running and connected.
 ///
-/// Only the `forgetful` replica ever loses data, so the log must keep everything and come back, with the
-/// operator's word for that seat if it waits for it.
+/// Only the `forgetful` replica ever loses data, so the log must keep everything and come back. That seat is declared
+/// gone only if it did lose data, and the log waits for it.
 pub(super) fn rage(fleet: &mut Testbed, forgetful: &str, rng: &mut impl Rng) -> Result<()> {
     let everyone = fleet.everyone();
     let forgetful = [forgetful.to_owned()];
     let mut dead = HashSet::new();
+    let mut has_forgotten = false;
     for _ in 0..BLOWS {
         let running = fleet.running(&everyone);
         let lost = everyone.iter().find(|name| !running.contains(name) && !dead.contains(*name));
@@ -48,6 +49,7 @@ pub(super) fn rage(fleet: &mut Testbed, forgetful: &str, rng: &mut impl Rng) -> 
                 if rng.random_bool(0.4) {
                     fleet.back_up(&forgetful[0])
                 } else {
+                    has_forgotten = true;
                     fleet.swap_disk(&forgetful[0])
                 }?;
                 fleet.launch(&forgetful[0], Launch::Plain)?;
@@ -67,5 +69,5 @@ pub(super) fn rage(fleet: &mut Testbed, forgetful: &str, rng: &mut impl Rng) -> 
     let running = fleet.running(&everyone);
     fleet.resume(&running)?;
     fleet.revive()?;
-    fleet.give_up(&forgetful)
+    if has_forgotten { fleet.give_up(&forgetful) } else { Ok(()) }
 }
