@@ -14,7 +14,10 @@ let engine: Engine;
 before(async () => (engine = await webkit(await startDemo())));
 after(() => Promise.all([engine?.stop(), stopAll()]));
 
-/** The result of an asynchronous function's body, in a page that can import the npm package. */
+/**
+ * The result of an asynchronous function's body, in a page that can import the npm package. It may take as long
+ * as it keeps raising `window.progress`.
+ */
 async function inPage(body: string): Promise<unknown> {
   const server = createServer(({ url = "" }, response) => {
     const type = url.endsWith(".js") ? "text/javascript" : url.endsWith(".wasm") ? "application/wasm" : undefined;
@@ -22,9 +25,13 @@ async function inPage(body: string): Promise<unknown> {
     response.setHeader("Content-Type", type ?? "text/html").end(type ? readFileSync(join(web, "package", url)) : page);
   });
   const view = await engine.open({ uri: `http://localhost:${await listen(server)}/` }, () => {});
-  const [result] = (await until("the script to end", () => view.evaluate("window.result"))) as unknown[];
+  let state: unknown = 0;
+  while (!Array.isArray(state)) {
+    const next = `window.result ?? (window.progress > ${Number(state)} && window.progress)`;
+    state = await until("the script to go on", () => view.evaluate(next));
+  }
   await view.remove();
-  return result;
+  return state[0];
 }
 
 /** A module whose `f` copies its argument to 100 locals, calls an empty function often, and returns the locals' sum. */
@@ -48,16 +55,20 @@ function summingModule(calls: number): number[] {
 }
 
 test("the tests' WebKit keeps a worker's locals while other workers' code is compiled", async () => {
-  // Each compilation makes the engine signal every worker, and wait for it. A busy machine does fewer rounds.
+  // Each compilation makes the engine signal every worker, and wait for it. A faulty engine gets about six sums wrong.
   const worker = `const bytes = new Uint8Array(${JSON.stringify(summingModule(3000))});
     let wrong = 0;
-    for (let round = 0, end = Date.now() + 20_000; round < 300 && Date.now() < end; round++) {
+    for (let round = 0; round < 300; round++) {
+      if (round % 10 === 0) postMessage("progress");
       const { f } = new WebAssembly.Instance(new WebAssembly.Module(bytes)).exports;
       for (let number = 1; number <= 1000; number++) wrong += f(number) !== 100 * number;
     }
     postMessage(wrong);`;
   const wrong = await inPage(`const source = URL.createObjectURL(new Blob([${JSON.stringify(worker)}]));
-    const run = () => new Promise((resolve) => (new Worker(source).onmessage = ({ data }) => resolve(data)));
+    window.progress = 0;
+    const run = () => new Promise((resolve) => {
+      new Worker(source).onmessage = ({ data }) => (data === "progress" ? window.progress++ : resolve(data));
+    });
     return Promise.all([run(), run(), run(), run()]);`);
   assert.deepEqual(wrong, [0, 0, 0, 0]);
 });
