@@ -126,19 +126,27 @@ pub fn unread(field: &str) -> Error {
     Error(format!("with these answers, the template refuses the row in which you point at {field}"))
 }
 
-/// Checks the `body` that was drafted for `request`, and gives each page's reading. It may add questions.
+/// What a shape makes of the samples.
+pub struct Checked {
+    /// One for each customer.
+    pub readings: Vec<Reading>,
+    /// For each customer, the rows of each value that a prover could give a field that was pointed at.
+    pub picks: Vec<Vec<Vec<usize>>>,
+}
+
+/// Checks a `shape` that has only this `body`. It may add questions.
 pub fn run(
     interview: &mut Interview,
-    (request, link): (&Value, &Value),
-    (body, fields): (&Body, Map<String, Value>),
+    (shape, link): (&Value, &Value),
+    body: &Body,
     pages: &[Page<&[u8]>],
-) -> Result<Vec<Reading>> {
-    let shape = shape_of((request, link), &body.keys, fields)?;
+) -> Result<Checked> {
+    let has_cursor = body.placed.iter().any(|it| shape["requests"][0]["cursor"] == it.name);
+    let shape = unbounded(shape.clone())?;
     let readings = Vec::from_iter(pages.iter().map(|page| reading(&shape, page)));
     check_fit(&shape, pages, &readings)?;
     interview.counts_bytes =
-        request.get(lengths::KEY).is_none() && lengths::counts_bytes(interview, &shape, pages)?;
-    let has_cursor = body.placed.iter().any(|it| request["pages"]["cursor"] == it.name);
+        interview.old.0.get(lengths::KEY).is_none() && lengths::counts_bytes(interview, &shape, pages)?;
     if has_cursor && shape.peek(0, &pages[0]).is_ok_and(|peek| peek.cursor.is_none()) {
         let problem = "with these answers, the list ends on a page that has a cursor. Hold its flag to what the last \
                        page has";
@@ -158,7 +166,24 @@ pub fn run(
         body.meant.spoils(&samples).iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
         check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
     }
-    Ok(readings)
+    let rows = |offers: Vec<Offer>| {
+        let pointed = offers.into_iter().filter(|offer| body.placed.iter().any(|it| it.name == offer.field));
+        pointed.map(|offer| offer.rows).collect()
+    };
+    Ok(Checked { readings, picks: samples.offers.into_iter().map(rows).collect() })
+}
+
+fn unbounded(mut shape: Value) -> Result<Shape> {
+    file::remove_bounds(&mut shape);
+    Shape::parse(&shape.to_string()).map_err(|error| Error(format!("no template can say this: {error}")))
+}
+
+/// Whether a `shape` reads each of the `pages`, and finds no new name there.
+pub fn reads_all(shape: Value, pages: &[Page<&[u8]>]) -> bool {
+    let reads = |shape: &Shape, page| {
+        shape.peek(0, page).is_ok() && shape.offers(0, page).iter().all(|offer| offer.new_names.is_empty())
+    };
+    unbounded(shape).is_ok_and(|shape| pages.iter().all(|page| reads(&shape, page)))
 }
 
 /// Asks about a limit that any debt could meet, since deposits cancel it or the bank writes it below zero.
@@ -199,10 +224,9 @@ fn review_limit(
     )
 }
 
-/// The shape that has these `keys` for `request`, and no bounds.
-fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<String, Value>) -> Result<Shape> {
+/// The shape that has these `keys` for `request`.
+pub fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<String, Value>) -> Value {
     let mut shape = json!({"requests": [keys], "fields": fields});
-    file::remove_bounds(&mut shape);
     let pages = &request["pages"];
     let most = pages.get("most").unwrap_or(pages);
     for (key, value) in [("status", &request["status"]), ("cursor", &pages["cursor"]), ("pages", most)] {
@@ -213,7 +237,7 @@ fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<String,
     if !most.is_null() {
         shape["link"] = link.clone();
     }
-    Shape::parse(&shape.to_string()).map_err(|error| Error(format!("no template can say this: {error}")))
+    shape
 }
 
 fn reading(shape: &Shape, page: &Page<&[u8]>) -> Reading {

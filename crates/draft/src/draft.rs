@@ -1,20 +1,24 @@
 //! A template while its shapes are being drafted, one request after another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_shape::{MAX_TEXT, Page, markup::Dialect};
+use blindnotary_shape::{MAX_TEXT, NewName, Page, markup::Dialect};
 use blindnotary_template::Template;
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Answers, Error, Kind, Pointer, Question, Result,
+    Answers, Beside, Error, Kind, Pointer, Question, Result,
     check::{self, Meant},
     csv,
-    file::{self, BODY_KEYS, BOUNDS},
+    defaults::{self, Attempt},
+    fields::{declared, settle, settle_link},
+    file::{self, BODY_KEYS},
     head,
     interview::{Applied, Interview},
     json, lengths, markup,
-    upgrade::UNDECIDED,
+    old::{self, Old},
+    unlike,
+    wording::ANY,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
@@ -23,6 +27,8 @@ const SHAPE_KEYS: [&str; 4] = ["head", "lists", "guard", "last_tag"];
 /// A template's requests, and the shapes that they have so far.
 pub struct Draft {
     file: Value,
+    /// For each request.
+    old: Vec<Old>,
     pointers: Vec<Pointer>,
     fields: Map<String, Value>,
     /// The fields that some request has, each with that request's index.
@@ -31,6 +37,9 @@ pub struct Draft {
     /// By their requests' indexes, the least `nesting` of each unit of markup.
     nestings: BTreeMap<usize, Vec<usize>>,
 }
+
+/// A result, or else the questions that must be answered first.
+type Asking<T> = Result<T, Vec<Question>>;
 
 /// What came of drafting one request's shape.
 #[derive(Debug)]
@@ -69,6 +78,7 @@ impl Draft {
         }
         file::remove(&mut file, "signature");
         link.into_iter().for_each(|link| file["link"] = link.into());
+        let old = file::requests(&file).iter().cloned().map(Old).collect();
         for request in file::requests_mut(&mut file).filter(|it| !file::is_document(it)) {
             file::retain(Some(request), |key| !BODY_KEYS.contains(&key) && !SHAPE_KEYS.contains(&key));
         }
@@ -102,6 +112,7 @@ impl Draft {
         }
         Ok(Self {
             file,
+            old,
             pointers,
             fields,
             placed: BTreeMap::new(),
@@ -143,7 +154,41 @@ impl Draft {
         if (1..pages.len()).any(|later| pages[..later].iter().any(|it| it.body == pages[later].body)) {
             return Err(Error(ONE_CUSTOMER.to_owned()));
         }
+        let mut answers = answers.clone();
+        let mut first = self.attempt(request, pages, &answers);
+        if !matches!(first, Ok(Ok(_))) {
+            match self.relax(request, pages, &answers)? {
+                Ok(Some(relaxed)) => answers = relaxed,
+                Ok(None) => {}
+                Err(questions) => return Ok(Step::Asks(questions)),
+            }
+            first = self.attempt(request, pages, &answers);
+        }
+        let first = match first? {
+            Ok(attempt) => attempt,
+            Err(questions) => return Ok(Step::Asks(questions)),
+        };
+        let attempt =
+            defaults::apply(first, &answers, |answers| self.attempt(request, pages, answers).ok()?.ok());
+        self.placed.extend(attempt.placed.into_iter().map(|name| (name, request)));
+        self.nestings.insert(request, attempt.nestings);
+        self.applied = attempt.applied;
+        self.fields = attempt.fields;
+        for (key, value) in attempt.keys.as_object().into_iter().flatten() {
+            self.file["requests"][request][key] = value.clone();
+        }
+        Ok(Step::Done(Shaped { readings: attempt.checked.readings, notes: attempt.notes }))
+    }
+
+    /// One pass over a request's pages. There is no body while a question is open that it depends on.
+    fn write<'a>(
+        &self,
+        request: usize,
+        pages: &[Page<&[u8]>],
+        answers: &'a Answers,
+    ) -> Result<(Interview<'a>, Option<Body<'_>>)> {
         let mut interview = Interview::new(answers, request, self.fields.clone());
+        interview.old = self.old[request].clone();
         interview.is_last = file::requests(&self.file)[request + 1..].iter().all(file::is_document);
         interview.has_pages = self.file["requests"][request].get("pages").is_some();
         interview.cursor = self.file["requests"][request]["pages"]["cursor"].as_str().map(str::to_owned);
@@ -164,45 +209,112 @@ impl Draft {
             }
         }
         let body = response(&mut interview, &pointers, pages)?;
-        let Some(body) = body.filter(|_| interview.questions.is_empty()) else {
-            return Ok(Step::Asks(interview.questions));
-        };
+        Ok((interview, body))
+    }
 
+    /// A shape that has only this `body` of the request with this index.
+    fn alone(&self, request: usize, body: &Body, fields: &Map<String, Value>) -> Value {
         let is_here =
             |name: &String| body.placed.iter().any(|it| it.name == *name) || !self.fields.contains_key(name);
-        let fields =
-            interview.fields.clone().into_iter().filter(|it| is_here(&it.0) && !self.is_cursor(&it.0));
-        let declared = (&self.file["requests"][request], &self.file["link"]);
-        let readings = check::run(&mut interview, declared, (&body, fields.collect()), pages)?;
+        let fields = fields.clone().into_iter().filter(|it| is_here(&it.0) && !self.is_cursor(&it.0));
+        check::shape_of((&self.file["requests"][request], &self.file["link"]), &body.keys, fields.collect())
+    }
+
+    /// Other answers than these, if those refuse a row that a limit needs and the author lets it count.
+    fn relax(
+        &mut self,
+        request: usize,
+        pages: &[Page<&[u8]>],
+        answers: &Answers,
+    ) -> Result<Asking<Option<Answers>>> {
+        let fits = |answers: &Answers| match self.write(request, pages, answers) {
+            Ok((interview, Some(body))) => {
+                check::reads_all(self.alone(request, &body, &interview.fields), pages)
+            }
+            _ => false,
+        };
+        let (mut interview, Some(body)) = self.write(request, pages, answers)? else { return Ok(Ok(None)) };
+        let capped = body.placed.iter().find(|it| interview.is_capped(&it.name));
+        let Some(capped) = capped.filter(|_| interview.questions.is_empty() && !fits(answers)) else {
+            return Ok(Ok(None));
+        };
+        let relaxed = unlike::relaxed(&mut interview, &capped.name, fits)?;
+        self.applied.extend(interview.applied);
+        Ok(if interview.questions.is_empty() { Ok(relaxed) } else { Err(interview.questions) })
+    }
+
+    /// The shape that has just these `answers`.
+    fn attempt(&self, request: usize, pages: &[Page<&[u8]>], answers: &Answers) -> Result<Asking<Attempt>> {
+        let (mut interview, body) = self.write(request, pages, answers)?;
+        let Some(body) = body.filter(|_| interview.questions.is_empty()) else {
+            return Ok(Err(interview.questions));
+        };
+        let shape = self.alone(request, &body, &interview.fields);
+        let checked = check::run(&mut interview, (&shape, &self.file["link"]), &body, pages)?;
+        old::review(&mut interview, &body.keys)?;
         interview.applied.extend(self.applied.clone());
         if !interview.questions.is_empty() {
             // A misspelled hold is the likeliest cause of a doubt.
             if interview.is_last {
                 interview.applied.check(&Answers { hold: answers.hold.clone(), ..Answers::default() })?;
             }
-            return Ok(Step::Asks(interview.questions));
+            return Ok(Err(interview.questions));
         }
-        self.placed.extend(body.placed.iter().map(|it| (it.name.clone(), request)));
-        self.nestings.insert(request, body.meant.nestings());
+        let Interview { applied, notes, defaults, fields, .. } = interview;
+        let placed = body.placed.iter().map(|it| it.name.clone()).collect();
+        let nestings = body.meant.nestings();
+        let mut keys = body.keys;
         if interview.counts_bytes {
-            self.file["requests"][request][lengths::KEY] = true.into();
+            keys[lengths::KEY] = true.into();
         }
-        self.applied = interview.applied;
-        self.fields = interview.fields;
-        for (key, value) in body.keys.as_object().into_iter().flatten() {
-            self.file["requests"][request][key] = value.clone();
+        Ok(Ok(Attempt { keys, shape, placed, nestings, fields, checked, applied, notes, defaults }))
+    }
+
+    /// The template so far without its bounds, once every request has its shape. Every sample must fit that.
+    pub fn unbounded(&self) -> Result<Template> {
+        file::without_bounds(&self.with_fields()?.to_string())
+    }
+
+    /// Frees the keys that only later pages have, as the author decides. `names` has what is new in each customer's.
+    pub fn add_keys(&mut self, names: &[BTreeSet<NewName>], answers: &Answers) -> Result<Vec<Question>> {
+        let mut interview = Interview::new(answers, 0, Map::new());
+        for new @ NewName { place, name } in BTreeSet::from_iter(names.iter().flatten()) {
+            let values = Vec::from_iter(
+                names.iter().map(|it| it.contains(new).then(|| "(on a later page)".to_owned())),
+            );
+            if !interview.may_write(name, values.iter().flatten().count()) {
+                continue;
+            }
+            let object = self.file.pointer_mut(place).filter(|it| place.contains("/json") && it.is_object());
+            let beside = Beside { name: name.clone(), values, other_rows: Vec::new(), held: None };
+            match (object, interview.holds(beside)?) {
+                (Some(object), false) if interview.questions.is_empty() => object[name] = ANY.into(),
+                (Some(_), false) => {}
+                _ => {
+                    return Err(Error(format!(
+                        "a sample would get the verdict `changed`, since it has {name:?} at {place}"
+                    )));
+                }
+            }
         }
-        Ok(Step::Done(Shaped { readings, notes: interview.notes }))
+        self.applied.extend(interview.applied);
+        Ok(interview.questions)
+    }
+
+    /// The file with its `fields`, unless some request still lacks one.
+    fn with_fields(&self) -> Result<Value> {
+        if let Some(pointer) = self.pointers.iter().find(|it| !self.placed.contains_key(&it.name)) {
+            return Err(pointer.missing());
+        }
+        let mut file = self.file.clone();
+        file["fields"] = self.fields.clone().into_iter().filter(|it| !self.is_cursor(&it.0)).collect();
+        Ok(file)
     }
 
     /// The template's text. It fails if an answer was never applied, since a misspelled one would leave a value free.
     pub fn finish(mut self, answers: &Answers) -> Result<String> {
-        if let Some(pointer) = self.pointers.iter().find(|it| !self.placed.contains_key(&it.name)) {
-            return Err(pointer.missing());
-        }
+        self.file = self.with_fields()?;
         self.applied.check(answers)?;
-        let fields = self.fields.clone().into_iter().filter(|it| !self.is_cursor(&it.0));
-        self.file["fields"] = fields.collect();
         let mut text = self.text();
         // Each level of nesting copies a unit's states, so a shape that is too large gets only what the samples need.
         for spare in [2, 1, 0] {
@@ -225,16 +337,7 @@ impl Draft {
 
     fn limit_nesting(&mut self, spare: usize) {
         for (&request, nestings) in &self.nestings {
-            let units = self.file["requests"][request].get_mut("markup").and_then(Value::as_array_mut);
-            for (unit, nesting) in
-                units.into_iter().flatten().zip(nestings).filter(|it| it.0.get("inside").is_some())
-            {
-                unit["nesting"] = (nesting + spare).into();
-                let places = unit.get_mut("except").and_then(Value::as_array_mut).into_iter().flatten();
-                places
-                    .filter(|it| it.get("inside").is_some())
-                    .for_each(|it| it["nesting"] = (nesting + spare).into());
-            }
+            markup::limit_nesting(&mut self.file["requests"][request], nestings, spare);
         }
     }
 
@@ -251,66 +354,6 @@ impl Draft {
 
 pub const ONE_CUSTOMER: &str =
     "give the pages of different customers. What two have in common counts as the bank's";
-
-/// A pointer's field, with what the file already says of it.
-fn declared(pointer: &Pointer, mut field: Value) -> Value {
-    field["type"] = pointer.kind.to_string().into();
-    let (key, value) = match pointer.kind {
-        Kind::Name | Kind::Text => ("show", json!(true)),
-        Kind::Word => ("take", json!([pointer.text])),
-        _ => return field,
-    };
-    field[key] = field.get(key).cloned().unwrap_or(value);
-    field
-}
-
-/// Gives a field the keys that the author has set, and asks for a test if it would prove nothing.
-fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) -> Result<()> {
-    if let Value::String(lost) = file::remove(&mut interview.fields[name], UNDECIDED) {
-        let text = format!("The older template said more about {name} than a draft does by itself. {lost}");
-        let choices = vec![("done".to_owned(), "I have held all of that, or I do without it".to_owned())];
-        if interview.answer(format!("{name}.{UNDECIDED}"), text, choices).is_some_and(|it| it != "done") {
-            return Err(Error(format!("{name}.{UNDECIDED} must be `done`")));
-        }
-    }
-    for key in BOUNDS
-        .into_iter()
-        .chain(["like", "negative", "label", "show", "longest", "pattern", "take", "skip", "months"])
-    {
-        let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
-        interview.fields[name][key] = match key {
-            "take" | "skip" | "months" => text.split('|').collect(),
-            "show" | "longest" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
-            _ => text.into(),
-        };
-    }
-    let field = &interview.fields[name];
-    let (key, question) = match kind {
-        _ if field["show"] == true || BOUNDS.iter().any(|key| field.get(key).is_some()) => return Ok(()),
-        Kind::Amount => ("at_least", format!("What is the least that {name} must be, such as 5000?")),
-        Kind::Date => ("from", format!("What is the earliest that {name} may be, such as 2026-10-01?")),
-        _ => return Ok(()),
-    };
-    interview.answer(format!("{name}.{key}"), question, Vec::new());
-    Ok(())
-}
-
-/// Asks for the form of a link. No sample can show whether it is whole, or how other customers' ids vary.
-fn settle_link(interview: &mut Interview, Pointer { name, text, .. }: &Pointer) {
-    if interview.fields[name].get("pattern").is_none() {
-        let question = format!(
-            "What pattern does every customer's {name} fit? No masked id or placeholder may fit it, and if \
-             {text:?} is one, link by something else."
-        );
-        let choices = [
-            ("[0-9]{5,}", "five digits or more"),
-            ("c-[0-9]{10}", "c- and ten digits"),
-            ("[0-9a-f-]{36}", "a UUID"),
-        ];
-        let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
-        interview.answer(format!("{name}.pattern"), question, choices.into());
-    }
-}
 
 /// All that a request says of its response, unless some question must be answered first.
 fn response<'p>(
@@ -349,6 +392,7 @@ fn response<'p>(
             body.placed.push(pointer);
         }
     }
+    interview.old.keep_headers(&mut head);
     body.keys["content_type"] = content_type.into();
     if !head.is_null() {
         body.keys["head"] = head;

@@ -12,7 +12,7 @@ pub const BODY_KEYS: [&str; 3] = ["json", "markup", "csv"];
 pub const BOUNDS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_most", "from", "to"];
 
 /// The keys that come first, and those that come last, in their order.
-const FIRST: &str = "version title login link type like method url headers body pages content_type inside heading columns take";
+const FIRST: &str = "version title login link type like method url headers body pages content_type inside heading labels section columns take";
 const LAST: &str = "json lists markup csv row requests fields";
 
 /// The widest value that stays on one line.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use crate::{Error, Pointer, Result, wording::without_figures};
+use crate::{Error, Pointer, Result, old::Old, wording::without_figures};
 
 /// Among [`Answers::free`], [`Answers::keep`] or [`Answers::omit`], stands for all that have no answer of their own.
 pub const REST: &str = "rest";
@@ -150,6 +150,7 @@ pub struct Interview<'a> {
     pub request: usize,
     /// The fields that an earlier request has without the author's word, each with that request's index.
     pub earlier: Vec<(Pointer, usize)>,
+    pub old: Old,
     /// Whether the request has later pages.
     pub has_pages: bool,
     /// Whether the bank has been found to count bytes for its Content-Length.
@@ -170,6 +171,10 @@ pub struct Interview<'a> {
     pub omitted: Vec<String>,
     /// The free values that could be held, and in which some rows differ.
     telling: Vec<String>,
+    /// The held values of rows in which some rows differ, each with what those have.
+    pub contested: Vec<(String, Vec<String>)>,
+    /// The parts of rows' places that the author has neither held nor freed by name, each with what to hold it to.
+    pub defaults: Vec<(String, Option<String>)>,
     pub notes: Vec<String>,
 }
 
@@ -181,6 +186,8 @@ impl<'a> Interview<'a> {
             prefix,
             request,
             earlier: Vec::new(),
+            old: Old::default(),
+            contested: Vec::new(),
             has_pages: false,
             counts_bytes: false,
             words: BTreeMap::new(),
@@ -192,6 +199,7 @@ impl<'a> Interview<'a> {
             applied: Applied::default(),
             omitted: Vec::new(),
             telling: Vec::new(),
+            defaults: Vec::new(),
             notes: Vec::new(),
         }
     }
@@ -292,18 +300,28 @@ impl<'a> Interview<'a> {
         )
     }
 
-    /// Asks whether `field` may come from another row than `amount`. [`REST`] answers that unless it `is_likely` to.
-    pub fn doubt_tie(&mut self, field: &Pointer, amount: &Pointer, is_likely: bool) -> Result<()> {
+    /// Asks whether a limit on `field` may leave out the `unread` rows, if there are any.
+    pub fn doubt_unread(
+        &mut self,
+        field: &str,
+        own: String,
+        unread: Vec<String>,
+        remedy: &str,
+    ) -> Result<()> {
+        if unread.is_empty() {
+            return Ok(());
+        }
+        let problem = format!("the limit on {field} leaves out rows that stand elsewhere");
+        self.doubt(Beside::of_rows(format!("{field}.unread"), own, unread), &problem, remedy)
+    }
+
+    /// Asks whether `field` may come from another row than `amount`.
+    pub fn doubt_tie(&mut self, field: &Pointer, amount: &Pointer) -> Result<()> {
         let rows = Beside::of_rows(format!("{}.apart", field.name), field.text.clone(), Vec::new());
         let problem = format!(
             "{} shares no row with {}, so on a page with several it may be another account's or payment's",
             field.name, amount.name
         );
-        let is_named = self.is_held(&rows.name) || self.is_freed(&rows.name);
-        if !is_likely && !is_named && self.answers.free.contains(REST) {
-            self.notes.push(format!("warning: {problem}."));
-            return Ok(());
-        }
         self.doubt(Beside { held: None, ..rows }, &problem, "choose a row that has both")
     }
 
@@ -316,6 +334,26 @@ impl<'a> Interview<'a> {
             self.must_write(&text, customers)?;
         }
         Ok(decision)
+    }
+
+    /// Like [`Interview::decide`], for a part of a row's place. Unless it `is_asked`, it needs no answer.
+    pub fn decide_place(&mut self, beside: Beside, is_asked: bool) -> Result<Decision> {
+        if !is_asked && !self.is_held(&beside.name) && !self.is_freed(&beside.name) {
+            return Ok(Decision::Free);
+        }
+        let of_rows = self.contested.len();
+        let decision = self.decide(beside);
+        self.contested.truncate(of_rows);
+        decision
+    }
+
+    /// Has the value `name` held, to `text` if any, unless the author names it or a sample would lose a row by that.
+    pub fn hold_by_default(&mut self, name: &str, text: Option<String>) {
+        let is_omitted =
+            |text: &String| self.answers.omit.contains(text) || self.answers.texts.get(text) == Some(&false);
+        if !self.is_held(name) && !self.is_freed(name) && !text.as_ref().is_some_and(is_omitted) {
+            self.defaults.push((self.full_name(name), text));
+        }
     }
 
     /// Whether the author holds something that is no text, such as the presence of a class.
@@ -336,6 +374,14 @@ impl<'a> Interview<'a> {
         let others = BTreeSet::from_iter(beside.other_rows.iter().filter(is_new));
         if beside.held.is_some() && !others.is_empty() && !self.answers.hold.contains_key(&name) {
             self.telling.push(name.clone());
+        }
+        let unlike =
+            BTreeSet::from_iter(beside.other_rows.iter().filter(|it| beside.values[0].as_ref() != Some(*it)));
+        if !unlike.is_empty() && self.answers.hold.contains_key(&name) {
+            self.contested.push((
+                name.clone(),
+                unlike.into_iter().take(MAX_EXAMPLES).map(|it| shortened(it)).collect(),
+            ));
         }
         let is_freed = self.answers.free.contains(&name);
         match self.answers.hold.get(&name) {

@@ -1,8 +1,9 @@
 //! Drafts a template of version 3 from several customers' pages.
 //!
 //! The author points at values on the first customer's page. A [`Draft`] finds each value's row, compares it with the
-//! other customers' rows, and asks [`Question`]s about what it can't know. It neither holds nor frees a value by
-//! itself, and the template gets only text that the author chose or two customers share. Its last step checks the shape
+//! other customers' rows, and asks [`Question`]s about what it can't know. It frees no value of a row by
+//! itself, holds the row's place as the samples have it, and gives the template
+//! only text that the author chose or two customers share. Its last step checks the shape
 //! against the samples, with the interpreter that defines what a shape means. The crate does no I/O.
 //!
 //! ```
@@ -26,7 +27,9 @@
 mod amend;
 mod check;
 mod csv;
+mod defaults;
 mod draft;
+mod fields;
 mod file;
 mod head;
 mod interview;
@@ -34,8 +37,10 @@ mod json;
 mod lengths;
 mod lists;
 mod markup;
+mod old;
 mod pointer;
 mod spelling;
+mod unlike;
 mod upgrade;
 mod wording;
 

@@ -16,8 +16,8 @@ pub fn take_of(list: &Value) -> String {
 }
 
 impl<'a> Interview<'a> {
-    /// What a list says about taking rows, if they have these `fields`.
-    pub fn taking(&mut self, fields: &[&str]) -> Result<Value> {
+    /// What a list says about taking rows, if they have these `fields`. It keeps what its `earlier` draft said.
+    pub fn taking(&mut self, fields: &[&str], earlier: &Value) -> Result<Value> {
         let of_type = |kind: &str| {
             fields
                 .iter()
@@ -47,6 +47,16 @@ impl<'a> Interview<'a> {
             }
             fields.iter().for_each(|field| self.ask_for_skipped(field, capped));
         }
+        if earlier["take"] == "all" || earlier["take"] == "some" && list["take"] != "all" {
+            for key in ["take", "least", "most", "distinct", "end"] {
+                if let Some(value) = earlier.get(key).filter(|_| key != "end" || list.get(key).is_none()) {
+                    list[key] = value.clone();
+                }
+            }
+        }
+        if list["take"] != "one" {
+            fields.iter().for_each(|field| self.set_counts(&mut list, field, ""));
+        }
         Ok(list)
     }
 
@@ -54,13 +64,22 @@ impl<'a> Interview<'a> {
     pub fn taking_around(&mut self, fields: &[&str], capped: &str, levels: usize) -> Value {
         fields.iter().for_each(|field| self.ask_for_skipped(field, capped));
         let end = self.end(format!("{capped}.end{}", levels + 1), capped, "the list around its list");
-        let name = format!("{capped}.least{}", levels + 1);
-        let least = self.setting(&name).map(|text| text.parse().unwrap_or_else(|_| Value::from(text)));
-        if least.is_none() {
-            let note = "A page with no row that has such a list is refused. If that means no debts, add";
-            self.notes.push(format!("{note} --set {name}=0."));
+        let mut list = json!({"take": "all", "most": MOST_OUTER_ROWS, "end": end});
+        self.set_counts(&mut list, capped, &(levels + 1).to_string());
+        if list.get("least").is_none() {
+            let note = "A page whose outer list is empty is refused. If that means no debts, add";
+            self.notes.push(format!("{note} --set {capped}.least{}=0.", levels + 1));
         }
-        json!({"take": "all", "most": MOST_OUTER_ROWS, "least": least.unwrap_or(json!(1)), "end": end})
+        list
+    }
+
+    /// Gives a `list` the `least` and `most` that the author has set for `field`, at this `level` around it.
+    fn set_counts(&mut self, list: &mut Value, field: &str, level: &str) {
+        for key in ["least", "most"] {
+            if let Some(text) = self.setting(&format!("{field}.{key}{level}")) {
+                list[key] = text.parse().unwrap_or_else(|_| Value::from(text));
+            }
+        }
     }
 
     /// The rows that the author has typed for `field`'s `list` to skip, such as a total.
@@ -75,7 +94,7 @@ impl<'a> Interview<'a> {
     }
 
     /// Whether leaving out a row could help `field` to meet its bounds.
-    fn is_capped(&self, field: &str) -> bool {
+    pub fn is_capped(&self, field: &str) -> bool {
         self.upper_bound(field).is_some() || self.bound(field, "sum_at_least").is_some_and(|it| it < 0.0)
     }
 

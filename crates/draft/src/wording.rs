@@ -58,6 +58,58 @@ pub fn without_figures(text: &str) -> String {
     Vec::from_iter(text.split_whitespace().map(bare)).join(" ")
 }
 
+/// A title as a shape has it, with holes for its numbers and dates, which change from day to day.
+pub fn loosened(title: &str) -> String {
+    let words = Vec::from_iter(title.split(' '));
+    let has_digit = |index: usize| words.get(index).is_some_and(|it| numbers_freed(it) != *it);
+    let loosen = |(index, word): (usize, &&str)| {
+        let bare = word.trim_end_matches([',', '.']);
+        let names_day = ["%B", "%b", "%A", "%a"].iter().any(|it| jiff::fmt::strtime::parse(it, bare).is_ok());
+        let is_in_date = index > 0
+            && has_digit(index - 1)
+            && has_digit(index + 1)
+            && bare.chars().all(char::is_alphabetic);
+        match numbers_freed(word) {
+            _ if !bare.is_empty() && (names_day || is_in_date) => word.replacen(bare, "{any word}", 1),
+            // An amount may gain a group or a sign.
+            freed if freed.contains("}.{") || freed.contains("},{") => ANY.to_owned(),
+            freed => freed,
+        }
+    };
+    Vec::from_iter(words.iter().enumerate().map(loosen)).join(" ")
+}
+
+/// A shape's `word` with a hole for each piece that has a digit, and isn't a character reference.
+fn numbers_freed(word: &str) -> String {
+    pieces(word).fold(String::new(), |text, piece| {
+        let freed = match piece.bytes().filter(u8::is_ascii_digit).count() {
+            digits if digits == 0 || text.ends_with("&#") => piece,
+            digits if digits == piece.len() => "{any digits}",
+            _ => "{any word}",
+        };
+        text + freed
+    })
+}
+
+/// Whether a shape's `text` holds some letter.
+pub fn holds_letter(text: &str) -> bool {
+    text.split('{').map(|it| it.rsplit('}').next().unwrap_or(it)).any(|it| it.contains(char::is_alphabetic))
+}
+
+/// What all customers' `texts` share, as a shape has it.
+pub fn shared(customers: Vec<String>, escape: fn(&str) -> String) -> String {
+    Texts { name: String::new(), customers, other_rows: Vec::new(), fields: Vec::new(), escape }.shared()
+}
+
+/// What all customers' titles share, apart from numbers and dates.
+pub fn shared_title(customers: Vec<String>, escape: fn(&str) -> String) -> String {
+    let of = |title: &String| loosened(&shared(vec![title.clone()], escape));
+    match customers.iter().all(|title| of(title) == of(&customers[0])) {
+        true => of(&customers[0]),
+        false => loosened(&shared(customers, escape)),
+    }
+}
+
 /// A text that has the same `values`, which are in order, and something else wherever it had more.
 pub fn spoiled(text: &str, values: &[Range<usize>]) -> String {
     let mut spoiled = String::new();
@@ -71,15 +123,7 @@ pub fn spoiled(text: &str, values: &[Range<usize>]) -> String {
 
 /// `text` with `{any}` for each run of bytes that aren't UTF-8, since no shape can hold those.
 pub fn decodable(text: &str) -> String {
-    let customers = vec![text.to_owned()];
-    Texts {
-        name: String::new(),
-        customers,
-        other_rows: Vec::new(),
-        fields: Vec::new(),
-        escape: str::to_owned,
-    }
-    .shared()
+    shared(vec![text.to_owned()], str::to_owned)
 }
 
 /// The author's `text` for a place with fields. Where alternatives differ, it gets a field that takes each one's words.

@@ -205,6 +205,8 @@ pub struct List {
     pub least: usize,
     /// Whether the author gave `least`.
     pub states_least: bool,
+    /// Whether it needs a row, though a word may skip that.
+    pub needs_any_row: bool,
     /// The most rows that are taken, from all pages together. [`Take::One`] has none of its own.
     pub most: usize,
     /// The field that no two taken rows share.

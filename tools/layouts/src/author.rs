@@ -173,6 +173,10 @@ impl<'a> Author<'a> {
                     false => return Err(format!("the author can't accept {name}: {text} {other_rows:?}")),
                 }
             }
+            // The other rows have further tags, such as a badge.
+            Question::Beside { name, other_rows, .. } if name.ends_with(".tags") => {
+                self.say(if self.accepts("place", other_rows) { "free" } else { "hold" }, name.clone());
+            }
             Question::Beside { name, values, held, .. } => {
                 match self.hold(name, values[0].as_deref(), held.as_deref()) {
                     Some(hold) => self.say("hold", hold),
@@ -227,6 +231,8 @@ impl<'a> Author<'a> {
                 Paging::Cursor => "cursor".to_owned(),
                 Paging::Cut | Paging::Numbered => format!("fewer_than:{}", layout.page_size()),
             }),
+            // The guide lets rows count that differ only in what gives their sign.
+            "unlike" => first_with(&[if layout.money.is_signed() { "refused" } else { "count" }]),
             "end2" => Some(format!("fewer_than:{}", layout.sections.len() + 1)),
             "where" => first_with(&[&own.id]).or_else(|| first_with(&[&self.amount(own)])),
             "row" if field == "holder" => first_with(&["Signed in as"]).or_else(|| first_with(&[])),

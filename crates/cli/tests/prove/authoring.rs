@@ -162,7 +162,7 @@ fn a_draft_does_not_accept_a_server_without_alpn_by_itself() {
 #[test]
 fn a_trial_finds_what_the_bank_needs_and_repeats_only_what_is_repeatable() {
     let stage = Stage::new(1, &[]);
-    let mut template = stage.draft_name("--constant=path,headers --hole=cookies");
+    let mut template = stage.draft_name("--constant=path,headers --hole=session,theme");
     let attempt =
         || stage.author_accounts("try t.json", &[]).ok()["customers"][0]["requests"][0]["needs"].take();
     let needs = attempt();

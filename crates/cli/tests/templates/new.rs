@@ -221,18 +221,20 @@ fn a_text_planted_in_one_request_never_reaches_the_file_unasked() {
 }
 
 #[test]
-fn making_holes_of_a_whole_part_keeps_no_name_that_is_more_than_a_word() {
+fn making_holes_of_a_whole_part_keeps_no_name_that_only_the_author_has() {
     let holes = "--omit headers --hole query-string,request-body,cookies";
     for (rest, name) in [
         ("/ -d <Pw>hunter22</Pw><View␣id='1'/>", "Pw_hunter22__Pw__View_id"),
         (r#"/?{"pw":"hush","filter":"kind=all"} -g"#, "pw___hush___filter___kind"),
         (&format!(r#"/ {JSON} {{"accounts":{{"48151623":{{"from":"today"}}}}}}"#), "from"),
         ("/ -b Auth.ann.token=0123456789abcdef", "Auth_ann_token"),
+        ("/ -b token_annlee=0123456789abcdef", "token_annlee"),
+        ("/?annlee=1", "annlee"),
     ] {
         assert_eq!(undecided(&format!("{rest} {holes}")), [name], "{rest}");
     }
     assert_eq!(
-        drafted(&format!(r#"/ {JSON} {{"ids":[{{"pin":"7"}}]}} {holes}"#))["body"],
+        drafted(&format!(r#"/ {JSON} {{"ids":[{{"pin":"7"}}]}} {holes},pin"#))["body"],
         r#"{"ids":[{"pin":"{{pin}}"}]}"#
     );
     for rest in ["--hole S1", "--hole cookies --next https://bank.example/ -b S1=b"] {
@@ -241,7 +243,11 @@ fn making_holes_of_a_whole_part_keeps_no_name_that_is_more_than_a_word() {
 }
 
 #[test]
-#[should_panic(expected = "token_annlee")]
-fn known_issue_a_whole_parts_holes_keep_a_name_of_only_letters() {
-    undecided("/ -b token_annlee=0123456789abcdef --hole cookies");
+fn a_single_pages_number_is_no_hole() {
+    let of = |pages: u8| drafted(&format!("/?page=1 -b S=a --hole S,page --pages {pages}"));
+    assert_eq!(
+        (&of(1)["url"], of(1).get("pages")),
+        (&serde_json::json!("https://bank.example/?page=1"), None)
+    );
+    assert_eq!(of(2)["url"], "https://bank.example/?page={{page}}");
 }

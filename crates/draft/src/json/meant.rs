@@ -82,7 +82,7 @@ impl Skeleton {
         for (field, path) in self.fields.iter().filter(|it| it.0.kind.describes_amount()) {
             let has_amount = |list: &List| amounts.iter().any(|it| it.1.starts_with(&list.path));
             if self.lists_around(path).next().is_some() && !self.lists_around(path).any(has_amount) {
-                interview.doubt_tie(field, amount, true)?;
+                interview.doubt_tie(field, amount)?;
             }
         }
         Ok(())

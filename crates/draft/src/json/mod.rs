@@ -245,7 +245,7 @@ impl Drafter<'_, '_> {
             self.meant.fields.iter().find(|(field, path)| field.kind == Kind::Amount && levels(path) > 0);
         let list = match capped {
             Some((field, path)) => self.interview.taking_around(&fields, &field.name, levels(path)),
-            None => self.interview.taking(&fields)?,
+            None => self.interview.taking(&fields, &self.interview.old.list_at(&place.pointer).clone())?,
         };
         if list["take"] != "one" {
             self.loose.truncate(outside);

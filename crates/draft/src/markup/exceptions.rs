@@ -7,35 +7,97 @@ use serde_json::{Value, json};
 
 use super::{
     attribute,
-    place::{fits, inside},
-    rows::Row,
+    labels::Label,
+    place::{fits, inside, within},
+    rows::{Part, Row},
+    total::written,
     unit::{Unit, escape},
 };
-use crate::{Result, interview::Interview};
+use crate::{Result, interview::Interview, wording::loosened};
 
-/// The `except` of a unit's `entry`, given the start tags of all units' named `ancestors`.
-pub fn of(
+/// By a page's text that it has, a value of the shape and the customers who share that.
+type Written = BTreeMap<String, (Value, BTreeSet<usize>)>;
+
+/// Adds `except` to a unit's `entry`, given the start tags of all units' named `ancestors`.
+pub fn add(
     interview: &mut Interview,
     unit: &Unit,
-    entry: &Value,
+    entry: &mut Value,
     ancestors: &BTreeMap<usize, String>,
-) -> Result<Vec<Value>> {
-    let offset = unit.fields[0].1.token - unit.span.start;
-    let has_amount = |row: &&Row| row.tree.text(row.start + offset).contains(|c: char| c.is_ascii_digit());
-    let mut places: BTreeMap<String, (Value, BTreeSet<usize>)> = BTreeMap::new();
+) -> Result<()> {
+    let spot = &unit.fields[0].1;
+    let has_amount = |row: &&Row| {
+        let token = row.start + spot.token - unit.span.start;
+        let text = match &spot.part {
+            Part::Text(Some(name), _) => row.tree.attribute(token, name).unwrap_or_default(),
+            _ => row.tree.text(token),
+        };
+        text.contains(|c: char| c.is_ascii_digit())
+    };
+    let mut places = Written::new();
     for row in unit.alike.all.iter().filter(has_amount) {
         let twin = unit.alike.twins.iter().find(|twin| twin.customer == row.customer);
         let by_text = twin.and_then(|twin| by_text(row, twin, entry));
-        if let Some((text, place)) =
-            by_text.or_else(|| by_ancestor(row, &unit.alike.twins[0], entry, ancestors))
+        if let Some((text, place)) = by_text
+            .or_else(|| by_label(unit, row, entry, ancestors))
+            .or_else(|| by_ancestor(row, &unit.alike.twins[0], entry, ancestors))
         {
             places.entry(text).or_insert((place, BTreeSet::new())).1.insert(row.customer);
         }
     }
-    let written = places
-        .into_iter()
-        .map(|(text, (place, customers))| interview.must_write(&text, customers.len()).map(|()| place));
-    written.collect()
+    for (key, values) in [("except", places), ("skip", subheadings(unit, entry))] {
+        for (text, (value, customers)) in values {
+            interview.must_write(&text, customers.len())?;
+            let earlier = entry.get(key).and_then(Value::as_array).into_iter().flatten().cloned();
+            entry[key] = earlier.chain([value]).collect();
+        }
+    }
+    Ok(())
+}
+
+/// The unit's labels that `entry` holds.
+fn held_labels<'u>(unit: &'u Unit, entry: &Value) -> impl Iterator<Item = &'u Label> {
+    let held = || entry["labels"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    unit.labels.iter().filter(move |label| held().any(|it| it.contains(&label.kind)))
+}
+
+/// The siblings of the unit's rows that have a label, as rows to skip.
+fn subheadings(unit: &Unit, entry: &Value) -> Written {
+    let mut rows = Written::new();
+    for label in held_labels(unit, entry) {
+        for &Row { customer, tree, start } in &unit.alike.twins {
+            let is_sibling = |&it: &usize| tree.list(it) == tree.list(start);
+            for sibling in label.alike(customer).iter().filter_map(|&it| tree.lineage(it).find(is_sibling)) {
+                let marks = |token: usize| {
+                    let names = ["class", "style", "colspan", "scope"].into_iter();
+                    names.filter_map(|name| Some(attribute(name, &tree.attribute(token, name)?))).collect()
+                };
+                let row = written(tree, sibling, marks, |text| loosened(&escape(text)));
+                rows.entry(row.clone()).or_insert((row.into(), BTreeSet::new())).1.insert(customer);
+            }
+        }
+    }
+    rows
+}
+
+/// The label of `row` and that place, if `entry` holds others of its kind.
+fn by_label(
+    unit: &Unit,
+    row: &Row,
+    entry: &Value,
+    ancestors: &BTreeMap<usize, String>,
+) -> Option<(String, Value)> {
+    let own = &unit.alike.twins[0];
+    held_labels(unit, entry).find_map(|label| {
+        let text = |row: &Row| label.text(own.tree, row).map(|text| loosened(&escape(&text)));
+        let written = label.written(own.tree, &text(row).filter(|_| text(row) != text(own))?);
+        let inside = inside(own.tree, (row.tree, label.before(row)?), ancestors);
+        let mut place = json!({"labels": [within(&inside, &written)]});
+        if !inside.is_empty() {
+            place["inside"] = json!(inside);
+        }
+        (!entry["labels"].as_array()?.contains(&place["labels"][0])).then_some((written, place))
+    })
 }
 
 /// The heading, caption or titles of `row` and that place, if `entry` holds those and `twin` has others.
@@ -47,7 +109,7 @@ fn by_text(row: &Row, twin: &Row, entry: &Value) -> Option<(String, Value)> {
             _ => Some(row.tree.titles(row.start)?.1),
         };
         let texts = of(row).filter(|_| of(row) != of(twin))?;
-        let texts = Vec::from_iter(texts.iter().map(|text| escape(text)));
+        let texts = Vec::from_iter(texts.iter().map(|text| loosened(&escape(text))));
         Some((texts.join("|"), if key == "columns" { json!({key: texts}) } else { json!({key: texts[0]}) }))
     })
 }
@@ -66,7 +128,15 @@ fn by_ancestor(
         let name = &tree.tag(element).name;
         let classes = tree.classes(element).into_iter().filter(|_| tree.dialect == Dialect::Html);
         let by_class = classes.map(|class| format!("<{name}{}>", attribute("class", &class)));
-        let tag = tree.start_tag(element).into_iter().chain(by_class).find(|tag| !is_in(own, tag))?;
+        let attributes = tree.tag(element).attributes.iter().filter(|_| tree.dialect == Dialect::Xml);
+        let by_attribute =
+            attributes.map(|(key, value)| format!("<{name}{}>", attribute(key, &value.written())));
+        let tag = tree
+            .start_tag(element)
+            .into_iter()
+            .chain(by_class)
+            .chain(by_attribute)
+            .find(|tag| !is_in(own, tag))?;
         let mut tags = inside(own.tree, (tree, element), ancestors);
         tags.push(&tag);
         Some((tag.clone(), json!({"inside": tags})))

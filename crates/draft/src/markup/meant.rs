@@ -11,7 +11,7 @@ use super::{
     tree::Tree,
 };
 use crate::{
-    Beside, Error, Kind, Pointer, Result,
+    Error, Kind, Pointer, Result,
     check::{Edits, Meant, Samples, Spoil, unread},
     interview::Interview,
     json::meant::Skeleton,
@@ -42,6 +42,8 @@ pub struct Drafted {
     /// For each customer, the first tokens of the rows with the same tags. The one most like `span` is first.
     pub alike: Vec<Vec<usize>>,
     pub held: Vec<Held>,
+    /// Whether an amount's row must follow its word, as a label.
+    pub is_label: bool,
     /// The least `nesting` that the samples need.
     pub nesting: usize,
     /// Its JSON, if it is a script.
@@ -122,7 +124,7 @@ impl Units {
             let offered = self.offered(samples, unit, customer);
             let twin = unit.alike[customer].first().filter(|twin| offered.contains(twin));
             let Some(&twin) = twin.or(offered.first()) else { continue };
-            let read = |start: usize| tree.read(&self.row(unit, customer, start));
+            let read = |start: usize| tree.read_all(&self.row(unit, customer, start));
             if unit.skeleton.is_some() {
                 rivals.extend((offered.len() > 1).then(|| "another script".to_owned()));
                 continue;
@@ -154,7 +156,7 @@ impl Units {
                 interview.full_name(name)
             ),
         };
-        interview.doubt_place(name, self.trees[0].read(&unit.span), rivals, &remedy)
+        interview.doubt_place(name, self.trees[0].read_all(&unit.span), rivals, &remedy)
     }
 
     /// In words, the other customers' rows that follow another label than the author's, and so can't vouch for those
@@ -195,7 +197,7 @@ impl Units {
             let is_apart =
                 is_in_list && parent(start) != parent(twin) || is_cell && parents.len() < offered.len();
             (has_badge(start) || start != twin && (around != own || is_apart)).then(|| {
-                let row = tree.read(&self.row(unit, customer, start));
+                let row = tree.read_all(&self.row(unit, customer, start));
                 match sections.difference(&around, &own) {
                     place if place.is_empty() => row,
                     place => format!("{place:.60}: {row}"),
@@ -213,10 +215,12 @@ impl Units {
         let kinds = BTreeSet::from_iter(offered.iter().map(|&start| (parent(start), cells(start))));
         let name = &self.trees[0].tag(unit.span.start).name;
         let alike = BTreeSet::from_iter(&unit.alike[customer]);
+        let class = self.trees[0].attribute(unit.span.start, "class");
+        let has_its_class = |start: usize| class.is_some() && tree.attribute(start, "class") == class;
         let is_row = |&start: &usize| {
             offered.contains(&start)
                 || tree.starts(start, name)
-                    && (matches!(&**name, "tr" | "li") || alike.contains(&start))
+                    && (matches!(&**name, "tr" | "li") || alike.contains(&start) || has_its_class(start))
                     && (!matches!(&**name, "tr" | "li") || kinds.contains(&(parent(start), cells(start))))
                     && has_figure(tree, &self.row(unit, customer, start))
         };
@@ -264,11 +268,11 @@ impl Units {
         let field = unit.fields.iter().map(|it| &it.0).find(|it| it.kind.describes_amount());
         let amounts = self.units.iter().filter(|it| it.has_amount());
         let nearest = amounts.min_by_key(|it| it.span.start.abs_diff(unit.span.start));
-        let (Some(field), Some(amount), None, false) = (field, nearest, &unit.skeleton, unit.has_amount())
+        let (Some(field), Some(amount), None, false) =
+            (field, nearest, &unit.skeleton, unit.has_amount() || unit.is_label)
         else {
             return Ok(());
         };
-        let mut has_several = amount.take != "one";
         for (customer, tree) in self.trees.iter().enumerate() {
             let offers = samples.untested_offers(customer);
             let of = |unit: &Drafted| starts(tree, offers.iter().filter(|it| it.field == unit.field().name));
@@ -284,16 +288,8 @@ impl Units {
                     amount.field().name
                 )));
             }
-            has_several |= sums.len() > 1;
         }
-        let tree = &self.trees[0];
-        let list = |unit: &Drafted| {
-            tree.lineage(unit.span.start).find(|&it| matches!(&*tree.tag(it).name, "table" | "ul" | "ol"))
-        };
-        let may_head_group = list(unit).is_some()
-            && list(unit) == list(amount)
-            && (has_several || tree.read(&unit.span) == field.text);
-        interview.doubt_tie(field, amount.field(), may_head_group)
+        interview.doubt_tie(field, amount.field())
     }
 
     /// Asks about the rows with amounts that a list of all doesn't read, since they stand outside its place.
@@ -328,19 +324,11 @@ impl Units {
                 };
                 let is_skipped = skips_rows && lists.contains(&parent(start)) || totals.contains(&start);
                 if has_amount && !is_skipped && read.range(row.clone()).next().is_none() {
-                    unread.push(tree.read(&row));
+                    unread.push(tree.read_all(&row));
                 }
             }
         }
-        if unread.is_empty() {
-            return Ok(());
-        }
-        let rows = Beside::of_rows(format!("{}.unread", field.name), self.trees[0].read(&unit.span), unread);
-        let problem = format!("the limit on {} leaves out rows that stand elsewhere", field.name);
-        interview.doubt(
-            rows,
-            &problem,
-            "point at one of them with a second amount, and give that a limit too",
-        )
+        let remedy = "point at one of them with a second amount, and give that a limit too";
+        interview.doubt_unread(&field.name, self.trees[0].read_all(&unit.span), unread, remedy)
     }
 }

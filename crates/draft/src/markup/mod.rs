@@ -1,11 +1,13 @@
 //! Drafting the units of HTML and XML.
 
 mod exceptions;
+mod labels;
 mod meant;
 mod place;
 mod rows;
 mod sections;
 mod spoil;
+mod titles;
 mod total;
 mod tree;
 mod unit;
@@ -17,7 +19,7 @@ use serde_json::{Value, json};
 
 use self::{
     meant::{Drafted, Units},
-    rows::{Alike, Part, Row, Spot},
+    rows::{Part, Row, Spot},
     tree::Tree,
     unit::{Unit, escape},
 };
@@ -46,13 +48,11 @@ pub fn draft<'p>(
     let mut fields = Vec::from_iter(located.into_iter().map(|(pointer, it)| (pointer, it.at)));
     fields.sort_by_key(|(pointer, spot)| (pointer.kind != Kind::Amount, spot.token));
     let Some(spans) = spans(interview, &trees[0], &fields)? else { return Ok(None) };
-    let unit = |span: Range<usize>| Unit {
-        fields: fields.iter().filter(|(_, spot)| span.contains(&spot.token)).cloned().collect(),
-        alike: Alike::new(&trees, &span),
-        span,
-        held: Default::default(),
+    let unit = |span: &Range<usize>| {
+        let fields = Vec::from_iter(fields.iter().filter(|(_, spot)| span.contains(&spot.token)).cloned());
+        Unit::new(&trees, span, fields, &spans)
     };
-    let units = Vec::from_iter(spans.into_iter().map(unit));
+    let units = Vec::from_iter(spans.iter().map(unit));
     let entries = units.iter().map(|unit| entry(interview, unit)).collect::<Result<Vec<_>>>()?;
     let (mut entries, skeletons): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
     place::add(interview, &units, &mut entries)?;
@@ -76,6 +76,20 @@ pub fn draft<'p>(
     Ok(Some(Body { keys, placed, meant: Box::new(Units { trees, units }) }))
 }
 
+/// Gives each unit of a `request` the nesting that its samples need, and some to `spare`.
+pub fn limit_nesting(request: &mut Value, nestings: &[usize], spare: usize) {
+    let units = request.get_mut("markup").and_then(Value::as_array_mut).into_iter().flatten();
+    for (unit, nesting) in units.zip(nestings) {
+        let limit = |place: &mut Value| {
+            if place.get("inside").is_some() {
+                place["nesting"] = (nesting + spare).into();
+            }
+        };
+        limit(unit);
+        unit.get_mut("except").and_then(Value::as_array_mut).into_iter().flatten().for_each(limit);
+    }
+}
+
 /// An attribute, with the space before it.
 fn attribute(name: &str, value: &str) -> String {
     let quote = if value.contains('\'') { '"' } else { '\'' };
@@ -97,6 +111,7 @@ fn drafted(unit: Unit, entry: &Value, skeleton: Option<Skeleton>, trees: &[Tree]
         skips_total: entry.get("skip").is_some(),
         alike,
         held: unit.held.into_inner(),
+        is_label: unit.is_label.get(),
         nesting: trees.iter().map(|tree| place::nesting(tree, entry)).max().unwrap_or(0),
         skeleton,
     }
@@ -130,8 +145,12 @@ fn entry(interview: &mut Interview, unit: &Unit) -> Result<(Value, Option<Skelet
         return script(interview, unit).map(|(entry, skeleton)| (entry, Some(skeleton)));
     }
     let row = unit.row(interview)?;
-    let mut entry = interview.taking(&Vec::from_iter(unit.fields.iter().map(|it| it.0.name.as_str())))?;
+    let fields = Vec::from_iter(unit.fields.iter().map(|it| it.0.name.as_str()));
+    let mut entry = interview.taking(&fields, &interview.old.list_of(fields[0]).clone())?;
     entry["row"] = row.into();
+    if unit.lists_attributes(interview)? {
+        entry["attributes"] = "listed".into();
+    }
     let typed = interview.rows_to_skip(&unit.fields[0].0.name, &entry);
     let mut skipped = Vec::from_iter(typed.into_iter().map(str::to_owned));
     if entry["take"] == "all" {

@@ -2,25 +2,25 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use blindnotary_shape::markup::{Dialect, HEADINGS, Tag, tokens};
+use blindnotary_shape::markup::{Dialect, HEADINGS, MAX_ANCESTORS, Tag, Token, tokens};
 use serde_json::{Value, json};
 
 use super::{
     rows::{Row, is_marked, sole_place},
     spoil::Aspect,
+    titles::{self, decide},
     tree::Tree,
-    unit::{Unit, escape},
+    unit::Unit,
 };
 use crate::{
     Beside, Error, Kind, Result,
     interview::{Decision, Interview},
-    wording::{ANY, Texts},
 };
 
 /// How many elements around a row, and how many classes of each, are asked about though they tell no rows apart.
 const MAX_CLASSES: usize = 2;
 
-/// Adds `heading`, `caption`, `columns` and `inside` to the `entries` of the `units`.
+/// Adds `heading`, `labels`, `caption`, `columns` and `inside` to the `entries` of the `units`.
 ///
 /// A name's or an id's meaning depends on them only if its row has others like it.
 pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> Result<()> {
@@ -28,10 +28,10 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
     let mut captions = BTreeMap::new();
     let mut ancestors = BTreeMap::new();
     let mut attributes = BTreeMap::new();
+    let mut labels = Vec::new();
     for (unit, entry) in units.iter().zip(&mut *entries) {
         let own = unit.alike.twins[0];
-        let needs_place = entry.get("json").is_none()
-            && unit.fields.iter().any(|(it, _)| !matches!(it.kind, Kind::Name | Kind::Id));
+        let needs_place = unit.needs_place();
         let is_wanted =
             |interview: &Interview, part: &str| needs_place || interview.is_held(&unit.name(part));
         let [wants_heading, wants_caption, wants_columns] =
@@ -41,7 +41,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         };
         let table = own.tree.titles(own.start).map(|it| it.0);
         if wants_heading && has_own_heading(unit, units) {
-            let heading = decide(interview, unit, "heading", |row| Some(vec![row.heading()?]))?;
+            let heading = decide(interview, unit, ("heading", true), |row| Some(vec![row.heading()?]))?;
             own.tree
                 .heading(own.start)
                 .into_iter()
@@ -50,7 +50,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         }
         if let Some(table) = table.filter(|table| wants_columns && !tables.contains_key(table)) {
             let titles = |row: &Row| Some(row.tree.titles(row.start)?.1);
-            tables.insert(table, decide(interview, unit, "columns", titles)?);
+            tables.insert(table, decide(interview, unit, ("columns", true), titles)?);
             own.tree
                 .title_row(own.start)
                 .into_iter()
@@ -60,15 +60,11 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
             own.tree.caption(own.start).filter(|it| wants_caption && !captions.contains_key(&it.0))
         {
             let caption = |row: &Row| Some(vec![row.tree.caption(row.start)?.1]);
-            captions.insert(table, decide(interview, unit, "caption", caption)?);
+            captions.insert(table, decide(interview, unit, ("caption", true), caption)?);
             let element = (table..own.start).find(|&it| own.tree.starts(it, "caption"));
             element.into_iter().for_each(|it| note(interview, "caption", it, Aspect::Words));
         }
-        for level in 0..own.tree.legends(own.start).count() {
-            if is_wanted(interview, &numbered("legend", level)) {
-                free_legend(interview, unit, level)?;
-            }
-        }
+        labels.push(titles::labels(interview, (unit, units), entry, &mut ancestors)?);
         if let Some((element, tag)) = needed_ancestor(unit).filter(|_| entry.get("json").is_none()) {
             let has_it = |row: &&Row| {
                 row.tree.lineage(row.start).any(|it| row.tree.start_tag(it).as_ref() == Some(&tag))
@@ -112,16 +108,23 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
                     marks.join(" ")
                 })
             };
-            if let Some(value) = decide_whole(interview, unit, &part, value)? {
+            if let Some(value) = decide_whole(interview, unit, (&part, Role::Near), value)? {
                 note(interview, &part, element, Aspect::Text(Some(key.clone())));
                 attributes.insert((element, key), value);
             }
         }
         for (level, element) in named_ancestors(&own).enumerate() {
             let part = numbered("inside", level);
+            let role = match (level, own.tree.dialect) {
+                (0, _) => Role::Near,
+                (_, Dialect::Html) => Role::Frame,
+                (_, Dialect::Xml) => Role::Outer,
+            };
             let tag = |row: &Row| row.tree.start_tag(ancestor(unit, row, level)?);
             if is_wanted(interview, &part) {
-                ancestors.extend(decide_whole(interview, unit, &part, tag)?.map(|tag| (element, tag)));
+                ancestors.extend(
+                    decide_whole(interview, unit, (&part, role.of(element)), tag)?.map(|tag| (element, tag)),
+                );
                 note(interview, &part, element, Aspect::Ancestor);
             }
             let Tag { attributes: listed, .. } = own.tree.tag(element);
@@ -132,7 +135,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
                     listed.iter().find(|it| it.0 == *key).map(|it| it.1.written())
                 };
                 if is_wanted(interview, &part)
-                    && let Some(value) = decide_whole(interview, unit, &part, value)?
+                    && let Some(value) = decide_whole(interview, unit, (&part, role.of(element)), value)?
                 {
                     note(interview, &part, element, Aspect::Text(Some(key.clone())));
                     attributes.insert((element, key), value);
@@ -153,12 +156,25 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
         let tree = units[0].alike.twins[0].tree;
         interview.must_write(key, units.iter().map(|unit| unit.alike.twins.len()).min().unwrap_or(0))?;
         let tag = ancestors.entry(element).or_insert_with(|| format!("<{}>", tree.tag(element).name));
-        *tag = format!("{}{}>", tag.trim_end_matches('>'), super::attribute(key, &value));
+        *tag = with_mark(tag, key, &value);
     }
     // A unit that lies in what another names must name it too.
-    for (unit, entry) in units.iter().zip(entries) {
+    for ((unit, entry), labels) in units.iter().zip(entries).zip(labels) {
         let own = unit.alike.twins[0];
+        if !labels.is_empty() {
+            let placed = |(element, label): &(usize, String)| {
+                within(&inside(own.tree, (own.tree, *element), &ancestors), label)
+            };
+            entry["labels"] = labels.iter().map(placed).collect();
+        }
         let inside = inside(own.tree, (own.tree, own.start), &ancestors);
+        if inside.len() > MAX_ANCESTORS {
+            return Err(Error(format!(
+                "a template can hold {MAX_ANCESTORS} elements around {}, so free some of these: {}",
+                unit.fields[0].0.name,
+                String::from_iter(inside.into_iter().cloned())
+            )));
+        }
         if !inside.is_empty() {
             entry["inside"] = json!(inside);
         }
@@ -169,13 +185,32 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
             entry["columns"] = json!(titles);
         }
         if entry["take"] == "all" {
-            let places = super::exceptions::of(interview, unit, entry, &ancestors)?;
-            if !places.is_empty() {
-                entry["except"] = places.into();
-            }
+            super::exceptions::add(interview, unit, entry, &ancestors)?;
         }
     }
     Ok(())
+}
+
+/// A `label` as a shape has it, if it stands `inside` these named ancestors.
+pub fn within(inside: &[&String], label: &str) -> String {
+    inside.last().map_or("", |tag| tag).to_owned() + label
+}
+
+/// A start `tag` that also has this attribute, or these classes.
+fn with_mark(tag: &str, key: &str, value: &str) -> String {
+    let Some(Token { tag, .. }) = tokens(tag.as_bytes(), Dialect::Xml).and_then(|mut it| it.pop()) else {
+        return tag.to_owned();
+    };
+    let mut marks = Vec::from_iter(tag.attributes.iter().map(|(key, value)| (key.as_str(), value.written())));
+    let earlier =
+        String::from_iter(marks.extract_if(.., |it| it.0 == key).filter(|_| key == "class").map(|it| it.1));
+    let others = earlier.split_whitespace().filter(|class| value.split_whitespace().all(|it| it != *class));
+    marks.push((key, Vec::from_iter(others.chain([value])).join(" ")));
+    format!(
+        "<{}{}>",
+        tag.name,
+        String::from_iter(marks.iter().map(|(key, value)| super::attribute(key, value)))
+    )
 }
 
 /// The start tags that a row must name, given those of the named `ancestors` in the author's `own` page. A reader
@@ -350,21 +385,29 @@ fn ancestor(unit: &Unit, row: &Row, level: usize) -> Option<usize> {
 }
 
 /// What an answer calls the `part` at this level around a row: `inside`, `inside2` and so on outwards.
-fn numbered(part: &str, level: usize) -> String {
+pub fn numbered(part: &str, level: usize) -> String {
     if level == 0 { part.to_owned() } else { format!("{part}{}", level + 1) }
 }
 
-/// Asks about a legend, which no shape can hold.
-fn free_legend(interview: &mut Interview, unit: &Unit, level: usize) -> Result<()> {
-    let part = numbered("legend", level);
-    let legend = |row: &Row| Some(vec![row.tree.legends(row.start).nth(level)?]);
-    match decide(interview, unit, &part, legend)? {
-        None => Ok(()),
-        Some(_) => Err(Error(format!(
-            "no template can hold a legend, summary or figcaption outside its row, so a row under another would \
-             count. Free {} only if a heading, an id, the columns or a cell that you hold say the same",
-            interview.full_name(&unit.name(&part))
-        ))),
+/// What becomes of an ancestor that the author doesn't name.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    /// It is asked about, and held by default.
+    Near,
+    /// It is held by default, and asked about only if that can't be or if rows differ in it.
+    Outer,
+    /// It is only asked about, since it is around most of a page.
+    Frame,
+    /// It is XML's root, around all of a page.
+    Root,
+}
+
+impl Role {
+    fn of(self, element: usize) -> Self {
+        match (self, element) {
+            (Self::Outer, 0) => Self::Root,
+            _ => self,
+        }
     }
 }
 
@@ -372,41 +415,33 @@ fn free_legend(interview: &mut Interview, unit: &Unit, level: usize) -> Result<(
 fn decide_whole(
     interview: &mut Interview,
     unit: &Unit,
-    part: &str,
+    (part, role): (&str, Role),
     of: impl Fn(&Row) -> Option<String>,
 ) -> Result<Option<String>> {
     let values = Vec::from_iter(unit.alike.twins.iter().map(&of));
     let held = values[0].clone().filter(|_| values.iter().all(|it| *it == values[0]));
-    let other_rows = unit.alike.all.iter().filter_map(&of).collect();
-    Ok(match interview.decide(Beside { name: unit.name(part), values, other_rows, held: held.clone() })? {
-        Decision::Free => None,
-        Decision::Shared => held,
-        Decision::Given(text) => Some(text),
-    })
-}
-
-/// The texts of one `part` of a unit's place, unless the author frees it. `of` gives a row's.
-fn decide(
-    interview: &mut Interview,
-    unit: &Unit,
-    part: &str,
-    of: impl Fn(&Row) -> Option<Vec<String>>,
-) -> Result<Option<Vec<String>>> {
-    let found = Vec::from_iter(unit.alike.twins.iter().map(|row| of(row).unwrap_or_default()));
-    let shared = |index: usize| {
-        let customers = found.iter().map(|texts| texts.get(index).cloned().unwrap_or_default()).collect();
-        Texts { name: String::new(), customers, other_rows: Vec::new(), fields: Vec::new(), escape }.shared()
-    };
-    let held = Vec::from_iter((0..found[0].len()).map(shared));
-    let beside = Beside {
-        name: unit.name(part),
-        values: found.iter().map(|texts| Some(texts.join("|"))).collect(),
-        other_rows: unit.alike.all.iter().filter_map(&of).map(|texts| texts.join("|")).collect(),
-        held: held.iter().any(|text| text != ANY).then(|| held.join("|")),
-    };
-    Ok(match interview.decide(beside)? {
-        Decision::Free => None,
-        Decision::Shared => Some(held),
-        Decision::Given(text) => Some(text.split('|').map(str::to_owned).collect()),
-    })
+    let other_rows = Vec::from_iter(unit.alike.all.iter().filter_map(&of));
+    let name = unit.name(part);
+    // A name with a digit may count something, or change with each of the bank's releases.
+    let is_steady = held.as_ref().is_some_and(|it| !it.contains(|c: char| c.is_ascii_digit()));
+    if is_steady && unit.is_confined(interview) && matches!(role, Role::Near | Role::Outer) {
+        interview.hold_by_default(&name, None);
+    }
+    let is_asked = matches!(role, Role::Near | Role::Frame)
+        || held.is_some() && other_rows.iter().any(|it| Some(it) != held.as_ref());
+    Ok(
+        match interview
+            .decide_place(Beside { name: name.clone(), values, other_rows, held: held.clone() }, is_asked)?
+        {
+            Decision::Given(text) if text.contains('|') && Some(&text) != held.as_ref() => {
+                return Err(Error(format!(
+                    "{name} is part of an element around the row, and so takes no alternatives. Hold it to one text, or hold a \
+                 label or a cell instead"
+                )));
+            }
+            Decision::Free => None,
+            Decision::Shared => held,
+            Decision::Given(text) => Some(text),
+        },
+    )
 }

@@ -173,7 +173,8 @@ pub fn around(
         return Ok(Some(tree.span(element)));
     }
     let text = format!("Which is the smallest part of the page that says all that {} means?", pointer.name);
-    let chosen = interview.choose(name, text, rows.iter().map(|row| shortened(&tree.read(row))).collect())?;
+    let chosen =
+        interview.choose(name, text, rows.iter().map(|row| shortened(&tree.read_all(row))).collect())?;
     Ok(chosen.map(|index| rows[index].clone()))
 }
 
@@ -249,12 +250,17 @@ pub fn is_marked(tree: &Tree, row: &Range<usize>, pointer: &Pointer) -> bool {
 }
 
 impl<'t> Alike<'t> {
-    pub fn new(trees: &'t [Tree], span: &Range<usize>) -> Self {
+    /// Of `all` rows with the tags of `span`, each twin is one of its customer's with the highest `rank`.
+    pub fn new(
+        trees: &'t [Tree],
+        span: &Range<usize>,
+        all: Vec<Row<'t>>,
+        rank: impl Fn(&Row) -> usize,
+    ) -> Self {
         let own = Row { customer: 0, tree: &trees[0], start: span.start };
-        let all = Self::with_tags(trees, span);
         let twin = |customer: usize| {
             let rows = all.iter().rev().filter(|it| it.customer == customer);
-            rows.max_by_key(|row| own.nearness(row, span)).copied()
+            rows.max_by_key(|row| (rank(row), own.nearness(row, span))).copied()
         };
         let twins = Vec::from_iter([own].into_iter().chain((1..trees.len()).filter_map(twin)));
         let is_peer =
@@ -263,7 +269,7 @@ impl<'t> Alike<'t> {
         Self { twins, peers, all }
     }
 
-    fn with_tags(trees: &'t [Tree], span: &Range<usize>) -> Vec<Row<'t>> {
+    pub fn with_tags(trees: &'t [Tree], span: &Range<usize>) -> Vec<Row<'t>> {
         let own = &trees[0].tokens[span.clone()];
         let mut rows = Vec::new();
         for (customer, tree) in trees.iter().enumerate() {

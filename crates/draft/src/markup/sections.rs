@@ -129,5 +129,5 @@ fn is_icon(tree: &Tree, element: usize) -> bool {
 
 /// Whether a row has a number such as an amount, and so isn't a mere label.
 pub fn has_figure(tree: &Tree, row: &Range<usize>) -> bool {
-    tree.read(row).split_whitespace().any(is_figure)
+    tree.read_all(row).split_whitespace().any(is_figure)
 }

@@ -3,6 +3,7 @@
 use super::{
     attribute,
     rows::Row,
+    tree::Tree,
     unit::{Unit, escape},
 };
 use crate::{Beside, Result, interview::Interview, wording::ANY};
@@ -34,21 +35,34 @@ fn last_row(&Row { tree, start, .. }: &Row) -> Option<(String, String)> {
     let last = tree.span(table).rfind(|&it| tree.starts(it, "tr"))?;
     let cells = |row: usize| tree.span(row).filter(|&it| tree.starts(it, "td")).count();
     let span = tree.span(last);
-    let mut written = String::new();
-    let mut has_label = false;
-    for token in span.clone() {
-        let tag = tree.tag(token);
-        let free = ["class", "style"].into_iter().filter(|name| tree.attribute(token, name).is_some());
-        let free = String::from_iter(free.map(|name| attribute(name, ANY)));
-        written += &format!("<{}{}{free}>", if tag.is_end { "/" } else { "" }, tag.name);
-        match tree.text(token) {
-            _ if !tree.texts_of(&span).contains(&token) => {}
-            text if text.contains(|c: char| c.is_ascii_digit()) => written += ANY,
-            text => {
-                has_label |= text.contains(char::is_alphabetic);
-                written += &escape(&text);
-            }
-        }
-    }
+    let is_label = |text: &str| text.contains(char::is_alphabetic) && !has_digit(text);
+    let has_label = tree.texts_of(&span).any(|token| is_label(&tree.text(token)));
+    let free = |token: usize| {
+        let names = ["class", "style"].into_iter().filter(|name| tree.attribute(token, name).is_some());
+        names.map(|name| attribute(name, ANY)).collect()
+    };
+    let written =
+        written(tree, last, free, |text| if has_digit(text) { ANY.to_owned() } else { escape(text) });
     (has_label && cells(last) != cells(start)).then(|| (written, tree.read(&span)))
+}
+
+fn has_digit(text: &str) -> bool {
+    text.contains(|c: char| c.is_ascii_digit())
+}
+
+/// An element as a row to skip, given how to write each tag's `attributes` and each `text`.
+pub fn written(
+    tree: &Tree,
+    element: usize,
+    attributes: impl Fn(usize) -> String,
+    text: impl Fn(&str) -> String,
+) -> String {
+    let span = tree.span(element);
+    let part = |token: usize| {
+        let tag = tree.tag(token);
+        let text =
+            if tree.texts_of(&span).contains(&token) { text(&tree.text(token)) } else { String::new() };
+        format!("<{}{}{}>{text}", if tag.is_end { "/" } else { "" }, tag.name, attributes(token))
+    };
+    span.clone().map(part).collect()
 }

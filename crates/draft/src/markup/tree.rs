@@ -29,9 +29,22 @@ struct Links {
     heading: Option<usize>,
 }
 
+/// Gives an empty element of XML an end tag, so that rows with `<a/>` and with `<a>text</a>` have the same tags.
+fn with_end_tag(mut token: Token, dialect: Dialect) -> Vec<Token> {
+    if !token.tag.is_empty || dialect != Dialect::Xml {
+        return vec![token];
+    }
+    let tag = Tag { name: token.tag.name.clone(), is_end: true, ..Tag::default() };
+    let span = token.span.clone();
+    token.span.end = span.start;
+    let end = Token { offset: span.start - 1, tag, text: std::mem::take(&mut token.text), span };
+    vec![token, end]
+}
+
 impl Tree {
     pub fn parse(page: &[u8], dialect: Dialect) -> Result<Self, String> {
         let tokens = tokens(page, dialect).ok_or("a tag, a comment or a script isn't closed")?;
+        let tokens = Vec::from_iter(tokens.into_iter().flat_map(|token| with_end_tag(token, dialect)));
         let mut links: Vec<Links> = Vec::new();
         let mut open: Vec<usize> = Vec::new();
         let mut heading = None;
@@ -44,7 +57,7 @@ impl Tree {
                 links[ended].end = index;
             }
             let parent = open.last().copied();
-            if !tag.is_end && !tag.is_empty && !dialect.is_void(&tag.name) {
+            if !tag.is_end && (!tag.is_empty || dialect == Dialect::Xml) && !dialect.is_void(&tag.name) {
                 open.push(index);
             } else if tag.is_end
                 && let Some(depth) = open.iter().rposition(|&it| tokens[it].tag.name == tag.name)
@@ -171,18 +184,20 @@ impl Tree {
         Vec::from_iter(self.texts_of(span).map(|it| self.text(it)).filter(|it| !it.is_empty())).join(" ")
     }
 
+    /// Like [`Tree::read`], with the values of XML's attributes, which say as much as its texts.
+    pub fn read_all(&self, span: &Range<usize>) -> String {
+        let texts = self.texts_of(span).flat_map(|token| {
+            let attributes = self.tag(token).attributes.iter().filter(|_| self.dialect == Dialect::Xml);
+            attributes.map(|it| it.1.decoded()).chain([self.text(token)])
+        });
+        Vec::from_iter(texts.filter(|it| !it.is_empty())).join(" ")
+    }
+
     /// The table around an element, and its caption, if it has one above that element.
     pub fn caption(&self, element: usize) -> Option<(usize, String)> {
         let table = self.lineage(element).skip(1).find(|&it| self.tag(it).name == "table")?;
         let caption = self.child(table, &["caption"]).filter(|it| it.end <= element)?;
         Some((table, self.read(&caption)))
-    }
-
-    /// Each `legend`, `summary` or `figcaption` that labels what an element is in, the nearest first.
-    pub fn legends(&self, element: usize) -> impl Iterator<Item = String> {
-        let around = self.lineage(element).skip(1);
-        let legends = around.filter_map(|it| self.child(it, &["legend", "summary", "figcaption"]));
-        legends.filter(move |it| !it.contains(&element)).map(|it| self.read(&it))
     }
 
     /// The tokens of the first child of `parent` that has one of these names.

@@ -1,17 +1,24 @@
 //! Writing a unit's row: its tags and classes, and what its author decides about each text and attribute.
 
-use std::{cell::RefCell, collections::BTreeSet, ops::Range};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    ops::Range,
+};
 
 use blindnotary_shape::markup::{ANY_TAGS, Dialect, INLINE};
 
 use super::{
+    labels::{self, Label},
     rows::{Alike, Part, Row, Spot, customers},
+    sections::has_figure,
     spoil::{Aspect, Held},
+    tree::Tree,
 };
 use crate::{
     Beside, Error, Kind, Pointer, Result,
     interview::Interview,
-    wording::{ANY, Texts},
+    wording::{ANY, Texts, loosened},
 };
 
 pub struct Unit<'t, 'p> {
@@ -22,6 +29,9 @@ pub struct Unit<'t, 'p> {
     pub alike: Alike<'t>,
     /// What the author holds so far.
     pub held: RefCell<Vec<Held>>,
+    pub labels: Vec<Label>,
+    /// Whether an amount's row must follow its word, as a label.
+    pub is_label: Cell<bool>,
 }
 
 /// A constant, as markup in a shape spells it.
@@ -30,7 +40,78 @@ pub fn escape(text: &str) -> String {
     text.chars().map(spell).collect()
 }
 
-impl<'t> Unit<'t, '_> {
+impl<'t, 'p> Unit<'t, 'p> {
+    /// The unit with these `fields`, whose `span` is one of all units' `spans`.
+    pub fn new(
+        trees: &'t [Tree],
+        span: &Range<usize>,
+        fields: Vec<(&'p Pointer, Spot)>,
+        spans: &[Range<usize>],
+    ) -> Self {
+        let labels = labels::find(trees, span, spans);
+        let own = Row { customer: 0, tree: &trees[0], start: span.start };
+        let text = |label: &Label, row: &Row| label.text(own.tree, row).map(|text| loosened(&text));
+        let rows = Alike::with_tags(&trees[..1], span);
+        let is_section =
+            |it: usize| rows.iter().filter(|row| own.tree.span(it).contains(&row.start)).count() > 1;
+        let sections = Vec::from_iter(
+            own.tree.lineage(own.start).map(|it| is_section(it).then(|| own.tree.spelled(it))),
+        );
+        let mut all = Alike::with_tags(trees, span);
+        all.retain(|row| {
+            has_figure(row.tree, &(row.start..row.start + span.len()))
+                || !labels.iter().any(|it| it.is_in(row, span.len()))
+        });
+        // A twin in the same kind of section is better than one with the same memo.
+        let alike = Alike::new(trees, span, all, |row| {
+            let around = row.tree.lineage(row.start).zip(&sections);
+            around.filter(|(it, tag)| tag.as_ref().is_some_and(|tag| *tag == row.tree.spelled(*it))).count()
+                + labels.iter().filter(|it| text(it, row) == text(it, &own)).count()
+        });
+        Self {
+            span: span.clone(),
+            fields,
+            alike,
+            held: RefCell::default(),
+            labels,
+            is_label: Cell::default(),
+        }
+    }
+
+    /// Whether what stands around its row can change what its fields mean.
+    pub fn needs_place(&self) -> bool {
+        let is_placed = |(field, spot): &(&Pointer, Spot)| {
+            !matches!(field.kind, Kind::Name | Kind::Id) && matches!(spot.part, Part::Text(..))
+        };
+        self.fields.iter().any(is_placed)
+    }
+
+    /// Whether it must take all rows, so that a doubtful one counts against the borrower.
+    fn is_capped(&self, interview: &Interview) -> bool {
+        self.fields.iter().any(|it| interview.is_capped(&it.0.name))
+            && !self.fields.iter().any(|it| interview.needs_row(&it.0.name))
+    }
+
+    /// Whether its place is held without the author's word, since a row from elsewhere could help the borrower.
+    pub fn is_confined(&self, interview: &Interview) -> bool {
+        self.has_amount() && self.alike.twins.len() > 1 && !self.is_capped(interview)
+    }
+
+    /// Whether a row may have only the attributes that the samples' rows have, since another could void it.
+    pub fn lists_attributes(&self, interview: &mut Interview) -> Result<bool> {
+        Ok(self.needs_place() && !self.is_capped(interview) && !self.allows_new(interview, "attributes")?)
+    }
+
+    /// Whether the author allows any further `classes` or `attributes`.
+    fn allows_new(&self, interview: &mut Interview, names: &str) -> Result<bool> {
+        let name = self.name(&format!("new_{names}"));
+        match interview.setting(&name) {
+            None => Ok(false),
+            Some("any") => Ok(true),
+            Some(_) => Err(Error(format!("{name} can only be `any`"))),
+        }
+    }
+
     /// What an answer calls this `part` of the unit.
     pub fn name(&self, part: &str) -> String {
         format!("{}.{part}", self.fields[0].0.name)
@@ -71,7 +152,8 @@ impl<'t> Unit<'t, '_> {
             let is_cell = (tag.name == "td" || tree.dialect == Dialect::Xml)
                 && !tag.is_end
                 && tree.span(token).skip(1).all(|it| tree.tag(it).is_end);
-            let written = match (tag.is_end, tag.is_empty && !is_cell) {
+            let lacks_end = tag.is_empty && tree.dialect == Dialect::Html;
+            let written = match (tag.is_end, lacks_end && !is_cell) {
                 (true, _) => format!("</{}>", tag.name),
                 (_, true) => format!("<{}{}/>", tag.name, self.attributes(interview, offset, &needed)?),
                 _ => format!("<{}{}>", tag.name, self.attributes(interview, offset, &needed)?),
@@ -87,13 +169,50 @@ impl<'t> Unit<'t, '_> {
                 self.note(interview, &name, token, Aspect::Text(None));
                 text = self.texts(name, offset, None).decide(interview)?;
             }
-            if is_cell && tag.is_empty {
+            if is_cell && lacks_end {
                 text += &format!("</{}>", tag.name);
             }
             parts.push([written, text]);
         }
+        let exact = parts.as_flattened().concat();
         self.open_free_cells(&mut parts);
-        Ok(parts.as_flattened().concat())
+        let open = parts.as_flattened().concat();
+        Ok(if self.allows_tags(interview, open != exact)? { open } else { exact })
+    }
+
+    /// Whether its free cells may have other tags. A badge there can void a row, so that takes the author's word.
+    fn allows_tags(&self, interview: &mut Interview, has_free_cell: bool) -> Result<bool> {
+        let name = self.name("tags");
+        let read = |row: &Row, start: usize| row.tree.read(&row.tree.span(start));
+        let others =
+            self.alike.twins.iter().flat_map(|twin| self.unlike(twin).into_iter().map(|it| read(twin, it)));
+        let other_rows = Vec::from_iter(others);
+        let is_harmless = !self.needs_place() || self.is_capped(interview);
+        let is_asked = has_free_cell && !is_harmless && !other_rows.is_empty();
+        if !is_asked && !interview.is_held(&name) && !interview.is_freed(&name) {
+            // Past free tags, nothing tells a row from one to skip.
+            let skips_rows = interview.answers.set.contains_key(&self.name("skip_rows"));
+            return Ok(is_harmless && !(skips_rows && other_rows.is_empty()));
+        }
+        let values = self.alike.twins.iter().map(|twin| Some(read(twin, twin.start))).collect();
+        Ok(!interview.holds(Beside { name, values, other_rows, held: Some("no further tags".to_owned()) })?)
+    }
+
+    /// The rows beside `twin` that have as many cells and a figure, but other tags.
+    fn unlike(&self, twin: &Row) -> Vec<usize> {
+        let tree = twin.tree;
+        let cells = |start: usize| tree.span(start).filter(|&it| tree.starts(it, "td")).count();
+        let is_unlike = |&start: &usize| {
+            tree.starts(start, &tree.tag(twin.start).name)
+                && self
+                    .alike
+                    .all
+                    .binary_search_by_key(&(twin.customer, start), |it| (it.customer, it.start))
+                    .is_err()
+                && cells(start) == cells(twin.start)
+                && has_figure(tree, &tree.span(start))
+        };
+        tree.list(twin.start).map_or(0..tree.tokens.len(), |it| tree.span(it)).filter(is_unlike).collect()
     }
 
     /// Lets each cell in which nothing is held have other tags, such as a badge.
@@ -104,7 +223,7 @@ impl<'t> Unit<'t, '_> {
         let holds_nothing = |tag: &str| {
             tag.split([' ', '\'', '>'])
                 .skip(1)
-                .all(|it| is_free(it) || it == "/" || it == "class=" || it == "style=" || it.ends_with('?'))
+                .all(|it| is_free(it) || it == "/" || it.ends_with('=') || it.ends_with('?'))
         };
         for cell in self.span.clone().filter(|_| tree.dialect == Dialect::Html) {
             let (tag, span) = (tree.tag(cell), tree.span(cell));
@@ -200,7 +319,7 @@ impl<'t> Unit<'t, '_> {
         }
     }
 
-    /// The attributes of the tag at `offset`. Those that aren't listed are free, but for `style` and `hidden`.
+    /// The attributes of the tag at `offset`.
     fn attributes(
         &self,
         interview: &mut Interview,
@@ -212,9 +331,14 @@ impl<'t> Unit<'t, '_> {
         let number = (self.span.start..=token).filter(|&it| !tree.tag(it).is_end).count();
         let attributes = self.peers().iter().flat_map(|row| &row.tree.tag(row.start + offset).attributes);
         let mut written = self.classes(interview, offset, needed)?;
+        let lists_all = self.lists_attributes(interview)?;
         for name in BTreeSet::from_iter(attributes.map(|it| it.0.as_str()).filter(|&name| name != "class")) {
             let has = |row: &&Row| row.tree.attribute(row.start + offset, name).is_some();
-            let texts = self.texts(self.name(&format!("{name}{number}")), offset, Some(name));
+            let mut texts = self.texts(self.name(&format!("{name}{number}")), offset, Some(name));
+            if tree.attribute(token, name).is_none() {
+                // It can be held to be missing, even if another customer's twin has it.
+                texts.customers.fill(String::new());
+            }
             let own = texts.customers[0].clone();
             let is_equal = !own.is_empty() && texts.customers.iter().all(|it| *it == own);
             let is_checked = matches!(name, "style" | "hidden");
@@ -225,16 +349,26 @@ impl<'t> Unit<'t, '_> {
                 && is_equal
                 && texts.fields.is_empty()
                 && !own.contains(|c: char| c.is_ascii_digit());
+            let open_questions = interview.questions.len();
             let value = match is_name && texts.customers.len() > 1 && !interview.is_freed(&texts.name) {
                 true => escape(&own),
                 false => texts.decide(interview)?,
             };
             // A row must have each attribute that is listed.
             if value.is_empty() && tree.attribute(token, name).is_none() {
-                if !is_checked {
-                    return Err(Error(format!("no template can hold the attribute {name} to be missing")));
+                if !is_checked && !lists_all {
+                    return Err(Error(format!(
+                        "this row may have any attribute, so {name} can't be held to be missing"
+                    )));
                 }
-            } else if value != ANY || is_checked {
+            } else if value == ANY && !is_checked {
+                if lists_all
+                    && interview.questions.len() == open_questions
+                    && interview.may_write(name, sharing)
+                {
+                    written += &format!(" {name}='{ANY}'");
+                }
+            } else {
                 if !is_checked {
                     interview.must_write(name, sharing)?;
                 }
@@ -254,11 +388,7 @@ impl<'t> Unit<'t, '_> {
         let of = |row: &Row| row.classes(offset);
         let own = &self.alike.twins[0];
         let (mut classes, mut forbids) = (Vec::new(), false);
-        let mut is_open = match interview.setting(&self.name("new_classes")) {
-            None => false,
-            Some("any") => true,
-            Some(_) => return Err(Error(format!("{} can only be `any`", self.name("new_classes")))),
-        };
+        let mut is_open = self.allows_new(interview, "classes")?;
         for class in BTreeSet::from_iter(self.peers().iter().flat_map(of)) {
             let has = |row: &&Row| of(row).contains(&class);
             let shown = |row: &Row| if has(&row) { "present" } else { "absent" }.to_owned();

@@ -23,26 +23,6 @@ fn known_issue_a_draft_from_the_morning_refuses_the_evenings_greeting() {
 
 #[test]
 #[should_panic(expected = "Ok([Pick")]
-fn known_issue_a_section_that_no_sample_has_is_not_told_apart() {
-    let section =
-        |kind: &str, sum: &str| format!("<div><p>{kind}</p><table><tr><td>{sum}</td></tr></table></div>");
-    draft(HTML, &[&section("Savings", "$6,000.50"), &section("Savings", "$1.25")], FUNDS)
-        .judge(&[], &[&section("Loans", "$9,000.00")]);
-}
-
-#[test]
-#[should_panic(expected = "Ok([Pick")]
-fn known_issue_samples_with_one_account_each_do_not_tie_two_rows() {
-    let account =
-        |unit: &str, sum: &str| format!("<acct><unit>{unit}</unit><bal><sum>{sum}</sum></bal></acct>");
-    let said = format!("{FUNDS}; word unit=USD; set funds.row=1; set unit.row=1; free rest");
-    let page = |accounts: String| format!("<all>{accounts}</all>");
-    draft("text/xml", &[&page(account("USD", "$6,000.50")), &page(account("USD", "$1.25"))], &said)
-        .judge(&[], &[&page(account("USD", "$1.00") + &account("MXN", "$9,000.00"))]);
-}
-
-#[test]
-#[should_panic(expected = "Ok([Pick")]
 fn known_issue_a_memo_that_no_sample_has_spells_a_label_in_the_names_own_element() {
     let of = |name: &str, memos: &str| format!("<main><p>Holder: {name}</p><ul>{memos}</ul></main>");
     draft(HTML, &[&of("Ann", ""), &of("Bob", "")], "name holder=Ann")
@@ -55,12 +35,4 @@ fn known_issue_a_class_that_no_sample_has_needs_an_amendment() {
     let of = |class: &str, sum: &str| format!("<table><tr><td class={class}>{sum}</td></tr></table>");
     draft(HTML, &[&of("float", "$6,000.50"), &of("float", "$1.25")], &format!("{FUNDS}; free rest"))
         .judge(&[&of("int", "$5,000")], &[]);
-}
-
-#[test]
-#[should_panic(expected = "Ok([Pick")]
-fn known_issue_a_section_name_before_the_titles_of_csv_is_not_held() {
-    let file = |kind: &str, sum: &str| format!("{kind} accounts\nNo;Balance\n1;{sum}\n");
-    let pages = [&*file("Active", "$6,000.50"), &file("Closed", "$1.25")];
-    draft("text/csv", &pages, &format!("{FUNDS}; free rest")).judge(&[], &[&file("Closed", "$9,000.00")]);
 }

@@ -5,13 +5,16 @@ mod clean;
 mod json;
 mod known_issues;
 mod layouts;
+mod limits;
 mod markup;
 mod misleading;
 mod ordinary;
 mod picks;
+mod redrafts;
 mod repeated;
 mod spellings;
 mod surroundings;
+mod unseen;
 mod upgrades;
 
 use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Step};

@@ -173,13 +173,13 @@ fn a_pictures_text_is_asked_about() {
 }
 
 #[test]
-fn a_free_cell_may_have_a_badge_and_a_held_one_may_not() {
+fn with_free_tags_a_free_cell_may_have_a_badge_and_a_held_one_may_not() {
     let of = |name: &str, nickname: &str| page(name, &[("Checking", nickname, "$6,000.50")]);
     let cy = of("Cy", "<img src=/star> Main <span class=badge><i>Joint</i></span>");
     draft(
         HTML,
         &[&of("Ann", "Main"), &of("Bobby", "Rent")],
-        &format!("{FUNDS}; hold funds.text1; free rest"),
+        &format!("{FUNDS}; hold funds.text1; free funds.tags; free rest"),
     )
     .judge(
         &[&cy],

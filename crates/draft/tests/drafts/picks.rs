@@ -132,7 +132,8 @@ fn a_word_in_another_row_than_its_amount_is_refused_or_asked_about() {
         |kind: &str, sum: &str| format!("<stmt><kind>{kind}</kind><bal><sum>{sum}</sum></bal></stmt>");
     let [ann, bob] =
         &samples(&format!("<r>{}{}</r>", account("Checking", "@"), account("Checking", "300.00")));
-    draft("text/xml", &[ann, bob], &format!("{said}; set funds.row=1; set kind.row=1")).fails("of one row");
+    draft("text/xml", &[ann, bob], &format!("{said}; set funds.row=1; set kind.row=1"))
+        .judge(&[ann], &[&ann.replacen("Checking", "Loan", 1)]);
 
     let [ann, bob] = &samples(r#"{"kinds":[{"id":1,"kind":"Checking"}],"sums":[{"id":1,"sum":"@"}]}"#);
     draft(JSON, &[ann, bob], &said).doubts("kind.apart", "");
@@ -199,8 +200,8 @@ fn a_limit_takes_every_row_of_an_outer_list_but_those_that_a_word_leaves_out() {
     };
     assert_eq!(drafted("free rest").asked(), ["kind.skip", "debt.end2"]);
     let said = "free rest; set kind.skip=savings; set debt.end2=fewer_than:9";
-    drafted(said).judge(&[], &[&page(&[])]);
-    drafted(&format!("{said}; set debt.least2=0")).judge(&[&page(&[])], &[]);
+    drafted(said).judge(&[&page(&[])], &["[]"]);
+    drafted(&format!("{said}; set debt.least2=0")).judge(&["[]"], &[]);
     drafted("free rest; set kind.skip=savings; set debt.end2=fewer_than:9")
         .judge(&[&page(&["1.00", "999.00"])], &[&page(&["1.00", "9000.00"])]);
 }
@@ -261,11 +262,13 @@ fn another_customers_first_section_is_compared_with_the_authors() {
         let section = |kind: &str, sum: &str| section.replace("KIND", kind).replace("SUM", sum);
         let ann = &section("Active", "6000.50");
         let drafted = |rest: String| draft(content_type, &[ann, &rest], &format!("{FUNDS}; free rest"));
-        if content_type == HTML {
-            drafted(section("Closed", "300.00")).doubts("funds.place", "Closed");
+        drafted(section("Closed", "300.00")).doubts("funds.place", "Closed");
+        let with_both = drafted(section("Closed", "300.00") + &section("Active", "70.50"));
+        match content_type {
+            HTML => with_both.doubts("funds.place", "Closed"),
+            _ => with_both.judge(&[&(section("Closed", "1.00") + ann)], &[&section("Closed", "9000.00")]),
         }
-        drafted(section("Closed", "300.00") + &section("Active", "70.50")).doubts("funds.place", "Closed");
-        drafted(section("Active", "70.50")).judge(&[ann], &[]);
+        drafted(section("Active", "70.50")).judge(&[ann], &[&section("Closed", "9000.00")]);
     }
 }
 

@@ -31,8 +31,7 @@ fn an_attribute_that_only_other_rows_have_is_never_needed() {
         let page = |sum| row("", sum) + &row(mark, "7000.5");
         draft(HTML, &[&page("6000.5"), &page("7.5")], &format!("{FUNDS}; hold funds.{name}1; free rest"))
     };
-    holding("data-closed", "data-closed").fails("to be missing");
-    for (name, mark) in [("hidden", "hidden"), ("style", "style=opacity:0")] {
+    for (name, mark) in [("data-closed", "data-closed"), ("hidden", "hidden"), ("style", "style=opacity:0")] {
         holding(name, mark).judge(&[&row("", "9000")], &[&row(mark, "9000")]);
     }
 }
@@ -72,8 +71,7 @@ fn a_caption_is_asked_about_and_held() {
 }
 
 #[test]
-#[should_panic(expected = "no template can hold a legend")]
-fn known_issue_a_legend_cannot_tell_savings_from_loans() {
+fn a_legend_tells_savings_from_loans() {
     let drafts =
         [("fieldset", "legend"), ("details", "summary"), ("figure", "figcaption")].map(|(parent, label)| {
             let layout = format!("<{parent}><{label}>{{kind}}</{label}><table>{{rows}}</table></{parent}>");
@@ -123,12 +121,11 @@ fn an_outer_id_is_asked_about_and_held() {
 }
 
 #[test]
-fn an_outer_element_of_xml_is_asked_about_though_no_sample_has_loans() {
+fn an_outer_element_of_xml_is_held_though_no_sample_has_loans() {
     let page =
         |kind, sum| format!("<report><{kind}><list><item><sum>{sum}</sum></item></list></{kind}></report>");
     let pages = [&*page("savings", "6000.5"), &page("savings", "7.5")];
-    assert!(draft("text/xml", &pages, FUNDS).asked().contains(&"funds.inside3"));
-    draft("text/xml", &pages, &format!("{FUNDS}; hold funds.inside3; free rest"))
+    draft("text/xml", &pages, &format!("{FUNDS}; free rest"))
         .judge(&[&page("savings", "9000")], &[&page("loans", "9000")]);
 }
 
@@ -175,7 +172,7 @@ fn an_attribute_of_an_outer_element_of_xml_is_asked_about_and_held() {
         let pages = [&*page(kind, 1, "6000.5"), &page(kind, 2, "7.5")];
         assert_eq!(
             draft("text/xml", &pages, FUNDS).asked(),
-            ["funds.inside", "funds.inside.no", "funds.inside.type", "funds.inside2"]
+            ["funds.inside", "funds.inside.no", "funds.inside.type"]
         );
         for element in ["hold", "free"] {
             draft(

@@ -28,6 +28,7 @@ impl Per {
 enum Values {
     One(Per),
     UpTo(usize),
+    OneTo(usize),
     /// Up to one for each value of the fields whose twin it is.
     Twins,
     /// One for each page but the last of a request, and this many more at most.
@@ -79,7 +80,8 @@ impl Layout {
         let mut layout =
             Self { first: shape.fields.len(), rooms, checks, tallies, counts, cursors, watched, copies };
         for list in &shape.lists {
-            let tally = list.most_tallied().map(|most| layout.add(0, Values::UpTo(most)));
+            let values = if list.needs_any_row { Values::OneTo } else { Values::UpTo };
+            let tally = list.most_tallied().map(|most| layout.add(0, values(most)));
             let width = match list.take {
                 Take::All(End::Count) => Some(3),
                 Take::All(End::LastFlag(_)) => Some("false".len()),
@@ -156,6 +158,7 @@ impl Layout {
             let values = match values {
                 Values::One(per) => per.times(shape, counts),
                 Values::UpTo(most) => 0..=most,
+                Values::OneTo(most) => 1..=most,
                 Values::Twins => 0..=self.most_twins(super::slot(index), shape, counts),
                 Values::BeforeLast { request, more } => counts[request] - 1..=counts[request] - 1 + more,
             };

@@ -71,7 +71,7 @@ impl Taken {
             Take::All(End::FewerThan(size)) if rows >= size => Fault::NoEnd,
             Take::All(End::Count) if !pages[0].counts.contains(&(index, rows)) => Fault::NoEnd,
             Take::All(End::LastFlag(last)) if !is_flagged(last) => Fault::NoEnd,
-            _ if taken < list.least => Fault::NoRow,
+            _ if taken < list.least || rows == 0 && list.needs_any_row => Fault::NoRow,
             _ if taken > list.most || list.most_tallied().is_some_and(|most| rows > most) => {
                 Fault::TooManyRows
             }

@@ -124,6 +124,12 @@ impl Markup {
         alike.map(|(index, _)| 1 << index).sum()
     }
 
+    /// A bit for each label that stands in this ancestor, and ends with it.
+    pub fn labels_in(&self, ancestor: Option<usize>) -> u8 {
+        let inside = self.labels.iter().enumerate().filter(|it| it.1.tag.parent == ancestor);
+        inside.map(|(index, _)| 1 << index).sum()
+    }
+
     /// Whether, of each kind among the `wanted` labels, one is among those that were `found`. Each has a bit.
     pub fn has_labels(&self, wanted: u8, found: u8) -> bool {
         (0..self.labels.len()).all(|it| wanted >> it & 1 == 0 || self.labels_like(it) & wanted & found != 0)
@@ -215,7 +221,7 @@ pub struct Position {
 /// An element that says what the rows after it are, up to the next element with such a start tag.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Label {
-    /// It has no parent, and counts no nesting.
+    /// Its parent is the innermost named ancestor around it. It counts no nesting.
     pub tag: Ancestor,
     pub text: Text,
 }

@@ -13,6 +13,7 @@ pub(crate) mod sight;
 mod tokens;
 
 pub use self::depth::depths;
+pub use self::language::MAX_ANCESTORS;
 pub use self::tokens::{Spelled, Tag, Token, tokens};
 use crate::Edition;
 

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use jiff::civil::Date;
 
 use super::source::{Object, Source};
-use crate::language::{End, Field, Home, Kind, List, Shape, Take};
+use crate::language::{Body, End, Field, Home, Kind, List, Shape, Take};
 use crate::{Edition, MAX_ROWS, ShapeError};
 
 /// The most rows that a page may be said to hold.
@@ -42,6 +42,7 @@ pub fn take_from<'a>(
         parent: None,
         least: 0,
         states_least: object.members.contains_key("least"),
+        needs_any_row: false,
         most: 0,
         distinct: None,
         skips: false,
@@ -90,23 +91,44 @@ fn end<'a>(source: &Source<'a>) -> Result<(End, Option<Source<'a>>), ShapeError>
 /// value, or prove that nothing is owed from a page that is nobody's.
 pub fn needs_row(shape: &Shape, index: usize) -> bool {
     let list = &shape.lists[index];
-    let kinds = || shape.fields_of(index).map(|(_, field)| &field.kind);
-    let is_tested = |bounds: &RangeInclusive<i128>| *bounds != (i128::MIN..=i128::MAX);
-    let tests_amount = kinds()
-        .any(|it| matches!(it, Kind::Amount { each, total, .. } if is_tested(each) || is_tested(total)));
-    let has_bound = kinds().any(|kind| match kind {
-        Kind::Amount { each, .. } => !each.contains(&0),
-        // Beside an amount's test, a date only says which period the rows are of.
-        Kind::Date { within, .. } => !tests_amount && *within != (Date::ZERO..=Date::MAX),
-        _ => false,
-    });
     let is_outer = shape.lists.iter().any(|inner| inner.parent == Some(index));
     let names_customer = list.parent.is_some()
         || shape.fields.iter().any(|field| {
             matches!(field.kind, Kind::Name | Kind::Id)
                 && matches!(&field.home, Home::Requests(requests) if requests.contains(&list.request))
         });
-    matches!(list.take, Take::All(_)) && !list.states_least && (has_bound || is_outer || !names_customer)
+    matches!(list.take, Take::All(_))
+        && !list.states_least
+        && (has_bound(shape, index) || is_outer || !names_customer)
+}
+
+/// Whether a list has a test that says nothing without a taken row.
+fn has_bound(shape: &Shape, index: usize) -> bool {
+    let kinds = || shape.fields_of(index).map(|(_, field)| &field.kind);
+    let is_tested = |bounds: &RangeInclusive<i128>| *bounds != (i128::MIN..=i128::MAX);
+    let tests_amount = kinds()
+        .any(|it| matches!(it, Kind::Amount { each, total, .. } if is_tested(each) || is_tested(total)));
+    kinds().any(|kind| match kind {
+        Kind::Amount { each, .. } => !each.contains(&0),
+        // Beside an amount's test, a date only says which period the rows are of.
+        Kind::Date { within, .. } => !tests_amount && *within != (Date::ZERO..=Date::MAX),
+        _ => false,
+    })
+}
+
+/// Whether a row that a word skips is row enough. It shows that the bank has listed this customer's accounts, which a
+/// total or an empty list's notice doesn't.
+pub fn may_skip_all(shape: &Shape, index: usize) -> bool {
+    let list = &shape.lists[index];
+    let kinds_of_skipped = match &shape.requests[list.request].body {
+        Body::Markup(markup) => {
+            markup.units.iter().find(|it| it.list == Some(index)).map_or(1, |it| it.skips.len())
+        }
+        Body::Csv(csv) => csv.kinds_of_skipped(),
+        Body::Json(_) | Body::Document(_) => 1,
+    };
+    let has_word = shape.fields_of(index).any(|(_, field)| !field.kind.skip().is_empty());
+    has_word && kinds_of_skipped == 1 && list.most_tallied().is_some() && !has_bound(shape, index)
 }
 
 /// Refuses a list whose way of taking rows can't support its fields' tests.

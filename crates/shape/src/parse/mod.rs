@@ -64,7 +64,9 @@ impl Shape {
         shape.fields.iter().try_for_each(check_home)?;
         for index in 0..shape.lists.len() {
             if edition > Edition::V5 && list::needs_row(&shape, index) {
-                shape.lists[index].least = 1;
+                let may_skip_all = list::may_skip_all(&shape, index);
+                shape.lists[index].needs_any_row = may_skip_all;
+                shape.lists[index].least = usize::from(!may_skip_all);
             }
         }
         (0..shape.lists.len()).try_for_each(|index| list::check(&shape, index))?;

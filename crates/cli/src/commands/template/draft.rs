@@ -7,7 +7,7 @@ use std::{
 };
 
 use blindnotary_client::{Sampled, TriedRequest};
-use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Shaped, Step, without_bounds};
+use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Shaped, Step};
 use blindnotary_proof::{Pages, Template, Trial};
 use serde_json::json;
 
@@ -125,14 +125,19 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
             }
         }
     }
+    let unbounded = draft.unbounded()?;
+    let mut new_names = Vec::new();
+    for (number, (sample, fetched)) in (1..).zip(samples.iter().zip(&fetched)) {
+        let trial = fetched.judge(&args.customers, &unbounded, sample);
+        let names = trial.and_then(|trial| check_fit(&unbounded, &trial).map(|()| trial.new_names));
+        new_names.push(names.map_err(|it| of_customer(number, it))?);
+    }
+    while let asked @ [_, ..] = &draft.add_keys(&new_names, &answers)?[..] {
+        interview(asked, &mut answers, output)?;
+    }
     // Whatever else was typed at a terminal answered a question, though a later answer may have replaced that.
     let text = draft.finish(&Answers { hold: answers.hold, ..args.answers() })?;
     let template = super::parse_checked(&args.template, &text)?;
-    let unbounded = without_bounds(&text)?;
-    for (number, (sample, fetched)) in (1..).zip(samples.iter().zip(&fetched)) {
-        let trial = fetched.judge(&args.customers, &unbounded, sample);
-        trial.and_then(|trial| check_fit(&unbounded, &trial)).map_err(|it| of_customer(number, it))?;
-    }
     samples.iter().for_each(|sample| sample.warn_of_values_in(&template, &text, output));
     files::write(&args.template, text.as_bytes())?;
     let headline = format!(

@@ -31,7 +31,7 @@ pub struct Args {
     ///
     /// Each of these three flags takes several names with commas between them. The names path, query-string,
     /// request-body, headers and cookies stand for all the values there that you don't name one by one. A hole's
-    /// name is written too, so name it one by one if it has more than letters, as an account's number does.
+    /// name is written too, so for --hole they stand only for those whose names the request after --next has too.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     constant: Vec<String>,
     /// Let the borrower choose this value. NAME=OTHER gives the hole another name

@@ -2,8 +2,8 @@
 //!
 //! A wrong hole lets the borrower choose the answer, and a wrong constant publishes the author's secret. No form tells
 //! a password from a setting, or from a key. So a value and its name enter a draft only if the author names them, or
-//! if a second customer's request has them too. Making holes of a whole part names only those of its values whose
-//! own names are mere words.
+//! if a second customer's request has them too. So making holes of a whole part leaves each value undecided whose
+//! name no second request has.
 
 use super::{
     DraftOptions,
@@ -47,7 +47,7 @@ pub fn decide(
         let has_twin =
             others.iter().copied().flatten().any(|it| (it.part, &it.key) == (slot.part, &slot.key));
         let by_part = chosen(slot, options, |name| name == slot.part.name()).map(|decision| match decision {
-            Decision::Hole(_) if !has_twin && !slot.has_plain_name() => Decision::Undecided,
+            Decision::Hole(_) if !has_twin && slot.has_name() => Decision::Undecided,
             decision => decision,
         });
         chosen(slot, options, |name| slot.is_called(name, slots))

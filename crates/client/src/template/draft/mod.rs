@@ -148,9 +148,13 @@ fn write(
     stage: Stage,
 ) -> Result<String, Error> {
     let pages = options.pages.map(|most| paging(request, decisions, most, options.page_step)).transpose()?;
+    // A single page's number would be a hole like any other, for the borrower to choose.
+    let has_one_page = options.pages == Some(1);
+    let pages = pages.filter(|_| !has_one_page);
     let mut decisions = decisions.iter();
     let Rewritten { url, mut headers, body } = rewrite(request, &mut |slot| match decisions.next()? {
         Decision::Constant | Decision::Shared => Some(slot.text),
+        Decision::Hole(name) if name == "page" && has_one_page => Some(slot.text),
         Decision::Hole(name) => Some(format!("{{{{{name}}}}}")),
         Decision::Undecided | Decision::LeftOut => None,
     })?;

@@ -6,9 +6,6 @@ use serde_json::{Deserializer, Value};
 
 use crate::{error::Error, request::Request};
 
-/// The most bytes of a name that is taken for a mere word.
-const MAX_PLAIN_NAME: usize = 32;
-
 /// The part of a request in which a value stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
@@ -52,8 +49,6 @@ pub struct Slot {
     pub name: String,
     /// As the request spells it, without quotes or a scheme.
     pub text: String,
-    /// Its name in the request, or each of its keys in JSON.
-    names: Vec<String>,
 }
 
 impl Slot {
@@ -71,13 +66,9 @@ impl Slot {
         self.name == name || (has_key(self) && is_clear())
     }
 
-    /// Whether the names that a template would keep of it are mere words. Any other may be an account's number, an
-    /// address, or a piece of a body that is no form at all.
-    pub fn has_plain_name(&self) -> bool {
-        self.names.iter().all(|name| {
-            name.len() <= MAX_PLAIN_NAME
-                && name.bytes().all(|byte| byte.is_ascii_alphabetic() || b"_-".contains(&byte))
-        })
+    /// Whether a template would keep a name or a key of it, which may be the author's user name or account.
+    pub fn has_name(&self) -> bool {
+        !matches!(self.part, Part::Path | Part::Scheme) || self.key.contains(';')
     }
 
     /// Whether HTTP says that it is the login.
@@ -120,8 +111,7 @@ pub fn rewrite(
     request: &Request,
     replace: &mut dyn FnMut(Slot) -> Option<String>,
 ) -> Result<Rewritten, Error> {
-    let mut rewriter =
-        Rewriter { replace, names: Part::ALL.map(|part| part.name().to_owned()).into(), keys: Vec::new() };
+    let mut rewriter = Rewriter { replace, names: Part::ALL.map(|part| part.name().to_owned()).into() };
     let given = request.headers_for(request.address());
     let content_type = given.iter().find(|(name, _)| name.eq_ignore_ascii_case("content-type"));
     let headers =
@@ -158,20 +148,13 @@ fn unused_name(hint: &str, is_taken: impl Fn(&str) -> bool) -> String {
 struct Rewriter<'a> {
     replace: &'a mut dyn FnMut(Slot) -> Option<String>,
     names: Vec<String>,
-    /// The keys of the objects of JSON that are open, and an empty one for each list.
-    keys: Vec<String>,
 }
 
 impl Rewriter<'_> {
     fn value(&mut self, part: Part, key: &str, hint: &str, text: &str) -> Option<String> {
         let name = unused_name(hint, |name| self.names.iter().any(|other| other == name));
         self.names.push(name.clone());
-        let names = match part {
-            Part::Path => key.split(';').skip(1).map(str::to_owned).collect(),
-            _ if self.keys.is_empty() => vec![key.to_owned()],
-            _ => self.keys.clone(),
-        };
-        (self.replace)(Slot { part, key: key.to_owned(), name, text: text.to_owned(), names })
+        (self.replace)(Slot { part, key: key.to_owned(), name, text: text.to_owned() })
     }
 
     fn header(&mut self, name: &str, value: &str) -> Option<String> {
@@ -258,10 +241,8 @@ impl Rewriter<'_> {
                 key = serde_json::from_str(name).unwrap_or_default();
             }
             let Some((gap, value)) = next_value(&mut rest) else { break };
-            self.keys.push(if text.starts_with('{') { key.clone() } else { String::new() });
             let under = if keys.is_empty() { key } else { format!("{keys}.{key}") };
             rewritten.extend([gap, &self.json(&under, value)]);
-            self.keys.pop();
         }
         rewritten + rest
     }

@@ -171,6 +171,11 @@ impl Csv {
         usize::from(self.last_line.is_some()) + if self.list.is_none() { self.row_picks() } else { 0 }
     }
 
+    /// How many kinds of line a list of all counts, and doesn't take.
+    pub fn kinds_of_skipped(&self) -> usize {
+        self.skips.len() + self.names.lines.len()
+    }
+
     /// The fields of its row.
     pub fn fields(&self) -> impl Iterator<Item = usize> {
         self.row.iter().flat_map(Text::fields)

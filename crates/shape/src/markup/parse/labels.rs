@@ -2,17 +2,17 @@
 
 use super::{index_in, marked, text};
 use crate::language::Shape;
-use crate::markup::language::{Label, MAX_CAPTIONS, Markup};
+use crate::markup::language::{Ancestor, Label, MAX_CAPTIONS, Markup};
 use crate::markup::read::labels_of;
 use crate::markup::{Spelled, tokens};
 use crate::parse::source::Source;
 use crate::{Escapes, ShapeError};
 
-/// Adds a place's `labels` to the page's, and returns a bit for each.
-pub fn parse(markup: &mut Markup, source: &Source) -> Result<u8, ShapeError> {
+/// Adds the `labels` of a place `inside` this ancestor to the page's, and returns a bit for each.
+pub fn parse(markup: &mut Markup, source: &Source, inside: Option<usize>) -> Result<u8, ShapeError> {
     let mut labels = 0;
     for source in source.items(MAX_CAPTIONS)? {
-        let label = label(markup, &source)?;
+        let label = label(markup, &source, inside)?;
         let index = index_in(&mut markup.labels, label);
         source.require(index < MAX_CAPTIONS, format!("a page may have {MAX_CAPTIONS} labels"))?;
         labels |= 1 << index;
@@ -20,22 +20,34 @@ pub fn parse(markup: &mut Markup, source: &Source) -> Result<u8, ShapeError> {
     Ok(labels)
 }
 
-fn label(markup: &Markup, source: &Source) -> Result<Label, ShapeError> {
-    match tokens(source.text()?.as_bytes(), markup.dialect).as_deref() {
-        Some([start, end])
-            if start.offset == 0
-                && end.span.is_empty()
-                && (start.tag.is_end, start.tag.is_empty, end.tag.is_end) == (false, false, true)
-                && start.tag.name == end.tag.name =>
-        {
-            let text = text::parse(&start.text, Escapes::Markup, &mut text::no_field);
-            let text = text.map_err(|cause| source.error(cause))?;
-            Ok(Label { tag: marked(source, start.tag.clone(), markup.dialect)?, text })
-        }
-        _ => {
-            Err(source.error("expected a start tag, a text and the end tag, as in <legend>Savings</legend>"))
-        }
-    }
+fn label(markup: &Markup, source: &Source, inside: Option<usize>) -> Result<Label, ShapeError> {
+    let expected = "expected a start tag, a text and the end tag, as in <legend>Savings</legend>";
+    let tokens = tokens(source.text()?.as_bytes(), markup.dialect).unwrap_or_default();
+    let (outer, start, end) = match &tokens[..] {
+        [start, end] => (None, start, end),
+        [outer, start, end] if !outer.tag.is_end && outer.text.bytes.is_empty() => (Some(outer), start, end),
+        _ => return Err(source.error(expected)),
+    };
+    let is_element = (start.tag.is_end, start.tag.is_empty, end.tag.is_end) == (false, false, true);
+    source.require(
+        is_element && start.tag.name == end.tag.name && tokens[0].offset == 0 && end.span.is_empty(),
+        expected,
+    )?;
+    let parent = outer.map(|outer| {
+        let Ancestor { name, marks, .. } = marked(source, outer.tag.clone(), markup.dialect)?;
+        let is_it =
+            |&index: &usize| markup.ancestors[index].name == name && markup.ancestors[index].marks == marks;
+        markup
+            .chain(inside)
+            .find(is_it)
+            .ok_or_else(|| source.error("the first of two start tags must be in `inside`"))
+    });
+    let text = text::parse(&start.text, Escapes::Markup, &mut text::no_field)
+        .map_err(|cause| source.error(cause))?;
+    Ok(Label {
+        tag: Ancestor { parent: parent.transpose()?, ..marked(source, start.tag.clone(), markup.dialect)? },
+        text,
+    })
 }
 
 /// Notes the labels that each row has. One that is taken under labels may have none, since a customer may write its texts.

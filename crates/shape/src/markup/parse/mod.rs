@@ -187,7 +187,7 @@ impl Parser<'_> {
         let own_caption = if is_current { object.optional("caption", caption)? } else { None };
         let table = self.table(own_caption, titles.clone());
         let labels = if is_current { object.members.remove("labels") } else { None };
-        let labels = labels.map_or(Ok(0), |source| labels::parse(&mut self.markup, &source))?;
+        let labels = labels.map_or(Ok(0), |source| labels::parse(&mut self.markup, &source, inside))?;
         Ok((Position { inside, heading, labels, table }, titles))
     }
 

@@ -62,8 +62,12 @@ impl<'a> Context<'a> {
         holds.iter().position(|holds| !holds)
     }
 
+    fn labels_here(&self) -> u8 {
+        self.markup.labels_in(self.open.last().map(|open| open.0))
+    }
+
     fn has_labels(&self, wanted: u8) -> bool {
-        self.markup.has_labels(wanted, self.labels.holding.bits())
+        self.markup.has_labels(wanted, self.labels.holding)
     }
 
     /// Whether a list of all may have its place here, unseen because of another unit's ancestor or table.
@@ -133,7 +137,7 @@ impl<'a> Context<'a> {
     /// Passes a row. No heading or title counts that is in it or around it.
     pub fn pass_row(&mut self, row: &Row) {
         self.caption = Caption::None;
-        self.labels.pass_row(row.labels, self.open.len());
+        self.labels.pass_row(row.labels, self.labels_here());
         if row.has_heading() {
             self.headings.clear();
         }
@@ -159,8 +163,9 @@ impl<'a> Context<'a> {
     pub fn pass(&mut self, tag: &Tag, text: &Spelled) -> Result<(), Fault> {
         self.follow_captions(tag)?;
         let mut labels = std::mem::take(&mut self.labels);
-        labels
-            .pass((self.shape, self.markup), (tag, text), self.open.len(), |it, found| self.fits(it, found));
+        labels.pass((self.shape, self.markup), (tag, text), self.labels_here(), |it, found| {
+            self.fits(it, found)
+        });
         self.labels = labels;
         self.guess.get().map_or(Ok(()), Err)?;
         match &mut self.caption {
@@ -255,11 +260,13 @@ impl<'a> Context<'a> {
         match self.innermost(name) {
             Some(level) if self.open[level].1 > 0 => self.open[level].1 -= 1,
             Some(level) if level + 1 < self.open.len() => return Err(Fault::Cut),
-            Some(level) => self.open.truncate(level),
+            Some(level) => {
+                self.labels.holding &= !self.labels_here();
+                self.open.truncate(level);
+            }
             None => {}
         }
         self.covered.retain(|&(level, _)| level < self.open.len());
-        self.labels.holding.leave(self.open.len());
         Ok(())
     }
 }

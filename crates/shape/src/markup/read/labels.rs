@@ -4,61 +4,39 @@ use super::context::is_named;
 use super::text;
 use crate::Escapes;
 use crate::language::Shape;
-use crate::markup::language::{MAX_CAPTIONS, Markup, Text};
+use crate::markup::language::{Markup, Text};
 use crate::markup::{Spelled, Tag, Token};
-
-/// The labels that hold. Each has the number of named ancestors around it, and ends with the innermost of those.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub struct Labels([Option<u8>; MAX_CAPTIONS]);
-
-impl Labels {
-    pub fn bits(self) -> u8 {
-        self.0.iter().enumerate().map(|(index, depth)| u8::from(depth.is_some()) << index).sum()
-    }
-
-    /// Ends some labels, and then starts some inside `depth` ancestors.
-    pub fn change(&mut self, [ended, started]: [u8; 2], depth: usize) {
-        for (index, label) in self.0.iter_mut().enumerate() {
-            label.take_if(|_| ended >> index & 1 == 1);
-            *label = (started >> index & 1 == 1).then_some(depth as u8).or(*label);
-        }
-    }
-
-    /// Ends those that lay inside more than `depth` ancestors.
-    pub fn leave(&mut self, depth: usize) {
-        self.0 = self.0.map(|label| label.filter(|&it| usize::from(it) <= depth));
-    }
-}
 
 /// Follows a page's labels.
 #[derive(Clone, Default)]
 pub struct Labeller {
-    pub holding: Labels,
+    /// A bit for each label that holds.
+    pub holding: u8,
     /// A bit for each label that the open element may be, and its text so far.
     open: Option<(u8, Spelled)>,
 }
 
 impl Labeller {
-    /// Passes a tag inside `depth` ancestors, and the text after it. Returns a bit for each label that the tag ends.
+    /// Passes a tag where the labels in `here` may start, and the text after it. Returns those that the tag ends.
     pub fn pass(
         &mut self,
         (shape, markup): (&Shape, &Markup),
         (tag, text): (&Tag, &Spelled),
-        depth: usize,
+        here: u8,
         fits: impl Fn(&Text, &Spelled) -> bool,
     ) -> u8 {
         let named = || markup.labels.iter().enumerate().filter(|it| it.1.tag.name == tag.name);
         let starting = named().filter(|it| !tag.is_end && is_named(&it.1.tag, tag, &shape.veil));
         let ended: u8 = starting.map(|(index, _)| 1 << index).sum();
         if ended != 0 {
-            self.holding.change([ended, 0], depth);
-            self.open = (!tag.is_empty).then(|| (ended, Spelled::default()));
+            self.holding &= !ended;
+            self.open = (!tag.is_empty).then(|| (ended & here, Spelled::default()));
         }
         let among = |bits: u8| named().filter(move |it| bits >> it.0 & 1 == 1);
         if let Some((bits, found)) = self.open.take_if(|open| tag.is_end && among(open.0).next().is_some()) {
-            let started =
+            let started: u8 =
                 among(bits).filter(|it| fits(&it.1.text, &found)).map(|(index, _)| 1 << index).sum();
-            self.holding.change([0, started], depth);
+            self.holding |= started & here;
         }
         let is_raw = !tag.is_end && !tag.is_empty && markup.dialect.is_raw(&tag.name);
         self.open.iter_mut().filter(|_| !is_raw).for_each(|open| open.1.append(text));
@@ -67,9 +45,9 @@ impl Labeller {
     }
 
     /// Passes a row with these labels. No label counts that is around it.
-    pub fn pass_row(&mut self, labels: [u8; 2], depth: usize) {
+    pub fn pass_row(&mut self, [ended, started]: [u8; 2], here: u8) {
         self.open = None;
-        self.holding.change(labels, depth);
+        self.holding = self.holding & !ended | started & here;
     }
 }
 
@@ -79,6 +57,6 @@ pub fn labels_of(shape: &Shape, markup: &Markup, tokens: &[Token]) -> [u8; 2] {
     let mut labeller = Labeller::default();
     let ended = tokens
         .iter()
-        .fold(0, |ended, it| ended | labeller.pass((shape, markup), (&it.tag, &it.text), 0, fits));
-    [ended, labeller.holding.bits()]
+        .fold(0, |ended, it| ended | labeller.pass((shape, markup), (&it.tag, &it.text), u8::MAX, fits));
+    [ended, labeller.holding]
 }

@@ -8,7 +8,7 @@ pub(super) mod text;
 use std::ops::Range;
 
 use self::context::Context;
-pub(super) use self::labels::{Labels, labels_of};
+pub(super) use self::labels::labels_of;
 use self::row::{Fit, Fitter};
 use super::depth::{DEPTHS, depths};
 use super::language::{MAX_DOCUMENTS, MAX_STRETCHES, Markup, Row, Unit};

@@ -13,7 +13,7 @@ const PICKED: &str = "^<li>$6,00^0</li>";
 
 #[test]
 fn a_label_holds_until_the_next_of_its_kind_or_the_end_of_its_ancestor() {
-    let labels = [SAVINGS, "<p class='title'>Checking ({any})</p>"];
+    let labels = [SAVINGS, "<p class='title'>Checking ({any})</p>"].map(|it| format!("<section>{it}"));
     let rig =
         Rig::new(json!({"markup": [{"inside": ["<section>"], "labels": labels, "row": "<li>{funds}</li>"}]}));
     let page = |before: &str| format!("<section>{before}{PICKED}</section></html>");
@@ -25,6 +25,7 @@ fn a_label_holds_until_the_next_of_its_kind_or_the_end_of_its_ancestor() {
         &format!("{SAVINGS}{LOANS}"),
         &format!("{SAVINGS}<p class='title'/>"),
         &format!("{SAVINGS}</section><section>"),
+        &format!("</section>{SAVINGS}<section>"),
         "<p>Savings</p>",
         "<p class=title>Savings <b>loans</b></p>",
     ] {
@@ -35,7 +36,7 @@ fn a_label_holds_until_the_next_of_its_kind_or_the_end_of_its_ancestor() {
 
 #[test]
 fn labels_of_two_kinds_must_both_hold() {
-    let unit = json!({"inside": ["<acct>"], "labels": ["<tp>CACC</tp>", "<ccy>USD</ccy>"], "row": "<bal>{funds}</bal>"});
+    let unit = json!({"inside": ["<acct>"], "labels": ["<acct><tp>CACC</tp>", "<acct><ccy>USD</ccy>"], "row": "<bal>{funds}</bal>"});
     let rig = Rig::new(json!({"content_type": "text/xml", "markup": [unit]}));
     let account =
         |kind: &str, unit: &str| format!("<acct><tp>{kind}</tp><ccy>{unit}</ccy><bal>$6,000</bal></acct>");
@@ -45,7 +46,7 @@ fn labels_of_two_kinds_must_both_hold() {
 
 #[test]
 fn a_label_counts_though_another_unit_picks_it() {
-    let unit = json!({"inside": ["<pay>"], "labels": ["<tp>SALARY</tp>"], "row": "<sum>{funds}</sum>"});
+    let unit = json!({"inside": ["<pay>"], "labels": ["<pay><tp>SALARY</tp>"], "row": "<sum>{funds}</sum>"});
     let rig = Rig::new(
         json!({"content_type": "text/xml", "markup": [unit, {"inside": ["<pay>"], "row": "<tp>{holder}</tp>"}]}),
     );
@@ -67,10 +68,14 @@ fn subheading(text: &str) -> String {
     format!("<li class='group'>{text}</li>")
 }
 
+fn in_list(text: &str) -> String {
+    format!("<ul>{}", subheading(text))
+}
+
 fn debts() -> Rig {
-    let unit = json!({"inside": ["<ul>"], "labels": [subheading("Loans")], "row": "<li>{debt}</li>",
+    let unit = json!({"inside": ["<ul>"], "labels": [in_list("Loans")], "row": "<li>{debt}</li>",
         "skip": [subheading("Savings"), subheading("Loans")],
-        "except": [{"inside": ["<ul>"], "labels": [subheading("Savings")]}]});
+        "except": [{"inside": ["<ul>"], "labels": [in_list("Savings")]}]});
     Rig::new(json!({"markup": [all(unit)]}))
 }
 
@@ -91,7 +96,7 @@ fn the_reader_finds_the_labels_that_the_interpreter_does() {
     let pieces = "|||||||||<li class=group>|</li>|<li class=group>Loans|Loans|x|<li class=group />|<ul>|</ul>|</ul><ul>|<b>|\
                   <script></script>|<style>a</style>|<!-- -->|<li class=group>Savings</li>|<li>$1</li>|<li>";
     let pieces = Vec::from_iter(pieces.split('|'));
-    let unit = json!({"inside": ["<ul>"], "labels": [subheading("Loans{any}")], "row": "<li>{funds}</li>"});
+    let unit = json!({"inside": ["<ul>"], "labels": [in_list("Loans{any}")], "row": "<li>{funds}</li>"});
     let picking = |kind: &str| Rig::new(json!({"content_type": kind, "markup": [unit]}));
     let rng = &mut Rng::new(0);
     for rig in [picking("text/html"), picking("text/xml"), debts()] {

@@ -48,7 +48,7 @@ impl Follower<'_> {
             return Some(());
         }
         context.covered[level] = 0;
-        context.labels.leave(level);
+        context.labels &= !self.markup.labels_in(Some(index));
         let parent = self.markup.ancestors[index].parent.map(|parent| parent as u8);
         (std::mem::replace(&mut context.inside, parent) == Some(index as u8)).then_some(())
     }

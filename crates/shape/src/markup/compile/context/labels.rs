@@ -4,9 +4,12 @@ use super::{Context, Follower, Kinds, Outside, TextMachine, TextState};
 
 impl Follower<'_> {
     /// Ends some labels, and then starts some. Each has a bit.
-    pub fn change_labels(&self, context: &mut Context, change: [u8; 2]) {
-        let depth = self.open(context).count();
-        context.labels.change(change, depth);
+    pub fn change_labels(&self, context: &mut Context, [ended, started]: [u8; 2]) {
+        context.labels = context.labels & !ended | started & self.labels_here(context);
+    }
+
+    fn labels_here(&self, context: &Context) -> u8 {
+        self.markup.labels_in(context.inside.map(usize::from))
     }
 
     /// The labels with this name.
@@ -22,8 +25,9 @@ impl Follower<'_> {
         let ended: u8 = fitting.map(|index| 1 << index).sum();
         if ended != 0 {
             self.change_labels(&mut state.context, [ended, 0]);
+            let possible = ended & self.labels_here(&state.context);
             state.label = std::array::from_fn(|it| {
-                (ended >> it & 1 == 1 && !is_empty).then(|| self.labels[it].start())
+                (possible >> it & 1 == 1 && !is_empty).then(|| self.labels[it].start())
             });
         }
     }

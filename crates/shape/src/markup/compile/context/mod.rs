@@ -13,7 +13,6 @@ use super::text::{Effect, TextMachine, TextState};
 use crate::Escapes;
 use crate::language::Shape;
 use crate::markup::language::{Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, Markup, Position, Text, Unit};
-use crate::markup::read::Labels;
 use crate::markup::{Dialect, HEADINGS};
 
 /// Where the page has got to, as far as units can tell.
@@ -27,7 +26,8 @@ pub struct Context {
     covered: [u8; MAX_ANCESTORS],
     /// A bit for each of the shape's headings that the last heading fits.
     headings: u8,
-    labels: Labels,
+    /// A bit for each of the shape's labels that holds.
+    labels: u8,
     /// A bit for each of the shape's tables whose titles the open table has.
     tables: u8,
     /// Whether another table is open inside that one.
@@ -220,7 +220,7 @@ impl<'a> Follower<'a> {
 
     fn is_in(&self, context: &Context, place: Position) -> bool {
         place.heading.is_none_or(|index| context.headings >> index & 1 == 1)
-            && self.markup.has_labels(place.labels, context.labels.bits())
+            && self.markup.has_labels(place.labels, context.labels)
             && place.table.is_none_or(|index| context.tables >> index & 1 == 1 && !context.is_nested)
             && place.inside.is_none_or(|index| self.open(context).any(|it| it == index))
     }
@@ -399,7 +399,7 @@ impl<'a> Follower<'a> {
             unit.takes_all
                 && !self.holds(context, unit)
                 && unit.heading.is_none_or(|it| context.headings >> it & 1 == 1)
-                && self.markup.has_labels(unit.labels, context.labels.bits())
+                && self.markup.has_labels(unit.labels, context.labels)
                 && unit.table.is_none_or(|it| context.tables >> it & 1 == 1 || context.is_nested)
                 && (unit.inside.is_none_or(|it| self.open(context).any(|open| open == it))
                     || context.covered.iter().any(|lists| lists >> index & 1 == 1))

@@ -1,9 +1,12 @@
 //! Drafting the shape of a CSV file.
 
+mod sections;
+
 use std::{collections::BTreeMap, ops::Range};
 
 use serde_json::json;
 
+use self::sections::{Outline, has_digit};
 use crate::{
     Error, Kind, Pointer, Result,
     check::{Change, Meant, Samples, Spoil, unread},
@@ -11,7 +14,7 @@ use crate::{
     interview::{Interview, shortened},
     lists::take_of,
     pointer::{Occurrence, locate},
-    wording::{ANY, Texts, decodable, likeness, spoiled, without_figures},
+    wording::{ANY, Texts, decodable, likeness, loosened, spoiled},
 };
 
 type Line = Vec<String>;
@@ -70,14 +73,16 @@ pub fn draft<'p>(
     let separator = separator(pages[0]);
     let files = Vec::from_iter(pages.iter().map(|page| lines(page, separator)));
     let (_, width) = usual_width(&files[0]);
-    let preamble = files[0].iter().position(|line| line.len() == width).unwrap_or(0);
-    let rows = files.iter().map(|file| file.iter().skip(preamble + 1).filter(|line| line.len() == width));
-    let rows = Vec::from_iter(rows.map(Vec::from_iter));
+    let outlines = Vec::from_iter(files.iter().map(|file| Outline::new(file, width)));
+    let has_sections = outlines.iter().any(Outline::has_sections);
+    let titles_repeat = outlines.iter().any(Outline::repeats_titles);
+    let is_row = |file: &Outline, index: usize| index > file.titles && !file.names.contains(&index);
     let search = |pointer: &Pointer| {
-        let cells =
-            rows[0].iter().enumerate().flat_map(|(row, _)| (0..width).map(move |column| (row, column)));
+        let rows = (0..files[0].len())
+            .filter(|&it| is_row(&outlines[0], it) && (titles_repeat || files[0][it].len() == width));
+        let cells = rows.flat_map(|row| (0..files[0][row].len()).map(move |column| (row, column)));
         let found = cells.flat_map(|(row, column)| {
-            let line = rows[0][row];
+            let line = &files[0][row];
             pointer.find_in(&line[column]).into_iter().map(move |at| Occurrence {
                 path: vec![row, column],
                 column: format!("column {}", column + 1),
@@ -92,7 +97,32 @@ pub fn draft<'p>(
     if located.iter().any(|(_, it)| it.path[0] != position) {
         return Err(Error("in a CSV file, point at values of one line".to_owned()));
     }
-    let own = rows[0][position];
+    let own = &files[0][position];
+    let placed = Vec::from_iter(located.iter().map(|it| it.0));
+    let field = &placed.iter().find(|it| it.kind == Kind::Amount).unwrap_or(&placed[0]).name;
+    let name = outlines[0]
+        .name_of(position)
+        .filter(|&it| has_sections && (titles_repeat || it > outlines[0].titles));
+    let section =
+        name.map(|_| sections::section(interview, field, &outlines, position)).transpose()?.flatten();
+    let titles_repeat = titles_repeat && section.is_some();
+    let titles = name.filter(|_| titles_repeat).map_or(outlines[0].titles, |name| name + 1);
+    let preamble = outlines[0].titles.saturating_sub(titles_repeat.into());
+    let rows = outlines.iter().map(|file| {
+        let is_meant = |index: usize| {
+            section.as_ref().is_none_or(|names| {
+                file.section(index)
+                    .is_some_and(|it| names.contains(&it) || Some(it) == outlines[0].section(position))
+            })
+        };
+        let rows =
+            (0..file.lines.len()).filter(|&it| is_row(file, it) && is_meant(it)).map(|it| &file.lines[it]);
+        Vec::from_iter(rows.filter(|line| line.len() == own.len()))
+    });
+    let rows = Vec::from_iter(rows);
+    if files[0][titles].len() != own.len() {
+        return Err(Error(format!("the line with {field} has another number of cells than its titles")));
+    }
     let nearness =
         |line: &&&Line| own.iter().zip(line.iter()).map(|(one, other)| likeness(one, other)).sum::<usize>();
     let twins = rows[1..].iter().filter_map(|rows| rows.iter().max_by_key(nearness).copied());
@@ -101,9 +131,11 @@ pub fn draft<'p>(
     let mut columns = Vec::new();
     let mut cells = Vec::new();
     let mut held = Vec::new();
-    for (column, title) in files[0][preamble].iter().enumerate() {
-        let sharing =
-            files.iter().filter(|file| file.get(preamble).and_then(|it| it.get(column)) == Some(title));
+    for (column, title) in files[0][titles].iter().enumerate() {
+        let sharing = outlines.iter().filter(|file| {
+            let mut lines = file.names.iter().map(|it| it + 1).filter(|_| titles_repeat).chain([file.titles]);
+            lines.any(|it| file.lines.get(it).and_then(|line| line.get(column)) == Some(title))
+        });
         columns.push(if interview.may_write(title, sharing.count()) {
             decodable(title)
         } else {
@@ -126,37 +158,37 @@ pub fn draft<'p>(
         }
         cells.push(texts.decide(interview)?);
     }
-    let placed = Vec::from_iter(located.iter().map(|it| it.0));
-    let mut csv = interview.taking(&Vec::from_iter(placed.iter().map(|it| it.name.as_str())))?;
+    let mut csv = interview.taking(
+        &Vec::from_iter(placed.iter().map(|it| it.name.as_str())),
+        &interview.old.list_of(field).clone(),
+    )?;
     let skipped = placed.iter().flat_map(|it| interview.rows_to_skip(&it.name, &csv));
     let skipped = Vec::from_iter(skipped.map(|line| Vec::from_iter(line.split(char::from(separator)))));
     if !skipped.is_empty() {
         csv["skip"] = json!(skipped);
     }
     csv["separator"] = json!(char::from(separator));
-    // A line before the titles may name the section, so the words that all customers have there are held.
-    let mut first_lines: Vec<Vec<String>> = Vec::new();
-    for (index, line) in files[0][..preamble].iter().enumerate() {
-        let cells = line.iter().enumerate().map(|(column, cell)| {
-            let is_shared =
-                files.iter().all(|file| file.get(index).and_then(|it| it.get(column)) == Some(cell));
-            let is_name = cell.contains(char::is_alphabetic) && !cell.contains(char::is_numeric);
-            if is_shared && is_name && interview.may_write(cell, files.len()) {
-                decodable(cell)
-            } else {
-                "{any}".to_owned()
-            }
-        });
-        first_lines.push(cells.collect());
+    csv["preamble"] = sections::preamble(interview, &outlines, preamble)?;
+    if let Some(section) = &section {
+        csv["section"] = json!(section);
+        csv["titles_repeat"] = titles_repeat.into();
+        let others = if csv["take"] == "all" {
+            sections::others(interview, &outlines, section, preamble)?
+        } else {
+            Vec::new()
+        };
+        if !others.is_empty() {
+            csv["except"] = json!(others);
+        }
     }
-    let holds_preamble = first_lines.iter().flatten().any(|cell| cell != "{any}");
-    csv["preamble"] = if holds_preamble { json!(first_lines) } else { json!(preamble) };
     csv["columns"] = json!(columns);
     csv["row"] = json!(cells);
     let meant = File {
         separator,
-        titles: preamble,
-        own: files[0].iter().position(|line| std::ptr::eq(line, own)).expect("it is one of them"),
+        titles,
+        own: position,
+        names_section: section.is_some(),
+        excepted: serde_json::from_value(csv["except"].clone()).unwrap_or_default(),
         fields: placed.iter().copied().cloned().collect(),
         take: take_of(&csv),
         held,
@@ -171,6 +203,10 @@ struct File {
     titles: usize,
     /// The index of the first customer's line that was pointed at.
     own: usize,
+    /// Whether the shape names the sections whose rows it takes.
+    names_section: bool,
+    /// The names of those that a list of all passes over.
+    excepted: Vec<Line>,
     fields: Vec<Pointer>,
     take: String,
     /// The name of each cell that is held, and that line with something else there.
@@ -183,6 +219,7 @@ impl Meant for File {
         let field = self.fields.iter().find(|it| it.kind == Kind::Amount).unwrap_or(&self.fields[0]);
         let mut rivals = Vec::new();
         let mut own_label = Vec::new();
+        let mut left_out = Vec::new();
         for (customer, page) in samples.pages.iter().enumerate() {
             let (lines, spans) = (lines(page.body, self.separator), spans(page.body, self.separator));
             let offered = |field: &Pointer| {
@@ -194,30 +231,38 @@ impl Meant for File {
             if customer == 0 && !rows.contains_key(&self.own) {
                 return Err(unread(&field.name));
             }
+            let outline = Outline::new(&lines, usual_width(&lines).1);
+            let is_left_out = |&index: &usize| {
+                let is_excepted = outline.section(index).is_some_and(|it| self.excepted.contains(&it));
+                is_excepted
+                    && has_digit(&lines[index])
+                    && !outline.names.contains(&index)
+                    && !rows.contains_key(&index)
+            };
+            left_out.extend((0..lines.len()).filter(is_left_out).map(|index| lines[index].join(" ")));
             let Some(&first) = rows.keys().next() else { continue };
             let twin = if customer == 0 { self.own } else { first };
             let is_label = |&index: &usize| {
-                let has_digit = lines[index].iter().any(|cell| cell.contains(|c: char| c.is_ascii_digit()));
-                !rows.contains_key(&index) && (lines[index].len() != lines[twin].len() || !has_digit)
+                !rows.contains_key(&index)
+                    && (lines[index].len() != lines[twin].len() || !has_digit(&lines[index]))
             };
             let labels = Vec::from_iter((0..lines.len()).filter(is_label));
             let section = |row: usize| &labels[..labels.partition_point(|&label| label < row)];
-            // A section's name may stand before its titles. The lines before a file's only titles are the customer's own.
-            let has_several = (first..lines.len()).any(|it| !is_label(&it) && section(it) != section(first));
+            // A section's name may stand before its titles, alone in its line.
             let label = |row: usize| {
                 let last = section(row).last().copied().unwrap_or(0);
-                let named =
-                    section(row).iter().filter(|&&it| it + 1 >= last && (has_several || it >= self.titles));
+                let named = section(row)
+                    .iter()
+                    .filter(|&&it| it + 1 >= last && (outline.names.contains(&it) || it >= self.titles));
                 Vec::from_iter(named.rev().map(|&it| lines[it].join(" ")))
             };
             if customer == 0 {
                 own_label = label(twin);
             }
-            for &row in rows.keys() {
+            for &row in rows.keys().filter(|_| !self.names_section) {
                 let mut label = label(row);
-                let differs =
-                    own_label.iter().zip(&label).any(|(own, it)| without_figures(own) != without_figures(it));
-                let is_unknown = customer > 0 && has_several && label.len() > own_label.len();
+                let differs = own_label.iter().zip(&label).any(|(own, it)| loosened(own) != loosened(it));
+                let is_unknown = customer > 0 && label.len() > own_label.len();
                 if differs || is_unknown || section(row) != section(twin) {
                     label.reverse();
                     rivals.push(format!("{:.60}: {}", label.join(" "), lines[row].join(" ")));
@@ -230,6 +275,12 @@ impl Meant for File {
             }
         }
         let own = lines(samples.pages[0].body, self.separator)[self.own].join(" ");
+        interview.doubt_unread(
+            &field.name,
+            own.clone(),
+            left_out,
+            &format!("add their section to --hold '{}.section=NAME|OTHER'", field.name),
+        )?;
         interview.doubt_place(&field.name, own, rivals, "hold a cell that tells them apart")
     }
 

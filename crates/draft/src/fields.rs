@@ -1,0 +1,70 @@
+//! The keys of a template's fields: their types, their tests and a link's pattern.
+
+use serde_json::{Value, json};
+
+use crate::{
+    Error, Kind, Pointer, Result,
+    file::{self, BOUNDS},
+    interview::Interview,
+    upgrade::UNDECIDED,
+};
+
+/// A pointer's field, with what the file already says of it.
+pub fn declared(pointer: &Pointer, mut field: Value) -> Value {
+    field["type"] = pointer.kind.to_string().into();
+    let (key, value) = match pointer.kind {
+        Kind::Name | Kind::Text => ("show", json!(true)),
+        Kind::Word => ("take", json!([pointer.text])),
+        _ => return field,
+    };
+    field[key] = field.get(key).cloned().unwrap_or(value);
+    field
+}
+
+/// Gives a field the keys that the author has set, and asks for a test if it would prove nothing.
+pub fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) -> Result<()> {
+    if let Value::String(lost) = file::remove(&mut interview.fields[name], UNDECIDED) {
+        let text = format!("The older template said more about {name} than a draft does by itself. {lost}");
+        let choices = vec![("done".to_owned(), "I have held all of that, or I do without it".to_owned())];
+        if interview.answer(format!("{name}.{UNDECIDED}"), text, choices).is_some_and(|it| it != "done") {
+            return Err(Error(format!("{name}.{UNDECIDED} must be `done`")));
+        }
+    }
+    for key in BOUNDS
+        .into_iter()
+        .chain(["like", "negative", "label", "show", "longest", "pattern", "take", "skip", "months"])
+    {
+        let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
+        interview.fields[name][key] = match key {
+            "take" | "skip" | "months" => text.split('|').collect(),
+            "show" | "longest" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+            _ => text.into(),
+        };
+    }
+    let field = &interview.fields[name];
+    let (key, question) = match kind {
+        _ if field["show"] == true || BOUNDS.iter().any(|key| field.get(key).is_some()) => return Ok(()),
+        Kind::Amount => ("at_least", format!("What is the least that {name} must be, such as 5000?")),
+        Kind::Date => ("from", format!("What is the earliest that {name} may be, such as 2026-10-01?")),
+        _ => return Ok(()),
+    };
+    interview.answer(format!("{name}.{key}"), question, Vec::new());
+    Ok(())
+}
+
+/// Asks for the form of a link. No sample can show whether it is whole, or how other customers' ids vary.
+pub fn settle_link(interview: &mut Interview, Pointer { name, text, .. }: &Pointer) {
+    if interview.fields[name].get("pattern").is_none() {
+        let question = format!(
+            "What pattern does every customer's {name} fit? No masked id or placeholder may fit it, and if \
+             {text:?} is one, link by something else."
+        );
+        let choices = [
+            ("[0-9]{5,}", "five digits or more"),
+            ("c-[0-9]{10}", "c- and ten digits"),
+            ("[0-9a-f-]{36}", "a UUID"),
+        ];
+        let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
+        interview.answer(format!("{name}.pattern"), question, choices.into());
+    }
+}

@@ -1,0 +1,118 @@
+//! What a request said before it was drafted anew. None of that may be lost unasked.
+
+use std::collections::BTreeSet;
+
+use blindnotary_shape::markup::{Dialect, tokens};
+use serde_json::Value;
+
+use crate::{
+    Beside, Result,
+    interview::Interview,
+    wording::{ANY, is_word, pieces},
+};
+
+/// The keys that say which rows a list takes, and what may be passed over. The others hold something of a page.
+const NOT_HELD: [&str; 9] = ["take", "least", "most", "distinct", "end", "skip", "except", "lists", "json"];
+
+/// A request as the author's file has it.
+#[derive(Clone, Default)]
+pub struct Old(pub Value);
+
+/// The objects of a request that can have a skeleton or a row.
+fn bodies(request: &Value) -> impl Iterator<Item = &Value> {
+    [request, &request["csv"]].into_iter().chain(request["markup"].as_array().into_iter().flatten())
+}
+
+fn lists(request: &Value) -> impl Iterator<Item = &Value> {
+    bodies(request)
+        .flat_map(|body| body["lists"].as_object().into_iter().flat_map(|it| it.values()).chain([body]))
+}
+
+impl Old {
+    /// The list of JSON at this pointer, or null.
+    pub fn list_at(&self, pointer: &str) -> &Value {
+        bodies(&self.0).find_map(|body| body["lists"].get(pointer)).unwrap_or(&Value::Null)
+    }
+
+    /// The unit of markup or the CSV whose row has `field`, or null.
+    pub fn list_of(&self, field: &str) -> &Value {
+        bodies(&self.0)
+            .find(|body| body["row"].to_string().contains(&format!("{{{field}}}")))
+            .unwrap_or(&Value::Null)
+    }
+
+    /// Adds to a new `head` the headers that it doesn't name.
+    pub fn keep_headers(&self, head: &mut Value) {
+        for (name, value) in self.0["head"].as_object().into_iter().flatten() {
+            if !head.as_object().is_some_and(|new| new.keys().any(|it| it.eq_ignore_ascii_case(name))) {
+                head[name] = value.clone();
+            }
+        }
+    }
+}
+
+/// Asks about whatever the old request required, and its `new` keys don't.
+pub fn review(interview: &mut Interview, new: &Value) -> Result<()> {
+    let mut kept = demands(new);
+    let words = interview.fields.values().flat_map(|field| field["take"].as_array()).flatten();
+    let words = Vec::from_iter(words);
+    words.iter().for_each(|word| add_words(word, &mut kept));
+    let is_word_of_field =
+        |demand: &String| words.iter().any(|word| demand.ends_with(&format!(" is {word}")));
+    let lost = Vec::from_iter(
+        demands(&interview.old.0).into_iter().filter(|it| !kept.contains(it) && !is_word_of_field(it)),
+    );
+    if lost.is_empty() {
+        return Ok(());
+    }
+    let rows = Beside { name: "dropped".to_owned(), values: Vec::new(), other_rows: Vec::new(), held: None };
+    let problem = format!("the template no longer requires what the file did: {}", lost.join("; "));
+    interview.doubt(rows, &problem, "hold those values again")
+}
+
+/// In words, each thing that a request requires of its pages.
+fn demands(request: &Value) -> BTreeSet<String> {
+    let mut demands = BTreeSet::new();
+    add_constants(&request["head"], "the header ", &mut demands);
+    bodies(request)
+        .filter_map(|body| body.get("json"))
+        .for_each(|json| add_constants(json, "", &mut demands));
+    let held = bodies(request).skip(1).filter_map(Value::as_object).flatten();
+    held.filter(|it| !NOT_HELD.contains(&&**it.0)).for_each(|(_, value)| add_words(value, &mut demands));
+    for (number, _) in (1..).zip(lists(request).filter(|list| list["take"] == "all")) {
+        demands.insert(format!("all rows of {number} of its lists"));
+    }
+    let counts = lists(request).filter_map(|list| list["least"].as_u64()).filter(|&least| least > 1);
+    demands.extend(counts.map(|least| format!("at least {least} rows")));
+    demands
+}
+
+/// Adds each constant of a skeleton that stands at `place`.
+fn add_constants(value: &Value, place: &str, demands: &mut BTreeSet<String>) {
+    match value {
+        Value::Object(members) if !members.is_empty() => {
+            members.iter().for_each(|(key, it)| add_constants(it, &format!("{place}{key}."), demands));
+        }
+        Value::Array(items) if !items.is_empty() => {
+            items.iter().for_each(|it| add_constants(it, place, demands))
+        }
+        Value::String(text) if text.starts_with('{') && text.ends_with('}') => {}
+        _ => demands.extend(place.strip_suffix('.').map(|place| format!("{place} is {value}"))),
+    }
+}
+
+/// Adds each word that some texts of markup or CSV hold.
+fn add_words(value: &Value, demands: &mut BTreeSet<String>) {
+    value.as_array().into_iter().flatten().for_each(|it| add_words(it, demands));
+    let Some(text) = value.as_str() else { return };
+    for token in tokens(format!("<p>{text}").as_bytes(), Dialect::Html).into_iter().flatten() {
+        let values = token.tag.attributes.iter().map(|it| it.1.decoded()).chain([token.text.decoded()]);
+        for text in values.filter(|it| it != ANY) {
+            let constants = text.split('{').map(|it| it.rsplit('}').next().unwrap_or(it));
+            let needed = constants.flat_map(str::split_whitespace).filter(|it| !it.ends_with('?'));
+            demands.extend(
+                needed.flat_map(pieces).filter(|it| is_word(it)).map(|word| format!("the word {word:?}")),
+            );
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Limits on debts that share a page with other rows.
+
+use crate::{HTML, JSON, draft};
+
+const DEBT: &str =
+    "name holder=Ann; amount debt=300.50; set debt.sum_at_most=1000; set debt.end=fewer_than:9; free rest";
+
+#[test]
+fn a_borrower_whose_only_group_is_skipped_has_no_debts() {
+    let group = |kind: &str, sum: &str| format!(r#"{{"kind":"{kind}","items":[{{"no":1,"sum":"{sum}"}}]}}"#);
+    let page =
+        |name: &str, groups: &[String]| format!(r#"{{"name":"{name}","groups":[{}]}}"#, groups.join(","));
+    let of = |name: &str, owed: &str| page(name, &[group("saved", "7.00"), group("owed", owed)]);
+    let said = format!("{DEBT}; word kind=owed; set kind.skip=saved; set debt.end2=fewer_than:9");
+    draft(JSON, &[&of("Ann", "300.50"), &of("Bob", "1.25")], &said)
+        .judge(&[&page("Cy", &[group("saved", "9000.00")])], &[&page("Cy", &[]), &of("Cy", "9000.00")]);
+}
+
+#[test]
+fn a_label_or_a_subheading_parts_debts_from_deposits() {
+    for (frame, section) in [
+        ("@", "<div class=panel><b class=title>KIND</b><ul><li class=row>Sum <i>SUM</i></li></ul></div>"),
+        ("<ul>@</ul>", "<li class=group>KIND</li><li class=row>Sum <i>SUM</i></li>"),
+    ] {
+        let page = |name: &str, sections: &[(&str, &str)]| {
+            let sections =
+                sections.iter().map(|(kind, sum)| section.replace("KIND", kind).replace("SUM", sum));
+            format!("<p class=name>{name}</p>{}", frame.replace('@', &String::from_iter(sections)))
+        };
+        let of = |name: &str, owed: &str| page(name, &[("Loans", owed), ("Savings", "9000.00")]);
+        let said = format!("{DEBT}; set debt.row=1; hold debt.label; free debt.unread");
+        draft(HTML, &[&of("Ann", "300.50"), &of("Bob", "1.25")], &said).judge(
+            &[&of("Cy", "999.00")],
+            &[&of("Cy", "1001.00"), &page("Cy", &[("Loans", "1.00"), ("Mortgages", "9000.00")])],
+        );
+    }
+}
+
+#[test]
+fn a_section_of_csv_that_no_sample_has_may_be_debts() {
+    let file = |owed: &str| format!("Savings\nNo,Sum\n1,9000.00\nLoans\nNo,Sum\n2,{owed}\n");
+    let pages = [&*file("300.50"), &file("1.25")];
+    let said = DEBT.replace("name holder=Ann; ", "");
+    draft("text/csv", &pages, &said).doubts("debt.unread", "9000.00");
+    draft("text/csv", &pages, &format!("{said}; free debt.unread"))
+        .judge(&pages, &[&file("1001.00"), &pages[0].replace("Savings", "Mortgages")]);
+}
+
+#[test]
+fn the_author_says_whether_a_row_with_another_sign_counts() {
+    let row = |sum: &str, sign: &str| format!("<debt sum='{sum}' sign='{sign}'/>");
+    let page = |name: &str, rows: String| format!("<r><name>{name}</name><debts>{rows}</debts></r>");
+    let pages = [&*page("Ann", row("300.50", "DR")), &page("Bob", row("1.25", "DR") + &row("20.00", "CR"))];
+    let said = format!("{DEBT}; set debt.row=1; hold debt.sign1");
+    assert_eq!(draft("text/xml", &pages, &said).asked(), ["debt.unlike"]);
+    draft("text/xml", &pages, &format!("{said}; set debt.unlike=1")).fails("customer 2's page is refused");
+    draft("text/xml", &pages, &format!("{said}; set debt.unlike=2"))
+        .judge(&pages, &[&page("Cy", row("1001.00", "CR"))]);
+}

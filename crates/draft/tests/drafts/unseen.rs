@@ -1,0 +1,124 @@
+//! What no sample had can't be picked, though the author holds nothing.
+
+use crate::{HTML, draft};
+
+const FUNDS: &str = "amount funds=$6,000.50; set funds.at_least=5000; free rest";
+const XML: &str = "text/xml";
+const CSV: &str = "text/csv";
+
+/// Drafts from two customers whose page is `own`, with a sum for `@`. A rich customer's pages are then judged.
+#[track_caller]
+fn judge(content_type: &str, own: &str, said: &str, honest: &[&str], misleading: &[&str]) {
+    let samples = ["$6,000.50", "$1.25"].map(|sum| own.replace('@', sum));
+    let drafted = draft(content_type, &[&samples[0], &samples[1]], &format!("{FUNDS}; {said}"));
+    let [honest, misleading] = [&[honest, &[own]].concat()[..], misleading]
+        .map(|pages| Vec::from_iter(pages.iter().map(|page| page.replace('@', "$9,000.00"))));
+    let [honest, misleading] = [&honest, &misleading].map(|it| Vec::from_iter(it.iter().map(String::as_str)));
+    drafted.judge(&honest, &misleading);
+}
+
+#[test]
+fn no_other_section_counts_whatever_names_it() {
+    for layout in [
+        "<div><p>Savings</p><table>ROW</table></div>",
+        "<h2>Savings</h2><table>ROW</table>",
+        "<h2>Accounts</h2><div class=head><b class=title>Savings</b><a>Add</a></div><table>ROW</table>",
+        "<section><div class=title>Savings</div><p>As of today</p><table>ROW</table></section>",
+        "<table><caption>Savings</caption>ROW</table>",
+        "<table><tr><th>Savings</th></tr>ROW</table>",
+        "<table><tr><th>Sum</th></tr><tr class=group><td>Savings</td></tr>ROW</table>",
+        "<table><tr><th>Sum</th></tr><tr><td colspan=2>Savings</td></tr>ROW</table>",
+        "<fieldset><legend>Savings</legend><h3>Accounts</h3><table>ROW</table></fieldset>",
+        "<div id=Savings><table>ROW</table></div>",
+        "<div class='panel Savings'><table>ROW</table></div>",
+    ] {
+        let own = layout.replace("ROW", "<tr><td>@</td></tr>");
+        let loans = own.replace("Savings", "Loans");
+        let (poor, indebted) = (own.replace('@', "$1.00"), loans.replace('@', "$1.00"));
+        judge(HTML, &own, "", &[&(indebted + &own)], &[&loans, &(poor + &loans)]);
+    }
+}
+
+#[test]
+fn a_section_without_a_label_does_not_inherit_one() {
+    let own = "<div class=panel><p>Savings</p><table><tr><td>@</td></tr></table></div>";
+    judge(HTML, own, "", &[], &[&(own.replace('@', "$1.00") + &own.replace("<p>Savings</p>", ""))]);
+}
+
+#[test]
+fn no_other_section_of_xml_counts() {
+    for own in [
+        "<r><group><label>Savings</label><list><sum>@</sum></list></group></r>",
+        "<r><group><Summary>Savings</Summary><sum>@</sum></group></r>",
+        "<r><group type='Savings'><list><sum>@</sum></list></group></r>",
+    ] {
+        judge(XML, own, "set funds.row=1", &[], &[&own.replace("Savings", "Loans")]);
+    }
+}
+
+#[test]
+fn a_titles_numbers_and_dates_may_change_and_its_author_may_free_it() {
+    let of = |title: &str| format!("<h2>{title}</h2><table><tr><td>@</td></tr></table>");
+    let own = &of("Savings (2) on Monday, 4 January 2027");
+    judge(
+        HTML,
+        own,
+        "",
+        &[&of("Savings (11) on Friday, 12 March 2027")],
+        &[&own.replace("Savings", "Loans")],
+    );
+    judge(HTML, &of("Good morning"), "free funds.heading", &[&of("Good evening")], &[]);
+}
+
+#[test]
+fn a_further_attribute_or_badge_keeps_a_row_out_unless_the_author_allows_it() {
+    let own = "<table><tr data-row=a><td>Main</td><td>@</td></tr></table>";
+    let (marked, badged) = (&own.replace("<tr", "<tr data-void"), &own.replace("Main", "Main <b>Void</b>"));
+    judge(HTML, own, "", &[&own.replace("=a", "=b"), &(marked.clone() + own)], &[marked, badged]);
+    judge(HTML, own, "set funds.new_attributes=any; free funds.tags", &[marked, badged], &[]);
+    let own = "<r><entry no='1' sum='@'/></r>";
+    judge(XML, own, "", &[], &[&own.replace("/>", " void='true'/>")]);
+}
+
+#[test]
+fn a_word_before_the_amount_is_that_accounts_though_no_sample_has_two() {
+    let account =
+        |unit: &str, sum: &str| format!("<acct><unit>{unit}</unit><bal><sum>{sum}</sum></bal></acct>");
+    let page = |accounts: &[String]| format!("<all>{}</all>", accounts.concat());
+    judge(
+        XML,
+        &page(&[account("USD", "@")]),
+        "word unit=USD; set funds.row=1; set unit.row=1",
+        &[&page(&[account("MXN", "$1.00"), account("USD", "@")])],
+        &[&page(&[account("USD", "$1.00"), account("MXN", "@")])],
+    );
+}
+
+#[test]
+fn a_word_that_nothing_ties_to_the_amount_must_be_accepted_by_name() {
+    let page = |sum: &str| format!("<all><acct><sum>{sum}</sum><x><unit>USD</unit></x></acct></all>");
+    let pages = [&*page("$6,000.50"), &page("$1.25")];
+    let said = format!("{FUNDS}; word unit=USD; set funds.row=1; set unit.row=1");
+    draft(XML, &pages, &said).doubts("unit.apart", "");
+    draft(XML, &pages, &format!("{said}; free unit.apart")).judge(&pages[..1], &[]);
+}
+
+#[test]
+fn the_words_before_the_titles_of_csv_are_held_beside_a_date() {
+    let own = "Savings as of 2027-01-09\nJanuary\nNo;Balance\n1;@\n";
+    let later = own.replace("01-09", "02-10").replace("January", "February");
+    judge(CSV, own, "", &[&later], &[&own.replace("Savings", "Loans")]);
+    judge(CSV, own, "free line1.cell1", &[&own.replace("Savings", "Checking")], &[]);
+}
+
+#[test]
+fn a_later_section_of_csv_is_found_by_its_name() {
+    for own in [
+        "Loans\nNo;Rate;Owed\n1;2;$3.00\n\nSavings\nNo;Sum\n2;@\n3;$1.00\n",
+        "No;Sum\nLoans;\n1;$3.00\nSavings;\n2;@\n",
+    ] {
+        let (checking, cards) = (&own.replace("Savings", "Checking"), &own.replace("Savings", "Cards"));
+        judge(CSV, own, "", &[], &[cards, &own.replace('@', "$1.00").replace("$3.00", "@")]);
+        judge(CSV, own, "hold funds.section=Savings|Checking", &[checking], &[cards]);
+    }
+}
