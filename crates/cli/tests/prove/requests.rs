@@ -395,6 +395,43 @@ fn the_pages_that_are_fetched_dont_depend_on_the_tests() {
     }
 }
 
+/// Proves a total of `least` from a list of 100 a page. `status_of` gives each page's, and 0 for one without rows.
+fn prove_total(scene: &Scene, least: &str, status_of: fn(u32) -> u16) -> Ran {
+    scene.site.serve(move |visit| {
+        let number: u32 = visit.line.rsplit('=').next()?.parse().ok()?;
+        let list = |rows| with(page(), json!({ "rows": rows })).to_string();
+        Some(match status_of(number) {
+            0 => (200, list(json!([]))),
+            200 => (200, list(json!([{"id": format!("t{number}"), "pay": 100.25}]))),
+            status => (status, "{}".into()),
+        })
+    });
+    let skeleton = json!({"id": "{owner}", "name": "{holder}", "rows": [{"id": "{tx}", "pay": "{pay}"}]});
+    let lists = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
+    let request = scene.request("/tx?p={{page}}", json!({"json": skeleton, "lists": lists, "pages": 6}));
+    let fields =
+        json!({"tx": {"type": "id"}, "pay": {"type": "amount", "like": "1234.56", "sum_at_least": least}});
+    scene.write(json!([request]), fields, json!({}));
+    scene.prove("/tx", &["--secrets", "random"])
+}
+
+#[test]
+fn a_rate_limit_on_pages_beyond_a_lists_end_costs_no_proof() {
+    let scene = Scene::new();
+    prove_total(&scene, "100", |page| [200, 0, 0, 429, 429, 429][page as usize - 1]).ok();
+    prove_total(&scene, "400", |page| if page < 4 { 200 } else { 429 }).refused(75, "status 429");
+}
+
+#[test]
+fn a_login_that_expires_at_a_later_page_is_not_called_too_little() {
+    let scene = Scene::new();
+    let expiring = |page| if page == 1 { 200 } else { 401 };
+    let ran = prove_total(&scene, "200", expiring);
+    assert!(ran.stdout.contains("status 401") && ran.stdout.contains("log_in_again"), "{}", ran.stdout);
+    prove_total(&scene, "100", expiring).ok();
+    assert!(prove_total(&scene, "200", |page| if page == 1 { 200 } else { 404 }).stdout.contains("unmet"));
+}
+
 /// The sessions of a proof of four pages by a cursor, which changes by `step` with each request.
 fn sessions_of_four_pages(scene: &Scene, is_stable: bool, step: u32, shows_rows: bool) -> usize {
     let skeleton = json!({"id": "{owner}", "name": "{holder}", "next": "{next}", "rows": [{"id": "{tx}", "pay": "{pay}"}]});

@@ -12,7 +12,11 @@ use super::{
     sharing::may_be_followed,
 };
 use crate::{
-    answer::ResponseSummary, context::Context, error::Error, platform::Platform, request::MAX_REQUEST,
+    answer::ResponseSummary,
+    context::Context,
+    error::{Advice, Error},
+    platform::Platform,
+    request::MAX_REQUEST,
 };
 
 /// Takes in that the `answer` to request `index` is no page that can be used, and says whether its list ends there.
@@ -32,6 +36,13 @@ pub fn ends_before(
         _ => pages.stop(index, is_too_long),
     }
     true
+}
+
+/// Keeps an `answer` that has ended a list, if it may only mean an expired login or a failing server.
+pub fn note_refusal(refused: &mut Option<ResponseSummary>, answer: ResponseSummary) {
+    if answer.refusal().is_some_and(|error| error.advice() != Advice::FixInput) {
+        *refused = Some(answer);
+    }
 }
 
 /// Whether the page after that of request `index` may follow it in a session.
@@ -65,7 +76,7 @@ pub async fn next_groups<P: Platform>(
     context: &Context<P>,
     template: &Template,
     (pages, values): (&mut Pages<'_>, &mut Values),
-    may_share: &mut bool,
+    (may_share, refused): (&mut bool, &mut Option<ResponseSummary>),
 ) -> Result<Vec<Vec<usize>>, Error> {
     let Some(next) = pages.wanted() else { return Ok(Vec::new()) };
     let request = template.request(next);
@@ -76,7 +87,7 @@ pub async fn next_groups<P: Platform>(
     if request.cursor().is_some() && !pipelines {
         return Ok(vec![vec![next]]);
     }
-    let needed = look_ahead(context, template, (pages, request.origin()), values).await?;
+    let needed = look_ahead(context, template, (pages, request.origin()), values, refused).await?;
     if needed.is_empty() {
         return Ok(Vec::from_iter(pages.wanted().map(|next| vec![next])));
     }
@@ -101,6 +112,7 @@ async fn look_ahead<P: Platform>(
     template: &Template,
     (attested, origin): (&mut Pages<'_>, usize),
     values: &mut Values,
+    refused: &mut Option<ResponseSummary>,
 ) -> Result<Vec<usize>, Error> {
     let (mut pages, mut needed) = (attested.clone(), Vec::new());
     while let Some(index) = pages.next_of(origin) {
@@ -126,6 +138,7 @@ async fn look_ahead<P: Platform>(
                 needed.push(index);
             }
             Err(_) if ends_before(&mut pages, (index, request), &answer, more.is_too_long(index)) => {
+                note_refusal(refused, answer);
                 ends_before(attested, (index, request), &answer, more.is_too_long(index));
             }
             Err(error) => return Err(explain(request, answer, error)),

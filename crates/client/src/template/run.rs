@@ -6,6 +6,7 @@ use blindnotary_proof::{Binding, Kind, Pages, Template, Values, WINDOW_MS};
 
 use super::{Share, TemplateOptions, capture_of, lookup::Foreseen, paging, requests::explain, secrets};
 use crate::{
+    answer::ResponseSummary,
     context::Context,
     error::Error,
     fetch::{Drafting, Order, retry::Attempts, secrets::Secrets},
@@ -28,6 +29,8 @@ pub struct Run<'a> {
     silence: Arc<SharedSilence>,
     /// Whether no shared session has had to be taken apart.
     may_share: bool,
+    /// The server's refusal of a later page, without which its list may be too short.
+    refused: Option<ResponseSummary>,
     pub fetched: Vec<(Share, Box<Fetched>)>,
     /// Those of all sessions that have ended.
     pub attempts: Attempts,
@@ -58,6 +61,7 @@ impl<'a> Run<'a> {
             foreseen,
             silence,
             may_share: true,
+            refused: None,
             fetched: Vec::new(),
             attempts,
         }
@@ -96,7 +100,7 @@ impl<'a> Run<'a> {
                 context,
                 self.template,
                 (pages, &mut self.values[fetch]),
-                &mut self.may_share,
+                (&mut self.may_share, &mut self.refused),
             )
             .await?;
             if groups.is_empty() {
@@ -178,7 +182,11 @@ impl<'a> Run<'a> {
         let capture = error.template_capture().filter(|_| error.reason() == Some("next_page"));
         let own = capture
             .and_then(|it| Some((self.pages.iter().find_map(|pages| pages.check().err())?, it.clone())));
-        own.map_or(error, |(own, capture)| Error::from(own).with_template_capture(capture))
+        let Some((own, capture)) = own else { return error };
+        let refusal = self.refused.filter(|_| own.reason == Some("next_page")).and_then(|it| it.refusal());
+        let remark = "that was its answer for a later page of a list, and the pages before it aren't enough";
+        let error = refusal.map_or_else(|| own.into(), |refusal| refusal.noting(remark).because("next_page"));
+        error.with_template_capture(capture)
     }
 
     /// Adds the capture to an `error` about a secret, if every request has been answered.
@@ -252,11 +260,22 @@ impl<'a> Run<'a> {
                 true => read.learn(&[index], &mut values).is_err(),
                 false => answer.status != request.status() || share.group.len() == 1,
             };
+            // A limit on bursts can refuse a page that only went along, after another had ended the list.
+            let may_be_needless = request.page() > 1
+                && share.group.contains(&request.origin())
+                && answer.is_busy()
+                && answer.retry_after.is_none();
             if is_unfit
                 && kept.contains(&index)
                 && paging::ends_before(pages, (index, request), answer, read.is_too_long(index))
             {
+                paging::note_refusal(&mut self.refused, *answer);
                 kept.retain(|&it| it < index || template.request(it).origin() != request.origin());
+            } else if is_unfit && kept.contains(&index) && may_be_needless {
+                // The look ahead asks for no page beyond an empty one.
+                kept.retain(|&it| {
+                    it == request.origin() || template.request(it).origin() != request.origin()
+                });
             } else if is_unfit && request.page() == 0 {
                 return share.group.clone();
             }
