@@ -33,6 +33,13 @@ use crate::{
 /// The most AES blocks of a proof: 4 MiB of records. With the shape's own limits, this bounds a verifier's work.
 const MAX_BLOCKS: usize = 1 << 18;
 
+/// Fails if no proof can hold records of this many blocks.
+pub(super) fn check_blocks(blocks: usize) -> Result<()> {
+    let problem =
+        format_args!("the responses' records are larger than the limit of {} MiB", MAX_BLOCKS >> 16);
+    Kind::TooLarge.unless(blocks <= MAX_BLOCKS, problem)
+}
+
 /// What a claim says, if its relations hold.
 pub(crate) struct Reading {
     /// One for each fetch, with the indexes of its sessions.
@@ -86,10 +93,7 @@ impl Claim {
         let fetches = fetches(template, &groups, Kind::Format)?;
         self.check_bindings(template)?;
         let opened: Vec<_> = self.sessions.iter().map(|it| it.evidence().open()).collect::<Result<_>>()?;
-        let problem =
-            format_args!("the responses' records are larger than the limit of {} MiB", MAX_BLOCKS >> 16);
-        Kind::TooLarge
-            .unless(opened.iter().map(Opened::most_blocks).sum::<usize>() <= MAX_BLOCKS, problem)?;
+        check_blocks(opened.iter().map(Opened::most_blocks).sum())?;
 
         let ignored = self.ignored()?;
         let shape = declared.ignoring(&ignored).map_err(malformed)?;

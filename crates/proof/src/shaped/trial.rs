@@ -15,6 +15,7 @@ use super::{
     findings::texts_of,
     framing::{Head, Layout, Stream, status_of},
     pages::Met,
+    reading::check_blocks,
     sharing, unmet,
 };
 use crate::{
@@ -90,6 +91,10 @@ impl Pages<'_> {
         let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
         let met = met.and_then(|met| self.unsure_end.clone().map_or(Ok(met), Err));
         let met = met.and_then(|met| documents::check(self.documents()).map(|()| met));
+        let len = self.len_up_to(usize::MAX) + self.documents().map(|(_, file)| file.len()).sum::<usize>();
+        // Even a full record has 22 bytes around its text, and a block for its tag.
+        let met =
+            met.and_then(|met| check_blocks((len + len.div_ceil(1 << 14) * (22 + 16)) / 16).map(|()| met));
         match met
             .and_then(|met| self.check_secrets(&met).and_then(|()| self.check_ages(fetched_ms)).map(|()| met))
         {

@@ -112,6 +112,11 @@ fn a_document_that_is_too_large_to_search_is_refused_unless_it_is_a_picture() {
 }
 
 #[test]
+fn a_trial_refuses_a_document_that_no_proof_can_hold() {
+    assert!(problem_with_stream("", &vec![b' '; 4 << 20]).contains("limit of 4 MiB"));
+}
+
+#[test]
 fn no_byte_of_a_document_can_be_hidden() {
     let mut loan = Loan::new(&template());
     let (response, sent) = (file(PDF), loan.template.fill_group(&[0], &loan.values, false).unwrap());
