@@ -43,6 +43,10 @@ def check(processes: Processes) -> None:
     run(
         "helm get manifest acme -n notary | kubectl replace -n notary --dry-run=server --validate=strict -f - >/dev/null"
     )
+    # A region may have no replicas.
+    run(
+        "helm get values acme -n notary -o yaml | helm template acme examples/helm/blindnotary -f - --set log.replicas=null >/dev/null"
+    )
     # Five replicas and two registrars, and the autoscaler asks for three notaries and two relays.
     pods = start_pods("!job-name", 12)
     processes.until("every pod's probe", lambda: all(map(pods.is_ready, pods.all)))

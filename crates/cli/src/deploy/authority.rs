@@ -205,6 +205,10 @@ impl Authority {
                 }
                 (Role::Notary, None, Some(config.to_toml()))
             }
+            Member::Relay(at, _) if at.addr.is_empty() && at.region.is_some() => {
+                let why = "a relay's region goes by its address; put each leased one's under `regions` in fleet.toml";
+                return Err(Failure::usage(why));
+            }
             Member::Relay(at, servers) => {
                 let mut config = RelayConfig::new(at.listen(), at.addr.clone(), fleet.replicas.clone());
                 config.http = at.http;

@@ -432,3 +432,12 @@ async fn known_issue_the_log_lists_no_proofs_by_their_registrar() {
     until("the notary is known", async || list("pod@east") == 0).await;
     assert_eq!(list("east"), 0, "a registrar's name lists its notaries' proofs");
 }
+
+#[test]
+fn a_region_for_leased_relays_is_refused_and_not_dropped() {
+    let stage = Stage::new(1, &[]);
+    stage.enroll_pool();
+    let enroll = "enroll --dir . --name more --registrar east --listen 127.0.0.1:1 --region eu --role";
+    stage.line(&format!("{enroll} relay --allow bank.test:443")).refused(2, "`regions` in fleet.toml");
+    stage.line(&format!("{enroll} notary")).ok();
+}
