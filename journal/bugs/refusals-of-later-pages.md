@@ -8,7 +8,7 @@
 | A 401 on page 2 told a borrower that they fall short, with `fix_input` | The answer ended the list, and was dropped | It is kept. If the other pages aren't enough, the error has its status and its advice |
 
 **Cost.** The first case takes a second session. At a bank that answers 500 beyond its last page, a borrower who does fall short is advised to retry,
-since nobody can tell. A borrower with more real pages than a burst allows still gets the 429.
+since nobody can tell. A borrower with more real pages than a burst allows still gets the 429, and so does any if it names a wait.
 
 **Tests.** `a_rate_limit_on_pages_beyond_a_lists_end_costs_no_proof` and `a_login_that_expires_at_a_later_page_is_not_called_too_little` in
 `crates/cli/tests/prove/requests.rs`.

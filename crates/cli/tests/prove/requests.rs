@@ -418,8 +418,8 @@ fn prove_total(scene: &Scene, least: &str, status_of: fn(u32) -> u16) -> Ran {
 #[test]
 fn a_rate_limit_on_pages_beyond_a_lists_end_costs_no_proof() {
     let scene = Scene::new();
-    prove_total(&scene, "100", |page| [200, 0, 0, 429, 429, 429][page as usize - 1]).ok();
-    prove_total(&scene, "400", |page| if page < 4 { 200 } else { 429 }).refused(75, "status 429");
+    prove_total(&scene, "100", |page| [200, 0, 0, 503, 503, 503][page as usize - 1]).ok();
+    prove_total(&scene, "400", |page| if page < 4 { 200 } else { 503 }).refused(1, "status 503");
 }
 
 #[test]
@@ -429,7 +429,9 @@ fn a_login_that_expires_at_a_later_page_is_not_called_too_little() {
     let ran = prove_total(&scene, "200", expiring);
     assert!(ran.stdout.contains("status 401") && ran.stdout.contains("log_in_again"), "{}", ran.stdout);
     prove_total(&scene, "100", expiring).ok();
-    assert!(prove_total(&scene, "200", |page| if page == 1 { 200 } else { 404 }).stdout.contains("unmet"));
+    assert!(
+        prove_total(&scene, "200", |page| if page == 1 { 200 } else { 404 }).stdout.contains("fix_input")
+    );
 }
 
 /// The sessions of a proof of four pages by a cursor, which changes by `step` with each request.
