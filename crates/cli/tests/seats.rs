@@ -547,3 +547,22 @@ async fn revocations_during_a_change_reckon_with_the_roster_that_still_signs() {
     run(&stage, "revoke --dir . --name seat-2-roster-1 --compromised-since always --offline")
         .refused(1, "--name replica-2");
 }
+
+/// Each of the three that are left must restart for its new key, and is then a third seat down.
+#[tokio::test]
+#[should_panic(expected = "a restart for the new key halts the log")]
+async fn known_issue_shrinking_away_from_two_dead_seats_halts_the_log() {
+    let mut stage = Stage::new(1, &[]);
+    prepare_five(&mut stage).await;
+    complete(&stage, 5).await;
+    seats(&stage, "3 --offline").ok();
+    ADDED.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    hand_out_key(&stage, 2, 0);
+    stage.cluster.restart(FIRST[0]).unwrap();
+    let serves = || stage.cluster.node(FIRST[0]).is_ready();
+    until("it settles", async || {
+        serves() || stage.get(FIRST[0], "/readyz").contains("waits for seats 3 and 4")
+    })
+    .await;
+    assert!(serves(), "a restart for the new key halts the log");
+}

@@ -44,7 +44,7 @@ async fn failure(seed: u64, choice: Choice) -> Result<Option<String>> {
     let mut replay = Command::new(std::env::current_exe()?);
     replay.args(["replay", &seed.to_string()]).kill_on_drop(true);
     replay.args(option("only", choice.only)).args(option("case", choice.case));
-    replay.args(choice.reseats.then_some("--reseats"));
+    replay.args(choice.reseats.then_some("--reseats")).args(choice.tangled.then_some("--tangled"));
     let Ok(output) = timeout(LIMIT, replay.output()).await else { return Ok(Some("it hangs".into())) };
     let output = output?;
     let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim().to_owned();

@@ -61,8 +61,10 @@ fn flip(seat: &Seat, part: &Path) -> Option<()> {
     let at = draw(0..=file.metadata().ok()?.len().checked_sub(1)?);
     event(format_args!("a bit flips at {at} in {} of replica {}", part.display(), seat.number));
     seat.is_damaged.store(true, Relaxed);
-    last_copies::note_fault(seat.machine, seat.data_dir());
+    last_copies::check();
     let mut byte = [0];
     file.read_exact_at(&mut byte, at).ok()?;
-    file.write_all_at(&[byte[0] ^ 1 << draw(0..8)], at).ok()
+    file.write_all_at(&[byte[0] ^ 1 << draw(0..8)], at).ok()?;
+    last_copies::note_fault(seat.machine, seat.data_dir());
+    Some(())
 }

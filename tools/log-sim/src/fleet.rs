@@ -41,7 +41,7 @@ pub struct Fleet {
     pub addresses: Vec<String>,
     folder: PathBuf,
     /// How many epochs the root has signed.
-    epochs: AtomicU32,
+    pub epochs: AtomicU32,
 }
 
 pub struct Seat {
@@ -191,6 +191,7 @@ impl Fleet {
         let mut copies = Vec::new();
         for seat in seats {
             copy_folder(backup, &seat.data_dir()).expect("the folder can be copied");
+            last_copies::note_fault(seat.machine, seat.data_dir());
             let copy = seat.describe().await;
             copies.push(copy.unwrap_or_else(|error| broken(Promise::Sound, error)));
         }
@@ -343,10 +344,6 @@ impl Seat {
         }
         world::stopped(machine).await;
         *self.state.lock() = None;
-        last_copies::check();
-        if ending == Ending::PowerCut {
-            last_copies::note_fault(machine, self.data_dir());
-        }
         let lost = world(|world| {
             let disk = world.machines[machine].disk.clone();
             let lost = (ending == Ending::PowerCut)
@@ -358,6 +355,7 @@ impl Seat {
             self.number,
             lost.unwrap_or(0)
         ));
+        last_copies::check();
     }
 
     /// Copies the data folder as it is at this instant, as a snapshot of the machine's volume would.

@@ -1,7 +1,7 @@
 //! Checks that no replica erases the last copy of an entry that had a receipt, even one that the log has lost.
 //!
 //! It looks for the entries' bytes in the files, and so relies on none of the store's readers. Faults may erase them too,
-//! so after each fault on a disk it goes on with the entries that are left.
+//! so at each fault on a disk but a power cut, it goes on with the entries that are left.
 
 use std::{
     cell::RefCell,
@@ -25,19 +25,25 @@ struct Watch {
     folders: BTreeMap<MachineId, PathBuf>,
     /// Each entry's index, and its bytes.
     entries: Vec<(u64, Vec<u8>)>,
-    has_seen_fault: bool,
+    /// Entries whose receipts have come since the last look. A fault may have erased one while its receipt was on the way.
+    fresh: Vec<(u64, Vec<u8>)>,
 }
 
 thread_local! {
     static WATCH: RefCell<Watch> = RefCell::default();
 }
 
-/// Notes that a fault or the operator has changed the machine's data folder, which is now `folder`.
+/// Notes that a fault or the operator has just changed the machine's data folder, which is now `folder`.
 pub fn note_fault(machine: MachineId, folder: PathBuf) {
     WATCH.with_borrow_mut(|watch| {
         watch.folders.insert(machine, folder);
-        watch.has_seen_fault = true;
+        watch.look();
     });
+}
+
+/// Watches an entry that has got a receipt.
+pub fn note_receipt(index: u64, entry: &Entry) {
+    WATCH.with_borrow_mut(|watch| watch.fresh.push((index, canonical::encode(entry))));
 }
 
 /// Watches the entries that the disks' logs have `held` after a loss, and those of all `receipts` that a sealed segment has.
@@ -54,14 +60,9 @@ pub fn watch(receipts: &BTreeMap<u64, Entry>, held: &BTreeMap<u64, Entry>) -> BT
     })
 }
 
-/// Fails if a watched entry has left every disk, and no fault has touched any since the last check.
+/// Fails if a watched entry has left every disk.
 pub fn check() {
-    let erased = WATCH.with_borrow_mut(|watch| {
-        let missing = watch.missing(&watch.entries, |_| true);
-        watch.entries.retain(|entry| !missing.contains(entry));
-        let is_excused = std::mem::take(&mut watch.has_seen_fault);
-        Vec::from_iter(missing.into_iter().filter(|_| !is_excused).map(|(index, _)| index))
-    });
+    let erased = WATCH.with_borrow_mut(Watch::look);
     if !erased.is_empty() {
         broken(Promise::Kept, format_args!("the last copies of entries {erased:?} were erased"));
     }
@@ -72,6 +73,16 @@ fn is_sealed(part: &Path) -> bool {
 }
 
 impl Watch {
+    /// Stops watching the entries that have left every disk, and gives their indexes.
+    fn look(&mut self) -> Vec<u64> {
+        let known = self.entries.len();
+        self.entries.append(&mut self.fresh);
+        let missing = self.missing(&self.entries, |_| true);
+        let erased = self.entries[..known].iter().filter(|it| missing.contains(it)).map(|it| it.0).collect();
+        self.entries.retain(|entry| !missing.contains(entry));
+        erased
+    }
+
     /// Those of `entries` that are in none of the files that count.
     fn missing(&self, entries: &[(u64, Vec<u8>)], counts: fn(&Path) -> bool) -> Vec<(u64, Vec<u8>)> {
         if entries.is_empty() {
@@ -82,6 +93,9 @@ impl Watch {
         let mut sought = vec![Vec::new(); 1 << 16];
         entries.iter().for_each(|entry| sought[key(&entry.1)].push(entry));
         for folder in self.folders.values() {
+            if entries.iter().all(|entry| sought[key(&entry.1)].is_empty()) {
+                return Vec::new();
+            }
             for part in testbed::list_folder(folder).unwrap_or_default().into_iter().filter(|it| counts(it)) {
                 let mut bytes = fs::read(folder.join(&part)).unwrap_or_default();
                 if is_sealed(&part) {

@@ -139,6 +139,9 @@ struct Choice {
     /// Change the number of seats among the faults of every run
     #[arg(long)]
     reseats: bool,
+    /// Do that, and damage a disk and restore the log meanwhile
+    #[arg(long)]
+    tangled: bool,
 }
 
 /// Where this run's files are.
@@ -161,7 +164,7 @@ fn main() -> Result<()> {
         Command::Replay { seed, log, choice } => {
             simulate(seed, [2, 5, 10][seed as usize % 3], log, async move |folder| match choice.case {
                 Some(case) => case.play(folder).await,
-                None => scenario::random(folder, choice.only, choice.reseats).await,
+                None => scenario::random(folder, choice).await,
             })
         }
         Command::Pause { loss, lasts, distance, sync, seed, log } => {

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::{
     faults::change,
     fleet::{Fleet, Seat},
+    last_copies,
     world::{event, stamp, wait_ms, world},
 };
 
@@ -114,6 +115,9 @@ impl History {
 
     pub fn receipt(&mut self, entry: &Entry, receipt: &Receipt) {
         world(|world| world.record((receipt.index, receipt.checkpoint.root)));
+        if !self.receipts.contains_key(&receipt.index) {
+            last_copies::note_receipt(receipt.index, entry);
+        }
         let earlier = self.receipts.entry(receipt.index).or_insert_with(|| entry.clone());
         if earlier != entry {
             broken(promise_of(earlier), format_args!("two entries got receipts for index {}", receipt.index));

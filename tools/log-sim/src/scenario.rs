@@ -1,6 +1,10 @@
 //! One run: a fleet, some seconds of faults, and then the checks.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use blindnotary_log::{Holdings, audit};
 use blindnotary_trust::Entry;
@@ -9,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::{
+    Choice,
     cases::Case,
     faults::{Fault, Faults},
     fleet::{Ending, Fleet},
@@ -146,10 +151,27 @@ impl Run {
     }
 }
 
+/// Restores the log and damages a disk by turns, until `end_ms`. A restore must wait for a gap between the other faults.
+async fn tangle(fleet: Arc<Fleet>, faults: Arc<Faults>, end_ms: u64) {
+    let mut restores = chance(50);
+    while now_ms() < end_ms {
+        wait_ms(draw(0..2500)).await;
+        let epochs = fleet.epochs.load(Relaxed);
+        while restores && fleet.epochs.load(Relaxed) == epochs && now_ms() < end_ms {
+            faults.clone().inflict(Fault::Restore).await;
+            wait_ms(20).await;
+        }
+        faults.clone().inflict(Fault::DamagedDisk).await;
+        restores = true;
+    }
+}
+
 /// Draws a fleet and its faults. Each run has only some kinds of fault, so that rare mixtures get their turn.
 /// With `only`, there is that one fault and no other. Without, some runs are a staged [`Case`]. In some others,
-/// or in all with `reseats`, the number of seats keeps changing while the faults last.
-pub async fn random(folder: PathBuf, only: Option<Fault>, reseats: bool) -> String {
+/// or in all with `reseats`, the number of seats keeps changing while the faults last. A `tangled` run has that,
+/// and damage and restores besides.
+pub async fn random(folder: PathBuf, Choice { only, reseats, tangled, .. }: Choice) -> String {
+    let reseats = reseats || tangled;
     let may_be_staged = only.is_none() && !reseats;
     if may_be_staged && chance(8) {
         return pick(Case::value_variants()).play(folder).await;
@@ -178,15 +200,16 @@ pub async fn random(folder: PathBuf, only: Option<Fault>, reseats: bool) -> Stri
     let mut kinds: Vec<_> = Fault::value_variants().iter().copied().filter(|_| chance(40)).collect();
     kinds.push(pick(Fault::value_variants()));
     // Other faults mostly spoil the timing of this one.
-    let only = only.or(chance(12).then_some(Fault::ForgottenReply));
+    let only = only.or((!tangled && chance(12)).then_some(Fault::ForgottenReply));
     let begun = only.is_some() || chance(80);
     if begun {
         run.await_service().await;
         restores::perhaps_earlier(&mut run, work).await;
     }
     let faults = Arc::new(Faults::new(run.fleet.clone(), run.notaries.iter().map(|(id, _)| *id).collect()));
-    let gap_ms = pick(&[1000, 2500, 6000]);
-    let end_ms = now_ms() + draw(4000..16_000);
+    let earlier_epochs = run.fleet.epochs.load(Relaxed);
+    let gap_ms = pick(&[1000, 2500, 6000]) * if tangled { 3 } else { 1 };
+    let end_ms = now_ms() + draw(4000..16_000) + if tangled { 8000 } else { 0 };
     let mut under_way = JoinSet::new();
     if reseats {
         let fleet = run.fleet.clone();
@@ -196,6 +219,9 @@ pub async fn random(folder: PathBuf, only: Option<Fault>, reseats: bool) -> Stri
                 fleet.change_seats(pick(&[3, 3, 5, 7])).await;
             }
         });
+    }
+    if tangled {
+        under_way.spawn(tangle(run.fleet.clone(), faults.clone(), end_ms));
     }
     if let Some(fault) = only {
         under_way.spawn(faults.clone().inflict(fault));
@@ -227,5 +253,10 @@ pub async fn random(folder: PathBuf, only: Option<Fault>, reseats: bool) -> Stri
         seat.start();
     }
     run.check().await;
-    format!("{count} faults, {} entries, {} s", run.history.lock().size(), now_ms() / 1000)
+    let fleet = &run.fleet;
+    let is_tangled = fleet.epochs.load(Relaxed) > earlier_epochs
+        && fleet.seating().roster().number > 0
+        && fleet.seats.iter().any(|seat| seat.is_damaged.load(Relaxed));
+    let note = if is_tangled { "tangled, " } else { "" };
+    format!("{note}{count} faults, {} entries, {} s", run.history.lock().size(), now_ms() / 1000)
 }

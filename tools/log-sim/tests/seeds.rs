@@ -34,6 +34,14 @@ fn a_status_that_was_on_its_way_during_a_restart_says_nothing_of_the_new_process
     assert!(states.starts_with("[Some(Leader), None]"), "{states}");
 }
 
+/// Enough runs must have had all three, or it would test nothing.
+#[test]
+fn no_promise_breaks_under_damage_restores_and_changes_of_seats_together() {
+    let tangled =
+        (0..20).filter(|seed| simulate(&["replay", &seed.to_string(), "--tangled"]).contains("tangled"));
+    assert!(tangled.count() >= 5);
+}
+
 /// Plays a staged case for 20 seeds. Most must reach its last step, or it would test nothing.
 fn play(case: &str) {
     let staged =

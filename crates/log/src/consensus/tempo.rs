@@ -8,8 +8,10 @@ use parking_lot::Mutex;
 
 use crate::store::raft_log::{Pace, RaftLog};
 
-/// A batch waits for the sync under way and then for its own. The rest allows for syncs that vary.
-const SYNCS: u32 = 5;
+/// A batch waits for the sync under way and then for its own two.
+const COMMIT_SYNCS: u32 = 3;
+/// The rest allows for syncs that vary.
+const SYNCS: u32 = 8;
 
 pub(crate) struct Tempo {
     log: RaftLog,
@@ -24,7 +26,7 @@ impl Tempo {
 
     /// Notes how long a commit took, beyond the way to a quorum.
     pub fn note_commit(&self, took: Duration) {
-        self.quorum.lock().note_write(took / 2);
+        self.quorum.lock().note_write(took / COMMIT_SYNCS);
     }
 
     /// Forgets the commits, as a replica must that no longer leads.
@@ -34,7 +36,11 @@ impl Tempo {
 
     /// `limit`, or more if syncs have lately been too slow for it.
     pub fn stretch(&self, limit: Duration) -> Duration {
-        let sync = self.log.pace().measured().max(self.quorum.lock().measured());
-        limit.max(sync.unwrap_or_default() * SYNCS)
+        limit.max(self.sync() * SYNCS)
+    }
+
+    /// How long a sync has lately taken, here or on a quorum.
+    pub fn sync(&self) -> Duration {
+        self.log.pace().measured().max(self.quorum.lock().measured()).unwrap_or_default()
     }
 }

@@ -404,9 +404,11 @@ impl Core {
 
     /// What its testimony is worth.
     pub fn standing(&self) -> Standing {
+        // A rebuilt folder has a new family of ids, and replaces the damaged one once any of those has a vote.
+        let has_voted = self.found.members.voter_ids().any(|id| id.is_akin_to(self.id));
         match self.provenance {
             _ if self.caught_up.get().is_some() => Standing::Original,
-            _ if self.has_set_aside && !self.found.is_voter() => Standing::SetAside,
+            _ if self.has_set_aside && !has_voted => Standing::SetAside,
             Provenance::Replaced => Standing::SetAside,
             Provenance::Original => Standing::Original,
             Provenance::Copied | Provenance::Unknown => Standing::Doubtful,

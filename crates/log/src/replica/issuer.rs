@@ -30,6 +30,10 @@ const FAR_IN_FLIGHT: usize = 12;
 const FULL_IN_FLIGHT: usize = 16;
 /// An idle leader commits an empty batch this often. That moves log time, and shows everyone that the log is alive.
 const TICK: Duration = Duration::from_millis(200);
+/// How long a commit is timed at most.
+const SLOWEST_COMMIT: Duration = Duration::from_secs(40);
+/// With slower syncs, empty batches alone would take up most places, and an entry would wait a whole commit for one.
+const SLOW_SYNC: Duration = Duration::from_millis(200);
 
 /// The id of a committed batch, and the verdict on the entry submitted to it.
 type Outcome = (LogId, Option<Result<u64, Refusal>>);
@@ -81,23 +85,22 @@ impl Issuer {
 }
 
 pub(super) async fn run(core: Arc<Core>, mut queue: mpsc::Receiver<Submission>) {
-    let mut batches = JoinSet::new();
+    let (mut batches, mut writes) = (JoinSet::new(), JoinSet::new());
     let mut last = Instant::now();
     let mut early_since = None;
     let mut losses = Recorder::default();
     loop {
-        while batches.try_join_next().is_some() {}
-        let far_quorum = core.far_quorum();
-        let in_flight = if far_quorum.is_some() { FAR_IN_FLIGHT } else { IN_FLIGHT };
+        while batches.try_join_next().is_some() || writes.try_join_next().is_some() {}
+        let (in_flight, gap) = pacing(&core);
         while batches.len() >= if queue.len() >= MAX_BATCH { FULL_IN_FLIGHT } else { in_flight } {
             batches.join_next().await;
         }
         // Unless they are spread over the round trip, batches leave together, and then nothing can.
         if batches.len() > 1
             && queue.len() < MAX_BATCH
-            && let Some(round_trip) = far_quorum
+            && let Some(gap) = gap
         {
-            sleep_until(last + TICK.min(round_trip) / FAR_IN_FLIGHT as u32).await;
+            sleep_until(last + gap).await;
         }
         let mut submissions = Vec::new();
         tokio::select! {
@@ -123,12 +126,20 @@ pub(super) async fn run(core: Arc<Core>, mut queue: mpsc::Receiver<Submission>) 
             let entries = submissions.iter().filter_map(|submission| submission.entry.clone()).collect();
             let mut batch = Batch::new(time_ms, entries);
             batch.check(|id| core.ledger.recent_key(id));
-            batches.spawn(timeout(
-                core.tempo.stretch(PATIENCE),
-                commit(core.clone(), raft.clone(), batch, submissions),
-            ));
+            let (written, response) = oneshot::channel();
+            writes.spawn(timeout(SLOWEST_COMMIT, write(core.clone(), raft.clone(), batch, written)));
+            batches.spawn(timeout(core.tempo.stretch(PATIENCE), answer(response, submissions)));
             last = Instant::now();
         }
+    }
+}
+
+/// How many batches may be on their way, and the least time between two, if a commit takes long.
+fn pacing(core: &Core) -> (usize, Option<Duration>) {
+    match (core.tempo.sync(), core.far_quorum()) {
+        (sync, _) if sync > SLOW_SYNC => (FULL_IN_FLIGHT, Some(sync / 4)),
+        (_, Some(round_trip)) => (FAR_IN_FLIGHT, Some(TICK.min(round_trip) / FAR_IN_FLIGHT as u32)),
+        _ => (IN_FLIGHT, None),
     }
 }
 
@@ -139,13 +150,22 @@ async fn election(core: &Core) {
     }
 }
 
-/// If the batch's fate is unknown its submissions are dropped, and their clients try again.
-async fn commit(core: Arc<Core>, raft: Raft, batch: Batch, submissions: Vec<Submission>) {
+/// A committed batch's id, and the verdict on each of its entries.
+type Written = (LogId, Vec<Result<u64, Refusal>>);
+
+/// Outlasts the clients' patience, so that a commit which was too slow for them stretches it for the next.
+async fn write(core: Arc<Core>, raft: Raft, batch: Batch, written: oneshot::Sender<Written>) {
     let begun = Instant::now();
     let Ok(response) = raft.client_write(batch).await else { return };
     core.tempo.note_commit(begun.elapsed().saturating_sub(core.far_quorum().unwrap_or_default()));
-    let mut verdicts = response.data.into_iter();
+    written.send((response.log_id, response.data)).ok();
+}
+
+/// If the batch's fate is unknown its submissions are dropped, and their clients try again.
+async fn answer(response: oneshot::Receiver<Written>, submissions: Vec<Submission>) {
+    let Ok((id, verdicts)) = response.await else { return };
+    let mut verdicts = verdicts.into_iter();
     for Submission { entry, outcome } in submissions {
-        outcome.send((response.log_id, entry.and_then(|_| verdicts.next()))).ok();
+        outcome.send((id, entry.and_then(|_| verdicts.next()))).ok();
     }
 }

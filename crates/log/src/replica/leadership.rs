@@ -33,6 +33,10 @@ const GREETED: Duration = Duration::from_millis(700);
 const ONE_WAY: Duration = Duration::from_millis(300);
 /// How long a leader whose heartbeats are answered may commit nothing, and how long it then leaves the others to stand.
 const BARREN: Duration = Duration::from_secs(3);
+/// The same limit if most of the others are unfit. Their disks may have only just turned slow, and an election takes syncs too.
+const LONG_BARREN: Duration = Duration::from_secs(15);
+/// With syncs this slow a commit can outlast [`BARREN`].
+const SLOW_JOB: Duration = Duration::from_millis(900);
 /// How long a hand-over may take, and so the pause between two attempts.
 const HANDING_OVER: Duration = Duration::from_secs(1);
 /// How long after such a fault a replica is passed over as a successor.
@@ -67,13 +71,17 @@ pub(super) struct Fitness {
     pub unreached: bool,
     /// When it last showed another fault for which a leader hands over.
     failed: Option<Instant>,
+    /// When a job on its disk was last slow.
+    slow: Option<Instant>,
     /// When it last stepped down although it was heard.
     barren: Option<Instant>,
 }
 
 impl Fitness {
     pub fn is_fit(&self) -> bool {
-        !self.unreached && self.failed.is_none_or(|at| at.elapsed() > PROBATION)
+        !self.unreached
+            && self.failed.is_none_or(|at| at.elapsed() > PROBATION)
+            && self.slow.is_none_or(|at| at.elapsed() > LONG_BARREN)
     }
 
     /// Whether it must not stand. Its log is the longest, so it would win again.
@@ -99,7 +107,8 @@ impl Symptoms {
     fn unheeded(&mut self, core: &Core) -> Option<Vote> {
         let vote = core.inspect(|raft| raft.state.is_leader().then_some(raft.vote)).flatten();
         let lasted = self.leading.observe(vote);
-        let barren = core.tempo.stretch(BARREN);
+        let are_fit = voters(core, GREETED).filter(|health| health.fit).count() >= core.quorum();
+        let barren = core.tempo.stretch(if are_fit { BARREN } else { LONG_BARREN });
         let is_idle = core.progress.borrow().at.is_none_or(|at| at.elapsed() > barren);
         let has_caught_up = |health: &Health| !matches!(health.state, State::Recovering | State::Learner);
         if lasted > barren && is_idle && voters(core, GREETED).filter(has_caught_up).count() >= core.quorum()
@@ -118,7 +127,9 @@ impl Symptoms {
         let signed = core.checkpoints.size().unwrap_or(0);
         let applying = core.tempo.stretch(APPLYING);
         let stuck = self.applying.observe((committed > applied).then_some(applied.next_index())) > applying;
-        let hung = core.is_disk_stuck();
+        // If every disk has turned slow at once, a hand-over would only add syncs.
+        let hung =
+            core.is_disk_hung() || core.is_disk_stuck() && voters(core, GREETED).any(|health| health.fit);
         // A leader that commits nothing either is cut off, and its successor is for the others to elect.
         let commits = core.progress.borrow().at.is_some_and(|at| at.elapsed() < applying);
         let awaited =
@@ -132,6 +143,7 @@ impl Symptoms {
             fault.or(unsigned.then_some(Handover::Cosignatures)).or(timeless.then_some(Handover::Time));
         let mut fitness = core.fitness.lock();
         fitness.unsigned = unsigned;
+        fitness.slow = (core.ledger.jobs.longest_wait() > SLOW_JOB).then(Instant::now).or(fitness.slow);
         fitness.failed = fault.map(|_| Instant::now()).or(fitness.failed);
         fault
     }

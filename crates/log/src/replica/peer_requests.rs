@@ -183,6 +183,7 @@ impl PeerDesk {
 
     /// The gate is asked before Raft sees a message, and again before the reply leaves: a fence may have come between.
     async fn answer_raft(&self, pass: Option<u64>, message: RaftRequest) -> Result<PeerReply, String> {
+        rosters::keep_vote(&self.core, &message)?;
         let raft = self.core.raft().map_err(text)?;
         let admit =
             |leader: Vote| self.core.gate.lock().admits_leader(pass, leader).then_some(()).ok_or(CLOSED);
@@ -198,7 +199,6 @@ impl PeerDesk {
         | RaftRequest::Install(leader, _) = &message
         {
             admit(*leader)?;
-            rosters::keep_vote(&self.core, &message)?;
             self.salvage.guard(&message).await?;
         }
         match message {

@@ -204,10 +204,16 @@ pub(super) fn missing_key(core: &Core) -> Option<String> {
 mod tests {
     use std::collections::BTreeMap;
 
+    use blindnotary_net::Credentials;
+    use blindnotary_trust::{Role, Root, SecretKey};
     use openraft::raft::AppendEntriesRequest;
 
     use super::*;
-    use crate::raft::types::{LogId, Member, Membership, RaftEntry, Vote};
+    use crate::{
+        Replica, ReplicaConfig,
+        protocol::peer::PeerRequest,
+        raft::types::{LogId, Member, Membership, RaftEntry, Vote},
+    };
 
     const FIVE: Seats = Seats { roster: 1, count: 5 };
     const THREE: Seats = Seats { roster: 2, count: 3 };
@@ -223,6 +229,33 @@ mod tests {
             payload: EntryPayload::Membership(Membership::new(sets, nodes).unwrap()),
         }];
         RaftRequest::Append(AppendEntriesRequest { vote, prev_log_id: None, entries, leader_commit: None })
+    }
+
+    #[tokio::test]
+    async fn a_running_replica_refuses_the_batch_that_ends_its_vote() {
+        let (dir, root) =
+            (tempfile::tempdir().unwrap(), Root::new(SecretKey::generate(), "test", 5).unwrap());
+        let addresses = [(); 5].map(|()| testbed::free_address());
+        let open = async |seat: u8| {
+            let host = dir.path().join(seat.to_string());
+            Credentials::from(root.enroll("replica", Role::Replica, Some(seat)).unwrap())
+                .save(&host)
+                .unwrap();
+            let seats = addresses.map(|address| address.to_string()).into();
+            let config =
+                ReplicaConfig::new(host.clone(), host.join("data"), addresses[usize::from(seat)], seats);
+            crate::create(&config).unwrap();
+            Replica::open(&config, Default::default()).await.unwrap()
+        };
+        let (sender, leaving, to) = (open(0).await, open(3).await, RaftId::founder(3));
+        let is_unseated = async |voters: &[u8]| {
+            let request = PeerRequest::Raft { to, pass: None, message: step(voters).into() };
+            let refusal =
+                sender.core.peers.shared(to).call(request, Duration::from_secs(90)).await.unwrap_err();
+            refusal.to_string().contains("no longer has its seat")
+        };
+        let check = async { assert!(is_unseated(&[3]).await && !is_unseated(&[5, 3]).await) };
+        leaving.run(check).await.unwrap();
     }
 
     #[test]

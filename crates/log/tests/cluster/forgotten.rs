@@ -334,6 +334,8 @@ async fn a_power_cut_while_a_moved_folder_asks_for_its_seat_needs_no_operator() 
     let moved = cluster.seats().await[1];
     cluster.back_up(moved);
     cluster.roll_back(moved);
+    // What an earlier rebuild has left changes nothing.
+    fs::create_dir(cluster.nodes[moved].config.data_dir.join("damaged")).unwrap();
     // Without batches it stays a learner.
     let is_deaf = lose_batches(&cluster, moved);
     let label = cluster.nodes[moved].config.data_dir.join("replica.toml");

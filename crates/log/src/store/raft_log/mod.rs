@@ -1,7 +1,8 @@
 //! Raft's own log and vote.
 //!
-//! One job at a time does all writes, in order, with one sync for whatever has queued up. Batches are readable from
-//! memory at once, so a leader sends them to its followers while its own disk is still busy.
+//! One job at a time does all writes, in order, with one sync for whatever has queued up. A second sync then raises
+//! the mark, while the next job writes. Batches are readable from memory at once, so a leader sends them to its
+//! followers while its own disk is still busy.
 
 mod journal;
 mod pace;
@@ -12,7 +13,7 @@ use std::{
     io,
     ops::{Bound, Range, RangeBounds},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use openraft::{
@@ -63,6 +64,11 @@ struct Shared {
     /// Files whose batches are purged, oldest first. Locked while they are removed.
     purged_files: Mutex<VecDeque<PathBuf>>,
     disk: Mutex<Disk>,
+    /// Locked after `disk`, and before `unmarked`.
+    mark: Mutex<Option<Mark>>,
+    unmarked: Mutex<Unmarked>,
+    /// After a failed write or sync nothing is known about the disk, so every later write fails untried.
+    failure: OnceLock<String>,
     memory: Mutex<Memory>,
     pace: Mutex<Pace>,
 }
@@ -75,11 +81,19 @@ struct Queue {
     is_draining: bool,
 }
 
+/// The writes that are in the journal, and that nobody may be told of until the mark has been raised.
+#[derive(Default)]
+struct Unmarked {
+    /// Their last batch.
+    last: Option<LogId>,
+    /// The last batch of those before them, to which a job is about to raise the mark.
+    marking: Option<LogId>,
+    callbacks: Vec<Done>,
+    is_marking: bool,
+}
+
 struct Disk {
     journal: Journal,
-    mark: Option<Mark>,
-    /// After a failed write or sync nothing is known about the disk, so every later write fails untried.
-    failure: Option<String>,
     /// Files that the journal has given up, on their way to `purged_files`.
     purged_files: Vec<PathBuf>,
 }
@@ -114,12 +128,15 @@ impl RaftLog {
     pub fn open(path: &Path, jobs: Arc<Jobs>) -> io::Result<Self> {
         let (journal, places) = Journal::open(path)?;
         let memory = Mutex::new(Memory { state: journal.state, places, tail: BTreeMap::new() });
-        let disk = Mutex::new(Disk { journal, mark: None, failure: None, purged_files: Vec::new() });
+        let disk = Mutex::new(Disk { journal, purged_files: Vec::new() });
         Ok(Self(Arc::new(Shared {
             jobs,
             queue: Mutex::default(),
             purged_files: Mutex::default(),
             disk,
+            mark: Mutex::default(),
+            unmarked: Mutex::default(),
+            failure: OnceLock::new(),
             memory,
             pace: Mutex::default(),
         })))
@@ -171,11 +188,8 @@ impl RaftLog {
     /// Reads the mark and every file of the journal, and compares their checksums.
     pub fn verify(&self) -> io::Result<()> {
         let _none_is_removed = self.0.purged_files.lock();
-        let files = {
-            let disk = self.0.disk.lock();
-            disk.mark.iter().try_for_each(Mark::verify)?;
-            disk.journal.files()
-        };
+        self.0.mark.lock().iter().try_for_each(Mark::verify)?;
+        let files = self.0.disk.lock().journal.files();
         files.iter().try_for_each(|(path, end)| files::verify_records(path, *end))
     }
 
@@ -204,7 +218,7 @@ impl RaftLog {
         if let Some(last) = self.last().filter(|last| Some(*last) > mark.last()) {
             mark.raise(last)?;
         }
-        self.0.disk.lock().mark = Some(mark);
+        *self.0.mark.lock() = Some(mark);
         Ok(())
     }
 
@@ -275,26 +289,71 @@ impl Shared {
             queue.weight = 0;
             std::mem::take(&mut queue.writes).into_iter().unzip()
         };
-        let (failure, has_purged_files) = {
-            let disk = &mut *self.disk.lock();
-            if disk.failure.is_none() {
-                disk.failure = self.write(disk, writes).err().map(|error| error.to_string());
-            }
-            (disk.failure.clone(), !disk.purged_files.is_empty())
-        };
+        let written = self.unless_failed(|| self.write(&mut self.disk.lock(), writes)).flatten();
         self.pace.lock().note_write(begun.elapsed());
-        for done in callbacks {
-            done(failure.clone().map_or(Ok(()), |why| Err(io::Error::other(why))));
-        }
-        if has_purged_files {
+        if !self.disk.lock().purged_files.is_empty() {
             let shared = self.clone();
             self.jobs.start(move || shared.remove_purged_files());
         }
-        let mut queue = self.queue.lock();
-        queue.is_draining = !queue.writes.is_empty();
-        if queue.is_draining {
-            self.clone().start_draining();
+        let was_marking = {
+            let mut unmarked = self.unmarked.lock();
+            unmarked.last = written.or(unmarked.last);
+            unmarked.callbacks.extend(callbacks);
+            std::mem::replace(&mut unmarked.is_marking, true)
+        };
+        {
+            let mut queue = self.queue.lock();
+            queue.is_draining = !queue.writes.is_empty();
+            if queue.is_draining {
+                self.clone().start_draining();
+            }
         }
+        if !was_marking {
+            self.start_marking();
+        }
+    }
+
+    /// Has the mark raised over the unmarked writes, if there are any, and then reports on them.
+    fn start_marking(self: Arc<Self>) {
+        let mut unmarked = self.unmarked.lock();
+        let callbacks = std::mem::take(&mut unmarked.callbacks);
+        unmarked.marking = unmarked.last.take();
+        unmarked.is_marking = !callbacks.is_empty();
+        let needs_sync = unmarked.marking.is_some();
+        drop(unmarked);
+        if needs_sync {
+            self.jobs.clone().start(move || self.mark_and_report(callbacks));
+        } else if !callbacks.is_empty() {
+            self.mark_and_report(callbacks);
+        }
+    }
+
+    fn mark_and_report(self: Arc<Self>, callbacks: Vec<Done>) {
+        {
+            let mut mark = self.mark.lock();
+            let last = self.unmarked.lock().marking.take();
+            self.unless_failed(|| mark.iter_mut().zip(last).try_for_each(|(mark, last)| mark.raise(last)));
+        }
+        for done in callbacks {
+            done(self.failure.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone()))));
+        }
+        self.start_marking();
+    }
+
+    /// Makes sure that a log which ends at `last` will pass, if `applies` to the mark as it is, or as it is about to be.
+    fn lower_mark(&self, last: Option<LogId>, applies: impl Fn(Option<LogId>) -> bool) -> io::Result<()> {
+        let mut mark = self.mark.lock();
+        {
+            let Unmarked { last: waiting, marking, .. } = &mut *self.unmarked.lock();
+            for due in [waiting, marking].into_iter().filter(|due| applies(**due)) {
+                *due = last.min(*due);
+            }
+        }
+        mark.iter_mut().filter(|mark| applies(mark.last())).try_for_each(|mark| mark.lower(last))
+    }
+
+    fn unless_failed<T>(&self, work: impl FnOnce() -> io::Result<T>) -> Option<T> {
+        self.failure.get().is_none().then(work)?.map_err(|error| self.failure.set(error.to_string())).ok()
     }
 
     /// Each removal is durable before the next, so a crash leaves no gap among the files.
@@ -303,16 +362,17 @@ impl Shared {
         paths.extend(std::mem::take(&mut self.disk.lock().purged_files));
         while let Some(path) = paths.front() {
             if let Err(error) = discard(path, Doomed::Held) {
-                self.disk.lock().failure.get_or_insert(error.to_string());
+                self.failure.set(error.to_string()).ok();
                 return;
             }
             paths.pop_front();
         }
     }
 
-    /// A crash leaves a prefix of the writes. Nobody has been told of any of them.
-    fn write(&self, disk: &mut Disk, writes: Vec<Write>) -> io::Result<()> {
-        let Disk { journal, mark, purged_files, .. } = disk;
+    /// A crash leaves a prefix of the writes. Nobody has been told of any of them. Gives the last batch, up to
+    /// which the mark must be raised before anyone is.
+    fn write(&self, disk: &mut Disk, writes: Vec<Write>) -> io::Result<Option<LogId>> {
+        let Disk { journal, purged_files } = disk;
         let mut records = Vec::new();
         let mut written = None;
         for write in writes {
@@ -327,15 +387,13 @@ impl Shared {
                 }
                 Write::Truncate(last) => {
                     written = written.min(last);
-                    mark.iter_mut().try_for_each(|mark| mark.lower(last))?;
+                    self.lower_mark(last, |_| true)?;
                     records.push(Record::Truncate(last.next_index()));
                 }
                 Write::Purge(upto) => {
                     // A snapshot may take the place of a whole log whose last batch was of a later term.
                     written = written.filter(|last| last.index > upto.index);
-                    if let Some(mark) = mark.as_mut().filter(|mark| mark.last().index() <= Some(upto.index)) {
-                        mark.lower(Some(upto))?;
-                    }
+                    self.lower_mark(Some(upto), |marked| marked.index() <= Some(upto.index))?;
                     journal.state.purged = Some(upto);
                     records.push(Record::State(journal.state));
                 }
@@ -345,7 +403,6 @@ impl Shared {
         if records.iter().any(|record| matches!(record, Record::State(_))) {
             purged_files.extend(journal.take_purged());
         }
-        written.into_iter().zip(mark).try_for_each(|(written, mark)| mark.raise(written))?;
 
         let Memory { state, places: known, tail } = &mut *self.memory.lock();
         let unpurged = places.into_iter().filter(|place| place.log_id.index >= state.purged.next_index());
@@ -353,7 +410,7 @@ impl Shared {
         while tail.len() > cached() && tail.keys().next().is_some_and(|first| *first < written.next_index()) {
             tail.pop_first();
         }
-        Ok(())
+        Ok(written)
     }
 }
 
