@@ -151,18 +151,28 @@ impl Run {
     }
 }
 
-/// Restores the log and damages a disk by turns, until `end_ms`. A restore must wait for a gap between the other faults.
+/// Restores the log and damages a disk by turns, until `end_ms`. Each must wait for a gap between the other faults.
 async fn tangle(fleet: Arc<Fleet>, faults: Arc<Faults>, end_ms: u64) {
-    let mut restores = chance(50);
-    while now_ms() < end_ms {
+    for fault in [Fault::Restore, Fault::DamagedDisk].into_iter().cycle().skip(draw(0..2)) {
         wait_ms(draw(0..2500)).await;
         let epochs = fleet.epochs.load(Relaxed);
-        while restores && fleet.epochs.load(Relaxed) == epochs && now_ms() < end_ms {
-            faults.clone().inflict(Fault::Restore).await;
+        let has_struck = || match fault {
+            Fault::Restore => fleet.epochs.load(Relaxed) > epochs,
+            _ => fleet.seats.iter().any(|seat| seat.is_damaged.load(Relaxed)),
+        };
+        loop {
+            if now_ms() >= end_ms {
+                return;
+            }
+            faults.clone().inflict(fault).await;
+            if has_struck() {
+                break;
+            }
             wait_ms(20).await;
+            while !faults.no_disk_is_old() && now_ms() < end_ms {
+                wait_ms(20).await;
+            }
         }
-        faults.clone().inflict(Fault::DamagedDisk).await;
-        restores = true;
     }
 }
 

@@ -4,7 +4,7 @@
 //! election or start, even once it is revoked. Under a fixed limit the thief would choose the limit, so this one grows
 //! with the clock, and much faster than an honest counter.
 
-/// What a replica accepts however far its clock is behind.
+/// What a replica accepts beyond the highest term that clocks can give, however far its own is behind.
 const ALWAYS: u64 = 1 << 32;
 
 /// The start of 2026, from which [`by_clock`] counts.
@@ -24,7 +24,9 @@ pub(crate) fn time_of(term: u64) -> u64 {
 
 /// Refuses a message with this term or number.
 pub(crate) fn check(count: u64, now_ms: u64) -> Result<(), &'static str> {
-    (count <= ALWAYS.saturating_add(now_ms)).then_some(()).ok_or("no honest term or claim is that high")
+    (count <= ALWAYS.saturating_add(now_ms.max(BEGIN_MS)))
+        .then_some(())
+        .ok_or("no honest term or claim is that high")
 }
 
 #[cfg(test)]
@@ -32,7 +34,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_right_clock_accepts_the_term_that_any_wrong_one_gave() {
-        assert_eq!(check(by_clock(u64::MAX) + 1_000_000, BEGIN_MS), Ok(()));
+    fn every_clock_accepts_the_term_that_any_wrong_one_gave() {
+        for now_ms in [0, BEGIN_MS] {
+            assert_eq!(check(by_clock(u64::MAX) + 1_000_000, now_ms), Ok(()));
+        }
     }
 }
