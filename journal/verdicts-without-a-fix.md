@@ -23,6 +23,7 @@ Reviews by models left a list of ways in which a valid proof might mislead. For 
 | Stylesheets and scripts aren't applied, and an unescaped memo adds markup | The former are other resources, and programs. The latter has the same bytes as the bank's own markup |
 | In a shared session of 0.3.0, a server may have answered out of order | HTTP/1.1 forbids that, and the proof has nothing that ties a page to its request. By default it is valid only if the lender sees all pages whole |
 | Another receipt for the same entry can be put into a proof of 0.3.0 | Those files have no seal, and either receipt could have been the original. The statement, the page and the entry stay the same |
-| Under a template of version 2: `partial`, a list that is an object of ids, a row's pattern without headings, a paging header that the author never saw, a currency in a skipped row, a row of totals, a later `html` or `body` tag's attributes, a later shadow root, and a cut after an early `</html>` | The bytes that would tell are hidden or absent, and the relations of formats 1 to 4 can't change without breaking stored proofs. Sums, absences and whole lists are already only genuine: `what_version_2_cannot_check_is_only_genuine`. What remains looks like a sound proof of one field. The lender's remedy is `template upgrade` |
+| A revocation binds only lenders who have loaded it | Verification is offline, and a proof that a thief made before its theft was known has the same bytes afterwards. Each verdict gives the age of its `trust.json` |
+| Under a template of version 2: `partial`, a list that is an object of ids, a row's pattern without headings, a paging header that the author never saw, a currency in a skipped row, a row of totals, a later `html` or `body` tag's attributes, a later shadow root, and a cut after an early `</html>` that leaves no `<html>` open | The bytes that would tell are hidden or absent, and the relations of formats 1 to 4 can't change without breaking stored proofs. Sums, absences and whole lists are already only genuine: `what_version_2_cannot_check_is_only_genuine`. What remains looks like a sound proof of one field. The lender's remedy is `template upgrade` |
 
 We considered making every proof of version 2 only genuine. That would end the last row, but would also take the verdict from stored proofs that are sound, so we didn't.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jiff::civil::Date;
 
 use crate::escapes::forms;
-use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Word};
+use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Take, Word};
 use crate::rows::{PickedRows, Tie};
 use crate::{Found, Value};
 
@@ -137,6 +137,11 @@ impl Shape {
             Body::Markup(markup) => markup.last_tag.as_deref() == Some("html"),
             Body::Csv(_) | Body::Document(_) => false,
         }
+    }
+
+    /// Whether the request with this index has a list that takes all rows.
+    pub fn takes_all(&self, request: usize) -> bool {
+        self.lists.iter().any(|list| list.request == request && matches!(list.take, Take::All(_)))
     }
 
     /// Whether no response can meet both of the requests with these indices. It may fail to notice that.

@@ -21,9 +21,13 @@ pub(crate) struct Pages {
 }
 
 impl Pages {
-    /// Opens any shape that a release has accepted, since stored proofs hold theirs.
-    pub fn parse(text: String, labels: Vec<(String, String)>) -> Result<Self, ShapeError> {
-        let (shape, fault) = match Shape::parse(&text) {
+    /// Opens any shape that a release has accepted, since stored proofs hold theirs. A new proof's must pass `check`.
+    pub fn parse(
+        text: String,
+        labels: Vec<(String, String)>,
+        check: impl Fn(&Shape) -> Result<(), ShapeError>,
+    ) -> Result<Self, ShapeError> {
+        let (shape, fault) = match Shape::parse(&text).and_then(|shape| check(&shape).map(|()| shape)) {
             Ok(shape) => (shape, None),
             Err(fault) => (Shape::parse_as(&text, Edition::V5).map_err(|_| fault.clone())?, Some(fault)),
         };

@@ -178,3 +178,23 @@ fn a_hole_after_a_semicolon_steers_no_more_than_one_in_a_query() {
     assert!(named("_method").is_err_and(|mistakes| mistakes.to_string().contains("choose what is asked")));
     named("jsessionid").unwrap();
 }
+
+#[test]
+fn the_borrower_cannot_choose_the_only_page_of_a_list_of_all() {
+    let whole = |pages: Value, page: &str| {
+        with(&[
+            ("/requests/0/pages", pages),
+            ("/requests/0/no_uploads", json!(true)),
+            ("/requests/0/url", json!(format!("https://bank.example/tx?page={page}"))),
+            (
+                "/requests/0/lists",
+                json!({"/rows": {"take": "all", "most": 16, "distinct": "tx", "end": {"fewer_than": 20}}}),
+            ),
+        ])
+    };
+    for pages in [json!(1), json!(null)] {
+        let mistakes = parse(&whole(pages.clone(), "{{page}}")).check_shape().unwrap_err().to_string();
+        assert!(mistakes.contains("the borrower fills {{page}}"), "{mistakes}");
+        parse(&whole(pages, "1"));
+    }
+}

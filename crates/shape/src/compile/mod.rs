@@ -62,8 +62,8 @@ impl Compiled {
                 Body::Json(node) => json::Automaton::of(shape, &mut layout, index, node)?.reader()?,
             });
             // A stranger's template could otherwise have the largest reader built for each request.
-            let states: HashMap<_, _> = bodies.iter().map(|it| (it.digest(), it.states())).collect();
-            if states.values().sum::<usize>() > MAX_STATES {
+            let copies = layout.copies.iter().map(|copy| &copy.reader);
+            if states_of(bodies.iter()).max(states_of(copies)) > MAX_STATES {
                 return Err(ReadingError::TooMany { of: "states", limit: MAX_STATES });
             }
             let cursor = request.cursor.as_ref().zip(layout.cursors[index]);
@@ -78,6 +78,11 @@ impl Compiled {
         let compiled = Self { shape: shape.clone(), layout, bodies, heads, cursors, spellings };
         compiled.validate().map(|()| compiled)
     }
+}
+
+/// The states of those `readers` that differ.
+fn states_of<'a>(readers: impl Iterator<Item = &'a Reader>) -> usize {
+    readers.map(|it| (it.digest(), it.states())).collect::<HashMap<_, _>>().values().sum()
 }
 
 /// The reader of a text that is nothing but one value of `declared`, which it gives to `field`.

@@ -277,6 +277,12 @@ impl Row {
                 || texts().flat_map(|text| &text.holes).any(|(hole, _)| takes_amount(hole)))
     }
 
+    /// Whether it has no field, even in a script.
+    pub fn is_constant(&self) -> bool {
+        self.fields().next().is_none()
+            && !self.parts.iter().any(|part| matches!(part.content, Content::Script(_)))
+    }
+
     /// The fields of its texts and attributes.
     pub fn fields(&self) -> impl Iterator<Item = usize> {
         self.parts.iter().flat_map(Part::texts).flat_map(Text::fields)

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use blindnotary_shape::{MAX_PAGES, Shape};
+use blindnotary_shape::{MAX_PAGES, Shape, ShapeError};
 
 use super::{inputs, object::Object, request};
 use crate::{hole::Place, inputs::Input, json::Json, mistakes::Mistakes, pages::Pages, request::Request};
@@ -71,7 +71,7 @@ pub(super) fn read<'i>(
     let problem = "a number with a fraction or over 18 digits may not keep its spelling. Write a bound as a \
                    string, and make a page's constant an amount with `at_least` and `at_most`";
     mistakes.unless(!has_fraction(&json), "", problem);
-    match Pages::parse(json.compact(), labels) {
+    match Pages::parse(json.compact(), labels, |shape| check_whole_lists(&declared.requests, shape)) {
         Ok(pages) => {
             note_given_holes(&mut declared, pages.shape());
             declared.pages = Some(pages);
@@ -165,6 +165,22 @@ fn check_paging(requests: &[Request], at: &str, mistakes: &mut Mistakes) {
             format_args!("the URL or the body needs {PAGE}, for the page's number"),
         ),
     }
+}
+
+/// Refuses a list of all on a page that the borrower chooses. In a request of one page, [`PAGE`] is a hole like any other.
+fn check_whole_lists(requests: &[Request], shape: &Shape) -> Result<(), ShapeError> {
+    let is_given = shape.fields().any(|field| field.name == "page");
+    let is_chosen = |request: &&Request| {
+        !is_given && shape.takes_all(request.origin) && request.holes().any(|(hole, _)| hole == "page")
+    };
+    let Some(request) = requests.iter().find(is_chosen) else { return Ok(()) };
+    Err(ShapeError {
+        place: format!("/requests/{}", request.origin),
+        cause: format!(
+            "with one page the borrower fills {PAGE}, and could leave out the first rows of a list of `all`. Write the \
+             first page's number there"
+        ),
+    })
 }
 
 /// A request's part of the shape's text. `last` asks for its last page.

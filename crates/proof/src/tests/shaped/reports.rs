@@ -207,3 +207,16 @@ fn no_reference_inside_cdata_is_decoded() {
     assert_eq!(reason(named("A&amp;B").proof()), "changed");
     assert_eq!(named("Ada & Bo").prove().unwrap().field("it").unwrap(), ["Ada & Bo"]);
 }
+
+#[test]
+fn markup_that_lacks_its_lists_flag_is_no_changed_page() {
+    let list =
+        json!({"inside": ["<ul>"], "row": "<li>{it}</li>", "take": "all", "most": 2, "end": {"flag": "/1"}});
+    let proof = |pager: &str| {
+        let shape = json!({"markup": [list, {"row": "<p>No more loans</p>"}]});
+        let fields = json!({"it": {"type": "amount", "like": "1234", "at_most": "100"}});
+        fetched("text/html", shape, fields, &format!("<html><ul><li>5</li></ul>{pager}</html>")).proof()
+    };
+    proof("<p>No more loans</p>").unwrap();
+    assert_eq!(reason(proof("<a href=?page=2>Next</a>")), "next_page");
+}

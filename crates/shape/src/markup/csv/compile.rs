@@ -29,6 +29,7 @@ pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
     let tally = target.tally(csv.list, lead);
     let file = File {
         csv,
+        section: csv.section(shape)?,
         preamble,
         titles: vec![line(&csv.titles)?],
         row: vec![line(&csv.row)?],
@@ -55,6 +56,7 @@ pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
 /// For each kind of line, the alternatives that it may fit.
 struct File<'a> {
     csv: &'a Csv,
+    section: Option<&'a Section>,
     /// The held lines before the titles, from the last.
     preamble: Vec<Vec<TextMachine>>,
     titles: Vec<Vec<TextMachine>>,
@@ -229,10 +231,7 @@ impl File<'_> {
 
     /// What follows this line, if it only needs to be a row of some kind.
     fn section(&self, state: &State) -> Option<&Section> {
-        self.csv
-            .section
-            .as_ref()
-            .filter(|_| state.line == if self.csv.takes_all { Line::Other } else { Line::Unpicked })
+        self.section.filter(|_| state.line == if self.csv.takes_all { Line::Other } else { Line::Unpicked })
     }
 
     fn text(&self, state: &mut State, byte: u8, effect: &mut Effect) -> Option<()> {

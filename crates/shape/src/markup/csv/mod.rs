@@ -5,6 +5,10 @@ mod names;
 pub mod read;
 mod section;
 
+use std::sync::{Arc, OnceLock};
+
+use blindnotary_zk::relation::reading::ReadingError;
+
 use self::names::Names;
 use self::section::Section;
 use super::language::{MAX_COLUMNS, Text};
@@ -20,13 +24,16 @@ const MAX_SKIPS: usize = 4;
 
 const MAX_PREAMBLE: usize = 32;
 
+/// It is built at its first use, since a verifier parses the shapes of strangers.
+type LazySection = Arc<OnceLock<Result<Section, ReadingError>>>;
+
 #[derive(Clone, Debug)]
 pub struct Csv {
     pub place: String,
     pub separator: u8,
     quotes: Quotes,
     /// What tells whether a line that isn't picked is still under the titles.
-    section: Option<Section>,
+    section: Option<LazySection>,
     names: Names,
     /// How many lines stand before the titles.
     preamble: usize,
@@ -135,8 +142,7 @@ impl Csv {
         let (place, separator) = (source.place.clone(), separator.unwrap_or(b','));
         let names =
             if is_current { Names::parse(shape, &mut object, &row, takes_all)? } else { Names::default() };
-        let section = (is_current && (!takes_all || names.own > 0)).then(|| Section::of(shape, &row));
-        let section = section.transpose().map_err(|error| cells.error(error))?;
+        let section = (is_current && (!takes_all || names.own > 0)).then(LazySection::default);
         let csv = Self {
             place,
             separator,
@@ -164,6 +170,11 @@ impl Csv {
             "a proof counts these rows on a byte that no value needs, so some cell must have no field",
         )?;
         object.finish().map(|()| csv)
+    }
+
+    fn section(&self, shape: &Shape) -> Result<Option<&Section>, ReadingError> {
+        let built = self.section.as_ref().map(|lazy| lazy.get_or_init(|| Section::of(shape, &self.row)));
+        built.map(|section| section.as_ref().map_err(ReadingError::clone)).transpose()
     }
 
     /// The picks that a page needs outside its list.

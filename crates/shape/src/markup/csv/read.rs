@@ -2,7 +2,7 @@
 
 use csv_core::{ReadFieldResult, ReaderBuilder};
 
-use super::section::Scan;
+use super::section::{Scan, Section};
 use super::{Csv, Quoted, Quotes};
 use crate::interpret::{Matched, Row};
 use crate::language::Shape;
@@ -81,6 +81,7 @@ enum Zone {
 struct File<'a> {
     shape: &'a Shape,
     csv: &'a Csv,
+    section: Option<&'a Section>,
 }
 
 impl File<'_> {
@@ -122,7 +123,7 @@ impl File<'_> {
 
     /// Whether a line is a row of some kind, so that its section goes on.
     fn is_row(&self, line: &Line) -> bool {
-        let goes_on = self.csv.section.as_ref().is_none_or(|section| {
+        let goes_on = self.section.is_none_or(|section| {
             section.goes_on(line.cells.iter().fold(Scan::default(), |scan, (_, cell)| {
                 section.end_cell(cell.bytes.iter().fold(scan, |scan, &byte| section.step(scan, byte)))
             }))
@@ -153,7 +154,9 @@ impl File<'_> {
 
 /// Reads a page under `picks`. Without any, a single row is the first that fits.
 pub fn read(shape: &Shape, csv: &Csv, page: &[u8], picks: Option<&[usize]>) -> Result<Matched, Unmet> {
-    let file = File { shape, csv };
+    // Such a shape has no readers either.
+    let section = csv.section(shape).map_err(|_| Unmet::at(&csv.place, Fault::Differs))?;
+    let file = File { shape, csv, section };
     if let Some(offset) = page.iter().position(|&byte| byte == ESCAPE && shape.edition > Edition::V5) {
         return Err(Unmet::at(&csv.place, Fault::Grammar).near(offset));
     }

@@ -65,6 +65,8 @@ pub fn parse(
                 "expected a pointer into `markup`, such as /1, to a unit of one row",
             ));
         }
+        let constant = markup.units.iter().filter(|unit| is_flag(unit) && unit.row.is_constant());
+        shape.end_flags.extend(constant.map(|unit| unit.place.clone()));
     }
     let rows = markup.units.iter().flat_map(Unit::rows).count();
     source.require(

@@ -269,7 +269,11 @@ impl<'a> Walk<'a> {
                 key => key,
             };
             let missing = Unmet::at(&format!("{}/{key}", unit.place), Fault::Missing);
+            let is_flag = self.shape.is_end_flag(&unit.place);
             match (unit.list, progress.rows) {
+                // Every page but a list's last lacks its flag, so that is no other layout.
+                (None, 0) if is_flag && !self.shape.has_tests => {}
+                (None, 0) if is_flag => return Err(Unmet::at(&unit.place, Fault::NoEnd)),
                 (None, 0) => return Err(progress.nearest.take().map_or(missing, |nearest| nearest.1)),
                 (None, 2..) if self.shape.has_tests => return Err(Unmet::Picks),
                 (Some(_), _) if unit.takes_all && KEYS[progress.keys] != "row" => return Err(missing),

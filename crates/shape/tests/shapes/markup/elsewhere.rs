@@ -151,3 +151,13 @@ fn the_reader_finds_the_other_amounts_that_the_interpreter_does() {
         assert!((50..1000).contains(&found), "{found}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a debt went unseen")]
+fn known_issue_a_debt_in_a_sentence_outside_the_list_is_unseen() {
+    let rig = debts(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>", "other_amounts": []}));
+    assert!(
+        rig.verdict(b"<ul></ul><p>You owe $900,000 on your card</p></html>").is_err(),
+        "a debt went unseen"
+    );
+}

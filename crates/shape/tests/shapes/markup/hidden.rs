@@ -258,3 +258,20 @@ fn a_tested_word_must_be_shown_too() {
     rig.accepts(&page("color:red"));
     rig.refuses(&page("text-decoration:line-through"), "markup/0/row", Fault::Hidden);
 }
+
+#[test]
+#[should_panic(expected = "the row is struck out")]
+fn known_issue_no_row_in_a_named_hidden_place_is_judged() {
+    let rig =
+        Rig::new(json!({"markup": [{"inside": ["<div hidden>"], "row": "<b class='sum'>{funds}</b>"}]}));
+    let page = format!("<div hidden><del>{ROW}</del></div></html>");
+    assert!(rig.verdict(page.as_bytes()).is_err(), "the row is struck out");
+}
+
+#[test]
+#[should_panic(expected = "the heading is hidden")]
+fn known_issue_a_hidden_heading_names_the_rows_after_it() {
+    let rig = Rig::new(json!({"markup": [{"heading": "Savings", "row": "<b class='sum'>{funds}</b>"}]}));
+    let page = format!("<h2>Loans</h2><h2 hidden>Savings</h2>{ROW}</html>");
+    assert!(rig.verdict(page.as_bytes()).is_err(), "the heading is hidden");
+}

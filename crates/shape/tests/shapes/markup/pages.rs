@@ -213,8 +213,8 @@ fn a_list_of_all_rows_leaves_none_out() {
     assert!(matches!(rig.verdict(page(&loan.replace("Open", "Sold")).as_bytes()), Err(Unmet::NewNames(_))));
     rig.refuses(&page(&format!("{loan}<li><i>In default</i></li>")), "markup/0/row", Fault::Differs);
     rig.refuses(&page("").replace("loans", "offers"), "markup/0/inside", Fault::Missing);
-    rig.refuses(&page(loan).replace(">Next</a>", "/>"), "markup/1/row", Fault::Differs);
-    rig.refuses(&page(loan).replace("disabled", ""), "markup/1/row", Fault::Missing);
+    rig.refuses(&page(loan).replace(">Next</a>", "/>"), "markup/1", Fault::NoEnd);
+    rig.refuses(&page(loan).replace("disabled", ""), "markup/1", Fault::NoEnd);
 }
 
 #[test]

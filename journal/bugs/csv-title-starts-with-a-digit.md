@@ -1,0 +1,13 @@
+# A later section of CSV counted if a title started with a digit
+
+**Found by** a model that fixed a like fault.
+
+**How it showed.** Loans under the titles `24h time,Loan,Owed` proved funds.
+
+**Cause.** A line stayed in the section if a date's or an amount's cell had a digit and only likely bytes.
+
+**Fix.** Such a cell is now read by the field's own spelling, which passes over further signs and decimals. That replaced the guess by alphabets. Its automaton is built at first use, since building it while parsing would have let a stranger's template use a verifier's time.
+
+**Tests.** `a_title_that_starts_with_a_digit_is_no_value`.
+
+**Cost.** A line whose only number lacks the field's currency now ends the section, unless it fits `skip`.
