@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { type AskOptions, readTemplate, verify } from "blindnotary";
 import type { Page } from "puppeteer-core";
@@ -226,5 +227,11 @@ describe("Firefox with stricter settings", { skip: !BRANDS.includes("firefox") }
     // The extension's own request has another jar there, so it can't tell by itself that a plain page is the login's.
     await press(flow, "I've logged in");
     await see(flow, REVIEW);
+  });
+
+  test("known_issue_first_party_isolation_hides_a_login_whose_page_runs_no_script", async (context) => {
+    const flow = await logInWith(context, "harbor-classic.json", { "privacy.firstparty.isolate": true });
+    await sleep(5000);
+    await assert.doesNotReject(control(flow, "I've logged in"), "the login is now noticed");
   });
 });

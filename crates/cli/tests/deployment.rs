@@ -79,6 +79,17 @@ fn keys_are_private_and_never_overwritten() {
 }
 
 #[test]
+#[should_panic(expected = "never overwritten")]
+fn known_issue_an_interrupted_init_cannot_be_repeated() {
+    let temporary = tempfile::tempdir().unwrap();
+    let dir = temporary.path();
+    succeed(dir, INIT);
+    // This is the last file that it writes.
+    fs::remove_file(dir.join("fleet/fleet.toml")).unwrap();
+    succeed(dir, INIT);
+}
+
+#[test]
 fn a_notary_is_enrolled_with_its_links_rate() {
     let temporary = tempfile::tempdir().unwrap();
     let dir = temporary.path();

@@ -433,6 +433,22 @@ async fn before_the_new_keys_sign_each_answer_goes_by_the_old_ones() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "seat 0 has no key that signs")]
+async fn known_issue_three_seats_can_spare_none_if_one_is_replaced_during_a_change() {
+    let mut stage = Stage::new(1, &[]);
+    seats(&stage, "5").refused(75, "Enroll a replica with --seat 3");
+    stage.cluster.kill(FIRST[0]).unwrap();
+    stage.cluster.add_replica("heir", 0).unwrap();
+    let mut answer = None;
+    until("the heir has caught up", async || {
+        let ran = answer.insert(run(&stage, "log safe-to-stop --config client.toml --seat 1"));
+        ran.code == 0 || ran.stdout.contains("no key that signs")
+    })
+    .await;
+    answer.unwrap().ok();
+}
+
+#[tokio::test]
 async fn a_machine_that_never_saw_a_restore_begin_signs_a_change_that_completes() {
     let mut stage = Stage::new(1, &[]);
     FIRST.iter().for_each(|name| stage.cluster.kill(name).unwrap());

@@ -155,3 +155,10 @@ fn a_login_outside_the_headers_is_recognised_beside_a_header_that_changes() {
         assert_eq!(parts, expected, "{own_query}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it has no failover")]
+fn known_issue_a_harmless_short_cookie_allows_only_one_session() {
+    assert_eq!(secrets("/accounts", &["Cookie: S=TOKEN"]), Random);
+    assert_eq!(secrets("/accounts", &["Cookie: S=TOKEN; theme=dark"]), Random, "it has no failover");
+}

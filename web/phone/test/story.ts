@@ -172,6 +172,22 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
     test(`${brand}: so is one in a storage bucket`, () => checkTwice("bucket"));
     test("known_issue_android_keeps_the_cache_storage_of_a_frame_that_sent_no_message", () =>
       assert.rejects(checkTwice("cached"), /found 1 items/));
+
+    test("known_issue_the_review_cannot_open_a_document", async () => {
+      const [login, cookie] = [`https://${market.site}/`, `id=${crypto.randomUUID()}`];
+      market.answer = ({ url }, response) => {
+        if (url === "/statement") response.setHeader("Content-Type", "application/pdf").end("%PDF-1.4\n%%EOF\n");
+        else
+          response
+            .writeHead(200, { "Content-Type": "text/html", "Set-Cookie": cookie })
+            .end(`<script>fetch("/statement")</script>`);
+      };
+      const file = { content_type: "application/pdf", document: "Statement" };
+      const requests = [{ url: `${login}statement`, headers: { Cookie: "id={{id}}" }, ...file }];
+      await ask(await phone.launch(market.origin), market.sign({ login, requests, fields: {} }));
+      await phone.choose("Agree and log in");
+      assert.match(await see(phone.app, REVIEW), /To read it first, open it at your bank/);
+    });
   }
 
   test(`${brand}: the marketplace's cookie outlasts an app that is killed in the midst of a wipe`, async (t) => {

@@ -286,6 +286,33 @@ async fn a_leased_notary_replaces_a_key_that_a_restore_has_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another key has that name too")]
+async fn known_issue_publishing_after_both_restores_accuses_an_honest_pod() {
+    let mut stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    let stolen = stage.pods(0..1).remove(0);
+    stolen.until_it_says("ready").await;
+    until("a backup", async || stage.line("log backup backup --config client.toml").code == 0).await;
+    let revoke = async || stage.line("revoke --dir . --name pod-0@east --compromised-since always").code == 0;
+    until("the revocation", revoke).await;
+    drop(stolen);
+    let honest = stage.pods(0..1).remove(0);
+    honest.until_it_says("ready").await;
+
+    // The fleet's folder is back to before it had published anything, but has the lenders' trust.json.
+    fs::remove_file(stage.cluster.path(".published.json")).unwrap();
+    let replicas = ["replica-0", "replica-1", "replica-2"];
+    replicas.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
+    replicas.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    let keys = || stage.entries().iter().filter(|entry| entry["notary"] == "pod-0@east").count();
+    until("the honest pod's key", async || keys() > 1).await;
+    let mut published = None;
+    until("an answer", async || published.insert(stage.line("revoke --dir . --publish")).code != 75).await;
+    published.unwrap().ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_recovered_proof_reopens_a_revocation_that_missed_its_lost_key() {
     let mut stage = Stage::new(1, &[]);
     let _registrar = stage.registrar(stage.enroll_pool());

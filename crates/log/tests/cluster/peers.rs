@@ -138,24 +138,39 @@ async fn a_replica_that_returns_with_an_older_release_fails_no_session() {
 
 const HOUR: i64 = 3_600_000;
 
-/// Seats 0 and 1 after an outage of three hours, once they wait for seat 2. The clock of seat 1 is off by `skew_ms`.
-async fn two_back_with_one_wrong_clock(skew_ms: i64) -> Cluster {
-    let mut cluster = Cluster::enroll(3).await;
-    let set_clocks = |cluster: &Cluster, skews: [i64; 3]| {
-        cluster.nodes.iter().zip(skews).for_each(|(node, skew)| node.skew.store(skew, Relaxed));
-    };
-    set_clocks(&cluster, [-3 * HOUR; 3]);
-    for seat in 0..3 {
+/// Seats 0 and 1 of so many `seats`, after an outage of three hours. The clock of seat 1 is off by `skew_ms`.
+async fn after_an_outage(seats: usize, skew_ms: i64) -> Cluster {
+    let mut cluster = Cluster::enroll(seats).await;
+    for seat in 0..seats {
+        cluster.nodes[seat].skew.store(-3 * HOUR, Relaxed);
         blindnotary_log::create(&cluster.nodes[seat].config).unwrap();
         cluster.boot(seat);
     }
     cluster.notary().await;
     cluster.await_leader().await;
-    (0..3).for_each(|seat| cluster.crash(seat));
-    set_clocks(&cluster, [0, skew_ms, 0]);
+    (0..seats).for_each(|seat| cluster.crash(seat));
+    cluster.nodes.iter().zip([0, skew_ms, 0]).for_each(|(node, skew)| node.skew.store(skew, Relaxed));
     (0..2).for_each(|seat| cluster.boot(seat));
+    cluster
+}
+
+/// Two of three seats [`after_an_outage`], once they wait for the third.
+async fn two_back_with_one_wrong_clock(skew_ms: i64) -> Cluster {
+    let cluster = after_an_outage(3, skew_ms).await;
     cluster.sign_gone(&[2]).await;
     cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "log time is still that of the outage's start")]
+async fn known_issue_one_slow_clock_holds_back_the_time_of_a_log_of_two_seats() {
+    for (skew_ms, problem) in
+        [(0, "right clocks give a wrong time"), (-24 * HOUR, "log time is still that of the outage's start")]
+    {
+        let cluster = after_an_outage(2, skew_ms).await;
+        let time_ms = cluster.notary().await.log.now_ms().unwrap();
+        assert!(time_ms.abs_diff(cluster.nodes[0].clock().now_ms()) < HOUR as u64, "{problem}");
+    }
 }
 
 /// What stands against a word that is dated on the host of `seat`.
@@ -399,4 +414,22 @@ async fn no_claim_or_term_of_a_stolen_key_outlasts_the_thief() {
         (0..5).for_each(|seat| cluster.boot(seat));
         cluster.verify(&[issued, cluster.notary().await.issue(1).await].concat()).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the metric misses the cut")]
+async fn known_issue_the_leaders_margin_misses_a_cut_between_its_followers() {
+    let cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let [leader, first, second] = cluster.seats().await[..] else { unreachable!() };
+    cluster.cut(first, second);
+    cluster.cut(second, first);
+    // A follower that lags for a moment lowers the metric too, so this waits for a look without one.
+    let (metric, census) = until("the two to differ", async || {
+        let census = f64::from(notary.log.census(deadline()).await.ok()?.margin());
+        let metric = cluster.metric(leader, "margin");
+        (metric > 0.0 && census <= 0.0).then_some((metric, census))
+    })
+    .await;
+    assert!(metric <= census, "the metric misses the cut");
 }

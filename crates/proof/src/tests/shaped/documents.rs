@@ -233,3 +233,11 @@ fn a_setting_in_a_cookie_refuses_no_document_and_a_login_does() {
     }
     assert!(problem(TOKEN, "k3X9v7m2Qa4").contains("show the value of the hole c"));
 }
+
+#[test]
+#[should_panic(expected = "the proof shows the login")]
+fn known_issue_a_login_in_a_fonts_own_codes_is_shown() {
+    let glyphs = String::from_iter(TOKEN.bytes().map(|byte| format!("{:04X}", byte - 29)));
+    let stream = format!("1 beginbfrange <0003> <0061> <0020> endbfrange BT <{glyphs}> Tj ET");
+    assert_ne!(problem_with_stream("", stream.as_bytes()), "", "the proof shows the login");
+}

@@ -83,3 +83,19 @@ fn known_issue_a_borrower_cannot_choose_which_of_two_rows_is_proved() {
     let second = loan.disclose(&Choices { picks: [("holder".into(), 1)].into(), ..reviewed() });
     assert_eq!(loan.verify(&second.unwrap().0).unwrap().field("holder").unwrap(), ["Ann"]);
 }
+
+#[test]
+#[should_panic(expected = "compressed")]
+fn known_issue_a_bank_that_always_compresses_gives_no_proof() {
+    let mut zipping = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+    std::io::Write::write_all(&mut zipping, FUNDED.as_bytes()).unwrap();
+    let response =
+        ok("Content-Type: application/json\r\nContent-Encoding: gzip\r\n", &zipping.finish().unwrap());
+    let mut loan = Loan::new(&funds());
+    let request = loan.template.fill_group(&[0], &loan.values, false).unwrap();
+    let mut recording = loan.world.script(&request, [data(&response)]).recording;
+    recording.binding = Binding::for_template(LOAN, &loan.template);
+    recording.statement.binding = recording.binding.digest();
+    loan.sessions.push((vec![0], loan.world.attest(recording)));
+    loan.proof().unwrap();
+}
