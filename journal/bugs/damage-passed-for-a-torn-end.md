@@ -16,6 +16,6 @@
 
 **Wrong guesses, and what was rejected.** "A bad record with sound ones behind it is damage" would halt a log after an ordinary power cut, since a disk may keep a write's later sectors alone. Openings alone need no second sync, but leave out the last write, which may have been acknowledged. The two syncs can't overlap: a mark that landed first would make a real tear look like damage.
 
-**Cost.** A second `fdatasync` in each write of Raft's log, so a disk's share of a receipt's time about doubles. On this busy machine, the median of 300 such writes alone went from about 0.35 to 0.61 ms. The simulation charges one sync's time for a whole job, so its figures for a sync of *t* now describe a disk whose syncs take *t*/2. Each write is 23 bytes longer. A journal of an earlier release that really was torn out of order is rebuilt.
+**Cost.** A second `fdatasync` in each write of Raft's log, so a disk's share of a receipt's time about doubles. On this busy machine, the median of 300 such writes alone went from about 0.35 to 0.61 ms. That [failed proofs on slow disks](second-sync-failed-proofs.md). Each write is 23 bytes longer. A journal of an earlier release that really was torn out of order is rebuilt.
 
 **Tests.** In `store/tests/last_copies.rs`: `no_flipped_bit_in_an_acknowledged_write_passes_for_a_torn_end`, its honest twin `a_write_that_was_torn_out_of_order_needs_no_operator_and_its_bytes_are_kept`, and the three beside them. The simulated disk now tears writes in any order. The tester's script no longer shows the bug.

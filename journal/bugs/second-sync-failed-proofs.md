@@ -13,7 +13,9 @@
 
 **Fix.** The mark's sync is a job of its own, beside the next write's. Nothing is acknowledged before it, as before. With slow disks, more batches may be under way, spread over the commit. Every commit is timed. A replica whose disk has been slow shows itself as unfit, and a leader gives way quickly only to voters that are fit.
 
-**What is left.** After 0.8 s of silence an election takes two syncs in turn, and a receipt at least two more. So no detection keeps the log's limit of 2 s once a sync takes 300 ms.
+**What is left.** On real processes a proof now takes under 10 s at 1.6 s a sync, where it took 35 to 40. At 2.2 s it still fails, since a notary gives both appends 10 s together, and their four syncs alone take 8.8.
+
+After 0.8 s of silence an election takes two syncs in turn, and a receipt at least two more. So no detection keeps the log's limit of 2 s once a sync takes 300 ms.
 
 **Cost.** One more change of thread for each write. If most followers are unfit, a leader whose batches get nowhere stays for 15 s and not 3.
 

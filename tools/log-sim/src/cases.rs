@@ -404,6 +404,8 @@ async fn slow_disks(run: &mut Run) -> Option<()> {
     run.await_issuance("they give more").await;
     let term = fleet.term_after(seats[0], 0).await?;
     run.await_issuance("they go on").await;
+    let last = run.notaries[0].1.lock().last().map(|it| it.attested_ms - it.begun_ms)?;
+    tracing::info!("the last session took {last} ms");
     let is_steady = fleet.term_after(seats[0], 0).await? == term;
     slow.iter().for_each(|seat| change(seat, |machine| machine.sync_ms = 2));
     is_steady.then_some(())

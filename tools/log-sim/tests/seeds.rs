@@ -207,6 +207,21 @@ fn a_running_log_goes_on_though_syncs_take_two_seconds() {
     play("slow-disks");
 }
 
+/// A notary gives both appends of a session 10 s together, and each takes two syncs or three.
+#[test]
+#[should_panic(expected = "a session misses its notary's limit")]
+fn known_issue_a_session_takes_over_ten_seconds_while_syncs_take_two() {
+    for seed in (0..20).map(|seed| seed.to_string()) {
+        let log = simulate(&["replay", &seed, "--case", "slow-disks", "--log", "log_sim=info"]);
+        let took =
+            log.lines().find_map(|line| line.split_once("the last session took ")?.1.strip_suffix(" ms"));
+        assert!(
+            took.is_none_or(|ms| ms.parse::<u64>().unwrap() < 10_000),
+            "a session misses its notary's limit"
+        );
+    }
+}
+
 #[test]
 fn a_short_freeze_or_cut_brings_no_election() {
     for (loss, distance) in [("freeze", "0"), ("freeze", "100"), ("cut", "0"), ("cut", "100")] {
