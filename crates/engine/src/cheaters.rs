@@ -1,5 +1,6 @@
 //! AES between two engines, from their first OT to both checks, with one party lying.
 
+mod differences;
 mod seeds;
 mod tower;
 
@@ -31,6 +32,14 @@ const PLAIN: Case =
 const FOLDED: Case = Case { fold: true, ..PLAIN };
 
 impl Case {
+    /// Each S-box with each size of key, folded and not.
+    fn all() -> impl Iterator<Item = Self> {
+        [PLAIN, FOLDED]
+            .into_iter()
+            .flat_map(|case| [case, Self { kind: SboxKind::Tower, ..case }])
+            .flat_map(|case| [case, Self { size: KeySize::Aes256, ..case }])
+    }
+
     fn streams(blocks: u32) -> [Stream; 2] {
         let stream = |key, counters| Stream { key, prefix: *b"twelve bytes", counters };
         [stream(0, 1..1 + blocks), stream(1, 7..8)]
@@ -154,6 +163,13 @@ struct Outcome {
 }
 
 impl Outcome {
+    fn caught(&self, liar: Role) -> bool {
+        match liar {
+            Notary => self.stopped_the_notary(),
+            Borrower => self.failed_check(Notary) == Some("final proof"),
+        }
+    }
+
     fn failed_check(&self, role: Role) -> Option<&'static str> {
         match if role == Borrower { &self.borrower } else { &self.notary } {
             Some(Err(Error::CheckFailed(what))) => Some(what),
@@ -192,22 +208,17 @@ fn honest_parties_agree_with_the_standard_library() {
     }
 }
 
-/// A notary that knew a stage's weights without its seed could choose errors that cancel.
+/// AES-256 has four more rounds, a second given round key, and rounds whose key takes no rotation.
 #[test]
-fn a_notary_that_weighs_by_another_seed_than_the_borrowers_fails_the_test() {
-    for case in [PLAIN, FOLDED, Case { kind: SboxKind::Tower, ..PLAIN }] {
-        let seeds = case.run(None).script.values(Borrower, Kind::Seed).len();
-        assert!(seeds > 0);
-        for turn in 0..seeds {
-            let tamper = |_, _, frame: &mut Vec<u8>| {
-                let place = SCRIPT.with_borrow(|script| {
-                    let seed = *script.values(Borrower, Kind::Seed).get(turn)?;
-                    frame.windows(seed.len()).position(|bytes| bytes == seed)
-                });
-                place.into_iter().for_each(|at| frame[at] ^= 1);
-            };
-            let script = Script { overlooked: vec![(Notary, None)], ..Script::default() };
-            assert!(case.run_over(script, ends(&tamper)).stopped_the_notary(), "{case:?}, seed {turn}");
+fn a_lie_in_any_round_of_aes256_is_caught_with_either_sbox_folded_or_not() {
+    for case in Case::all().filter(|case| matches!(case.size, KeySize::Aes256)) {
+        for liar in [Borrower, Notary] {
+            let mut deviations = case.deviations(liar, Kind::Announcement, 1);
+            // The first commitment is to its share of the keys, which it may choose.
+            deviations.extend(case.deviations(liar, Kind::Commitment, 1).split_off(1));
+            for deviation in deviations {
+                assert!(case.run(Some(deviation)).caught(liar), "{case:?} {deviation:?}");
+            }
         }
     }
 }
@@ -270,19 +281,6 @@ fn any_false_product_that_the_notary_commits_is_caught() {
     for deviation in FOLDED.deviations(Notary, Kind::Products, 12).split_off(12) {
         assert!(FOLDED.run(Some(deviation)).stopped_the_notary(), "{deviation:?}");
     }
-}
-
-#[test]
-fn false_differences_from_the_borrower_fail_the_notarys_check_or_change_nothing() {
-    for deviation in PLAIN.deviations(Borrower, Kind::Offer, 8) {
-        let outcome = PLAIN.run(Some(deviation));
-        assert!(
-            outcome.failed_check(Notary) == Some("final proof") || outcome.is_right(PLAIN),
-            "{deviation:?}"
-        );
-    }
-    let all = Deviation { role: Borrower, kind: Kind::Offer, turn: 0, change: Change::Zero };
-    assert_eq!(PLAIN.run(Some(all)).failed_check(Notary), Some("final proof"));
 }
 
 /// The fold serves only the borrower's check. All that the borrower can do to it is fail the comparison.

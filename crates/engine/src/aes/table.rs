@@ -320,6 +320,27 @@ fn add(a: Vector, b: Vector) -> Vector {
 mod tests {
     use super::*;
 
+    /// A false difference adds the notary's 15 shares of the other nibble's monomials to one row or column of its
+    /// vector. Those are uniform, and the output's error is linear in them, so it is zero once in 2^rank.
+    #[test]
+    fn a_false_difference_leaves_the_output_alone_once_in_256() {
+        for offset in 0..=u8::MAX {
+            for (half, monomial) in (0..2).flat_map(|half| PRODUCTS.map(|monomial| (half, monomial))) {
+                let added =
+                    (1..16).map(|share| product(from_fn(|i| 1 << if i == half { monomial } else { share })));
+                let table = Table { vectors: Secret::new(added.collect()), pending: None };
+                let mut errors = Vec::new();
+                table.substitute(&[offset; 15], &mut errors);
+                let mut basis: Vec<u8> = Vec::new();
+                for error in errors {
+                    let reduced = basis.iter().fold(error, |error, known| error.min(error ^ known));
+                    basis.extend((reduced != 0).then_some(reduced));
+                }
+                assert_eq!(basis.len(), 8);
+            }
+        }
+    }
+
     /// Both parties would agree on a pad that hid two strings.
     #[test]
     fn no_bit_of_a_pad_serves_twice() {

@@ -28,7 +28,7 @@ impl KeySize {
         }
     }
 
-    pub(super) fn rounds(self) -> usize {
+    pub(crate) fn rounds(self) -> usize {
         6 + 4 * self.span()
     }
 

@@ -5,15 +5,6 @@ use super::*;
 const TOWER: Case = Case { kind: SboxKind::Tower, ..PLAIN };
 const BOTH: [Case; 2] = [TOWER, Case { fold: true, ..TOWER }];
 
-impl Outcome {
-    fn caught(&self, liar: Role) -> bool {
-        match liar {
-            Notary => self.stopped_the_notary(),
-            Borrower => self.failed_check(Notary) == Some("final proof"),
-        }
-    }
-}
-
 /// Rounds have odd and even numbers of S-boxes, and masks may be left over.
 #[test]
 fn honest_parties_agree_with_the_standard_library() {

@@ -6,11 +6,35 @@ use p256::{ProjectivePoint, Scalar};
 
 use super::*;
 
-type Element = <P256 as Curve>::Element;
+/// Makes a test on each curve from each of these generic functions.
+macro_rules! on_each_curve {
+    ($($test:ident),*) => {$(
+        mod $test {
+            #[test]
+            fn p256() {
+                super::$test::<super::P256>();
+            }
 
-const OTS: usize = ots::<P256>();
-const PRODUCT_OTS: usize = ole::ots::<Element>();
-const SETUP_LEN: usize = setup_len::<P256>();
+            #[test]
+            fn p384() {
+                super::$test::<super::P384>();
+            }
+
+            #[test]
+            fn x25519() {
+                super::$test::<super::X25519>();
+            }
+        }
+    )*};
+}
+
+on_each_curve!(
+    a_sender_that_changes_its_factor_in_one_ot_is_caught_unless_that_has_no_effect,
+    an_altered_set_up_is_refused,
+    numbers_above_the_prime_are_refused,
+    a_notary_that_forces_a_division_by_zero_is_caught
+);
+
 const CONTEXT: [u8; 32] = [5; 32];
 const SCALARS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
 
@@ -21,10 +45,6 @@ struct Ots {
 }
 
 impl Ots {
-    fn new(seed: u128) -> Self {
-        Self::of(OTS, seed)
-    }
-
     fn of(count: usize, seed: u128) -> Self {
         let mut prg = Prg::new(Gf128(seed));
         let pairs: Vec<_> = (0..count).map(|_| [prg.block(), prg.block()]).collect();
@@ -109,16 +129,25 @@ fn points_of_the_twist_and_of_low_order_are_refused() {
     }
 }
 
-#[test]
-fn a_sender_that_changes_its_factor_in_one_ot_is_caught_unless_that_has_no_effect() {
-    let ots = Ots::new(1);
+/// A scalar, and the key share of a server.
+fn scalar_and_server<C: Curve>() -> (Bytes, Vec<u8>) {
+    joint_key::<C>(&notary_key::<C>().1).unwrap()
+}
+
+fn is_malformed<T>(result: Result<T, Error>) -> bool {
+    matches!(result, Err(Error::Malformed(_)))
+}
+
+fn a_sender_that_changes_its_factor_in_one_ot_is_caught_unless_that_has_no_effect<C: Curve>() {
+    let len = secret_len::<C>();
+    let ots = Ots::of(ole::ots::<C::Element>(), 1);
     let oracle = Oracle::new(&CONTEXT, 0);
-    let factor = Element::from_u64(9);
-    for j in (0..PRODUCT_OTS).step_by(19) {
-        let mut sender = ole::Sender::new(&oracle, factor, &ots.pairs[..PRODUCT_OTS]);
-        sender.corrections[64 * j + 31] ^= 1;
+    let factor = C::Element::from(9);
+    for j in (0..ots.pairs.len()).step_by(19) {
+        let mut sender = ole::Sender::new(&oracle, factor, &ots.pairs);
+        sender.corrections[2 * len * j + len - 1] ^= 1;
         let (sent, message) = sender.finish(&oracle);
-        let received = ole::receive::<Element>(&oracle, &ots.choices, &ots.chosen[..PRODUCT_OTS], &message);
+        let received = ole::receive::<C::Element>(&oracle, &ots.choices, &ots.chosen, &message);
         assert_eq!(received.is_err(), ots.chosen[j] == ots.pairs[j][1]);
         if let Ok(received) = received {
             assert_eq!(sent.share + received.share, factor * received.factor);
@@ -126,55 +155,60 @@ fn a_sender_that_changes_its_factor_in_one_ot_is_caught_unless_that_has_no_effec
     }
 }
 
-#[test]
-fn an_altered_set_up_is_refused() {
-    let ots = Ots::new(2);
-    let (_, message) = Notary::<P256>::new(&CONTEXT, &ots.pairs);
-    let ends = (1..=3).flat_map(|i| [1, 33].map(|back| i * ole::message_len::<Element>() - back));
-    for byte in (0..SETUP_LEN).step_by(4099).chain([1, 64]).chain(ends) {
+fn an_altered_set_up_is_refused<C: Curve>() {
+    let ots = Ots::of(ots::<C>(), 2);
+    let (_, message) = Notary::<C>::new(&CONTEXT, &ots.pairs);
+    assert!(ots.borrower::<C>(&message).is_ok());
+    let ends = (1..=3).flat_map(|i| [1, 33].map(|back| i * ole::message_len::<C::Element>() - back));
+    for byte in (0..message.len()).step_by(4099).chain([1, 64]).chain(ends) {
         let mut altered = message.clone();
         altered[byte] ^= 1;
-        assert!(ots.borrower::<P256>(&altered).is_err(), "byte {byte}");
+        assert!(ots.borrower::<C>(&altered).is_err(), "byte {byte}");
     }
-    for len in [0, 65, SETUP_LEN - 1] {
-        assert!(matches!(ots.borrower::<P256>(&message[..len]), Err(Error::Malformed(_))));
+    for len in [0, 65, message.len() - 1] {
+        assert!(is_malformed(ots.borrower::<C>(&message[..len])));
     }
     assert!(matches!(
-        Borrower::<P256>::new(&[6; 32], &ots.choices, &ots.chosen, &message),
+        Borrower::<C>::new(&[6; 32], &ots.choices, &ots.chosen, &message),
         Err(Error::CheckFailed(_))
     ));
 }
 
 #[test]
-fn points_off_the_curve_and_numbers_above_the_prime_are_refused() {
-    let altered = |byte: usize, change: u8| {
-        let mut point = server(3);
-        point[byte] ^= change;
-        point
-    };
-    for point in [[0; 65], altered(64, 1), altered(0, 2), altered(0, 3), altered(0, 6)] {
-        let (borrower, notary) = parties::<P256>(3);
-        assert!(matches!(joint_key::<P256>(&point), Err(Error::Malformed(_))));
-        assert!(matches!(borrower.start(&SCALARS[0], &point), Err(Error::Malformed(_))));
-        assert!(matches!(notary.answer(&SCALARS[1], &point, &[0; 64]), Err(Error::Malformed(_))));
+fn points_off_p256_and_p384_are_refused() {
+    fn on<C: Curve>() {
+        let (scalar, server) = scalar_and_server::<C>();
+        let altered = |byte: usize, change: u8| {
+            let mut point = server.clone();
+            point[byte] ^= change;
+            point
+        };
+        let zeros = vec![0; server.len()];
+        for point in [zeros, altered(server.len() - 1, 1), altered(0, 2), altered(0, 3), altered(0, 6)] {
+            let (borrower, notary) = parties::<C>(3);
+            assert!(is_malformed(joint_key::<C>(&point)));
+            assert!(is_malformed(borrower.start(&scalar, &point)));
+            assert!(is_malformed(notary.answer(&scalar, &point, &vec![0; 2 * secret_len::<C>()])));
+        }
     }
-    assert!(matches!(
-        parties::<P256>(3).1.answer(&SCALARS[1], &server(3), &[0xff; 64]),
-        Err(Error::Malformed(_))
-    ));
-    let (borrower, notary) = parties::<P256>(3);
-    let (borrower, first) = borrower.start(&SCALARS[0], &server(3)).unwrap();
-    assert!(matches!(borrower.finish(&[0xff; 64]), Err(Error::Malformed(_))));
-    assert!(matches!(
-        notary.answer(&SCALARS[1], &server(3), &first).unwrap().0.finish(&[0xff; 32]),
-        Err(Error::Malformed(_))
-    ));
+    on::<P256>();
+    on::<P384>();
 }
 
-#[test]
-fn a_notary_that_forces_a_division_by_zero_is_caught() {
-    let (borrower, notary) = parties::<P256>(4);
-    let (borrower, first) = borrower.start(&SCALARS[0], &server(3)).unwrap();
-    let (_, answer) = notary.answer(&SCALARS[0], &server(3), &first).unwrap();
+fn numbers_above_the_prime_are_refused<C: Curve>() {
+    let (scalar, server) = scalar_and_server::<C>();
+    let large = vec![0xff; secret_len::<C>()];
+    assert!(is_malformed(parties::<C>(3).1.answer(&scalar, &server, &large.repeat(2))));
+    let (borrower, notary) = parties::<C>(3);
+    let (borrower, first) = borrower.start(&scalar, &server).unwrap();
+    assert!(is_malformed(borrower.finish(&large.repeat(2))));
+    assert!(is_malformed(notary.answer(&scalar, &server, &first).unwrap().0.finish(&large)));
+}
+
+fn a_notary_that_forces_a_division_by_zero_is_caught<C: Curve>() {
+    let (scalar, server) = scalar_and_server::<C>();
+    let (borrower, notary) = parties::<C>(4);
+    let (borrower, first) = borrower.start(&scalar, &server).unwrap();
+    let (_, answer) = notary.answer(&scalar, &server, &first).unwrap();
     assert!(matches!(borrower.finish(&answer), Err(Error::CheckFailed(_))));
 }

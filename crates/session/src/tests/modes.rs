@@ -5,7 +5,7 @@ use blindnotary_engine::circuit::Hash;
 use blindnotary_engine::testing::End;
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT, Script};
 use blindnotary_tls::v13::{HandshakeSecrets, Info, handshake_salt};
-use blindnotary_tls::{KeyExchange, Mode};
+use blindnotary_tls::{KeyExchange, Mode, Version};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha384};
 
@@ -15,6 +15,8 @@ use super::honest::assert_correct;
 
 pub const AES256: Mode = Mode::ALL[3];
 pub const TLS13: Mode = Mode::ALL[5];
+/// With AES-128, with AES-256, and in TLS 1.3.
+pub const P384: [Mode; 3] = [Mode::ALL[6], Mode::ALL[7], Mode::ALL[8]];
 
 pub fn case(mode: Mode) -> Case<'static> {
     Case { mode, ..Case::default() }
@@ -30,7 +32,9 @@ pub fn honest(mode: Mode) -> Script {
 /// One flipped bit in each of a party's values of this kind, but for the commitments that are its own to choose.
 fn flips(mode: Mode, role: Role, kind: Kind) -> Vec<Deviation> {
     let script = honest(mode);
-    let is_chosen = |turn| turn == SHARE_TURN || (mode, role, turn) == (AES256, Borrower, HIDDEN_TURN);
+    let is_chosen = |turn| {
+        turn == SHARE_TURN || (mode.suite.version(), role, turn) == (Version::Tls12, Borrower, HIDDEN_TURN)
+    };
     let turns = script.values(role, kind).into_iter().enumerate();
     let turns =
         turns.filter(|&(turn, value)| !(value.is_empty() || kind == Kind::Commitment && is_chosen(turn)));
@@ -40,7 +44,7 @@ fn flips(mode: Mode, role: Role, kind: Kind) -> Vec<Deviation> {
     flips
 }
 
-fn borrower_is_caught(mode: Mode) {
+pub fn borrower_is_caught(mode: Mode) {
     for kind in [Kind::Commitment, Kind::Announcement, Kind::Opening, Kind::Message] {
         for deviation in flips(mode, Borrower, kind) {
             let outcome = scheme(&case(mode), &[deviation], Some((Notary, LINEAR_TEST)));
@@ -49,7 +53,7 @@ fn borrower_is_caught(mode: Mode) {
     }
 }
 
-fn notary_is_caught(mode: Mode) {
+pub fn notary_is_caught(mode: Mode) {
     for kind in [Kind::Commitment, Kind::Announcement, Kind::Opening, Kind::Tables] {
         let flips = flips(mode, Notary, kind);
         // The last opening is the release, which follows the request.
@@ -106,10 +110,29 @@ fn another_share_gives_keys_that_no_server_has_and_a_notarys_shows_at_the_releas
     }
 }
 
+/// The borrower's parcel has 22 bits for each S-box, in groups of eight. In TLS 1.3 a request that fills the capacity
+/// needs one more block for its content type, so any shorter one leaves that block's 133 S-boxes spare.
+#[test]
+fn false_bits_for_the_spare_sboxes_of_a_session_change_nothing() {
+    for (mode, least) in [(Mode::default(), 0), (AES256, 0), (TLS13, 133)] {
+        let script = honest(mode);
+        let used = script.values(Borrower, Kind::Announcement).concat().len();
+        let prepared = 8 * script.values(Borrower, Kind::Offer)[0].len() / 22;
+        assert_eq!(prepared, (used + least).next_multiple_of(8), "{mode}");
+        let forger = move |role, kind, _, parcel: &mut [u8]| {
+            if (role, kind) == (Borrower, Kind::Offer) {
+                (22 * used..22 * prepared).for_each(|bit| parcel[bit / 8] ^= 1 << (bit % 8));
+            }
+        };
+        SCRIPT.set(Script { forger: Some(Box::new(forger)), ..Script::default() });
+        assert_correct(&run(&case(mode)));
+    }
+}
+
 /// The release starts with the statement's salt, the two times, and the scalar.
 #[test]
 fn a_release_with_another_scalar_or_impossible_times_is_refused() {
-    for mode in [Mode::default(), TLS13] {
+    for mode in [Mode::default(), TLS13, P384[0]] {
         SCRIPT.take();
         let release = run(&case(mode)).ends[1].sent.len() - 1;
         for (byte, check) in [(32 + 16 + 9, "key share"), (32, "times")] {
@@ -120,6 +143,31 @@ fn a_release_with_another_scalar_or_impossible_times_is_refused() {
             };
             let outcome = run(&Case { tamper: &tamper, ..case(mode) });
             assert_eq!(failed_check(&outcome.borrower), Some(check));
+        }
+    }
+}
+
+/// The borrower can't tell these lies at the release. Its statement is then not the one that the notary logged, or
+/// its proof is not the one that the notary expects.
+#[test]
+fn a_release_with_another_salt_time_or_challenge_leaves_no_attestation_of_the_borrowers_statement() {
+    SCRIPT.take();
+    let [_, notary] = run(&Case::default()).ends;
+    let release = notary.sent.len() - 1;
+    let challenge = notary.sent[release].len() - 1;
+    // The time of the commitment gains 2⁴⁸ ms, which keeps the times in order.
+    for (byte, check) in [(2, None), (2 + 32 + 8 + 1, None), (challenge, Some("final proof"))] {
+        let tamper = |role, number, frame: &mut Vec<u8>| {
+            if (role, number) == (Notary, release) {
+                frame[byte] ^= 1;
+            }
+        };
+        let outcome = run(&Case { tamper: &tamper, ..Case::default() });
+        assert_eq!(failed_check(&outcome.notary), check);
+        let released = outcome.seen.released.unwrap();
+        if check.is_none() {
+            let passed = outcome.notary.unwrap().unwrap();
+            assert_ne!(released.statement.digest(&released.statement_salt), passed.digest());
         }
     }
 }
