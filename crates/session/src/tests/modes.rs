@@ -68,6 +68,13 @@ pub fn notary_is_caught(mode: Mode) {
                 failed_check(&outcome.borrower).is_some() && outcome.seen.released.is_none(),
                 "{deviation:?}"
             );
+            // Without the borrower's check, the request's tag would still fail, and hide the loss.
+            let was_checked =
+                SCRIPT.with_borrow(|script| !script.values(Borrower, Kind::Delivered).is_empty());
+            assert!(
+                !was_checked || failed_check(&outcome.borrower) != Some("share of a tag"),
+                "{deviation:?}"
+            );
             assert_eq!(
                 outcome.seen.request_record.is_some(),
                 Some(deviation.turn) == release,
