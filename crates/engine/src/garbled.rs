@@ -52,7 +52,7 @@ fn colours(
     mut run: impl FnMut(&[Chain], &mut [gate::Word]),
 ) -> Secret<u8> {
     let mut colours = Secret::new(Vec::with_capacity(circuit.results() / 8));
-    circuit.run_batches(
+    let outputs = circuit.run_batches(
         inputs.as_chunks().0,
         |value| constant(value, one),
         |batch, results| {
@@ -63,6 +63,7 @@ fn colours(
             }
         },
     );
+    drop(Secret::new(outputs));
     colours
 }
 

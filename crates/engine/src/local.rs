@@ -110,7 +110,7 @@ impl Party {
 
 pub(super) fn gate_results(circuit: &Circuit, inputs: &[u8]) -> Secret<u8> {
     let mut results = Secret::new(Vec::with_capacity(circuit.results() / 32));
-    circuit.run(
+    let outputs = circuit.run(
         &Secret::new(words(inputs)),
         |value| value,
         |_, gate, result| {
@@ -118,5 +118,6 @@ pub(super) fn gate_results(circuit: &Circuit, inputs: &[u8]) -> Secret<u8> {
             results.push(*result);
         },
     );
+    drop(Secret::new(outputs));
     bytes(&results).into()
 }

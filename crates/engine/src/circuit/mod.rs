@@ -242,7 +242,8 @@ pub struct Circuit {
 impl Circuit {
     /// Runs the circuit on plain bytes.
     pub fn compute(&self, inputs: &[u8]) -> Vec<u8> {
-        bytes(&self.run(&words(inputs), |value| value, |_, gate, result| *result = gate.value()))
+        let inputs = Secret::new(words(inputs));
+        bytes(&Secret::new(self.run(&inputs, |value| value, |_, gate, result| *result = gate.value())))
     }
 
     /// The number of input wires.
