@@ -24,6 +24,9 @@ prepared.
 The first row's 134 spare S-boxes predict 33.5 of 506 flips in the tail, and 1.8 others that pass. We don't have the
 tester's own positions or the length of its request. All 38 proofs of that row verified, with the true balance.
 
+In the engine alone we flipped every third bit of a parcel, one in each run. All 1,019 spare bits passed, and 11 of 3,909
+in use, each with the right blocks. The final proof caught the rest.
+
 **Fix.** None is needed.
 
 **Wrong guesses.** We first blamed the room that a plan leaves for the marker, but a lone request has no marker. We
