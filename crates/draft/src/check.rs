@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use blindnotary_shape::{Found, Offer, Page, Shape, decimal};
+use blindnotary_shape::{Found, Offer, Page, Shape, Unmet, decimal};
 use serde_json::{Map, Value, json};
 
 use crate::{
@@ -24,6 +24,16 @@ pub type Edits = Vec<(Range<usize>, Vec<u8>)>;
 
 /// What the author meant by pointing, in the terms of the pages' format.
 pub trait Meant {
+    /// Adds to a body's `keys` what only reading the samples shows. `read` gives what each fails under some keys.
+    fn complete(
+        &mut self,
+        _: &mut Interview,
+        _keys: &mut Value,
+        _read: &dyn Fn(&Value) -> Vec<Option<Unmet>>,
+    ) -> Result<()> {
+        Ok(())
+    }
+
     /// Puts to the author each pick that the samples offer, and that isn't plainly meant.
     fn review(&self, interview: &mut Interview, samples: &Samples) -> Result<()>;
 
@@ -132,6 +142,8 @@ pub struct Checked {
     pub readings: Vec<Reading>,
     /// For each customer, the rows of each value that a prover could give a field that was pointed at.
     pub picks: Vec<Vec<Vec<usize>>>,
+    /// Whether some sample has a row with a name that the shape doesn't know.
+    pub has_new_names: bool,
 }
 
 /// Checks a `shape` that has only this `body`. It may add questions.
@@ -170,12 +182,19 @@ pub fn run(
         let pointed = offers.into_iter().filter(|offer| body.placed.iter().any(|it| it.name == offer.field));
         pointed.map(|offer| offer.rows).collect()
     };
-    Ok(Checked { readings, picks: samples.offers.into_iter().map(rows).collect() })
+    let has_new_names =
+        pages.iter().zip(&samples.offers).any(|(page, known)| shape.offers(0, page).len() > known.len());
+    Ok(Checked { readings, has_new_names, picks: samples.offers.into_iter().map(rows).collect() })
 }
 
 fn unbounded(mut shape: Value) -> Result<Shape> {
     file::remove_bounds(&mut shape);
     Shape::parse(&shape.to_string()).map_err(|error| Error(format!("no template can say this: {error}")))
+}
+
+/// What each of the `pages` fails under a `shape`. There is nothing if that isn't valid.
+pub fn unmet(shape: Value, pages: &[Page<&[u8]>]) -> Vec<Option<Unmet>> {
+    unbounded(shape).map_or(Vec::new(), |shape| pages.iter().map(|page| shape.peek(0, page).err()).collect())
 }
 
 /// Whether a `shape` reads each of the `pages`, and finds no new name there.

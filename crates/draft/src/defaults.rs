@@ -27,14 +27,25 @@ pub struct Attempt {
     pub notes: Vec<String>,
     /// What more could be held, the most telling first.
     pub defaults: Vec<(String, Option<String>)>,
+    /// Whether its readers were built, and fit in a proof as they are.
+    pub is_compiled: bool,
 }
 
 impl Attempt {
-    fn fits_in_proof(&self) -> bool {
+    /// Whether some bound is an input, which only the whole template can fill in.
+    fn has_inputs(&self) -> bool {
+        self.shape["fields"].to_string().contains("{{")
+    }
+
+    /// Whether a proof has room for it, with the usual nesting or with only some to `spare`.
+    fn fits_in_proof(&self, spare: Option<usize>) -> bool {
         let mut shape = self.shape.clone();
-        // A bound may be an input, which only the whole template can fill in.
-        file::remove_bounds(&mut shape);
-        markup::limit_nesting(&mut shape["requests"][0], &self.nestings, SPARE_NESTING);
+        if self.has_inputs() {
+            file::remove_bounds(&mut shape);
+        }
+        spare
+            .into_iter()
+            .for_each(|spare| markup::limit_nesting(&mut shape["requests"][0], &self.nestings, spare));
         Shape::parse(&shape.to_string()).is_ok_and(|shape| shape.compile().is_ok())
     }
 }
@@ -53,19 +64,21 @@ pub fn apply(first: Attempt, answers: &Answers, attempt: impl Fn(&Answers) -> Op
         }
     }
     let names = Vec::from_iter(attempts.iter().map(|it| it.0));
-    while attempts.pop_if(|it| !it.1.fits_in_proof()).is_some() {}
+    let has_room = attempts.last().is_some_and(|it| it.1.fits_in_proof(None));
+    while !has_room && attempts.pop_if(|it| !it.1.fits_in_proof(Some(SPARE_NESTING))).is_some() {}
     let (held, dropped) = names.split_at(attempts.len());
     let mut best = attempts.pop().map_or(first, |it| it.1);
+    best.is_compiled = has_room && !best.has_inputs();
     if !held.is_empty() {
         best.notes.push(format!(
-            "All samples' rows have the same {}, so a row with another can't count. Free by name any of these that \
+            "What no sample has can't count, so these are held as the samples have them: {}. Free by name any that \
              the bank varies.",
             held.join(", ")
         ));
     }
     if !dropped.is_empty() {
         best.notes.push(format!(
-            "warning: a proof has no room to hold {} too, so a row with another counts.",
+            "warning: a proof has no room to hold {} too, so what no sample has there goes unnoticed.",
             dropped.join(", ")
         ));
     }

@@ -36,6 +36,8 @@ pub struct Draft {
     applied: Applied,
     /// By their requests' indexes, the least `nesting` of each unit of markup.
     nestings: BTreeMap<usize, Vec<usize>>,
+    /// Whether its only request is known to fit in a proof. Building readers takes seconds.
+    is_compiled: bool,
 }
 
 /// A result, or else the questions that must be answered first.
@@ -118,6 +120,7 @@ impl Draft {
             placed: BTreeMap::new(),
             applied: Applied::default(),
             nestings: BTreeMap::new(),
+            is_compiled: false,
         })
     }
 
@@ -156,7 +159,7 @@ impl Draft {
         }
         let mut answers = answers.clone();
         let mut first = self.attempt(request, pages, &answers);
-        if !matches!(first, Ok(Ok(_))) {
+        if !matches!(&first, Ok(Ok(it)) if !it.checked.has_new_names) {
             match self.relax(request, pages, &answers)? {
                 Ok(Some(relaxed)) => answers = relaxed,
                 Ok(None) => {}
@@ -173,6 +176,7 @@ impl Draft {
         self.placed.extend(attempt.placed.into_iter().map(|name| (name, request)));
         self.nestings.insert(request, attempt.nestings);
         self.applied = attempt.applied;
+        self.is_compiled = attempt.is_compiled && self.old.len() == 1;
         self.fields = attempt.fields;
         for (key, value) in attempt.keys.as_object().into_iter().flatten() {
             self.file["requests"][request][key] = value.clone();
@@ -208,16 +212,26 @@ impl Draft {
                 interview.repeated.insert(pointer.name.clone());
             }
         }
-        let body = response(&mut interview, &pointers, pages)?;
+        let mut body = response(&mut interview, &pointers, pages)?;
+        if let Some(Body { keys, placed, meant }) = body.as_mut().filter(|_| interview.questions.is_empty()) {
+            let fields = interview.fields.clone();
+            let read = |keys: &Value| check::unmet(self.alone(request, (keys, placed), &fields), pages);
+            meant.complete(&mut interview, keys, &read)?;
+        }
         Ok((interview, body))
     }
 
-    /// A shape that has only this `body` of the request with this index.
-    fn alone(&self, request: usize, body: &Body, fields: &Map<String, Value>) -> Value {
+    /// A shape that has only these `keys` of the request with this index, and the fields `placed` there.
+    fn alone(
+        &self,
+        request: usize,
+        (keys, placed): (&Value, &[&Pointer]),
+        fields: &Map<String, Value>,
+    ) -> Value {
         let is_here =
-            |name: &String| body.placed.iter().any(|it| it.name == *name) || !self.fields.contains_key(name);
+            |name: &String| placed.iter().any(|it| it.name == *name) || !self.fields.contains_key(name);
         let fields = fields.clone().into_iter().filter(|it| is_here(&it.0) && !self.is_cursor(&it.0));
-        check::shape_of((&self.file["requests"][request], &self.file["link"]), &body.keys, fields.collect())
+        check::shape_of((&self.file["requests"][request], &self.file["link"]), keys, fields.collect())
     }
 
     /// Other answers than these, if those refuse a row that a limit needs and the author lets it count.
@@ -229,7 +243,7 @@ impl Draft {
     ) -> Result<Asking<Option<Answers>>> {
         let fits = |answers: &Answers| match self.write(request, pages, answers) {
             Ok((interview, Some(body))) => {
-                check::reads_all(self.alone(request, &body, &interview.fields), pages)
+                check::reads_all(self.alone(request, (&body.keys, &body.placed), &interview.fields), pages)
             }
             _ => false,
         };
@@ -249,7 +263,7 @@ impl Draft {
         let Some(body) = body.filter(|_| interview.questions.is_empty()) else {
             return Ok(Err(interview.questions));
         };
-        let shape = self.alone(request, &body, &interview.fields);
+        let shape = self.alone(request, (&body.keys, &body.placed), &interview.fields);
         let checked = check::run(&mut interview, (&shape, &self.file["link"]), &body, pages)?;
         old::review(&mut interview, &body.keys)?;
         interview.applied.extend(self.applied.clone());
@@ -267,7 +281,18 @@ impl Draft {
         if interview.counts_bytes {
             keys[lengths::KEY] = true.into();
         }
-        Ok(Ok(Attempt { keys, shape, placed, nestings, fields, checked, applied, notes, defaults }))
+        Ok(Ok(Attempt {
+            keys,
+            shape,
+            placed,
+            nestings,
+            fields,
+            checked,
+            applied,
+            notes,
+            defaults,
+            is_compiled: false,
+        }))
     }
 
     /// The template so far without its bounds, once every request has its shape. Every sample must fit that.
@@ -331,7 +356,9 @@ impl Draft {
         let text = file::write(&self.file);
         let refusal = |cause: String| Error(format!("no template can say this: {cause}"));
         let template = Template::parse(&text).map_err(|mistakes| refusal(mistakes.to_string()))?;
-        template.compiled().map_err(|error| refusal(error.to_string()))?;
+        if !self.is_compiled {
+            template.compiled().map_err(|error| refusal(error.to_string()))?;
+        }
         Ok(text)
     }
 

@@ -171,6 +171,8 @@ pub struct Interview<'a> {
     pub omitted: Vec<String>,
     /// The free values that could be held, and in which some rows differ.
     telling: Vec<String>,
+    /// Whether one of those is a part of a row's place.
+    pub has_telling_place: bool,
     /// The held values of rows in which some rows differ, each with what those have.
     pub contested: Vec<(String, Vec<String>)>,
     /// The parts of rows' places that the author has neither held nor freed by name, each with what to hold it to.
@@ -199,6 +201,7 @@ impl<'a> Interview<'a> {
             applied: Applied::default(),
             omitted: Vec::new(),
             telling: Vec::new(),
+            has_telling_place: false,
             defaults: Vec::new(),
             notes: Vec::new(),
         }
@@ -341,10 +344,18 @@ impl<'a> Interview<'a> {
         if !is_asked && !self.is_held(&beside.name) && !self.is_freed(&beside.name) {
             return Ok(Decision::Free);
         }
-        let of_rows = self.contested.len();
+        let (of_rows, telling) = (self.contested.len(), self.telling.len());
         let decision = self.decide(beside);
         self.contested.truncate(of_rows);
+        self.has_telling_place |= self.telling.len() > telling;
         decision
+    }
+
+    /// Whether the shape gets the guard `name`, which is held by default.
+    pub fn guards(&mut self, name: &str) -> bool {
+        self.applied.values.insert(self.full_name(name));
+        self.hold_by_default(name, None);
+        self.is_held(name)
     }
 
     /// Has the value `name` held, to `text` if any, unless the author names it or a sample would lose a row by that.

@@ -211,6 +211,9 @@ impl<'a> Author<'a> {
     fn choose(&self, name: &str, choices: &[(String, String)]) -> Option<String> {
         let layout = self.layout;
         let own = self.row(name);
+        if name == "length_counts_bytes" {
+            return Some("true".to_owned());
+        }
         let (field, topic) = name.rsplit_once('.')?;
         let first_with = |words: &[&str]| {
             choices.iter().find(|it| words.iter().all(|word| it.1.contains(word))).map(|it| it.0.clone())

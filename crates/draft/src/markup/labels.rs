@@ -94,6 +94,18 @@ fn kinds(tree: &Tree, element: usize) -> Vec<String> {
     marks.map(|mark| format!("<{}{mark}>", tree.tag(element).name)).collect()
 }
 
+/// A start tag that every sample has just once, of an element around `field` that doesn't have the `amount` too.
+pub fn sole(trees: &[Tree], field: usize, amount: usize) -> Option<String> {
+    let own = &trees[0];
+    own.lineage(field).take_while(|&it| !own.span(it).contains(&amount)).find_map(|element| {
+        let name = &own.tag(element).name;
+        let count = |tree: &Tree, kind: &str| {
+            (0..tree.tokens.len()).filter(|&it| tree.starts(it, name) && fits(tree, it, kind)).count()
+        };
+        kinds(own, element).into_iter().find(|kind| trees.iter().all(|tree| count(tree, kind) == 1))
+    })
+}
+
 /// Whether the last heading before a row says what it is. Otherwise that is a part of the row before.
 fn may_have_heading(tree: &Tree, row: &Range<usize>) -> bool {
     !row.clone().any(|token| is_heading(tree, token))

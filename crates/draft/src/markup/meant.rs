@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use blindnotary_shape::Offer;
+use blindnotary_shape::{Offer, Unmet};
+use serde_json::Value;
 
 use super::{
+    others,
     rows::{Part, Spot},
     sections::{Sections, has_figure},
     spoil::{self, Aspect, Held},
@@ -44,6 +46,10 @@ pub struct Drafted {
     pub held: Vec<Held>,
     /// Whether an amount's row must follow its word, as a label.
     pub is_label: bool,
+    /// Whether a page can have its element only once.
+    pub is_sole: bool,
+    /// If it takes all rows, each customer's tokens that are like those before the amounts outside its place.
+    pub other_amounts: Vec<Vec<usize>>,
     /// The least `nesting` that the samples need.
     pub nesting: usize,
     /// Its JSON, if it is a script.
@@ -68,6 +74,20 @@ fn starts<'o>(tree: &Tree, offers: impl Iterator<Item = &'o Offer>) -> BTreeSet<
 }
 
 impl Meant for Units {
+    fn complete(
+        &mut self,
+        interview: &mut Interview,
+        keys: &mut Value,
+        read: &dyn Fn(&Value) -> Vec<Option<Unmet>>,
+    ) -> Result<()> {
+        for (index, unit) in self.units.iter_mut().enumerate() {
+            if unit.has_amount() && interview.is_capped(&unit.field().name) {
+                unit.other_amounts = others::add(interview, (&self.trees, unit), (keys, index), read)?;
+            }
+        }
+        Ok(())
+    }
+
     fn review(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
         for unit in self.units.iter().filter(|unit| unit.skeleton.is_none()) {
             if !self.offered(samples, unit, 0).contains(&unit.span.start) {
@@ -133,7 +153,13 @@ impl Units {
                 let rows = self.rows_beside(unit, customer, &offered);
                 let mut sections =
                     Sections::new(tree, rows.into_iter().map(|it| self.row(unit, customer, it)));
-                rivals.extend(self.elsewhere(unit, (customer, &mut sections), twin, &offered));
+                // A limit must count a second list that nothing tells from the first.
+                let counts_all = interview.is_capped(&unit.field().name)
+                    && !interview.needs_row(&unit.field().name)
+                    && !interview.has_telling_place;
+                let doubtful =
+                    offered.iter().copied().filter(|&it| !counts_all || tree.list(it) == tree.list(twin));
+                rivals.extend(self.elsewhere(unit, (customer, &mut sections), twin, &doubtful.collect()));
                 labels.push((sections.last_texts(twin), read(twin)));
             } else {
                 rivals
@@ -273,6 +299,7 @@ impl Units {
         else {
             return Ok(());
         };
+        let mut has_several = false;
         for (customer, tree) in self.trees.iter().enumerate() {
             let offers = samples.untested_offers(customer);
             let of = |unit: &Drafted| starts(tree, offers.iter().filter(|it| it.field == unit.field().name));
@@ -288,8 +315,19 @@ impl Units {
                     amount.field().name
                 )));
             }
+            has_several |= own.len() > 1;
         }
-        interview.doubt_tie(field, amount.field())
+        let tree = &self.trees[0];
+        let list = |unit: &Drafted| {
+            tree.lineage(unit.span.start).find(|&it| matches!(&*tree.tag(it).name, "table" | "ul" | "ol"))
+        };
+        let may_head_group =
+            list(unit).is_some() && list(unit) == list(amount) && tree.read(&unit.span) == field.text;
+        if unit.is_sole && !has_several && !may_head_group {
+            Ok(())
+        } else {
+            interview.doubt_tie(field, amount.field())
+        }
     }
 
     /// Asks about the rows with amounts that a list of all doesn't read, since they stand outside its place.
@@ -310,6 +348,14 @@ impl Units {
                 let offered = self.offered(samples, other, customer);
                 read.extend(offered.into_iter().flat_map(|start| self.row(other, customer, start)));
             }
+            let is_elsewhere = |&&token: &&usize| {
+                !read.contains(&token)
+                    && !tree
+                        .lineage(token)
+                        .any(|it| lists.contains(&Some(it)) || unit.alike[customer].contains(&it))
+            };
+            let amounts = unit.other_amounts.get(customer).into_iter().flatten().filter(is_elsewhere);
+            unread.extend(amounts.map(|&token| others::context(tree, token)));
             let alike = BTreeSet::from_iter(&unit.alike[customer]);
             for start in (0..tree.tokens.len()).filter(|&start| tree.starts(start, &own.name)) {
                 let row = self.row(unit, customer, start);

@@ -1,8 +1,10 @@
 //! Drafting the units of HTML and XML.
 
 mod exceptions;
+mod guards;
 mod labels;
 mod meant;
+mod others;
 mod place;
 mod rows;
 mod sections;
@@ -56,6 +58,14 @@ pub fn draft<'p>(
     let entries = units.iter().map(|unit| entry(interview, unit)).collect::<Result<Vec<_>>>()?;
     let (mut entries, skeletons): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
     place::add(interview, &units, &mut entries)?;
+    for (unit, entry) in units.iter().zip(&mut entries).filter(|it| it.1.get("json").is_none()) {
+        guards::add_depth(interview, unit, entry, pages);
+        guards::add_once(interview, (&trees, &units), unit, entry)?;
+    }
+    // A proof may have no room for them all.
+    let amounts =
+        Vec::from_iter(units.iter().filter(|it| it.has_amount()).map(|it| interview.full_name(&it.name(""))));
+    interview.defaults.sort_by_key(|(name, _)| !amounts.iter().any(|it| name.starts_with(it)));
     let written = units.into_iter().zip(&entries).zip(skeletons);
     let units =
         Vec::from_iter(written.map(|((unit, entry), skeleton)| drafted(unit, entry, skeleton, &trees)));
@@ -112,6 +122,8 @@ fn drafted(unit: Unit, entry: &Value, skeleton: Option<Skeleton>, trees: &[Tree]
         alike,
         held: unit.held.into_inner(),
         is_label: unit.is_label.get(),
+        is_sole: entry.get("once").is_some(),
+        other_amounts: Vec::new(),
         nesting: trees.iter().map(|tree| place::nesting(tree, entry)).max().unwrap_or(0),
         skeleton,
     }

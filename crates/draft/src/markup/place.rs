@@ -6,6 +6,7 @@ use blindnotary_shape::markup::{Dialect, HEADINGS, MAX_ANCESTORS, Tag, Token, to
 use serde_json::{Value, json};
 
 use super::{
+    guards::has_attribute,
     rows::{Row, is_marked, sole_place},
     spoil::Aspect,
     titles::{self, decide},
@@ -276,13 +277,12 @@ fn needed_ancestor(unit: &Unit) -> Option<(usize, String)> {
     Some((element, tree.start_tag(element)?))
 }
 
-/// The element that is held around a name or an id whose row has no class or id, and its start tag. Elsewhere a memo
-/// could spell the row's label, or a payer have the same element of XML, though no sample shows that.
+/// The element that is held around a name or an id whose row has no id, and its start tag. Elsewhere a memo
+/// could spell the row's label, or a payer have the same class or element of XML, though no sample shows that.
 fn guarding_ancestor(interview: &mut Interview, unit: &Unit) -> Result<Option<(usize, String)>> {
     let Row { tree, start, .. } = unit.alike.twins[0];
-    let has_mark = |token: usize| ["class", "id"].iter().any(|name| tree.attribute(token, name).is_some());
     let is_personal = unit.fields.iter().all(|(it, _)| matches!(it.kind, Kind::Name | Kind::Id));
-    if !is_personal || unit.span.clone().any(has_mark) || needed_ancestor(unit).is_some() {
+    if !is_personal || has_attribute(unit, "id") || needed_ancestor(unit).is_some() {
         return Ok(None);
     }
     let tag_of = |tree: &Tree, element: usize| {
@@ -302,6 +302,10 @@ fn guarding_ancestor(interview: &mut Interview, unit: &Unit) -> Result<Option<(u
     };
     let mut around = tree.lineage(start).skip(1).filter_map(|it| Some((it, tag_of(tree, it)?)));
     let Some((element, tag)) = around.find(is_shared) else { return Ok(None) };
+    if has_attribute(unit, "class") {
+        let is_held = unit.alike.twins.len() > 1 && interview.guards(&unit.name("around"));
+        return Ok((is_held && interview.may_write(&tag, unit.alike.twins.len())).then_some((element, tag)));
+    }
     let name = unit.name("anywhere");
     match interview.setting(&name) {
         Some("true") => return Ok(None),

@@ -140,3 +140,25 @@ fn an_id_that_every_row_repeats_needs_no_question() {
     let said = "id owner=a7; id tx=2; amount pay=400.00; set pay.sum_at_least=403; free rest";
     draft(JSON, &[&of("a7"), &of("b8")], said).judge(&[&of("c9")], &[&statement(&[(1, "c9", "400.00"); 2])]);
 }
+
+#[test]
+fn a_key_of_later_pages_is_put_to_the_author() {
+    use blindnotary_draft::{Answers, Draft, Kind, Pointer};
+    use blindnotary_shape::{NewName, Page};
+
+    let head = crate::head(JSON);
+    let pages = [r#"{"name":"Ann"}"#, r#"{"name":"Bob"}"#].map(|body| Page {
+        head: &head[..],
+        body: body.as_bytes(),
+        cursor: b"",
+    });
+    let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
+    let mut draft = Draft::new(crate::ONE_REQUEST, vec![holder], None).unwrap();
+    let mut answers = Answers::default();
+    draft.shape(0, &pages, &answers).unwrap();
+    let names = vec![[NewName { place: "/requests/0/json".into(), name: "prev".into() }].into(); 2];
+    assert_eq!(crate::Outcome::Asks(draft.add_keys(&names, &answers).unwrap()).asked(), ["prev"]);
+    answers.free.insert("prev".into());
+    assert_eq!(draft.add_keys(&names, &answers).unwrap(), []);
+    crate::Outcome::Wrote(draft.finish(&answers).unwrap()).judge(&[r#"{"name":"Cy","prev":1}"#], &[]);
+}

@@ -1,6 +1,6 @@
 //! Pages that a draft is known to judge wrongly.
 
-use crate::{HTML, draft};
+use crate::{HTML, JSON, draft};
 
 const FUNDS: &str = "amount funds=$6,000.50; set funds.at_least=5000";
 
@@ -22,17 +22,26 @@ fn known_issue_a_draft_from_the_morning_refuses_the_evenings_greeting() {
 }
 
 #[test]
-#[should_panic(expected = "Ok([Pick")]
-fn known_issue_a_memo_that_no_sample_has_spells_a_label_in_the_names_own_element() {
-    let of = |name: &str, memos: &str| format!("<main><p>Holder: {name}</p><ul>{memos}</ul></main>");
-    draft(HTML, &[&of("Ann", ""), &of("Bob", "")], "name holder=Ann")
-        .judge(&[], &[&of("", "<li><p>Holder: Eve</p></li>")]);
-}
-
-#[test]
 #[should_panic(expected = "NewNames")]
 fn known_issue_a_class_that_no_sample_has_needs_an_amendment() {
     let of = |class: &str, sum: &str| format!("<table><tr><td class={class}>{sum}</td></tr></table>");
     draft(HTML, &[&of("float", "$6,000.50"), &of("float", "$1.25")], &format!("{FUNDS}; free rest"))
         .judge(&[&of("int", "$5,000")], &[]);
+}
+
+#[test]
+#[should_panic(expected = "NewNames")]
+fn known_issue_a_new_key_around_a_row_needs_an_amendment() {
+    let said = "amount funds=6000.5; set funds.at_least=5000";
+    draft(JSON, &[r#"{"sum":6000.5}"#, r#"{"sum":7.5}"#], said)
+        .judge(&[r#"{"sum":9000,"theme":"dark"}"#], &[]);
+}
+
+#[test]
+#[should_panic(expected = "the bank has respelled it")]
+fn known_issue_a_respelled_constant_looks_like_a_failed_test() {
+    let of = |unit: &str, sum: &str| format!(r#"{{"unit":"{unit}","sum":{sum}}}"#);
+    let said = "amount funds=6000.5; set funds.at_least=5000; hold unit";
+    let drafted = draft(JSON, &[&of("USD", "6000.5"), &of("USD", "7.5")], said);
+    assert!(drafted.departs(JSON, &of("usd", "9000")), "the bank has respelled it");
 }

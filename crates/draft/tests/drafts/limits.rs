@@ -57,3 +57,34 @@ fn the_author_says_whether_a_row_with_another_sign_counts() {
     draft("text/xml", &pages, &format!("{said}; set debt.unlike=2"))
         .judge(&pages, &[&page("Cy", row("1001.00", "CR"))]);
 }
+
+fn table(sum: &str) -> String {
+    format!("<table><tr><th>Owed</th></tr><tr><td>{sum}</td></tr></table>")
+}
+
+#[test]
+fn two_tables_that_nothing_tells_apart_both_count() {
+    let page = |name: &str, first: &str, second: &str| {
+        format!(
+            "<html><p class=name>{name}</p><h1>Debts</h1>{}<div>Offers</div>{}</html>",
+            table(first),
+            table(second)
+        )
+    };
+    let pages = [&*page("Ann", "300.50", "75.00"), &page("Bob", "1.25", "60.00")];
+    let indebted = &page("Cy", "1.00", "9000.00");
+    draft(HTML, &pages, &format!("{DEBT}; hold debt.columns"))
+        .judge(&pages, &[indebted, &indebted.replace("div>", "html>")]);
+}
+
+#[test]
+fn an_amount_in_other_markup_is_accepted_by_the_author_or_refuses_the_page() {
+    let page = |name: &str, sum: &str, more: &str| {
+        format!("<p class=name>{name}</p>{}<p>Limit <b class=limit>5000.00</b></p>{more}", table(sum))
+    };
+    let pages = [&*page("Ann", "300.50", ""), &page("Bob", "1.25", "")];
+    let said = format!("{DEBT}; hold debt.columns");
+    draft(HTML, &pages, &said).doubts("debt.unread", "Limit 5000.00");
+    draft(HTML, &pages, &format!("{said}; free debt.unread"))
+        .judge(&pages, &[&page("Cy", "1.00", "<div>Mortgage <span>90000.00</span></div>")]);
+}

@@ -107,6 +107,14 @@ impl Outcome {
         }
     }
 
+    /// Whether a borrower with this page is told that it has changed, and can report that.
+    #[track_caller]
+    fn departs(&self, content_type: &str, body: &str) -> bool {
+        let Self::Wrote(text) = self else { panic!("{self:#?}") };
+        let page = Page { head: &head(content_type)[..], body: body.as_bytes(), cursor: b"" };
+        Template::parse(text).unwrap().shape().unwrap().departure(&[vec![page]]).is_some()
+    }
+
     /// The names of the questions.
     #[track_caller]
     fn asked(&self) -> Vec<&str> {

@@ -68,7 +68,9 @@ fn a_table_takes_other_customers_and_any_change_outside_its_rows() {
     draft(
         HTML,
         &[&ann, &bob],
-        &format!("{said}; hold funds.text1; hold funds.heading; hold funds.columns; free rest"),
+        &format!(
+            "{said}; hold funds.text1; hold funds.heading; hold funds.columns; free funds.depth; free rest"
+        ),
     )
     .judge(&cosmetic, &misleading);
 }

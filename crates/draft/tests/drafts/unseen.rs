@@ -95,12 +95,41 @@ fn a_word_before_the_amount_is_that_accounts_though_no_sample_has_two() {
 }
 
 #[test]
-fn a_word_that_nothing_ties_to_the_amount_must_be_accepted_by_name() {
-    let page = |sum: &str| format!("<all><acct><sum>{sum}</sum><x><unit>USD</unit></x></acct></all>");
-    let pages = [&*page("$6,000.50"), &page("$1.25")];
-    let said = format!("{FUNDS}; word unit=USD; set funds.row=1; set unit.row=1");
-    draft(XML, &pages, &said).doubts("unit.apart", "");
-    draft(XML, &pages, &format!("{said}; free unit.apart")).judge(&pages[..1], &[]);
+fn a_word_after_the_amount_is_the_pages_only_one_or_is_accepted_by_name() {
+    let account = |unit: &str, sum: &str| format!("<acct><sum>{sum}</sum><x><unit>{unit}</unit></x></acct>");
+    let page = |accounts: String| format!("<all>{accounts}</all>");
+    let said = "word unit=USD; set funds.row=1; set unit.row=1";
+    let two = &page(account("USD", "$1.00") + &account("MXN", "@"));
+    judge(XML, &page(account("USD", "@")), said, &[], &[two]);
+    judge(XML, &page(account("USD", "@")), &format!("{said}; free unit.apart"), &[two], &[]);
+    let pages = ["$6,000.50", "$1.25"].map(|sum| page(account("USD", sum) + "<x><unit>kg</unit></x>"));
+    draft(XML, &[&pages[0], &pages[1]], &format!("{FUNDS}; {said}")).doubts("unit.apart", "");
+}
+
+#[test]
+fn a_row_in_a_further_element_does_not_count() {
+    let own = "<r><accounts><sum>@</sum></accounts></r>";
+    judge(XML, own, "", &[], &[&own.replace("<sum>@</sum>", "<loans><sum>@</sum></loans>")]);
+    let own = "<h2>Accounts</h2><table><tr><td>@</td></tr></table>";
+    let folded = &(own.replace("<table>", "<details><summary>Closed</summary><table>") + "</details>");
+    judge(HTML, own, "", &[], &[folded]);
+    judge(HTML, own, "free funds.depth", &[folded], &[]);
+}
+
+#[test]
+fn a_memo_in_the_names_own_element_spells_no_label() {
+    let of = |name: &str, memos: &str| format!("<main><p>Holder: {name}</p><ul>{memos}</ul></main>");
+    let memo = "<li><p>Holder: Eve</p></li>";
+    draft(HTML, &[&of("Ann", ""), &of("Bob", "")], "name holder=Ann")
+        .judge(&[&of("Cy", memo)], &[&of("", memo)]);
+}
+
+#[test]
+fn a_payee_with_the_holders_class_is_not_the_holder() {
+    let of = |name: &str, rest: &str| format!("<header><b class=name>{name}</b></header><main>{rest}</main>");
+    let payee = "<b class=name>Eve</b>";
+    draft(HTML, &[&of("Ann", ""), &of("Bob", "")], "name holder=Ann")
+        .judge(&[&of("Cy", payee)], &[&of("", payee)]);
 }
 
 #[test]
@@ -121,4 +150,21 @@ fn a_later_section_of_csv_is_found_by_its_name() {
         judge(CSV, own, "", &[], &[cards, &own.replace('@', "$1.00").replace("$3.00", "@")]);
         judge(CSV, own, "hold funds.section=Savings|Checking", &[checking], &[cards]);
     }
+}
+
+#[test]
+fn a_page_whose_rows_have_other_markup_can_be_reported() {
+    let of = |sum: &str| format!("<table><tr><td>{sum}</td></tr></table>");
+    let drafted = draft(HTML, &[&of("$6,000.50"), &of("$1.25")], FUNDS);
+    assert!(drafted.departs(HTML, "<div><span>$9,000.00</span></div>"));
+    assert!(!drafted.departs(HTML, &of("$1.00")));
+}
+
+#[test]
+fn ancestors_that_no_template_can_hold_get_a_plain_error() {
+    let of = |sum: &str| format!("<a><b><c><d><e><sum>{sum}</sum></e></d></c></b></a>");
+    let holding = |said: &str| draft(XML, &[&of("$6,000.50"), &of("$1.25")], &format!("{FUNDS}; {said}"));
+    holding("hold funds.inside=<e>|<f>").fails("takes no alternatives");
+    holding(&["", "2", "3", "4", "5"].map(|level| format!("hold funds.inside{level}")).join("; "))
+        .fails("can hold 4 elements");
 }

@@ -126,8 +126,13 @@ impl Markup {
 
     /// A bit for each label that stands in this ancestor, and ends with it.
     pub fn labels_in(&self, ancestor: Option<usize>) -> u8 {
-        let inside = self.labels.iter().enumerate().filter(|it| it.1.tag.parent == ancestor);
+        let inside = self.labels.iter().enumerate().filter(|it| it.1.tag.parent == ancestor && !it.1.is_sole);
         inside.map(|(index, _)| 1 << index).sum()
+    }
+
+    /// A bit for each label that the page may have only once.
+    pub fn sole_labels(&self) -> u8 {
+        self.labels.iter().enumerate().map(|(index, it)| u8::from(it.is_sole) << index).sum()
     }
 
     /// Whether, of each kind among the `wanted` labels, one is among those that were `found`. Each has a bit.
@@ -224,6 +229,8 @@ pub struct Label {
     /// Its parent is the innermost named ancestor around it. It counts no nesting.
     pub tag: Ancestor,
     pub text: Text,
+    /// Whether it is in `once`. It then holds from its start tag to the page's end, and refuses a second such tag.
+    pub is_sole: bool,
 }
 
 /// An element that a unit is inside.

@@ -1,8 +1,8 @@
 //! The labels that a place names.
 
-use super::{index_in, marked, text};
+use super::{index_in, marked, one_tag, text};
 use crate::language::Shape;
-use crate::markup::language::{Ancestor, Label, MAX_CAPTIONS, Markup};
+use crate::markup::language::{Ancestor, Label, MAX_CAPTIONS, Markup, Text};
 use crate::markup::read::labels_of;
 use crate::markup::{Spelled, tokens};
 use crate::parse::source::Source;
@@ -13,11 +13,21 @@ pub fn parse(markup: &mut Markup, source: &Source, inside: Option<usize>) -> Res
     let mut labels = 0;
     for source in source.items(MAX_CAPTIONS)? {
         let label = label(markup, &source, inside)?;
-        let index = index_in(&mut markup.labels, label);
-        source.require(index < MAX_CAPTIONS, format!("a page may have {MAX_CAPTIONS} labels"))?;
-        labels |= 1 << index;
+        labels |= 1 << add(markup, &source, label)?;
     }
     Ok(labels)
+}
+
+/// Adds a unit's `once` to the page's labels.
+pub fn parse_sole(markup: &mut Markup, source: &Source) -> Result<(), ShapeError> {
+    let tag =
+        marked(source, one_tag(source, false, "expected one start tag, without holes")?, markup.dialect)?;
+    add(markup, source, Label { tag, text: Text::any(), is_sole: true }).map(drop)
+}
+
+fn add(markup: &mut Markup, source: &Source, label: Label) -> Result<usize, ShapeError> {
+    let index = index_in(&mut markup.labels, label);
+    source.require(index < MAX_CAPTIONS, format!("a page may have {MAX_CAPTIONS} labels")).map(|()| index)
 }
 
 fn label(markup: &Markup, source: &Source, inside: Option<usize>) -> Result<Label, ShapeError> {
@@ -47,6 +57,7 @@ fn label(markup: &Markup, source: &Source, inside: Option<usize>) -> Result<Labe
     Ok(Label {
         tag: Ancestor { parent: parent.transpose()?, ..marked(source, start.tag.clone(), markup.dialect)? },
         text,
+        is_sole: false,
     })
 }
 
@@ -64,7 +75,9 @@ pub fn find_in_rows(shape: &Shape, markup: &mut Markup, units: &[Source]) -> Res
         )?;
         for (number, skip) in object.optional("skip", |it| it.items(usize::MAX))?.iter().flatten().enumerate()
         {
-            markup.units[index].skips[number].labels = in_row(shape, markup, skip);
+            let labels = in_row(shape, markup, skip);
+            skip.require(labels[0] & markup.sole_labels() == 0, "it can't have a tag that is in `once`")?;
+            markup.units[index].skips[number].labels = labels;
         }
     }
     Ok(())

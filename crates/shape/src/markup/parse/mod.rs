@@ -109,7 +109,7 @@ struct Parser<'a> {
 impl Parser<'_> {
     fn add_unit(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
-        let held = ["inside", "heading", "labels", "caption", "columns", "row", "skip", "except"]
+        let held = ["inside", "heading", "labels", "once", "caption", "columns", "row", "skip", "except"]
             .iter()
             .filter_map(|&key| object.members.get(key));
         self.markup.constants.extend(held.map(|it| (it.place.clone(), it.json.raw.to_owned())));
@@ -117,6 +117,9 @@ impl Parser<'_> {
         let is_current = self.shape.edition > Edition::V5;
         let (Position { inside, heading, labels, table }, titles) = self.position(&mut object)?;
 
+        if is_current {
+            object.optional("once", |source| labels::parse_sole(&mut self.markup, source))?;
+        }
         let is_declared = object.members.contains_key("take");
         let list = self.list(source, &mut object)?;
         let takes_all = list.is_some_and(|list| matches!(self.shape.lists[list].take, Take::All(_)));

@@ -163,10 +163,16 @@ impl<'a> Context<'a> {
     pub fn pass(&mut self, tag: &Tag, text: &Spelled) -> Result<(), Fault> {
         self.follow_captions(tag)?;
         let mut labels = std::mem::take(&mut self.labels);
-        labels.pass((self.shape, self.markup), (tag, text), self.labels_here(), |it, found| {
+        let earlier = labels.holding;
+        let met = labels.pass((self.shape, self.markup), (tag, text), self.labels_here(), |it, found| {
             self.fits(it, found)
         });
+        let sole = met & self.markup.sole_labels();
+        labels.holding |= sole;
         self.labels = labels;
+        if sole & earlier != 0 {
+            return Err(Fault::Repeated);
+        }
         self.guess.get().map_or(Ok(()), Err)?;
         match &mut self.caption {
             _ if !tag.is_end && !tag.is_empty && self.markup.dialect.is_raw(&tag.name) => {}

@@ -55,6 +55,17 @@ fn a_label_counts_though_another_unit_picks_it() {
 }
 
 #[test]
+fn a_second_element_that_must_be_there_once_refuses_the_page() {
+    let units = json!([{"once": "<no>", "row": "<no>{tx}</no>"}, {"row": "<sum>{funds}</sum>"}]);
+    let rig = Rig::new(json!({"content_type": "text/xml", "markup": units}));
+    let page = "^<no>^1</no>^<sum>$6,00^0</sum>";
+    assert!(rig.proves(page));
+    for second in ["<no>2</no>", "<no/>"] {
+        assert!(!rig.proves(&format!("{second}{page}")) && !rig.proves(&format!("{page}{second}")));
+    }
+}
+
+#[test]
 fn a_row_cannot_have_a_tag_that_passes_for_a_label() {
     let shape = |class: &str| {
         let row = format!("<li><p class='{class}'>{{any}}</p><b>{{funds}}</b></li>");

@@ -18,18 +18,28 @@ impl Follower<'_> {
     }
 
     /// Passes a start tag that has `met` these marks.
-    pub(super) fn start_label(&self, state: &mut Outside, name: &str, met: u32, is_empty: bool) {
+    pub(super) fn start_label(
+        &self,
+        state: &mut Outside,
+        name: &str,
+        met: u32,
+        is_empty: bool,
+    ) -> Option<()> {
         let first = self.markup.ancestors.len();
         let fitting =
             self.labels_named(name).filter(|it| self.marks_where(|mark| mark.0 == first + it) & !met == 0);
         let ended: u8 = fitting.map(|index| 1 << index).sum();
+        let sole = ended & self.markup.sole_labels();
+        (state.context.labels & sole == 0).then_some(())?;
         if ended != 0 {
             self.change_labels(&mut state.context, [ended, 0]);
+            state.context.labels |= sole;
             let possible = ended & self.labels_here(&state.context);
             state.label = std::array::from_fn(|it| {
                 (possible >> it & 1 == 1 && !is_empty).then(|| self.labels[it].start())
             });
         }
+        Some(())
     }
 
     pub(super) fn read_label(

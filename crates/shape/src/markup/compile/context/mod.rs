@@ -322,7 +322,7 @@ impl<'a> Follower<'a> {
             (InTag::Ancestor { like, met, .. }, Event::Close { is_empty }) => {
                 state.tag = InTag::No;
                 let name = &self.elements[usize::from(like)].name;
-                self.start_label(state, name, met, is_empty);
+                self.start_label(state, name, met, is_empty)?;
                 self.enter(&mut state.context, name, met)?;
                 if is_empty && self.markup.dialect == Dialect::Xml {
                     self.leave(&mut state.context, name)?;
