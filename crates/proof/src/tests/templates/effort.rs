@@ -76,3 +76,20 @@ fn a_stored_proof_is_read_though_it_costs_more_than_a_new_one_may() {
     assert_eq!(claim.read_within(&effort).err(), None);
     assert!(limit - effort.left() > Effort::MAX);
 }
+
+#[test]
+#[should_panic(expected = "a small proof takes much of the limit")]
+fn known_issue_a_small_proof_of_the_lenders_own_bank_is_costly() {
+    use std::io::Write;
+    let mut zipping = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+    write!(zipping, "<p id=a>Ann</p>{}{}</html>", "<div>".repeat(500), "<!>".repeat(500_000)).unwrap();
+    let world = World::new();
+    let response = ok("Content-Type: text/html\r\nContent-Encoding: gzip\r\n", &zipping.finish().unwrap());
+    let mut disclosure = reveal(&["#a"]);
+    disclosure.reveal.extend(crate::Disclosure::body().reveal);
+    let (proof, _) = world.exchange(GET, response).disclose(&disclosure).unwrap();
+    let url = Policy::url(world.trust.clone(), "https://harbor.test/page").unwrap();
+    verify(&proof, &Policy { roots: world.roots.clone(), ..url }, world.now_ms).unwrap();
+    assert!(proof.len() < 1 << 20);
+    assert!(spent(&proof) < Effort::MAX / 4, "a small proof takes much of the limit");
+}
