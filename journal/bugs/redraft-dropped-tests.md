@@ -4,6 +4,6 @@
 
 **Cause.** A draft deleted the old shape, and never compared the new one with it.
 
-**Fix.** Lists keep `take`, `least`, `most`, `distinct` and `end`, and held headers stay. Any other constant or word that is gone stops the draft until the author frees `dropped`. In markup and CSV only words are compared, so a cell that was held to be empty is asked about like any other, and `--free rest` frees it.
+**Fix.** Lists keep `take`, `least`, `most`, `distinct` and `end`, and held headers stay. Any other constant or word that is gone stops the draft until the author frees `dropped`. In markup and CSV, the words and the number of empty cells are compared, and not their places.
 
 **Tests.** `crates/draft/tests/drafts/redrafts.rs`.

@@ -159,7 +159,8 @@ impl Draft {
         }
         let mut answers = answers.clone();
         let mut first = self.attempt(request, pages, &answers);
-        if !matches!(&first, Ok(Ok(it)) if !it.checked.has_new_names) {
+        let is_answered = answers.set.keys().any(|name| name.ends_with(".unlike"));
+        if is_answered || !matches!(&first, Ok(Ok(it)) if !it.checked.has_new_names) {
             match self.relax(request, pages, &answers)? {
                 Ok(Some(relaxed)) => answers = relaxed,
                 Ok(None) => {}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_shape::markup::{Dialect, tokens};
+use blindnotary_shape::markup::{Dialect, Token, tokens};
 use serde_json::Value;
 
 use crate::{
@@ -82,9 +82,25 @@ fn demands(request: &Value) -> BTreeSet<String> {
     for (number, _) in (1..).zip(lists(request).filter(|list| list["take"] == "all")) {
         demands.insert(format!("all rows of {number} of its lists"));
     }
+    let empty: usize = bodies(request).map(|body| empty_cells(&body["row"])).sum();
+    demands.extend((1..=empty).map(|number| format!("{number} of its cells empty")));
     let counts = lists(request).filter_map(|list| list["least"].as_u64()).filter(|&least| least > 1);
     demands.extend(counts.map(|least| format!("at least {least} rows")));
     demands
+}
+
+/// How many cells or elements a `row` of CSV or markup holds to be empty.
+fn empty_cells(row: &Value) -> usize {
+    let tokens = row.as_str().and_then(|row| tokens(row.as_bytes(), Dialect::Html)).unwrap_or_default();
+    let is_empty = |pair: &&[Token]| {
+        let next = &pair[1].tag;
+        !pair[0].tag.is_end
+            && pair[0].text.written().is_empty()
+            && pair[0].tag.name == next.name
+            && (next.is_end || next.name == "td")
+    };
+    tokens.windows(2).filter(is_empty).count()
+        + row.as_array().into_iter().flatten().filter(|it| *it == "").count()
 }
 
 /// Adds each constant of a skeleton that stands at `place`.

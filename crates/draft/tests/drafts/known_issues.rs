@@ -45,3 +45,21 @@ fn known_issue_a_respelled_constant_looks_like_a_failed_test() {
     let drafted = draft(JSON, &[&of("USD", "6000.5"), &of("USD", "7.5")], said);
     assert!(drafted.departs(JSON, &of("usd", "9000")), "the bank has respelled it");
 }
+
+const DEBT: &str = "amount debt=300.50; set debt.sum_at_most=1000; set debt.end=fewer_than:9; free rest";
+
+#[test]
+#[should_panic(expected = "fault: Missing")]
+fn known_issue_a_page_that_omits_its_empty_list_of_debts_is_refused() {
+    let of = |name: &str, sum: &str| format!(r#"{{"name":"{name}","loans":[{{"no":1,"sum":"{sum}"}}]}}"#);
+    draft(JSON, &[&of("Ann", "300.50"), &of("Bob", "1.25")], &format!("name holder=Ann; {DEBT}"))
+        .judge(&[r#"{"name":"Cy"}"#], &[]);
+}
+
+#[test]
+#[should_panic(expected = "point at values of one line")]
+fn known_issue_two_sections_of_csv_cannot_have_a_limit_each() {
+    let of = |card: &str| format!("No,Sum\nLoans\n1,300.50\nCards\n2,{card}\n");
+    let said = format!("{DEBT}; {}", DEBT.replace("debt", "cards").replace("300.50", "75.00"));
+    draft("text/csv", &[&of("75.00"), &of("1.25")], &said).judge(&[&of("9.00")], &[]);
+}

@@ -59,3 +59,16 @@ fn a_value_that_was_held_is_freed_only_by_name() {
         with("free dropped").judge(&[refund], &[]);
     }
 }
+
+#[test]
+fn a_cell_that_was_held_to_be_empty_is_freed_only_by_name() {
+    let html = json!({"markup": [{"row": "<tr><td>{tx}</td><td></td><td>{pay}</td></tr>"}]});
+    let csv = json!({"csv": {"columns": ["Id", "Sign", "Sum"], "row": ["{tx}", "", "{pay}"]}});
+    for (request, content_type, page, name) in [
+        (html, HTML, "<tr><td>t1</td><td></td><td>2500.00</td></tr>", "pay.text2"),
+        (csv, "text/csv", "Id,Sign,Sum\nt1,,2500.00\n", "column2"),
+    ] {
+        assert_eq!(redraft(request.clone(), content_type, page, "").asked(), ["dropped"]);
+        redraft(request, content_type, page, &format!("hold {name}")).judge(&[page], &[]);
+    }
+}
