@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindnotary_client::Advice;
+use blindnotary_client::{Advice, Party};
 
 use super::{Finished, Machine, News, Order, Output, Phase, resting::Rest};
 use crate::{
@@ -17,6 +17,9 @@ use crate::{
 /// How often a proof that the device cut off starts again before the borrower is asked. Each downloads a session.
 const RESTARTS: u32 = 3;
 
+/// A notary or a server may hang up on a session that is held for this many milliseconds.
+const LONG_HOLD_MS: u64 = 5000;
+
 /// What is known of this flow's proofs.
 #[derive(Default)]
 pub(super) struct Attempts {
@@ -24,6 +27,9 @@ pub(super) struct Attempts {
     is_under_way: bool,
     /// Whether the device has slept or changed its network during it.
     was_disturbed: bool,
+    /// When its sockets were last held, and whether any hold was long.
+    held_since_ms: u64,
+    was_held_long: bool,
     /// How it ended, while its last count is being stored.
     ended: Option<Result<Finished, Failure>>,
     /// The login that was last proved with, and its rows.
@@ -53,7 +59,10 @@ impl Machine {
                 self.store_counts();
             }
             // The host may end as soon as the outcome is on the screen, and an exposed session would then stay counted.
-            News::Ended(ended) if self.unstored.is_some() => self.attempts.ended = Some(ended),
+            News::Ended(ended) if self.unstored.is_some() => {
+                self.note_hold();
+                self.attempts.ended = Some(ended);
+            }
             News::Ended(ended) => self.ended(accepted, ended),
         }
     }
@@ -62,6 +71,7 @@ impl Machine {
     fn store_counts(&mut self) {
         let id = self.new_id();
         if self.unstored.replace(id).is_none() {
+            self.attempts.held_since_ms = self.now_ms;
             self.outputs.push(Output::Sockets(Sockets::Held));
         }
         self.start.counts.expire(self.now_ms);
@@ -73,9 +83,14 @@ impl Machine {
             return;
         }
         self.outputs.push(Output::Sockets(Sockets::Open));
-        if let Some(ended) = self.attempts.ended.take() {
-            self.ended(accepted, ended);
+        match self.attempts.ended.take() {
+            Some(ended) => self.ended(accepted, ended),
+            None => self.note_hold(),
         }
+    }
+
+    fn note_hold(&mut self) {
+        self.attempts.was_held_long |= self.now_ms >= self.attempts.held_since_ms + LONG_HOLD_MS;
     }
 
     /// Prepares sessions while the borrower logs in, unless the device would only cut them off.
@@ -98,6 +113,7 @@ impl Machine {
         self.start.counts.expire(self.now_ms);
         if !std::mem::replace(&mut self.attempts.is_under_way, true) {
             self.attempts.was_disturbed = !self.is_in_front;
+            self.attempts.was_held_long = false;
             let unclaimed = self.start.counts.unclaimed(&accepted.template);
             self.order(Order::Prepare { accepted: accepted.into(), unclaimed });
         }
@@ -174,6 +190,10 @@ impl Machine {
         };
         let failure = match ended {
             Ok(finished) => return self.proved(accepted, finished),
+            Err(failure) if self.attempts.was_held_long && failure.may_be_lost_connection() => {
+                let message = "this device took too long to write to its disk".to_owned();
+                Failure { kind: "internal", party: Party::Local, message, ..failure }
+            }
             Err(failure) => failure,
         };
         if let (Some("retry_after"), Advice::Retry(wait)) = (failure.reason, failure.advice) {

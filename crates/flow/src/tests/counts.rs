@@ -4,7 +4,9 @@ use blindnotary_client::{Advice, Party};
 use serde_json::{Value, json};
 
 use super::sim::*;
-use crate::{Action, COUNT_LIFETIME_MS, Count, Event, ScreenKind, Sockets, counts::hash, machine::News};
+use crate::{
+    Action, COUNT_LIFETIME_MS, Count, Event, ScreenKind, Sockets, Trouble, counts::hash, machine::News,
+};
 
 fn spend(sim: &mut Sim) -> &mut Sim {
     sim.hear(News::LoginLost(3)).fail(failure("login_spent", Party::Local, Advice::LogInAgain))
@@ -248,4 +250,24 @@ fn nothing_ever_leaves_if_a_count_cant_be_stored() {
     sim.is_slow = |action| matches!(action, Action::StoreCounts { .. });
     sim.hear(News::LoginLost(1)).send(Event::Failed { message: "the disk is full".into() });
     assert_eq!(sim.catch_up().sockets, Sockets::Shut);
+}
+
+#[test]
+fn a_bank_that_hangs_up_while_a_slow_disk_holds_the_session_is_not_blamed() {
+    for (disk_ms, trouble) in [(16_000, Trouble::Internal), (100, Trouble::BankSilent)] {
+        let mut sim = Sim::proving();
+        sim.is_slow = |action| matches!(action, Action::StoreCounts { .. });
+        sim.hear(News::LoginLost(1)).wait(disk_ms).catch_up().wait(20_000);
+        sim.fail(failure("closed", Party::Server, RETRY)).is_in(trouble);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a new login has lost nothing")]
+fn known_issue_after_a_restart_one_new_login_in_sixteen_inherits_a_count() {
+    let template = template(json!({}));
+    let mut first = ask_again(&fresh(), &template, &format!("id={TOKEN}"), script("/me"));
+    first.hear(News::LoginLost(1)).counts.hashes.clear();
+    let next = ask_again(&first, &template, &format!("id={}", twin(TOKEN, true)), script("/me"));
+    assert_eq!(next.lost(), 0, "a new login has lost nothing");
 }
