@@ -10,7 +10,10 @@ can't know, and then it should refuse. The honest case can also be kept from ari
 **Fix.** Every revoked replica gets a date, and a receipt is refused if *any* signer had left over an hour before its session. A description names its
 replica's key, and `restore` takes none from a revoked one.
 
-**Cost.** `trust.json` has version 3 from the first replacement on. If a retired host joins a log that has lost its retirement, lenders refuse what it
+**That wasn't enough.** A model that tested it only started the retired host again. It rejoined the restored log, and lenders refused 4 of 12 honest proofs.
+So the epoch's file now carries those revocations, and each replica logs them at its start. `a_restored_log_shuts_a_retired_replica_out_before_anyone_publishes` shows it.
+
+**Cost.** `trust.json` has version 3 from the first replacement on. If a retired host signs for a log that was rolled back without a restore, lenders refuse what it
 signs until they have the file from the next `revoke --publish`.
 
 **Tests.** `one_replaced_key_does_not_add_up_with_one_that_is_in_use` in `crates/cli/tests/revoke.rs`, and

@@ -4,7 +4,8 @@
 
 **Cause.** The registrar didn't read the log.
 
-**Fix.** Its settings name the replicas, and it asks their leader before each lease. Without an answer it gives none, and isn't ready.
+**Fix.** Its settings name the replicas, and it asks their leader before each lease. Without an answer it gives none, and isn't ready. A model that tested this
+found that a revoked registrar went on, since a workload's chain lacks it. So it asks about itself too.
 
 **Cost.** No lease is given or renewed while the log is down. No node serves then anyway, and each keeps asking. Settings that an earlier release wrote
 name no replicas, so the operator must add them. The registrar warns until then.

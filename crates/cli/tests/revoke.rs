@@ -436,6 +436,24 @@ async fn a_trust_file_from_the_root_keys_machine_moves_no_date() {
     assert_eq!(publish().await, second);
 }
 
+#[tokio::test]
+async fn a_restored_log_shuts_a_retired_replica_out_before_anyone_publishes() {
+    let mut stage = Stage::new(1, &[]);
+    stage.proved().await;
+    stage.run(&["log", "backup", "--config", "client.toml", "backup"]).ok();
+    let (root, mut offline) = (root(&stage), trust(&stage));
+    let former = root.enroll("former", Role::Replica, Some(0)).unwrap();
+    offline.add_revocation(root.revoke(former.certificate(), Scope::Retired)).unwrap();
+    stage.write("trust.json", &offline.to_json());
+    until("it is published", async || revoke(&stage, "--publish").code == 0).await;
+    let replicas = ["replica-0", "replica-1", "replica-2"];
+    replicas.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    rig::adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
+    replicas.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    let log = blindnotary_log::LogClient::anonymous(&stage.config.replicas, root.key());
+    until("it is revoked", async || log.is_revoked(former.certificate())).await;
+}
+
 /// The restored hosts have the old keys too, so only those can sign, and one of them stays in use.
 #[tokio::test]
 async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {

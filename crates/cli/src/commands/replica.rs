@@ -51,8 +51,10 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     } else if let Some(file) = args.adopt {
         let why = "--adopt needs the file of an epoch that the root has signed. Run `replica --describe FILE` on each \
                    seat's copy, and `blindnotary restore` with those files";
-        let epoch = read_epoch(&file.ok_or_else(|| Failure::usage(why))?)?;
+        let file = file.ok_or_else(|| Failure::usage(why))?;
+        let epoch = read_epoch(&file)?;
         let copy = crate::block_on(async { blindnotary_log::adopt(&config, &epoch).await.map_err(failure) })?;
+        blindnotary_log::carry_revocations(&config, &file)?;
         let next = format!(
             "{folder} is ready for epoch {}. Adopt it on the other seats, and start the replicas.",
             epoch.number
@@ -64,12 +66,13 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         let _logs = service::init_logs()?;
         crate::block_on(async {
             let stop = service::terminated();
-            Replica::open(&config, WallClock::default())
-                .await
-                .map_err(failure)?
-                .run(stop)
-                .await
-                .map_err(failure)
+            let replica = Replica::open(&config, WallClock::default()).await.map_err(failure)?;
+            tokio::spawn(async move {
+                if let Err(error) = blindnotary_log::log_carried_revocations(&config).await {
+                    tracing::error!(%error, "the restored log may lack revocations; run `blindnotary revoke --publish`");
+                }
+            });
+            replica.run(stop).await.map_err(failure)
         })
     }
 }

@@ -80,7 +80,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     mend_trust(fleet, &authority.register)?;
     // Nobody sees the record before it is counted, so a crash wastes a number at worst.
     EpochMemory::open(fleet.root, others).keep_signed(&epoch);
-    write_epoch(&path, &epoch)?;
+    write_epoch(&path, &epoch, trust.dated_revocations())?;
     let (entries, until, file) = (copy.checkpoint.size, utc::spell(copy.ends_ms), path.display().to_string());
     output.result(
         &json!({ "epoch": number, "id": epoch.id(), "file": file, "entries": entries, "until": until }),

@@ -447,6 +447,8 @@ async fn a_registrar_gives_no_lease_to_a_revoked_credential() {
     assert!(joined.err().unwrap().to_string().contains("is revoked"));
     let honest = Credentials::load(&stage.cluster.path("nodes/relay"), Role::Workload).unwrap();
     Lessee::join(&honest, &registrar.addr.to_string(), "pod").await.unwrap();
+    until("it is revoked", async || stage.line("revoke --dir . --name east --retired").code == 0).await;
+    assert!(Lessee::join(&honest, &registrar.addr.to_string(), "pod").await.is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]

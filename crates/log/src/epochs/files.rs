@@ -9,7 +9,7 @@ use std::{
 };
 
 use blindnotary_net::disk::{self, Existing, FileError};
-use blindnotary_trust::{Epoch, PledgedEpoch};
+use blindnotary_trust::{Epoch, PledgedEpoch, Revocation};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
@@ -20,6 +20,9 @@ pub(super) const FOLDER: &str = "epochs";
 struct File {
     version: u32,
     record: PledgedEpoch,
+    /// Those that the restore [carries](super::carried).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    revocations: Vec<Revocation>,
 }
 
 /// Reads the record in an epoch's file. It is not verified.
@@ -31,14 +34,24 @@ pub(crate) fn read(path: &Path) -> Result<PledgedEpoch, FileError> {
     disk::read_toml(path, VERSION).map(|file: File| file.record)
 }
 
-/// Writes a new file with a record that the root has just signed. An existing file is never replaced.
-pub fn write_epoch(path: &Path, epoch: &Epoch) -> Result<(), FileError> {
-    write(path, PledgedEpoch::new(epoch.clone(), Vec::new()), Existing::Keep).map_err(FileError::at(path))
+pub(super) fn revocations(path: &Path) -> Result<Vec<Revocation>, FileError> {
+    disk::read_toml(path, VERSION).map(|file: File| file.revocations)
 }
 
-fn write(path: &Path, record: PledgedEpoch, existing: Existing) -> io::Result<()> {
+/// Writes a new file with a record that the root has just signed. An existing file is never replaced.
+pub fn write_epoch(path: &Path, epoch: &Epoch, revocations: Vec<Revocation>) -> Result<(), FileError> {
+    write(path, PledgedEpoch::new(epoch.clone(), Vec::new()), revocations, Existing::Keep)
+        .map_err(FileError::at(path))
+}
+
+fn write(
+    path: &Path,
+    record: PledgedEpoch,
+    revocations: Vec<Revocation>,
+    existing: Existing,
+) -> io::Result<()> {
     let title = format!("# Epoch {} of a blindnotary log, {}\n", record.epoch.number, record.epoch.id());
-    let text = toml::to_string(&File { version: VERSION, record }).map_err(io::Error::other)?;
+    let text = toml::to_string(&File { version: VERSION, record, revocations }).map_err(io::Error::other)?;
     disk::create_folder(disk::parent(path))?;
     disk::write(path, (title + &text).as_bytes(), 0o644, existing)
 }
@@ -47,7 +60,7 @@ fn write(path: &Path, record: PledgedEpoch, existing: Existing) -> io::Result<()
 pub(super) fn add(place: &Path, record: &PledgedEpoch) -> io::Result<()> {
     let stage = if record.has_begun() { "begun" } else { "signed" };
     let name = format!("{}-{}-{stage}.toml", record.epoch.number, record.epoch.id());
-    write(&place.join(FOLDER).join(name), record.clone(), Existing::Replace)
+    write(&place.join(FOLDER).join(name), record.clone(), Vec::new(), Existing::Replace)
 }
 
 /// The empty file in `place` which says that `seat` has entered `epoch`.

@@ -3,6 +3,7 @@
 //! A replica opens each connection with a [`Greeting`], and a caller that knows more answers with its own [`Known`].
 //! Both carry the root's signature, so anyone may pass them on, and nobody can make them up.
 
+mod carried;
 pub(crate) mod files;
 mod known;
 mod memory;
@@ -10,6 +11,7 @@ pub(crate) mod rosters;
 #[cfg(test)]
 mod tests;
 
+pub use carried::{carry_revocations, log_carried_revocations};
 pub use files::{read_epoch, write_epoch};
 pub(crate) use known::{Ended, Greeting, Known};
 pub use memory::EpochMemory;

@@ -147,7 +147,9 @@ impl<R: Revocations> Registrar<R> {
         let Application::LeaseV1 { name, key } = read_json(&mut stream).await?;
         let workload = caller.name();
         // A caller that gets no answer asks again.
-        let lease = if self.revocations.bar(&caller).await? {
+        let lease = if self.revocations.bar(&caller).await?
+            || self.revocations.bar(self.credentials.certificate()).await?
+        {
             Err(format!("{workload} or its registrar is revoked"))
         } else {
             let identity = self.credentials.identity();
