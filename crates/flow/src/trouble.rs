@@ -151,6 +151,10 @@ impl Failure {
 
     fn trouble(&self, is_online: bool) -> Trouble {
         match (self.reason, self.kind) {
+            (Some("next_page"), "status") if self.advice == Advice::LogInAgain => {
+                return Trouble::LoginLapsed;
+            }
+            (Some("next_page"), "status") => return Trouble::BankUnavailable,
             (Some("next_page"), _) => return Trouble::ListGoesOn,
             (_, "ask_expired" | "ticket_expired") => return Trouble::Expired,
             (_, "no_ask") => return Trouble::Reloaded,

@@ -420,6 +420,8 @@ fn a_rate_limit_on_pages_beyond_a_lists_end_costs_no_proof() {
     let scene = Scene::new();
     prove_total(&scene, "100", |page| [200, 0, 0, 503, 503, 503][page as usize - 1]).ok();
     prove_total(&scene, "400", |page| if page < 4 { 200 } else { 503 }).refused(1, "status 503");
+    *scene.site.headers.lock().unwrap() = "Retry-After: 1\r\n";
+    prove_total(&scene, "100", |page| [200, 0, 0, 503, 503, 503][page as usize - 1]).ok();
 }
 
 #[test]

@@ -239,10 +239,13 @@ async fn fetch_on_cue<P: Platform>(
             capacity,
             repeatable: request.repeatable(),
         };
-        let Ok(Cue { order, attempts }) = fetch.stand_by(expected, login, cued).await? else {
+        let Ok(Cue { order, attempts, wait }) = fetch.stand_by(expected, login, cued).await? else {
             return Ok(None);
         };
         fetch.take_login(attempts);
+        if !wait.is_zero() {
+            context.platform.sleep(wait).await;
+        }
         match fetch.run(&order).await? {
             Served::Pages(fetched) => Ok(Some(fetched)),
             Served::Apart => Ok(None),

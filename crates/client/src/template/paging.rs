@@ -3,6 +3,8 @@
 //! Numbered pages that fit go along in the first page's session. A session pays for each byte of its requests, so for
 //! any others the borrower first *looks ahead* over ordinary connections, and has only those that exist attested.
 
+use std::collections::BTreeMap;
+
 use blindnotary_proof::{Pages, Template, Values, template::Request};
 use zeroize::Zeroizing;
 
@@ -38,10 +40,13 @@ pub fn ends_before(
     true
 }
 
+/// The server's refusal of a later page, by the declared request of its list.
+pub type Refusals = BTreeMap<usize, ResponseSummary>;
+
 /// Keeps an `answer` that has ended a list, if it may only mean an expired login or a failing server.
-pub fn note_refusal(refused: &mut Option<ResponseSummary>, answer: ResponseSummary) {
+pub fn note_refusal(refused: &mut Refusals, request: &Request, answer: ResponseSummary) {
     if answer.refusal().is_some_and(|error| error.advice() != Advice::FixInput) {
-        *refused = Some(answer);
+        refused.insert(request.origin(), answer);
     }
 }
 
@@ -76,7 +81,7 @@ pub async fn next_groups<P: Platform>(
     context: &Context<P>,
     template: &Template,
     (pages, values): (&mut Pages<'_>, &mut Values),
-    (may_share, refused): (&mut bool, &mut Option<ResponseSummary>),
+    (may_share, refused): (&mut bool, &mut Refusals),
 ) -> Result<Vec<Vec<usize>>, Error> {
     let Some(next) = pages.wanted() else { return Ok(Vec::new()) };
     let request = template.request(next);
@@ -112,7 +117,7 @@ async fn look_ahead<P: Platform>(
     template: &Template,
     (attested, origin): (&mut Pages<'_>, usize),
     values: &mut Values,
-    refused: &mut Option<ResponseSummary>,
+    refused: &mut Refusals,
 ) -> Result<Vec<usize>, Error> {
     let (mut pages, mut needed) = (attested.clone(), Vec::new());
     while let Some(index) = pages.next_of(origin) {
@@ -138,7 +143,7 @@ async fn look_ahead<P: Platform>(
                 needed.push(index);
             }
             Err(_) if ends_before(&mut pages, (index, request), &answer, more.is_too_long(index)) => {
-                note_refusal(refused, answer);
+                note_refusal(refused, request, answer);
                 ends_before(attested, (index, request), &answer, more.is_too_long(index));
             }
             Err(error) => return Err(explain(request, answer, error)),

@@ -6,7 +6,6 @@ use blindnotary_proof::{Binding, Kind, Pages, Template, Values, WINDOW_MS};
 
 use super::{Share, TemplateOptions, capture_of, lookup::Foreseen, paging, requests::explain, secrets};
 use crate::{
-    answer::ResponseSummary,
     context::Context,
     error::Error,
     fetch::{Drafting, Order, retry::Attempts, secrets::Secrets},
@@ -14,6 +13,9 @@ use crate::{
     server::silence::SharedSilence,
     session::Fetched,
 };
+
+/// A server that asks for a longer wait fails the proof, whose pages must lie within a minute.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// A template's proof, from the login on.
 pub struct Run<'a> {
@@ -29,8 +31,9 @@ pub struct Run<'a> {
     silence: Arc<SharedSilence>,
     /// Whether no shared session has had to be taken apart.
     may_share: bool,
-    /// The server's refusal of a later page, without which its list may be too short.
-    refused: Option<ResponseSummary>,
+    refused: paging::Refusals,
+    /// How long the server has asked the next session to wait.
+    pub wait: Duration,
     pub fetched: Vec<(Share, Box<Fetched>)>,
     /// Those of all sessions that have ended.
     pub attempts: Attempts,
@@ -61,7 +64,8 @@ impl<'a> Run<'a> {
             foreseen,
             silence,
             may_share: true,
-            refused: None,
+            refused: paging::Refusals::new(),
+            wait: Duration::ZERO,
             fetched: Vec::new(),
             attempts,
         }
@@ -183,7 +187,11 @@ impl<'a> Run<'a> {
         let own = capture
             .and_then(|it| Some((self.pages.iter().find_map(|pages| pages.check().err())?, it.clone())));
         let Some((own, capture)) = own else { return error };
-        let refusal = self.refused.filter(|_| own.reason == Some("next_page")).and_then(|it| it.refusal());
+        let refusal = self
+            .pages
+            .iter()
+            .flat_map(Pages::short_lists)
+            .find_map(|origin| self.refused.get(&origin)?.refusal());
         let remark = "that was its answer for a later page of a list, and the pages before it aren't enough";
         let error = refusal.map_or_else(|| own.into(), |refusal| refusal.noting(remark).because("next_page"));
         error.with_template_capture(capture)
@@ -264,14 +272,15 @@ impl<'a> Run<'a> {
             let may_be_needless = request.page() > 1
                 && share.group.contains(&request.origin())
                 && answer.is_busy()
-                && answer.retry_after.is_none();
+                && answer.retry_after <= Some(LONGEST_WAIT);
             if is_unfit
                 && kept.contains(&index)
                 && paging::ends_before(pages, (index, request), answer, read.is_too_long(index))
             {
-                paging::note_refusal(&mut self.refused, *answer);
+                paging::note_refusal(&mut self.refused, request, *answer);
                 kept.retain(|&it| it < index || template.request(it).origin() != request.origin());
             } else if is_unfit && kept.contains(&index) && may_be_needless {
+                self.wait = answer.retry_after.unwrap_or_default();
                 // The look ahead asks for no page beyond an empty one.
                 kept.retain(|&it| {
                     it == request.origin() || template.request(it).origin() != request.origin()

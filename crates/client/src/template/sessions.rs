@@ -31,6 +31,8 @@ pub struct Share {
 /// A session's requests, and its part of the login's budget.
 pub struct Cue<'a> {
     pub order: Order<'a>,
+    /// The pause that the server has asked for.
+    pub wait: std::time::Duration,
     pub attempts: Attempts,
 }
 
@@ -124,6 +126,7 @@ where
                 }
             }
             failure = failure.or_else(|| self.cue_those_ready(run).err());
+            run.wait = Default::default();
             self.uncued.retain(|_| failure.is_none());
             let Some(Ended { share, mut stats, attempts, outcome }) = self.open.next().await else {
                 return failure.map_or(Ok(total), Err);
@@ -163,7 +166,7 @@ where
                 Ok(Some(order)) => {
                     let attempts = inherited.unwrap_or_else(|| run.attempts.fork());
                     // A session that has failed already takes no cue.
-                    drop(cue.send(Cue { order, attempts }));
+                    drop(cue.send(Cue { order, attempts, wait: run.wait }));
                     if let Some(next) = run.likely_after(&share) {
                         self.open(next, run.record_len(&share) + CURSORS_GROWTH, None);
                     }

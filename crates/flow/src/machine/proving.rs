@@ -209,7 +209,8 @@ impl Machine {
             }
             return self.resume();
         }
-        if failure.advice == Advice::LogInAgain {
+        // A later page's refusal fails a proof only if a bound isn't met, so no diagnosis with a report may follow.
+        if failure.advice == Advice::LogInAgain && failure.reason != Some("next_page") {
             if failure.is_banks_answer() {
                 let id = self.read_cookies(accepted);
                 self.phase = Phase::Diagnosing { id, index: None, message: failure.message };

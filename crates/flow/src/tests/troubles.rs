@@ -205,3 +205,20 @@ fn details_leave_out_advice_on_the_commands_flags() {
         assert_eq!(sentence(message), Block::spans([Style::Foreign.of(expected)]));
     }
 }
+
+#[test]
+fn a_refused_later_page_gives_a_remedy_and_no_report() {
+    for (advice, trouble) in [(LogInAgain, Trouble::LoginLapsed), (RETRY, Trouble::BankUnavailable)] {
+        let mut refused = failure("status", Server, advice);
+        (refused.reason, refused.is_after_fetching) = (Some("next_page"), true);
+        let mut sim = proving_a_total();
+        assert!(
+            sim.fail(refused)
+                .is_in(trouble)
+                .screen()
+                .buttons
+                .iter()
+                .all(|it| it.choice != crate::Choice::Report)
+        );
+    }
+}

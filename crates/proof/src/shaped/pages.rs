@@ -324,6 +324,11 @@ impl<'t> Pages<'t> {
         self.meet(BTreeSet::new()).map(|met| met.ignored)
     }
 
+    /// The declared requests whose further pages might make these enough.
+    pub fn short_lists(&self) -> Vec<usize> {
+        self.solve(BTreeSet::new()).err().map(|unmet| self.open_lists(&unmet).collect()).unwrap_or_default()
+    }
+
     /// Whether the pages of `group` can be proved from one session. A new name can make two pages look alike.
     pub fn may_share(&self, group: &[usize]) -> bool {
         if group.len() == 1 {
