@@ -195,6 +195,7 @@ impl Draft {
         let mut interview = Interview::new(answers, request, self.fields.clone());
         interview.old = self.old[request].clone();
         interview.is_last = file::requests(&self.file)[request + 1..].iter().all(file::is_document);
+        interview.declared = self.file["requests"][request].clone();
         interview.has_pages = self.file["requests"][request].get("pages").is_some();
         interview.cursor = self.file["requests"][request]["pages"]["cursor"].as_str().map(str::to_owned);
         let mut pointers = Vec::new();

@@ -1,5 +1,6 @@
 //! What a template says of its responses' heads.
 
+use blindnotary_page::http::{is_token, is_understood, may_be_kept_for_ever};
 use blindnotary_shape::Page;
 use serde_json::{Value, json};
 
@@ -33,10 +34,23 @@ pub fn content_type(interview: &mut Interview, pages: &[Page<&[u8]>]) -> Result<
     Ok(own)
 }
 
+/// The headers that a lender would take for a cache's reports, unless the template names them.
+fn possible_reports<'p>(request: &Value, pages: &[Page<&'p [u8]>]) -> Vec<&'p str> {
+    let method = request["method"].as_str().unwrap_or("GET");
+    let mut sent = request["headers"].as_object().into_iter().flatten();
+    let is_authorized = sent.any(|(name, _)| name.eq_ignore_ascii_case("authorization"));
+    let kept = pages.iter().filter(|page| may_be_kept_for_ever(method, is_authorized, headers(page.head)));
+    let names = kept.flat_map(|page| headers(page.head)).map(|(name, _)| name);
+    let mut unknown = Vec::from_iter(names.filter(|name| is_token(name.as_bytes()) && !is_understood(name)));
+    unknown.sort_by_key(|name| name.to_ascii_lowercase());
+    unknown.dedup_by(|one, other| one.eq_ignore_ascii_case(other));
+    unknown
+}
+
 /// The request's `head`, or null.
 pub fn draft(interview: &mut Interview, pages: &[Page<&[u8]>]) -> Result<Value> {
     let mut head = Value::Null;
-    for name in NAMED {
+    for name in NAMED.into_iter().chain(possible_reports(&interview.declared, pages)) {
         let values = values(pages, name);
         if values.iter().all(Option::is_none) {
             continue;

@@ -153,6 +153,8 @@ pub struct Interview<'a> {
     pub old: Old,
     /// Whether the request has later pages.
     pub has_pages: bool,
+    /// The request, as the file has it.
+    pub declared: Value,
     /// Whether the bank has been found to count bytes for its Content-Length.
     pub counts_bytes: bool,
     /// For each field of the type `word`, all that the samples' rows have there.
@@ -191,6 +193,7 @@ impl<'a> Interview<'a> {
             old: Old::default(),
             contested: Vec::new(),
             has_pages: false,
+            declared: Value::Null,
             counts_bytes: false,
             words: BTreeMap::new(),
             cursor: None,

@@ -102,3 +102,21 @@ fn known_issue_a_post_is_lost_if_its_notary_hears_nothing_from_the_log_for_twelv
     assert_eq!(prove_with_silence(2).code, 0);
     prove_with_silence(12).ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the session was given up")]
+async fn known_issue_a_lone_notary_that_stalls_for_seconds_costs_a_session() {
+    let stage = Stage::new(1, &[]);
+    let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", |world| {
+        world.lines[0].held = true;
+        world.notary_dials = Some(1);
+    });
+    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+    show.until("the handshake", |world| world.has("handshake")).await;
+    // Silence counts only while the client waits to read, so the clock moves on until it has.
+    while !puppet.world().has("retrying") && puppet.world().now < Duration::from_secs(8) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        show.advance_until(50, |world| world.has("retrying")).await;
+    }
+    assert!(!puppet.world().has("retrying"), "the session was given up");
+}

@@ -1,10 +1,16 @@
 //! A request that can't be sent again keeps its proof.
 
 use std::{
-    io,
+    io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     thread,
 };
+
+use blindnotary_client::Request;
 
 use crate::rig::Stage;
 
@@ -55,16 +61,34 @@ async fn a_posts_attestation_is_looked_up_however_late_its_notary_fails() {
     assert_eq!(stage.bank.exchanges().len(), 1);
 }
 
-/// A proxy that ends both directions when either ends. Returns its port.
-fn proxy_without_half_close(stage: &Stage) -> u16 {
+#[test]
+fn a_local_failure_after_a_post_asks_for_no_new_login() {
+    let stage = Stage::simulated(1, &[]);
+    let error = stage.prove("/api/accounts", &["-d", "a=1", "--reveal", "/missing"]).failed(1, "local");
+    assert_eq!(error["advice"], "check_outcome");
+    assert!(!error["message"].as_str().unwrap().contains("log in"), "{error}");
+}
+
+/// A proxy that ends both directions when either ends, or when it `cuts` at some bytes of the client's. Returns its port.
+fn proxy_without_half_close(stage: &Stage, cuts: impl Fn(&[u8]) -> bool + Clone + Send + 'static) -> u16 {
     let (listener, bank) = (TcpListener::bind("127.0.0.1:0").unwrap(), stage.bank.addr());
     let port = listener.local_addr().unwrap().port();
     thread::spawn(move || {
         for near in listener.incoming().flatten() {
             let far = TcpStream::connect(bank).unwrap();
-            for ends in [[&near, &far], [&far, &near]] {
+            for (ends, is_clients) in [([&near, &far], true), ([&far, &near], false)] {
                 let [mut from, mut to] = ends.map(|end| end.try_clone().unwrap());
-                thread::spawn(move || io::copy(&mut from, &mut to).and_then(|_| to.shutdown(Shutdown::Both)));
+                let cuts = cuts.clone();
+                thread::spawn(move || -> io::Result<()> {
+                    let mut bytes = [0; 4096];
+                    loop {
+                        let len = from.read(&mut bytes)?;
+                        if len == 0 || (is_clients && cuts(&bytes[..len])) {
+                            return to.shutdown(Shutdown::Both);
+                        }
+                        to.write_all(&bytes[..len])?;
+                    }
+                });
             }
         }
     });
@@ -79,7 +103,7 @@ fn known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a
     stage.assert_proves("/api/accounts?end=fin", &[]);
     let page = stage.bank.exchanges().remove(0);
     let record = page.response_len - page.body.len().div_ceil(2) - 2;
-    let (host, port) = (stage.bank.host(), proxy_without_half_close(&stage));
+    let (host, port) = (stage.bank.host(), proxy_without_half_close(&stage, |_| false));
     let url = format!("https://{host}:{port}/api/accounts?end=fin&pause_ms=40000&record={record}");
     stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "").ok();
 }
@@ -104,4 +128,24 @@ fn known_issue_a_rehearsal_counts_against_a_banks_rate_limit() {
     let stage = Stage::simulated(1, &[]);
     stage.assert_proves("/api/accounts", &POST);
     assert!(stage.bank.heads().is_empty(), "a limit of one request at a time is spent");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handshake_that_breaks_off_does_not_settle_the_tickets_lengths() {
+    /// The header of an encrypted alert, which only the handshake for tickets sends.
+    const ALERT: [u8; 5] = [23, 3, 3, 0, 19];
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --only tls13 --tickets");
+    let handshakes = Arc::new(AtomicUsize::new(0));
+    let counted = handshakes.clone();
+    let port = proxy_without_half_close(&stage, move |bytes| {
+        bytes.windows(ALERT.len()).any(|it| it == ALERT) && counted.fetch_add(1, SeqCst) == 0
+    });
+    let url = format!("https://{}:{port}/api/accounts", stage.bank.host());
+    let request = Request::new(&url).unwrap().header("Cookie", &stage.login.cookie).unwrap();
+    let (client, _) = stage.client_of_any_port(&request);
+    for _ in 0..3 {
+        client.prove(&request, &crate::library::balance()).await.unwrap();
+    }
+    assert!(handshakes.load(SeqCst) > 1, "no later session asked for the tickets");
 }

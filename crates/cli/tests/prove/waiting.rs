@@ -61,7 +61,7 @@ pub async fn creep<T>(puppet: &Puppet, change: impl Fn(&mut World)) -> T {
 }
 
 impl Stage {
-    fn only_notary(&self) -> Vec<String> {
+    pub fn only_notary(&self) -> Vec<String> {
         vec![self.notary(0).to_string()]
     }
 
@@ -645,4 +645,21 @@ async fn a_post_whose_half_close_is_ignored_leaves_the_unanswered_requests_their
     puppet.change(skip(12));
     show.advance_until(100, |world| world.has("attesting")).await;
     assert!(puppet.world().has("attesting"), "the third request would miss the minute");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rest_of_a_page_that_paused_is_waited_for_under_the_step_of_receiving() {
+    let stage = Stage::new(1, &[]);
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    let mut show = puppet.show(stage.prove_with(&client, stage.request_for("pause_ms=200000")));
+    show.until("the page", |world| world.has("receiving")).await;
+    tokio::select! {
+        () = show.until("the commitment", |world| world.has("attesting")) => {}
+        never = creep(&puppet, |_| {}) => never,
+    }
+    show.until("the session's end", |world| {
+        world.lines[0].dropped || world.steps.last() != Some(&"attesting")
+    })
+    .await;
+    assert_eq!(puppet.world().steps.last(), Some(&"receiving"));
 }

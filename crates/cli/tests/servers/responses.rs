@@ -130,3 +130,10 @@ fn a_redirect_is_followed_with_a_new_session_on_the_same_host_only() {
     stage.prove(&format!("/redirect?to={}", other.url("/account")), &["-L"]).refused(1, "same host");
     assert!(other.client_randoms().is_empty());
 }
+
+#[test]
+#[should_panic(expected = "the login is blamed")]
+fn known_issue_a_bot_filter_that_spares_the_home_page_is_blamed_on_the_login() {
+    let error = Stage::new(1, &[]).prove("/blocked", &["--fail"]).failed(1, "server");
+    assert_eq!(error["kind"], "client_refused", "the login is blamed");
+}

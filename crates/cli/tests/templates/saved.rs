@@ -207,6 +207,25 @@ fn a_draft_trusts_a_length_only_if_its_samples_or_its_author_show_that_it_counts
 }
 
 #[test]
+fn a_draft_asks_about_each_header_that_may_be_a_caches_report() {
+    let desk = Desk::new();
+    let response = |source: &str, body: &str| {
+        let head =
+            format!("Content-Type: application/json\r\nX-Served-From: {source}\r\nX-Trace: {}", body.len());
+        format!("HTTP/1.1 200 OK\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+    };
+    for name in ["ann.json", "bob.json"] {
+        desk.write(name, &response("origin", &desk.read(name).unwrap()));
+    }
+    let draft = format!("{DRAFT} -o t.json --hold accounts.kind --free accounts.no");
+    let asked = desk.run(&format!("{draft} {CUSTOMERS}")).json(2)["questions"].take();
+    assert_eq!([&asked[0]["name"], &asked[1]["name"]], ["X-Served-From", "X-Trace"]);
+    desk.run(&format!("{draft} --hold X-Served-From --free X-Trace {CUSTOMERS}")).ok();
+    desk.tried(&response("origin", ANN), 0);
+    desk.tried(&response("cache", ANN), 1);
+}
+
+#[test]
 fn a_trial_refuses_a_page_that_a_cache_says_it_held() {
     let desk = Desk::drafted();
     let head = format!("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: {}", ANN.len());

@@ -45,8 +45,8 @@ pub(super) struct Notes {
     pub habits: lock::Mutex<Remembered>,
     /// With the time until which they hold.
     pub tickets: Mutex<(TicketLengths, Duration)>,
-    /// Held during the handshake that shows them.
-    pub learning_tickets: lock::Mutex<()>,
+    /// Held during the handshake that shows them. It has the time until which no other is needed.
+    pub learning_tickets: lock::Mutex<Duration>,
 }
 
 #[derive(Clone, Copy)]

@@ -24,16 +24,23 @@ impl<P: Platform> Context<P> {
     }
 
     /// Finds the `lengths`, if a session of this mode needs them and they aren't known. Nothing waits for this. If
-    /// it fails, only the tickets that come ahead of the request are recognised.
+    /// it fails, only the tickets that come ahead of the request are recognised, and the next session tries again.
     pub async fn learn_tickets(&self, target: Target<'_>, mode: Mode, lengths: &TicketLengths) -> Option<()> {
         let notes = self.surveys.notes(target);
-        let _learning = notes.learning_tickets.lock().await;
-        if mode.suite.version() != Version::Tls13 || lengths.get().is_some() {
+        let mut learned_until = notes.learning_tickets.lock().await;
+        if mode.suite.version() != Version::Tls13
+            || (lengths.get().is_some() && self.platform.now() < *learned_until)
+        {
             return None;
         }
         let terms = self.surveys.for_mode(target, mode);
         let time_ms = self.platform.wall_clock().as_millis() as u64;
         let direct = target.shake_hands(&*self.platform, terms, time_ms).await.ok()?.ok()?;
-        direct.take_leave(|collector| lengths.set(collector.ticket_lengths())).await.ok().map(drop)
+        let heard = direct.take_leave(|collector| lengths.set(collector.ticket_lengths())).await.ok()?;
+        // A connection that broke or fell silent doesn't show that the server has no tickets.
+        if !heard.records().is_empty() {
+            *learned_until = notes.tickets.lock().1;
+        }
+        Some(())
     }
 }

@@ -103,6 +103,7 @@ impl<P: Platform> Session<'_, P> {
         keys: &Keys,
     ) -> Result<Expectation, Error> {
         let Self { context, .. } = *self;
+        context.report(Progress::Receiving { bytes: response.collector.data_len() });
         self.admitted.notary.leave();
         loop {
             let end = response

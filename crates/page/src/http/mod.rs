@@ -6,6 +6,7 @@ mod pipeline;
 mod reports;
 mod request;
 mod response;
+mod unlimited;
 
 use std::ops::Range;
 
@@ -14,6 +15,7 @@ pub use hidden_reports::reader_of_misses;
 pub use pipeline::{Pipeline, Responses, marker, with_marker, without_status_line};
 pub use request::Request;
 pub use response::{Framing, Head, NO_CODING, Response};
+pub use unlimited::{is_understood, may_be_kept_for_ever, only_understood};
 
 use crate::{
     error::{Error, Kind, Result},

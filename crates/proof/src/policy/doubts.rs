@@ -3,12 +3,17 @@
 //! These checks only look at what the readers have established, so none changes a relation or stops a stored proof
 //! from opening.
 
-use blindnotary_template::{Pins, Request, Template};
+use blindnotary_template::{MaxAge, Pins, Request, Template};
 use serde::de::IgnoredAny;
 
 use super::{Form, Policy, placeholders};
 use crate::{
-    Piece, Verified, View, completeness::MAY_GO_ON, error::Result, findings::Findings, selector::Part,
+    Piece, Verified, View,
+    completeness::MAY_GO_ON,
+    error::Result,
+    findings::Findings,
+    http::{is_understood, may_be_kept_for_ever},
+    selector::Part,
 };
 
 /// The hidden bytes that may follow a page's JSON: room for a line break.
@@ -48,8 +53,16 @@ impl Policy {
                                must have";
                 Ok(vec![Doubt::new("bound", problem)])
             }
-            (Form::Url(_), _) => {
-                of_whole_page(self, proof, self.certificate.check_key_pin(&proof.server(), names(proof)?))
+            (Form::Url(page), _) => {
+                let key_pin = self.certificate.check_key_pin(&proof.server(), names(proof)?);
+                let mut doubts = of_whole_page(self, proof, key_pin)?;
+                doubts.extend(self.unknown_reports(proof, &page.allow_headers).map(|problem| {
+                    Doubt::new(
+                        "age",
+                        format!("{problem}. Name each header that is no cache's with --allow-header"),
+                    )
+                }));
+                Ok(doubts)
             }
             _ => Ok(Vec::new()),
         }
@@ -60,6 +73,26 @@ impl Policy {
         let is_stated =
             matches!(&self.form, Form::Template(it) if it.request(view.fetch.request).length_counts_bytes());
         view.may_go_on && !is_stated && !self.length_counts_bytes
+    }
+
+    /// Says which headers, besides the `allowed` ones, may be a cache's report that the page is too old.
+    fn unknown_reports(&self, view: &View, allowed: &[String]) -> Option<String> {
+        let is_authorized =
+            view.request().headers.iter().any(|it| it.name.eq_ignore_ascii_case("authorization"));
+        let headers = view.response_headers().iter().map(|header| match &header.value[..] {
+            [Piece::Text(value)] => (header.name.as_str(), value.as_str()),
+            _ => (header.name.as_str(), ""),
+        });
+        let is_known =
+            |name: &str| is_understood(name) || allowed.iter().any(|it| it.eq_ignore_ascii_case(name));
+        let unknown = Vec::from_iter(headers.clone().map(|(name, _)| name).filter(|name| !is_known(name)));
+        let matters = matches!(self.max_age, MaxAge::Limit(_)) && !unknown.is_empty();
+        (matters && may_be_kept_for_ever(view.method(), is_authorized, headers)).then(|| {
+            format!(
+                "the response sets no limit on caching, and {} may say that a cache held it",
+                unknown.join(" or ")
+            )
+        })
     }
 
     /// The flag that accepts a proof in spite of `doubt`, if there is one, and whether it is set.
@@ -180,6 +213,7 @@ fn of_version_2(
         if view.body.walk.ends_in_inner_document || is_whole_html && rests_on_framing(request, view) {
             withdrawn.push("the page may have been cut after a document that it includes".to_owned());
         }
+        withdrawn.extend(policy.unknown_reports(view, &[]));
         if has_tail(view) {
             withdrawn.push("more than a line break follows the page's JSON, and may be an error".to_owned());
         }

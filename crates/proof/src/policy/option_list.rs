@@ -40,7 +40,8 @@ macro_rules! with_verify_options {
             body: Option<String> = None, (long, value_name = "TEXT");
             /// Accept any request body, even a hidden one, which might have asked for anything.
             allow_hidden_request_body: bool = false, (long);
-            /// Accept this request header, with any value, though it may choose another page.
+            /// Accept this request header, with any value, though it may choose another page. Also accept a response
+            /// header of this name, though it may be a cache's report.
             allow_headers: Vec<String> = [], (long = "allow-header", value_name = "NAME");
             /// Trust only these certificate authorities, in PEM. By default Mozilla's.
             cacert: Option<File> = None, (long, value_name = "FILE");

@@ -85,7 +85,8 @@ impl Stamps {
     /// excuses that one.
     pub fn check_readable(&self, allows_unreadable_date: bool) -> Result<()> {
         let problem = "a header says that a cache may have held the response, and its Age is missing, is zero or can't \
-                       be read, so the page may be an old one";
+                       be read, so the page may be an old one. If the response sets no limit on caching, so may any header \
+                       that no standard defines, unless the template names it in `head`";
         expect("age", !self.lacks_age, problem)?;
         let problem = "the response's Date can't be read, so the page may be an old one from a cache. If the bank always \
                        answers so and caches no page, the lender can accept that with \"allow_unreadable_date\": true in \

@@ -2,13 +2,16 @@
 
 use std::{ops::Range, sync::LazyLock};
 
-use blindnotary_template::shape::Edition;
+use blindnotary_template::{
+    Request,
+    shape::{self, Edition},
+};
 use blindnotary_zk::relation::{Automaton, Shape, reading::Reader};
 
 use super::framing::{Head, Response};
 use crate::{
     headers::is_order_to_cdn,
-    http::{allows_storing, reader_of_misses},
+    http::{allows_storing, may_be_kept_for_ever, only_understood, reader_of_misses},
     policy::{lifetime_ms, states_an_age},
 };
 
@@ -30,8 +33,8 @@ pub(super) struct Misses<T> {
     pub reader: &'static Reader,
     /// The head and the trailers, which `reader` must accept.
     pub lines: Vec<T>,
-    /// The trailers in the stream, if there are any, and the shape that they must have.
-    pub trailers: Option<(Shape, Range<usize>)>,
+    /// Runs of the stream, each with a shape that it must have.
+    pub runs: Vec<(Shape, Range<usize>)>,
 }
 
 impl Head {
@@ -47,27 +50,41 @@ impl Head {
 
 impl Response {
     /// What is left to prove of caches' reports. Nothing is if the head admits one, or states an age, which then counts.
-    pub(super) fn misses<T: Clone>(&self, stream: &[T], edition: Edition) -> Option<Misses<T>> {
+    pub(super) fn misses<T: Clone>(
+        &self,
+        stream: &[T],
+        shape: &shape::Shape,
+        request: &Request,
+    ) -> Option<Misses<T>> {
         if self.stated.may_be_cached || self.stated.has_age() {
             return None;
         }
+        let is_current = shape.edition() > Edition::V5;
         let orders_cdn = self.stated.stated().any(|(name, _)| is_order_to_cdn(name));
         let control = Vec::from_iter(self.stated.values("cache-control")).join(",");
         let is_storable =
-            allows_storing(&control, orders_cdn) || edition > Edition::V5 && lifetime_ms(&control, None) > 0;
+            allows_storing(&control, orders_cdn) || is_current && lifetime_ms(&control, None) > 0;
+        let mut runs = vec![(WITHOUT_AGE.clone(), self.trailers.clone())];
+        if is_current && may_be_kept_for_ever(request.method(), request.is_authorized(), self.stated.stated())
+        {
+            let names =
+                only_understood(shape.named_headers(request.origin()), self.head.len() + self.trailers.len());
+            runs.extend([&self.head, &self.trailers].map(|run| (names.clone(), run.clone())));
+        }
+        runs.retain(|(_, run)| !run.is_empty());
         Some(Misses {
             reader: reader_of_misses(is_storable),
             lines: [&stream[self.head.clone()], &stream[self.trailers.clone()]].concat(),
-            trailers: (!self.trailers.is_empty()).then(|| (WITHOUT_AGE.clone(), self.trailers.clone())),
+            runs,
         })
     }
 
     /// Makes the head admit a cache's report, if the `stream` has one.
-    pub(super) fn admit_reports(&mut self, stream: &[u8], edition: Edition) {
+    pub(super) fn admit_reports(&mut self, stream: &[u8], shape: &shape::Shape, request: &Request) {
         self.stated.may_be_cached =
-            self.misses(stream, edition).is_some_and(|Misses { reader, lines, trailers }| {
+            self.misses(stream, shape, request).is_some_and(|Misses { reader, lines, runs }| {
                 reader.read(&lines, |_| false).is_err()
-                    || trailers.is_some_and(|(shape, run)| !shape.admits(&stream[run]))
+                    || runs.into_iter().any(|(shape, run)| !shape.admits(&stream[run]))
             });
     }
 }

@@ -206,13 +206,10 @@ impl<'a> Reader<'a> {
             Stop::If(..) => false,
             Stop::Unproved => true,
         };
-        for misses in layout
-            .responses
-            .iter()
-            .filter_map(|response| response.misses(&texts.received, self.shape.edition()))
-        {
+        for (response, asked) in layout.responses.iter().zip(&asked) {
+            let Some(misses) = response.misses(&texts.received, self.shape, asked.request) else { continue };
             fetched.reports.push((misses.reader.clone(), misses.lines));
-            shaped_runs.extend(misses.trailers);
+            shaped_runs.extend(misses.runs);
         }
         for (shape, run) in shaped_runs {
             fetched.relation.require(shape, &texts.received[run]);

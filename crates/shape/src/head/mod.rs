@@ -62,6 +62,8 @@ pub struct Head {
     place: String,
     status: usize,
     rules: Vec<Rule>,
+    /// The headers that `head` holds or frees, in lower case.
+    named: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -125,7 +127,7 @@ impl Head {
                 });
             }
         }
-        Ok(Self { place: place.to_owned(), status, rules })
+        Ok(Self { place: place.to_owned(), status, rules, named })
     }
 
     /// Whether `other` needs another status or type.
@@ -149,6 +151,13 @@ impl Head {
             Expects::OneOf(words) if rule.is_needed => Some((rule.place.clone(), Word::listed(words))),
             _ => None,
         })
+    }
+}
+
+impl Shape {
+    /// The headers, in lower case, that the request with this index holds or frees by name.
+    pub fn named_headers(&self, request: usize) -> &[String] {
+        &self.requests[request].head.named
     }
 }
 

@@ -53,9 +53,47 @@ fn every_report_is_judged_as_in_format_4() {
     }
 }
 
+/// A loan whose login is a cookie, so that nothing in its request keeps a shared cache away.
+fn by_cookie(head: Value) -> Loan {
+    let mut template = funds();
+    template["requests"][0]["headers"] = json!({"Cookie": "s={{token}}"});
+    template["requests"][0]["head"] = head;
+    Loan::new(&template)
+}
+
+#[test]
+fn a_page_that_sets_no_limit_on_caching_may_have_no_unknown_header() {
+    let mut loan = by_cookie(json!({}));
+    loan.only(&page_with(
+        "Server: x\r\nETag: \"7\"\r\nX-Cache: MISS\r\nAccess-Control-Max-Age: 5\r\n",
+        FUNDED,
+    ))
+    .assert_valid();
+    for report in ["X-Served-From: cache", "X-Varnish-Age: 2592000", "Via: c5[0,200-0,H]", "Server-Copy: 1"] {
+        assert_eq!(
+            reason(loan.only(&page_with(&format!("{report}\r\n"), FUNDED)).prove()),
+            "age",
+            "{report}"
+        );
+        let deny = |plan: &mut Plan| plan.claim.sessions[0].heads[0].may_be_cached = false;
+        refused(loan.lie(deny), Kind::Disclosure, UNPROVED);
+    }
+    assert_eq!(reason(loan.only(&chunked("", "X-Served-From: cache\r\n")).prove()), "age");
+    for limit in ["Cache-Control: private", "Cache-Control: max-age=5", "Expires: 0"] {
+        loan.only(&page_with(&format!("{limit}\r\nX-Trace: 7\r\n"), FUNDED)).assert_valid();
+    }
+}
+
+#[test]
+fn a_template_holds_a_caches_own_words_and_frees_other_headers() {
+    let mut loan = by_cookie(json!({"X-Served-From": ["origin"], "X-Trace": "{any}"}));
+    loan.only(&page_with("x-served-from: origin\r\nX-Trace: 7\r\n", FUNDED)).assert_valid();
+    assert!(loan.only(&page_with("X-Served-From: cache\r\nX-Trace: 7\r\n", FUNDED)).prove().is_err());
+}
+
 #[test]
 #[should_panic(expected = "the page passes for fresh")]
-fn known_issue_a_cache_that_reports_in_words_of_its_own_is_not_noticed() {
-    let verdict = Loan::new(&funds()).only(&page_with("X-Served-From: cache\r\n", FUNDED)).prove();
-    assert!(verdict.is_err(), "the page passes for fresh");
+fn known_issue_a_cache_that_defies_no_store_and_reports_in_words_of_its_own_is_not_noticed() {
+    let page = page_with("Cache-Control: no-store\r\nX-Served-From: cache\r\n", FUNDED);
+    assert!(by_cookie(json!({})).only(&page).prove().is_err(), "the page passes for fresh");
 }

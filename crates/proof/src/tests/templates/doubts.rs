@@ -420,6 +420,28 @@ fn a_part_of_a_page_is_only_genuine_without_a_template_of_version_2() {
 }
 
 #[test]
+fn an_unknown_header_of_a_page_that_caches_may_keep_needs_the_lenders_word() {
+    let world = World::new();
+    let judged = |headers: &str, allowed: &[&str]| {
+        let response = page("application/json", "[5]").replacen("\r\n", &format!("\r\n{headers}\r\n"), 1);
+        let (proof, _) =
+            world.script(GET.as_bytes(), [data(response.as_bytes())]).disclose(&Disclosure::body()).unwrap();
+        let options = VerifyOptions {
+            trust: vec![world.trust.to_json()],
+            cacert: Some(world.bank.ca_pem().to_owned()),
+            url: Some("https://harbor.test/page".to_owned()),
+            allow_headers: allowed.iter().map(|&name| name.to_owned()).collect(),
+            ..VerifyOptions::default()
+        };
+        verdict(verify(&proof, &Policy::from_options(&options).unwrap(), world.now_ms))
+    };
+    assert_eq!(judged("X-Served-From: cache", &[]), "age");
+    assert_eq!(judged("X-Trace: 7", &["x-trace"]), "valid");
+    assert_eq!(judged("X-Trace: 7\r\nCache-Control: no-store", &[]), "valid");
+    assert_eq!(judged("Server: nginx\r\nVary: Cookie", &[]), "valid");
+}
+
+#[test]
 fn a_body_that_only_the_close_ends_is_only_genuine() {
     let world = World::new();
     let closed = |kind: &str, body: &str| format!("HTTP/1.1 200 OK\r\nContent-Type: {kind}\r\n\r\n{body}");
