@@ -6,8 +6,8 @@
 
 **Cause.** The lengths were noted as they came, beginning with none. Any note counted as the final word.
 
-**Fix.** The lengths count as learned only once that handshake has ended, with some record from the server. Until then each session tries again.
+**Fix.** The lengths count as learned only once that handshake has ended, with some record from the server. Until then each unrepeatable request tries again. To any other, a mistake costs only a session.
 
-**Cost.** A server that sends neither tickets nor close_notify gets an ordinary handshake beside each session.
+**Cost.** A server that sends neither tickets nor close_notify gets an ordinary handshake beside each POST.
 
 **Test.** `a_handshake_that_breaks_off_does_not_settle_the_tickets_lengths`.

@@ -142,7 +142,7 @@ async fn a_handshake_that_breaks_off_does_not_settle_the_tickets_lengths() {
         bytes.windows(ALERT.len()).any(|it| it == ALERT) && counted.fetch_add(1, SeqCst) == 0
     });
     let url = format!("https://{}:{port}/api/accounts", stage.bank.host());
-    let request = Request::new(&url).unwrap().header("Cookie", &stage.login.cookie).unwrap();
+    let request = Request::new(&url).unwrap().header("Cookie", &stage.login.cookie).unwrap().body("a=1");
     let (client, _) = stage.client_of_any_port(&request);
     for _ in 0..3 {
         client.prove(&request, &crate::library::balance()).await.unwrap();

@@ -24,13 +24,19 @@ impl<P: Platform> Context<P> {
     }
 
     /// Finds the `lengths`, if a session of this mode needs them and they aren't known. Nothing waits for this. If
-    /// it fails, only the tickets that come ahead of the request are recognised, and the next session tries again.
-    pub async fn learn_tickets(&self, target: Target<'_>, mode: Mode, lengths: &TicketLengths) -> Option<()> {
+    /// it fails, only the tickets that come ahead of the request are recognised. The next session then tries again, if
+    /// its request `is_once` only.
+    pub async fn learn_tickets(
+        &self,
+        target: Target<'_>,
+        mode: Mode,
+        lengths: &TicketLengths,
+        is_once: bool,
+    ) -> Option<()> {
         let notes = self.surveys.notes(target);
         let mut learned_until = notes.learning_tickets.lock().await;
-        if mode.suite.version() != Version::Tls13
-            || (lengths.get().is_some() && self.platform.now() < *learned_until)
-        {
+        let is_good_enough = !is_once || self.platform.now() < *learned_until;
+        if mode.suite.version() != Version::Tls13 || (lengths.get().is_some() && is_good_enough) {
             return None;
         }
         let terms = self.surveys.for_mode(target, mode);

@@ -45,7 +45,9 @@ impl<'a, P: Platform> Session<'a, P> {
     pub async fn run(&self, start: Start<'a, P>, permit: Permit) -> Result<Outcome, Error> {
         let target = self.order.target(self.context);
         let tickets = self.context.ticket_lengths(target);
-        let learning = on_heap(|| self.context.learn_tickets(target, start.plan().mode(), &tickets));
+        let learning = on_heap(|| {
+            self.context.learn_tickets(target, start.plan().mode(), &tickets, !self.order.repeatable)
+        });
         along_with(on_heap(|| self.run_steps(start, permit, tickets.clone())), learning).await
     }
 

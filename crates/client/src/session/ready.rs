@@ -39,7 +39,8 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         permit: Permit,
     ) -> Result<Option<Ready<'a, P>>, Error> {
         let tickets = self.context.ticket_lengths(self.target);
-        let learning = on_heap(|| self.context.learn_tickets(self.target, prepared.plan().mode(), &tickets));
+        let learning =
+            on_heap(|| self.context.learn_tickets(self.target, prepared.plan().mode(), &tickets, false));
         along_with(on_heap(|| self.run_to_pause(prepared, permit)), learning).await
     }
 

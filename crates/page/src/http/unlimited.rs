@@ -13,6 +13,7 @@ const UNDERSTOOD: &str = "accept-* access-control-* age allow alt-svc cache-cont
     date etag expires keep-alive last-modified link location nel p3p permissions-policy pragma referrer-policy report-to \
     retry-after server set-cookie strict-transport-security trailer transfer-encoding upgrade vary warning \
     www-authenticate x-content-type-options x-frame-options x-powered-by x-request-id x-xss-protection \
+    cdn-cache-control edge-control surrogate-control \
     cache-status cf-cache-status x-cache x-cache-hits x-cache-status x-varnish";
 
 /// The longest head in which names are proved. It bounds a verifier's work.

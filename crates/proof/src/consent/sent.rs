@@ -298,9 +298,11 @@ impl SentValues {
         let text = decoded(value);
         let Some(whole) = self.0.get(start) else { return };
         let cover = Cover::of_setting(&text, whole.is_secret);
+        let is_whole_token = is_token(&text);
         for sent in &mut self.0[start..] {
             sent.cover = if sent.is_secret { cover } else { Cover::of_setting(&decoded(&sent.value), false) };
-            sent.may_be_setting = !is_token(&decoded(if sent.is_piece { value } else { &sent.value }));
+            sent.may_be_setting =
+                !if sent.is_piece { is_whole_token } else { is_token(&decoded(&sent.value)) };
         }
         if cover == Cover::Words {
             // A code can run across a path's slashes, and so take in the words beside a token.
@@ -532,4 +534,19 @@ pub(crate) fn search_for(values: &[&Sent]) -> Result<Search> {
 /// A header's value without a first word such as `Bearer`.
 fn after_scheme(value: &[u8]) -> &[u8] {
     value.splitn(2, |&byte| byte == b' ').last().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Judging the whole cookie again for each of its pieces would take hours.
+    #[test]
+    fn no_piece_of_a_huge_random_cookie_is_a_setting() {
+        let bytes = (1..=25_000u64).flat_map(|it| it.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes());
+        let mut sent = SentValues::default();
+        sent.add_sent_cookie("s", hex::encode(Vec::from_iter(bytes)).as_bytes());
+        let pieces = Vec::from_iter(sent.0.iter().filter(|it| it.is_piece));
+        assert!(pieces.len() > 10_000 && pieces.iter().all(|it| !it.may_be_setting));
+    }
 }

@@ -213,7 +213,11 @@ fn of_version_2(
         if view.body.walk.ends_in_inner_document || is_whole_html && rests_on_framing(request, view) {
             withdrawn.push("the page may have been cut after a document that it includes".to_owned());
         }
-        withdrawn.extend(policy.unknown_reports(view, &[]));
+        let selected = request.fields().iter().filter_map(|field| match &field.selector.part {
+            Part::Header(name) => Some(name.clone()),
+            _ => None,
+        });
+        withdrawn.extend(policy.unknown_reports(view, &Vec::from_iter(selected)));
         if has_tail(view) {
             withdrawn.push("more than a line break follows the page's JSON, and may be an error".to_owned());
         }
