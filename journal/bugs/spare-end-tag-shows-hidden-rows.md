@@ -6,7 +6,7 @@
 
 **Cause.** A finite reader has no stack. It counted whole groups of elements together, so any of their end tags ended a hidden one.
 
-**Fix.** Each name that often has a spare end tag is counted by itself. Inside a table, a `template` or a `noscript`, no tag ends the hidden `div` or the element with an optional end tag around it. Headings and lists end a paragraph.
+**Fix.** Each name that often has a spare end tag is counted by itself. Inside a table, a `template` or a `noscript`, no tag ends the hidden `div` or the element with an optional end tag around it. Headings and lists end a paragraph. At first `dialog` was counted with the rare elements, and a model that tested this found that a deep one hid every later row. It now has its own count.
 
 **What we rejected.** Each remembered name costs about 450 states, and HTML allows any name, so rare and custom elements still share one count. A hash of the name would only make collisions rarer. Copying both names into slots would be exact, but needs a pick and two slots for each hidden element of the page, and a proof has 255 picks.
 
@@ -14,4 +14,4 @@
 
 **Tests.** `a_spare_end_tag_of_another_element_ends_no_hidden_one`, `no_tag_in_a_table_or_a_template_ends_the_hidden_element_around_that`, `a_heading_ends_a_hidden_paragraph` and `html_proves_only_what_html5ever_shows`.
 
-**Cost.** The reader of hidden rows has 27,009 states, not 11,004. Compiling a small shape of HTML now takes about 0.35 s on a busy machine, for prover and verifier alike. So that no shape stops fitting, a proof's readers may now have 131,072 states together. The limit on their edges is unchanged.
+**Cost.** The reader of hidden rows has about 28,000 states, not 11,004. Compiling a small shape of HTML now takes about 0.35 s on a busy machine, for prover and verifier alike. So that no shape stops fitting, a proof's readers may now have 131,072 states together. The limit on their edges is unchanged.

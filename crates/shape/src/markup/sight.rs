@@ -76,14 +76,15 @@ const WALLS: &[&str] = &["table", "template", "noscript"];
 const WALLED_DEPTH: u8 = 3;
 
 /// The first is that of every other name. Only the first two have elements that `/>` ends.
-const FAMILIES: [Family; 30] = [
+const FAMILIES: [Family; 31] = [
     Family::paired(&[], 6),
     Family::paired(&["svg"], 2),
     Family { walls: WALLS, most_walls: 4, ..Family::paired(&["div"], 16) },
     Family::paired(&["span"], 3),
     Family::paired(&["table"], 3),
     Family::paired(&["ul"], 3),
-    Family::paired(&["section"], 2),
+    Family::paired(&["section"], 3),
+    Family::paired(&["dialog"], 1),
     Family::paired(&["form"], 0),
     Family::paired(&["a"], 0),
     Family::paired(&["b"], 1),

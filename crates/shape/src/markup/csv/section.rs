@@ -87,7 +87,12 @@ impl Section {
                 parts
                     .push(Pattern::bytes(if is_last { after.trim_ascii_end() } else { after }, Out::Nothing));
             }
-            let spelling = Machine::of(Pattern::InTurn(parts).silent())?;
+            let others = cell.fields().filter_map(|field| match &shape.fields[field].kind {
+                Kind::Amount { like, .. } => Some(any_amount(&like.signs[0].prefix)),
+                _ => None,
+            });
+            let other = Pattern::Either(others.collect());
+            let spelling = Machine::of(Pattern::InTurn(parts).or(other).silent())?;
             let own_kind = |byte: u8| if is_sign(byte) { byte } else { byte.is_ascii_digit().into() };
             let starts_free = (b'a'..=b'z').filter(|&letter| spelling.step(0, letter).is_none()).count() <= 1;
             Ok(Column { kinds: machine::kinds([&spelling], own_kind), spelling, starts_free })
@@ -145,6 +150,22 @@ impl Section {
     pub fn goes_on(&self, scan: Scan) -> bool {
         usize::from(scan.column) == self.0.len() && matches!(scan.line, Evidence::Filled | Evidence::Value)
     }
+}
+
+/// An amount in any currency: zero, or a number with groups or two decimals, which a year or a date lacks. A few capitals
+/// or symbols may stand around it, as in `CA$5.00` or `12.00 CR`. After the field's own `prefix`, any number will do.
+fn any_amount(prefix: &str) -> Pattern {
+    let one_of = |bytes: &[u8]| Pattern::byte(bytes.iter().copied(), Out::Nothing);
+    let digits = |len: usize| Pattern::byte(b'0'..=b'9', Out::Nothing).times(len, len);
+    let is_symbol = |byte: u8| byte.is_ascii_uppercase() || byte == b'$' || !byte.is_ascii();
+    let unit = || Pattern::such(is_symbol, Out::Nothing).times(0, 5);
+    let space = || one_of(b" ").optional();
+    let group = || one_of(b",.' ").then(digits(3));
+    let whole = || spelling::digits().then(group().repeated());
+    let with_decimals = whole().optional().then(one_of(b".,")).then(digits(2));
+    let number = with_decimals.or(whole().then(group())).or(one_of(b"0"));
+    let own = Pattern::bytes(prefix, Out::Nothing).then(one_of(b" ")).then(spelling::digits());
+    Pattern::InTurn(vec![unit(), space(), number, space(), unit()]).or(own)
 }
 
 fn is_sign(byte: u8) -> bool {

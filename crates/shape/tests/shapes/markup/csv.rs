@@ -126,3 +126,16 @@ fn a_title_that_starts_with_a_digit_is_no_value() {
         rig.accepts(&dated_file("2027-01-05 10:00", &format!("Pending,Shop,{sum}")));
     }
 }
+
+#[test]
+fn an_amount_in_another_spelling_ends_no_section() {
+    let rig = dated("2026-12-31 *");
+    let file = |cell: &str| dated_file("2027-01-05 10:00", &format!("Pending,Card,\"{cell}\""));
+    for amount in [".00", "$.50", "0", "0.00", "1,200", "1.200,00\u{a0}€", "12.00 CR", "CA$5.00", "USD 12.00"]
+    {
+        rig.accepts(&file(amount));
+    }
+    for title in ["2026", "USD", "USD 2026", "Q1", "31.12.26", "31.12.2026", "Owed at 12.00"] {
+        rig.newly_refuses(&file(title));
+    }
+}

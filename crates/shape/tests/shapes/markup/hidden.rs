@@ -119,7 +119,8 @@ fn no_tag_in_a_table_or_a_template_ends_the_hidden_element_around_that() {
         "<table><tr hidden><td><template><tr><td>#</template></table>",
         "<table><tr><td hidden></th>#</table>",
         "<table><caption hidden>#</caption></table>",
-        "<dialog>#</dialog>",
+        "<dialog><article><header><nav><details><summary><small><sup>#</sup></small></summary></details></nav></header></article></dialog>",
+        "<section hidden><section><section><section>#</section></section></section></section>",
     ] {
         rig.refuses(&(wrapper.replace('#', ROW) + "</html>"), "markup/0/row", Fault::Hidden);
         rig.accepts(&format!("{wrapper}{ROW}</html>"));
