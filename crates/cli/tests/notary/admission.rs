@@ -254,7 +254,9 @@ async fn a_session_prepared_ahead_may_idle_until_its_room_is_needed() {
     let mut idlers = Vec::new();
     for _ in 0..2 {
         let mut borrower = Borrower::admit(&stage).await;
+        let at_work = stage.metric("memory_use");
         borrower.prepare().await.complete(&mut borrower.link).await.unwrap();
+        until("its rest", async || stage.metric("memory_use") < at_work).await;
         idlers.push(borrower);
     }
     stage.proved().await;

@@ -25,6 +25,8 @@ const FAIR_PACE: f64 = 1e6;
 const PROBE_GAP: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
 /// The first such gap on a link that has been found full.
 const FULL_PROBE_GAP: Duration = Duration::from_secs(8);
+/// A longer gap is needed only until the link has delivered so many times a probe's bytes.
+const PROBE_COST: f64 = 3.0;
 /// The bytes a second, 0.4 Mbit/s, under which a session misses the handshake's deadline.
 const LEAST_PACE: f64 = 5e4;
 /// A pace is measured over at least so many bytes, or else so much time. One acknowledgement is too coarse.
@@ -165,8 +167,8 @@ impl Downloads {
         self.rate = rate.max(match self.is_found_full() {
             false => faded,
             // A link that has slowed sharply would otherwise keep its old window for many seconds.
-            true if is_filled => faded.min(2.0 * rate),
-            // A window that has room shows how few borrowers there are, and not what the link can do.
+            true if is_filled && rate > 0.0 => faded.min(2.0 * rate),
+            // Neither a cut nor a window that has room shows what the link can do.
             true => self.rate,
         });
         // A link that delivers nothing is idle or cut, and not full.
@@ -222,16 +224,21 @@ impl Downloads {
                     && PACING * gap.as_secs_f64() >= self.seconds(bytes)
                     && self.can_bear_another()
             }
-            None => tenant.is_some() || self.stated.is_some() || self.may_grow(),
+            None if tenant.is_some() || self.stated.is_some() => true,
+            None if self.running.values().all(|it| !it.has_sent) => true,
+            None => self.may_grow() && (may_pass || self.can_bear_another()),
         }
     }
 
     /// If nobody acknowledges anything, they may all have stopped reading, so probes then come quickly.
     fn is_probe_due(&self) -> bool {
-        let gap = self.now - self.last_start.0;
+        let (began, bytes) = self.last_start;
+        let gap = self.now - began;
+        let is_harmless = gap >= FULL_PROBE_GAP && self.rate * gap.as_secs_f64() >= PROBE_COST * bytes as f64;
         let first = if self.is_found_full() { FULL_PROBE_GAP } else { PROBE_GAP.0 };
         let is_silent = || !self.is_found_full() && self.running.values().all(|it| it.pace == 0.0);
-        gap >= (first * 2u32.saturating_pow(self.probes)).min(PROBE_GAP.1) || gap > LONG_WAIT && is_silent()
+        let doubled = (first * 2u32.saturating_pow(self.probes)).min(PROBE_GAP.1);
+        gap >= doubled || is_harmless || gap > LONG_WAIT && is_silent()
     }
 
     /// TCP's slow start, for a link of unknown rate: once bytes are on their way, new downloads must be earned. Slow
@@ -245,14 +252,16 @@ impl Downloads {
             false if it.has_waited_long(self.now) && it.is_outrun() => 0.0,
             false => 1.0,
         });
-        all().all(|it| !it.has_sent)
-            || new.sum::<f64>() < FIRST_DOWNLOADS + earned.sum::<f64>() && self.can_bear_another()
+        new.sum::<f64>() < FIRST_DOWNLOADS + earned.sum::<f64>()
     }
 
-    /// Whether all would still get the least pace with one more, if the link is full.
+    /// Whether all would still get the least pace with one more, if the link is full. Real TCP shares a full link
+    /// unevenly, so those that were outrun count too, and show only that the link has the faster one's pace.
     fn can_bear_another(&self) -> bool {
-        let bearable = self.running.values().map(|it| it.pace).sum::<f64>() / LEAST_PACE;
-        self.competing(None).count() as f64 <= FIRST_DOWNLOADS.max(bearable - 1.0)
+        let total = self.running.values().map(|it| it.pace).sum::<f64>();
+        let fastest = self.running.values().map(|it| 2.0 * it.outrun_below).fold(0.0, f64::max);
+        let bearable = total.min(self.rate).max(fastest) / LEAST_PACE;
+        self.running.len() as f64 <= FIRST_DOWNLOADS.max(bearable - 1.0)
     }
 
     pub fn is_sick(&self) -> bool {
@@ -269,12 +278,14 @@ impl Downloads {
         if !progress.transferring {
             return self.end(slot, owner, false);
         }
-        if !self.running.contains_key(&slot) {
-            self.probes = if self.is_within_window(None, true) { 0 } else { self.probes + 1 };
+        // A session that goes on after a wait for its server is no new start.
+        if !self.running.contains_key(&slot) && progress.produced == 0 {
+            let had_room = self.is_within_window(None, self.limit(None).is_some());
+            self.probes = if had_room { 0 } else { self.probes + 1 };
+            self.last_start = (now, total);
         }
         let download = self.running.entry(slot).or_insert_with(|| {
             self.origins.add(owner.origin, 1);
-            self.last_start = (now, total);
             Download { tenant: owner.tenant.clone(), began: now, heard: now, ..Download::default() }
         });
         download.has_sent = progress.produced > 0;

@@ -81,6 +81,11 @@ fn seeds() -> impl Iterator<Item = u64> {
     (from.parse().unwrap()..to.parse().unwrap()).inspect(|seed| println!("seed {seed}"))
 }
 
+/// For tests with hundreds of downloads at once, which are slow to simulate.
+fn few_seeds() -> impl Iterator<Item = u64> {
+    seeds().take(2)
+}
+
 /// The link is shared equally among the sessions that may send and can use it.
 fn simulate(seed: u64, seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
@@ -240,7 +245,7 @@ fn a_link_that_was_cut_is_not_taken_for_a_full_one() {
 
 #[test]
 fn borrowers_who_are_slow_by_themselves_cost_the_others_little() {
-    for seed in seeds() {
+    for seed in few_seeds() {
         // With half of them poor, they take half of the bytes.
         for (poor, tolerated) in [(0.0, 0.0), (0.02, 0.0), (0.1, 0.0), (0.5, 0.05)] {
             let history =
@@ -259,7 +264,7 @@ fn borrowers_who_are_slow_by_themselves_cost_the_others_little() {
 
 #[test]
 fn borrowers_who_are_all_slow_lose_no_session() {
-    for seed in seeds() {
+    for seed in few_seeds() {
         for (usual, arrivals) in [(POOR, 0.3), (POOR, 1.0), (POOR, 4.0), (4.0 * POOR, 2.0), (4.0 * POOR, 8.0)]
         {
             let history = simulate(seed, 300, |_| World { link_mbit: 10_000.0, arrivals, usual, ..CALM });
@@ -270,7 +275,7 @@ fn borrowers_who_are_all_slow_lose_no_session() {
 
 /// A weak link takes 50 s, so there are 12 to 200 of them at once.
 fn assert_weak_links_keep_nobody_out(cases: &[(f64, bool)]) {
-    for seed in seeds() {
+    for seed in few_seeds() {
         for &(weak_arrivals, is_stated) in cases {
             for (usual_arrivals, usual) in [(0.33, HOME), (0.33, 4.0 * HOME), (1.0, HOME / 4.0), (3.0, HOME)]
             {
@@ -302,7 +307,7 @@ fn hundreds_of_borrowers_on_weak_links_close_an_unstated_link_to_nobody() {
 
 #[test]
 fn weak_links_that_acknowledge_in_bunches_are_not_taken_for_a_full_link() {
-    for seed in seeds() {
+    for seed in few_seeds() {
         for weak_arrivals in [1.0, 4.0] {
             let arrivals = weak_arrivals + 0.33;
             let poor = weak_arrivals / arrivals;
@@ -702,4 +707,28 @@ fn silent_downloads_hold_others_back_at_first_and_then_only_beside_a_slow_one() 
 fn borrowers_who_download_nothing_beside_a_slow_one_soon_let_others_in() {
     assert!(has_room_beside_silence(32, POOR));
     assert!(has_room_beside_silence(16, POOR), "an idle link has room");
+}
+
+#[test]
+fn downloads_that_share_a_very_narrow_link_unevenly_do_not_overfill_it() {
+    const LINK: f64 = 625e3;
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let mut sessions: Vec<(Slot, f64)> = Vec::new();
+    for quarter in 0..240 {
+        ledger.advance(quarter * Duration::from_millis(250), 0);
+        if quarter % 4 == 0 {
+            sessions.extend(ledger.admit(owner("a", quarter), cost(2048), USUAL).map(|slot| (slot, 0.0)));
+        }
+        // The newest takes half of the link.
+        let count = sessions.len() as f64;
+        for (age, (slot, bytes)) in sessions.iter_mut().rev().enumerate() {
+            *bytes += LINK / 8.0 * (1.0 / count + f64::from(age == 0));
+            let delivered = *bytes as u64 / ACK_STEP * ACK_STEP;
+            ledger.progress(
+                *slot,
+                Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring: true },
+            );
+        }
+    }
+    assert!(sessions.len() <= 16, "{} are too many for 5 Mbit/s", sessions.len());
 }
