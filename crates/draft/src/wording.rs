@@ -58,6 +58,25 @@ pub fn without_figures(text: &str) -> String {
     Vec::from_iter(text.split_whitespace().map(bare)).join(" ")
 }
 
+/// The first customer's last row, if several customers' `lists` end with its words, and it lacks a figure that each other row has.
+pub fn likely_total(lists: &[Vec<String>]) -> Option<String> {
+    let total = lists.first()?.last()?;
+    let figures = |row: &String| row.split_whitespace().filter(|word| is_figure(word)).count();
+    let label = |row: &str| {
+        row.split_whitespace().find(|word| word.chars().all(char::is_alphabetic)).map(str::to_owned)
+    };
+    let ends_so = |rows: &Vec<String>| {
+        rows.split_last().is_some_and(|(last, others)| {
+            label(last) == label(total) && others.iter().all(|row| figures(row) > figures(last))
+        })
+    };
+    (lists[0].len() > 1
+        && label(total).is_some()
+        && lists.iter().filter(|rows| ends_so(rows)).count() > 1
+        && ends_so(&lists[0]))
+    .then(|| total.clone())
+}
+
 /// A title as a shape has it, with holes for its numbers and dates, which change from day to day.
 pub fn loosened(title: &str) -> String {
     let words = Vec::from_iter(title.split(' '));

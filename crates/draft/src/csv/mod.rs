@@ -14,7 +14,7 @@ use crate::{
     interview::{Interview, shortened},
     lists::take_of,
     pointer::{Occurrence, locate},
-    wording::{ANY, Texts, decodable, likeness, loosened, spoiled},
+    wording::{ANY, Texts, decodable, likely_total, likeness, loosened, spoiled},
 };
 
 type Line = Vec<String>;
@@ -220,6 +220,7 @@ impl Meant for File {
         let mut rivals = Vec::new();
         let mut own_label = Vec::new();
         let mut left_out = Vec::new();
+        let mut lists = Vec::new();
         for (customer, page) in samples.pages.iter().enumerate() {
             let (lines, spans) = (lines(page.body, self.separator), spans(page.body, self.separator));
             let offered = |field: &Pointer| {
@@ -240,6 +241,7 @@ impl Meant for File {
                     && !rows.contains_key(&index)
             };
             left_out.extend((0..lines.len()).filter(is_left_out).map(|index| lines[index].join(" ")));
+            lists.push(rows.keys().map(|&row| lines[row].join(" ")).collect());
             let Some(&first) = rows.keys().next() else { continue };
             let twin = if customer == 0 { self.own } else { first };
             let is_label = |&index: &usize| {
@@ -274,6 +276,7 @@ impl Meant for File {
                 rivals.extend(others.map(|(&row, _)| lines[row].join(" ")));
             }
         }
+        rivals.extend(likely_total(&lists));
         let own = lines(samples.pages[0].body, self.separator)[self.own].join(" ");
         interview.doubt_unread(
             &field.name,

@@ -18,7 +18,7 @@ use crate::{
     interview::Interview,
     json::meant::Skeleton,
     spelling::outline_of_amount,
-    wording::{likeness, without_figures},
+    wording::{likely_total, likeness, without_figures},
 };
 
 /// How many labels around a row are compared between customers. Further out, most texts are a customer's own.
@@ -140,6 +140,7 @@ impl Units {
     fn review_rivals(&self, interview: &mut Interview, samples: &Samples, unit: &Drafted) -> Result<()> {
         let mut rivals = Vec::new();
         let mut labels = Vec::new();
+        let mut lists = Vec::new();
         for (customer, tree) in self.trees.iter().enumerate() {
             let offered = self.offered(samples, unit, customer);
             let twin = unit.alike[customer].first().filter(|twin| offered.contains(twin));
@@ -160,6 +161,14 @@ impl Units {
                 let doubtful =
                     offered.iter().copied().filter(|&it| !counts_all || tree.list(it) == tree.list(twin));
                 rivals.extend(self.elsewhere(unit, (customer, &mut sections), twin, &doubtful.collect()));
+                lists.push(
+                    offered
+                        .iter()
+                        .copied()
+                        .filter(|&it| tree.list(it) == tree.list(twin))
+                        .map(read)
+                        .collect(),
+                );
                 labels.push((sections.last_texts(twin), read(twin)));
             } else {
                 rivals
@@ -174,6 +183,7 @@ impl Units {
             }
         }
         rivals.extend(self.under_other_labels(&labels));
+        rivals.extend(likely_total(&lists));
         let name = &unit.field().name;
         let remedy = match unit.has_amount() {
             true => "hold a heading, an element around the row or a cell that tells them apart".to_owned(),

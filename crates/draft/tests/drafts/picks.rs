@@ -328,3 +328,16 @@ fn a_section_name_that_all_samples_have_before_the_titles_is_held() {
     draft("text/csv", &pages, "amount funds=$6,000.50; set funds.at_least=5000; free rest")
         .judge(&[&file("have", "$9,000.00")], &[&file("owe", "$9,000.00")]);
 }
+
+#[test]
+fn a_total_with_an_accounts_markup_is_put_to_the_author() {
+    for (content_type, page) in [
+        (HTML, "<table><tr><td>12345</td><td>@</td></tr><tr><td>Total</td><td>7000.00</td></tr></table>"),
+        ("text/csv", "No,Sum\n12345,@\nTotal,7000.00\n"),
+    ] {
+        let [ann, bob] = &samples(page);
+        draft(content_type, &[ann, bob], &format!("{FUNDS}; free rest")).doubts("funds.place", "Total");
+        let [ann, bob] = &samples(&page.replace("Total", "67890"));
+        draft(content_type, &[ann, bob], &format!("{FUNDS}; free rest")).judge(&[ann], &[]);
+    }
+}

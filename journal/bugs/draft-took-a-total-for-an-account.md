@@ -1,0 +1,12 @@
+# A table's total was valid as one account's balance
+
+**Found by** the [generated banks](../generated-banks.md), at seed 50160.
+
+**Cause.** The total had an account's markup, and its label stood in a free cell. It was in the same list as the row that
+the author pointed at, so nothing was asked.
+
+**Fix.** If several samples' lists end with the same label, in a row that lacks a figure which all others have, that row
+is put to the author. A total among rows that have only a nickname and an amount still passes.
+
+**Tests.** `a_total_with_an_accounts_markup_is_put_to_the_author` in `crates/draft/tests/drafts/picks.rs`, and
+`known_issue_a_total_passes_for_an_account_with_that_nickname`.
