@@ -445,7 +445,6 @@ async fn a_restored_log_shuts_a_retired_replica_out_before_anyone_publishes() {
     let former = root.enroll("former", Role::Replica, Some(0)).unwrap();
     offline.add_revocation(root.revoke(former.certificate(), Scope::Retired)).unwrap();
     stage.write("trust.json", &offline.to_json());
-    until("it is published", async || revoke(&stage, "--publish").code == 0).await;
     let replicas = ["replica-0", "replica-1", "replica-2"];
     replicas.iter().for_each(|name| stage.cluster.kill(name).unwrap());
     rig::adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);

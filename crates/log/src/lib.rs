@@ -43,7 +43,7 @@ pub use client::{
     reader::{Located, Reader},
 };
 pub use config::ReplicaConfig;
-pub use epochs::{EpochMemory, carry_revocations, log_carried_revocations, read_epoch, write_epoch};
+pub use epochs::{Carried, EpochMemory, log_carried_revocations, read_epoch, read_restore, write_epoch};
 pub use error::{LogError, ReplicaError};
 pub use judge::{ID_LEAD, ID_LIFETIME, Refusal};
 pub use keyring::roster_key_file;

@@ -47,21 +47,25 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
 
 /// Reads a TOML file whose `version` key must equal `version`.
 pub fn read_toml<T: DeserializeOwned>(path: &Path, version: u32) -> Result<T, FileError> {
+    parse_toml(path, &read_text(path)?, version)
+}
+
+/// Like [`read_toml`], for the `text` that was read from `path`.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str, version: u32) -> Result<T, FileError> {
     #[derive(Deserialize)]
     struct Header {
         version: u32,
     }
-    let text = read_text(path)?;
     // The parser's own rendering takes several lines, and an error is printed on one.
     let describe = |error: toml::de::Error| {
         let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
         FileError::at(path)(format!("line {}: {}", before.matches('\n').count() + 1, error.message()))
     };
-    let Header { version: found } = toml::from_str(&text).map_err(describe)?;
+    let Header { version: found } = toml::from_str(text).map_err(describe)?;
     if found != version {
         return Err(FileError::at(path)(format!("format version {found}, but this release reads {version}")));
     }
-    toml::from_str(&text).map_err(describe)
+    toml::from_str(text).map_err(describe)
 }
 
 /// Reads a private key, refusing one that every user of the machine can reach.

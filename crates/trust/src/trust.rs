@@ -144,11 +144,6 @@ impl Trust {
         &self.revocations
     }
 
-    /// The revocations of the replicas that the log is known to have shut out.
-    pub fn dated_revocations(&self) -> Vec<Revocation> {
-        self.revocations.iter().filter(|it| self.shut_out.contains_key(&it.key)).cloned().collect()
-    }
-
     /// Adds a revocation that the root signed.
     pub fn add_revocation(&mut self, revocation: Revocation) -> Result<(), Error> {
         self.add_revocations([revocation])

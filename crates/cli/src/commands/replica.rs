@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use blindnotary_log::{Comparison, Description, Replica, ReplicaConfig, ReplicaError, WallClock, read_epoch};
+use blindnotary_log::{
+    Comparison, Description, Replica, ReplicaConfig, ReplicaError, WallClock, read_restore,
+};
 use serde_json::json;
 
 use crate::{failure::Failure, files, output::Output, service, utc};
@@ -51,10 +53,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     } else if let Some(file) = args.adopt {
         let why = "--adopt needs the file of an epoch that the root has signed. Run `replica --describe FILE` on each \
                    seat's copy, and `blindnotary restore` with those files";
-        let file = file.ok_or_else(|| Failure::usage(why))?;
-        let epoch = read_epoch(&file)?;
+        let (epoch, carried) = read_restore(&file.ok_or_else(|| Failure::usage(why))?)?;
         let copy = crate::block_on(async { blindnotary_log::adopt(&config, &epoch).await.map_err(failure) })?;
-        blindnotary_log::carry_revocations(&config, &file)?;
+        carried.keep(&config)?;
         let next = format!(
             "{folder} is ready for epoch {}. Adopt it on the other seats, and start the replicas.",
             epoch.number

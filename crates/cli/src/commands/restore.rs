@@ -1,6 +1,6 @@
 //! `blindnotary restore`
 
-use std::{path::PathBuf, time::Duration};
+use std::{collections::HashSet, path::PathBuf, time::Duration};
 
 use blindnotary_log::{Description, EpochMemory, Reader, write_epoch};
 use blindnotary_net::disk;
@@ -80,7 +80,10 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     mend_trust(fleet, &authority.register)?;
     // Nobody sees the record before it is counted, so a crash wastes a number at worst.
     EpochMemory::open(fleet.root, others).keep_signed(&epoch);
-    write_epoch(&path, &epoch, trust.dated_revocations())?;
+    // A key that the folder doesn't know may be a replica's.
+    let others: HashSet<_> = fleet.certificates(|it| it.seat().is_none()).iter().map(|it| it.key()).collect();
+    let carried = trust.revocations().iter().filter(|it| !others.contains(&it.key));
+    write_epoch(&path, &epoch, carried.cloned().collect())?;
     let (entries, until, file) = (copy.checkpoint.size, utc::spell(copy.ends_ms), path.display().to_string());
     output.result(
         &json!({ "epoch": number, "id": epoch.id(), "file": file, "entries": entries, "until": until }),

@@ -12,6 +12,8 @@ use blindnotary_net::disk::{self, Existing, FileError};
 use blindnotary_trust::{Epoch, PledgedEpoch, Revocation};
 use serde::{Deserialize, Serialize};
 
+use super::carried::Carried;
+
 const VERSION: u32 = 1;
 pub(super) const FOLDER: &str = "epochs";
 
@@ -20,9 +22,6 @@ pub(super) const FOLDER: &str = "epochs";
 struct File {
     version: u32,
     record: PledgedEpoch,
-    /// Those that the restore [carries](super::carried).
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    revocations: Vec<Revocation>,
 }
 
 /// Reads the record in an epoch's file. It is not verified.
@@ -30,37 +29,40 @@ pub fn read_epoch(path: &Path) -> Result<Epoch, FileError> {
     read(path).map(|record| record.epoch)
 }
 
+/// Like [`read_epoch`], with the revocations that the file carries. It is read once, since it may be a pipe.
+pub fn read_restore(path: &Path) -> Result<(Epoch, Carried), FileError> {
+    let text = disk::read_text(path)?;
+    let file: File = disk::parse_toml(path, &text, VERSION)?;
+    Ok((file.record.epoch, Carried::from_comments(path, &text)?))
+}
+
 pub(crate) fn read(path: &Path) -> Result<PledgedEpoch, FileError> {
     disk::read_toml(path, VERSION).map(|file: File| file.record)
 }
 
-pub(super) fn revocations(path: &Path) -> Result<Vec<Revocation>, FileError> {
-    disk::read_toml(path, VERSION).map(|file: File| file.revocations)
-}
-
 /// Writes a new file with a record that the root has just signed. An existing file is never replaced.
 pub fn write_epoch(path: &Path, epoch: &Epoch, revocations: Vec<Revocation>) -> Result<(), FileError> {
-    write(path, PledgedEpoch::new(epoch.clone(), Vec::new()), revocations, Existing::Keep)
-        .map_err(FileError::at(path))
+    write(
+        path,
+        PledgedEpoch::new(epoch.clone(), Vec::new()),
+        &Carried(revocations).to_comments(),
+        Existing::Keep,
+    )
+    .map_err(FileError::at(path))
 }
 
-fn write(
-    path: &Path,
-    record: PledgedEpoch,
-    revocations: Vec<Revocation>,
-    existing: Existing,
-) -> io::Result<()> {
+fn write(path: &Path, record: PledgedEpoch, comments: &str, existing: Existing) -> io::Result<()> {
     let title = format!("# Epoch {} of a blindnotary log, {}\n", record.epoch.number, record.epoch.id());
-    let text = toml::to_string(&File { version: VERSION, record, revocations }).map_err(io::Error::other)?;
+    let text = toml::to_string(&File { version: VERSION, record }).map_err(io::Error::other)?;
     disk::create_folder(disk::parent(path))?;
-    disk::write(path, (title + &text).as_bytes(), 0o644, existing)
+    disk::write(path, (title + comments + &text).as_bytes(), 0o644, existing)
 }
 
 /// Adds `record` to the folder in `place`. A crash leaves the whole file or none.
 pub(super) fn add(place: &Path, record: &PledgedEpoch) -> io::Result<()> {
     let stage = if record.has_begun() { "begun" } else { "signed" };
     let name = format!("{}-{}-{stage}.toml", record.epoch.number, record.epoch.id());
-    write(&place.join(FOLDER).join(name), record.clone(), Vec::new(), Existing::Replace)
+    write(&place.join(FOLDER).join(name), record.clone(), "", Existing::Replace)
 }
 
 /// The empty file in `place` which says that `seat` has entered `epoch`.

@@ -11,7 +11,7 @@ pub(crate) mod rosters;
 #[cfg(test)]
 mod tests;
 
-pub use carried::{carry_revocations, log_carried_revocations};
-pub use files::{read_epoch, write_epoch};
+pub use carried::{Carried, log_carried_revocations};
+pub use files::{read_epoch, read_restore, write_epoch};
 pub(crate) use known::{Ended, Greeting, Known};
 pub use memory::EpochMemory;
