@@ -78,9 +78,13 @@ impl Compiled {
                 let read = read.filter(|it| field.means_one_thing(it)).ok_or_else(wrong)?;
                 found.push(Found { spelling: text.to_owned(), ..read });
                 let mut value = machine.run(text.as_bytes()).ok_or_else(wrong)?;
-                value
-                    .resize(spelling.len(), if spelling::of_escapes(field) == Out::Copy { b'\\' } else { 0 });
-                if field.is_in_string && matches!(field.escapes, Escapes::Json | Escapes::JsonTwice) {
+                // In any other slot, a backslash's byte is a part of the value.
+                let keeps_escapes = spelling::of_escapes(field) == Out::Copy;
+                value.resize(spelling.len(), if keeps_escapes { b'\\' } else { 0 });
+                if keeps_escapes
+                    && field.is_in_string
+                    && matches!(field.escapes, Escapes::Json | Escapes::JsonTwice)
+                {
                     json::mark_escapes(&mut value);
                 }
                 values.extend(vec![value; copies]);

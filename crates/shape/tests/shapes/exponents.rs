@@ -66,3 +66,20 @@ fn a_real_proof_tests_such_a_number_and_shows_it_plainly() {
     let relation = relation(claim, &rig.compiled.texts(pages));
     relation.verify(&CONTEXT, &prove(&relation, &[]).unwrap()).unwrap();
 }
+
+#[test]
+fn inside_a_string_each_exponent_is_shown_as_itself_and_as_no_other() {
+    let rig = Rig::new(json!({"fields": {"it": {"type": "amount", "like": "1234.56", "show": true}},
+        "requests": [{"json": [{"{json}": ["{it}"]}]}]}));
+    let page = |exponent: u8| format!(r#"["[5E{exponent}]"]"#);
+    let holds = |on_page: u8, stated: u8| {
+        let (on_page, stated) = (page(on_page), page(stated));
+        let fields = rig.read(&[stated.as_bytes()], &[]).unwrap();
+        let pages = vec![plain(&[on_page.as_bytes()])];
+        let claim = rig.claim(&pages, &rig.compiled.shown(&fields)).unwrap();
+        let relation = relation(claim, &rig.compiled.texts(pages));
+        prove(&relation, &[]).is_ok_and(|proof| relation.verify(&CONTEXT, &proof).is_ok())
+    };
+    assert!((0..=14).all(|exponent| holds(exponent, exponent)));
+    assert!(!holds(1, 13));
+}

@@ -244,3 +244,11 @@ fn known_issue_a_placeholder_that_is_a_word_fits_a_links_pattern() {
         "requests": [{"json": ["{it}"]}]}));
     assert!(rig.verdict(r#"["unknown"]"#).is_err(), "a word linked two people");
 }
+
+#[test]
+#[should_panic(expected = "a placeholder linked two people")]
+fn known_issue_a_placeholder_with_a_prefix_fits_a_links_pattern() {
+    let rig = Rig::new(json!({"link": "it", "fields": {"it": {"type": "id", "pattern": "c-[0-9]{10}"}},
+        "requests": [{"json": ["{it}"]}]}));
+    assert!(rig.verdict(r#"["c-0000000000"]"#).is_err(), "a placeholder linked two people");
+}
