@@ -44,13 +44,12 @@ export function withFleet<Options extends FleetOptions, T>(
         .then(onProgress)
         .catch(() => {});
     let isHalted = false;
-    let halt!: Way["halt"];
-    const cancelled = new Promise<never>((_, reject) => {
-      halt = (error) => {
-        isHalted = true;
-        reject(error as Error);
-      };
-    });
+    let cancel!: Way["halt"];
+    const cancelled = new Promise<never>((_, reject) => (cancel = reject));
+    function halt(error: unknown): void {
+      isHalted = true;
+      cancel(error);
+    }
     const abort = () => halt(signal?.reason);
     // A call with a bad option ends before the module listens.
     cancelled.catch(() => {});

@@ -78,7 +78,7 @@ fn inside_a_string_each_exponent_is_shown_as_itself_and_as_no_other() {
         let pages = vec![plain(&[on_page.as_bytes()])];
         let claim = rig.claim(&pages, &rig.compiled.shown(&fields)).unwrap();
         let relation = relation(claim, &rig.compiled.texts(pages));
-        prove(&relation, &[]).is_ok_and(|proof| relation.verify(&CONTEXT, &proof).is_ok())
+        prove(&relation, &[]).is_some_and(|proof| relation.verify(&CONTEXT, &proof).is_ok())
     };
     assert!((0..=14).all(|exponent| holds(exponent, exponent)));
     assert!(!holds(1, 13));
