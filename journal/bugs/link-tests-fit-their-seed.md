@@ -25,11 +25,12 @@
 
 ## What is left
 
-- On seeds 101 to 140, which we didn't tune on, 11 runs still failed, most by a few percent. That was before the last change for uneven sharing.
+- On seeds 101 to 140, which we didn't tune on, 11 runs still failed, most by a few percent. That was before the last change for uneven sharing. After it, seeds 201 to 220 gave 4, leaving out the slowest tests.
+- On real processes, 24 borrowers within 20 s still stall a link of 5 Mbit/s. After 220 s, 17 sessions had missed the handshake's deadline and one borrower had a proof. A session seems to need more than 0.4 Mbit/s, since borrowers at 0.6 miss that deadline too.
 - A flood's first sessions take about 31 s on 20 Mbit/s, where they took 48. The limit is 25.
 - Borrowers who stop reading and then leave still narrow their tenant's window, and the notary's load says so to all.
 
-Real processes ran beside the old program on a machine whose load was 100 to 200, and whose log often stalled. A burst of 30 on 20 Mbit/s failed nobody, against 9 of 37. Of 96 borrowers at 1 Mbit/s, 5 failed, against 22. At 100 Mbit/s the stalls hid any difference.
+An earlier state of these changes ran on real processes, beside the old program on a machine whose load was 100 to 200, and whose log often stalled. A burst of 30 on 20 Mbit/s failed nobody, against 9 of 37. Of 96 borrowers at 1 Mbit/s, 5 failed, against 22. At 100 Mbit/s the stalls hid any difference.
 
 **Cost.** On a link that has been found full and delivers under 19 Mbit/s, a probe can wait 32 s and not 8.
 

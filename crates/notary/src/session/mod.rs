@@ -255,10 +255,6 @@ impl Session {
                 phase if Instant::now() >= self.deadline => return Err(Abort::Deadline(phase)),
                 phase @ (Phase::Setup | Phase::Handshake) if behind => return Err(Abort::TooSlow(phase)),
                 phase @ Phase::Response if pace.is_gone() => return Err(Abort::TooSlow(phase)),
-                // A phone suspends its app while the borrower looks up a code, so a login may be silent.
-                phase @ Phase::Prepared if pace.is_gone() && !self.rests.load(Ordering::Relaxed) => {
-                    return Err(Abort::TooSlow(phase));
-                }
                 Phase::Prepared if behind && self.services.draining.is_cancelled() => {
                     return Err(Abort::ShuttingDown);
                 }
