@@ -102,6 +102,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Leaks on the borrower's side that have no fix](leaks-without-a-fix.md) | Current |
 | [Reading a page twice](reading-a-page-twice.md) | Current |
 | [Misleading verdicts that a verifier can't prevent](verdicts-without-a-fix.md) | Current |
+| [A draft holds what no sample shows to vary](drafts-hold-the-unseen.md) | Current |
 
 ## Borrowers and browsers
 
@@ -127,6 +128,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A slow phone's wait, memory and module](slow-phones.md) | Current |
 | [Where a cold browser's time goes, and what its compilers cost](browser-compilers.md) | Current |
 | [A half-close ends a POST](a-half-close-ends-a-post.md) | Current |
+| [What the flow and the packages leave as it is](limits-of-the-flow.md) | Current |
 
 ## Notaries
 

@@ -19,6 +19,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [September's pay didn't count](september-is-too-little.md)
 - [1998 was after 2027, and 0.3099 at most 0.30](short-years-and-cut-decimals.md)
 - [Shown amounts and dates kept their escapes, and a prover could choose those](shown-spellings.md)
+- [A salary of `1.25E7` didn't count](exponent-is-not-read.md)
+- [A page's 50 could be shown as 50,000,000,000,000](exponent-taken-for-a-backslash.md)
 
 ## Lists, rows and totals
 
@@ -53,6 +55,14 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A title with a digit didn't end a section of CSV](csv-title-with-a-digit.md)
 - [A hidden amount still counted in three ways](hidden-amount-still-counts.md)
 - [A hidden menu refused every later row](hidden-menu-refuses-the-page.md)
+- [A later section of CSV counted if a title started with a digit](csv-title-starts-with-a-digit.md)
+- [A cap missed debts in other markup](debts-in-other-markup.md)
+- [A struck-out amount counted if its row held a hidden part](hidden-part-excuses-the-row.md)
+- [A loan counted as savings because it stood deeper in the same ancestor](loan-deeper-in-its-ancestor.md)
+- [Honest borrowers missed a choice of rows, or got the wrong reason](nested-lists-and-flags-refuse-honest-pages.md)
+- [With one page, the borrower could choose which page had "all" debts](one-page-lets-the-borrower-pick-it.md)
+- [A refusal of a later page failed the proof, or was called too little](refusals-of-later-pages.md)
+- [A spare end tag let a hidden row be picked](spare-end-tag-shows-hidden-rows.md)
 
 ## What else a page can be taken for
 
@@ -82,6 +92,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A text in two formats was decoded by the first one's rules](first-places-escapes.md)
 - [A template sent the first of two cookies of one name, and proved another login's page](second-cookie-dropped.md)
 - [A value in a string's JSON gained a backslash](value-gains-a-backslash.md)
+- [A cache reported a hit in its own words](a-cache-reported-in-its-own-words.md)
+- [A page that the bank sent unasked is valid by its URL](a-page-sent-unasked.md)
+- [A prover could show U+0722 for an escaped quote](escaped-quote-shown-as-a-letter.md)
 
 ## Stored proofs, and limits on effort
 
@@ -90,6 +103,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A costly stored proof no longer opened](stored-proof-over-the-new-limit.md)
 - [A stated header of commas made `verify` take 5 GB](long-header-exhausts-verifier.md)
 - [Released proofs of markup stopped opening](released-proofs-stopped-opening.md)
+- [Two kinds of stored proof were valid though they may be false](old-proofs-with-two-more-doubts.md)
 
 ## Revocation lists, authorities and the lender's page
 
@@ -145,6 +159,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A template lifted the veil from a login in the URL](url-login-unveiled.md)
 - [`--keep` wrote no capture if a page had a sent value for a key or a class](veil-loses-the-capture.md)
 - [A login that a page wrapped with soft hyphens wasn't veiled](wrapped-login-unveiled.md)
+- [A long cookie took a minute](a-long-cookie-took-a-minute.md)
+- [The engine left states of the key schedule in freed memory](circuit-values-not-wiped.md)
+- [A scan of 80 KB was too large to search](scanned-document-refused.md)
 
 ## Drafts and trials
 
@@ -180,6 +197,16 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [At a terminal, a draft's answers meant something else than its flags](terminal-answers-differed-from-flags.md)
 - [`template try` and `check` said less than a proof does](trial-differed-from-the-verdict.md)
 - [`template upgrade` dropped tests](upgrade-dropped-tests.md)
+- [A drafted template counted sections, attributes and badges that no sample had](draft-counted-what-no-sample-had.md)
+- [A draft's own samples got the verdict `changed`](draft-missed-keys-of-later-pages.md)
+- [A file of loans proved funds, and a later section of CSV proved nothing](draft-missed-sections-of-csv.md)
+- [One account's currency or number was valid with another's balance](draft-paired-two-accounts.md)
+- [A table's total was valid as one account's balance](draft-took-a-total-for-an-account.md)
+- [Drafts of a limit on debts refused ordinary pages](drafted-limits-refused-honest-pages.md)
+- [`template new --pages 1` let the borrower choose the page](new-made-one-page-a-hole.md)
+- [Drafting a template anew dropped its tests](redraft-dropped-tests.md)
+- [A template kept the cookie name `token_annlee`](request-kept-a-plain-name.md)
+- [`template try` promised a proof of a 6 MB document](trial-passes-an-oversized-document.md)
 
 ## Where a login is sent, and how often
 
@@ -231,6 +258,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [One crash failed a template of three GETs](three-pages-one-crash.md)
 - [A template of three POSTs couldn't be proved at a bank that stays open](three-posts-miss-the-window.md)
 - [A PIN in a cookie or a path, or a long passphrase, could lose three sessions](pin-in-a-cookie-gets-three-sessions.md)
+- [Failed set-ups aren't counted against a login](failed-set-ups-not-counted.md)
 
 ## Where a response ends
 
@@ -258,6 +286,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [POSTs waited a minute after one slow answer, or at uneven records](posts-that-waited-a-minute.md)
 - [The rehearsal used up a bank's rate limit](rehearsal-spent-a-rate-limit.md)
 - [A declared silence lost its proof if the bank ignored the half-close](unanswered-half-close.md)
+- [A late rehearsal passed for a server that doesn't pipeline](a-late-rehearsal-passed-for-a-refusal.md)
+- [POSTs missed their minute at a bank that ignores a half-close](an-ignored-half-close-missed-the-minute.md)
 
 ## Failover, waits and advice
 
@@ -309,6 +339,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The app said "Trying again" without end once the phone had ended the marketplace's page](marketplace-view-dies.md)
 - [`-o /dev/stdout` piped a damaged proof, and exited with 0](piped-proof-is-damaged.md)
 - [The flow's module outgrew its 2.5 MB](module-outgrew-its-target.md)
+- [The extension didn't know the bank's own form if it ended in `&`](form-with-a-final-ampersand.md)
+- [A proof that had grown too old during its review was shared](proof-aged-during-its-review.md)
+- [A stale second cookie stopped the extension](second-cookie-stopped-the-flow.md)
+- [A device with a slow disk blamed the bank](slow-disk-blamed-the-bank.md)
+- [In npm, a session ran though its count couldn't be stored](unstored-count-let-the-session-run.md)
 
 ## Admission and full links
 
@@ -331,6 +366,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A dozen borrowers on weak links closed an idle notary](weak-links-close-a-notary.md)
 - [A template's sessions queued one after another](a-place-for-each-session.md)
 - [Notaries admitted borrowers while the log could commit and not sign](notaries-admitted-without-signers.md)
+- [A burst delays its tenant's later borrowers, and the largest tenant bears an overload (open)](burst-delays-later-borrowers.md)
+- [A frozen borrower kept its slot for minutes](frozen-borrower-keeps-its-slot.md)
+- [A full HTTP listener cut a response that was still being sent](full-listener-cuts-a-response.md)
+- [A long request starved at a small notary, and blocked its tenant's line](long-request-blocks-its-line.md)
 
 ## Restores, and which history is the log's
 
@@ -362,6 +401,11 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A restore during a growth took an empty folder, or lost track of the added seats](restore-during-growth.md)
 - [A restore used a second roster 1, and lenders refused every new proof](restore-signed-a-rival-roster.md)
 - [A lost session that was dated ahead could get a second commitment](session-dated-beyond-its-loss.md)
+- [Snapshots from just after `--adopt` rolled a restored log back](adopted-snapshots-began-the-epoch-again.md)
+- [`replica --compare` said nothing of a damaged copy, and wrote into every copy](comparison-omitted-a-damaged-copy.md)
+- [A deposed leader's copy of an attestation passed for another attestation](deposed-leaders-attestation-passed-for-another.md)
+- [A folder from before a restore answered for its seat](earlier-epoch-answered-for-its-seat.md)
+- [`log recover` took a commitment that the log had refused](recovery-took-a-second-commitment.md)
 
 ## Old, copied and cloned disks
 
@@ -392,6 +436,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A disk that was declared gone came back with later terms, and cut confirmed entries off the others](gone-disk-outranked-its-word.md)
 - [The folder that a move left behind answered for its seat](left-behind-folder-answered-for-its-copy.md)
 - [A whole folder was no answer for its seat after it had been copied](moved-folder-was-no-answer.md)
+- [The middle folder of two moves answered for its seat](middle-folder-answered-for-the-last.md)
+- [A moved folder was no answer for its seat if an old `damaged/` lay in it](old-damage-voided-a-moved-folder.md)
 
 ## The log's store, its damage and its repair
 
@@ -417,6 +463,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`log recover` read nothing behind damage, and could take what the log had refused](recovery-stopped-at-damage.md)
 - [A segment with different damage on each copy was never mended](segment-damaged-on-every-copy.md)
 - [The last copy of an entry was overwritten if it lay in an unfinished catch-up](unfinished-catch-up-was-overwritten.md)
+- [One bad page kept `log recover` from taking sound attestations](one-bad-page-hid-sound-batches.md)
+- [With two syncs an append, proofs failed on slow disks](second-sync-failed-proofs.md)
 
 ## Elections, peers and slow disks
 
@@ -441,6 +489,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [One wrong clock moved log time, if a seat was declared gone on its host](one-hosts-clock-counted-twice.md)
 - [One slow clock of two held log time at the start of an outage](slow-clock-held-log-time.md)
 - [A replica took an unreadable folder of keys for one without roster keys](unreadable-folder-of-keys.md)
+- [After a mended jump of the clocks, one clock in 1970 halted the log](clock-in-1970-refused-honest-terms.md)
+- [`declare-gone` on a host with a slow clock held log time back](slow-hosts-clock-counted-twice.md)
 
 ## Reading and auditing the log
 
@@ -489,6 +539,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [During a change of seats, `revoke` overlooked the roster that still signs](revocations-during-a-change-of-seats.md)
 - [`revoke --publish` called a leased notary compromised while it made valid proofs](revoke-missed-a-leased-notary.md)
 - [`keys rotate` succeeded while a frozen notary kept its old key](rotation-skipped-a-silent-notary.md)
+- [A key that ended in a blank line was called malformed](key-with-a-blank-line.md)
+- [`enroll` dropped the region of leased relays](leased-relay-lost-its-region.md)
+- [A replaced replica's key added up with a stolen one](retired-key-adds-up-with-a-stolen-one.md)
+- [After a restore, a compromised pod's proof stayed valid and was recovered](revocation-missed-a-lost-key.md)
+- [The registrar gave leases to a revoked credential](revoked-credential-got-leases.md)
+- [After a change of seats, a recovered proof never verified](rosters-date-voided-a-recovered-proof.md)
 
 ## Running and watching nodes
 
@@ -504,6 +560,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The chart's disruption budget forgot a missing replica](budget-forgets-a-missing-replica.md)
 - [`log safe-to-stop` missed a cut link between the followers](leader-was-safe-to-stop-despite-a-cut-link.md)
 - [`log seats` answered for a log that it couldn't reach](seats-answered-without-the-log.md)
+- [The chart didn't render for a region with a blank list of replicas](chart-refused-blank-replicas.md)
 
 ## The example marketplace
 
@@ -550,3 +607,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A test of a frozen relay saw no second attempt](test-froze-the-wrong-relay.md)
 - [WebKit now and then called an honest ask untrusted](webkit-corrupts-locals.md)
 - [The fault tester's fleet never came up](test-killed-a-log-that-was-too-new.md)
+- [The link's window worked only on its tests' seed (partly open)](link-tests-fit-their-seed.md)
+- [No test tried some guards of towers, folds, AES-256, pauses and P-384](protocol-guards-untested.md)
+- [Some flipped bits in the borrower's S-box parcel went unnoticed](sbox-parcel-flips-unnoticed.md)
+- [The log's tests left three rules unchecked](simulation-checked-too-little.md)
+- [The fault tester misjudged a lost region](tester-misjudged-a-lost-region.md)
