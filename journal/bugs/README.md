@@ -95,6 +95,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A cache reported a hit in its own words](a-cache-reported-in-its-own-words.md)
 - [A page that the bank sent unasked is valid by its URL](a-page-sent-unasked.md)
 - [A prover could show U+0722 for an escaped quote](escaped-quote-shown-as-a-letter.md)
+- [Under a shape, a mask or `99999999` linked two people](shapes-link-by-a-mask.md)
 
 ## Stored proofs, and limits on effort
 
@@ -288,6 +289,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A declared silence lost its proof if the bank ignored the half-close](unanswered-half-close.md)
 - [A late rehearsal passed for a server that doesn't pipeline](a-late-rehearsal-passed-for-a-refusal.md)
 - [POSTs missed their minute at a bank that ignores a half-close](an-ignored-half-close-missed-the-minute.md)
+- [close_notify passed for the end of a page whose length counts characters](a-length-that-counts-characters.md)
+- [One lost handshake hid a server's tickets for ten minutes](a-lost-handshake-hid-tickets.md)
+- [A page that paused was waited for under the wrong step](a-paused-page-had-the-wrong-step.md)
 
 ## Failover, waits and advice
 

@@ -13,7 +13,8 @@ replica's key, and `restore` takes none from a revoked one.
 **That wasn't enough.** A model that tested it only started the retired host again. It rejoined the restored log, and lenders refused 4 of 12 honest proofs.
 So the epoch's file now carries those revocations, and each replica logs them at its start. `a_restored_log_shuts_a_retired_replica_out_before_anyone_publishes` shows it.
 Another model found that our first version carried only dated keys, and the root key's machine has no dates. Its new key in the file also kept hosts
-of the release before from adopting it, so they are comments now.
+of the release before from adopting it, so they are comments now. And a leased name's revocation must not go along, or `revoke --publish` wouldn't
+look for that name's other keys.
 
 **Cost.** `trust.json` has version 3 from the first replacement on. If a retired host signs for a log that was rolled back without a restore, lenders refuse what it
 signs until they have the file from the next `revoke --publish`.

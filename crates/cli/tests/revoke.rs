@@ -444,10 +444,18 @@ async fn a_restored_log_shuts_a_retired_replica_out_before_anyone_publishes() {
     let (root, mut offline) = (root(&stage), trust(&stage));
     let former = root.enroll("former", Role::Replica, Some(0)).unwrap();
     offline.add_revocation(root.revoke(former.certificate(), Scope::Retired)).unwrap();
+    let registrar = root.enroll("east", Role::Registrar, None).unwrap();
+    let pods = root.enroll_workload("pods", Role::Notary, registrar.certificate()).unwrap();
+    let (key, term) = (blindnotary_trust::SecretKey::generate().public(), std::time::Duration::from_secs(60));
+    let pod =
+        registrar.grant_lease(pods.certificate(), "pod", key, WallClock::default().now_ms(), term).unwrap();
+    offline.add_revocation(root.revoke(&pod, Scope::Retired)).unwrap();
     stage.write("trust.json", &offline.to_json());
     let replicas = ["replica-0", "replica-1", "replica-2"];
     replicas.iter().for_each(|name| stage.cluster.kill(name).unwrap());
-    rig::adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
+    let signed = rig::adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
+    let file = fs::read_to_string(stage.cluster.path(signed["file"].as_str().unwrap())).unwrap();
+    assert_eq!(file.matches("# revocation:").count(), 1, "a leased name's is left to the publishing");
     replicas.iter().for_each(|name| stage.cluster.restart(name).unwrap());
     let log = blindnotary_log::LogClient::anonymous(&stage.config.replicas, root.key());
     until("it is revoked", async || log.is_revoked(former.certificate())).await;

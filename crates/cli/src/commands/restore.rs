@@ -4,7 +4,7 @@ use std::{collections::HashSet, path::PathBuf, time::Duration};
 
 use blindnotary_log::{Description, EpochMemory, Reader, write_epoch};
 use blindnotary_net::disk;
-use blindnotary_trust::{FolderNonce, Trust};
+use blindnotary_trust::{FolderNonce, Trust, registrar_in};
 use futures::future::join_all;
 use serde_json::json;
 use tokio::time::timeout;
@@ -80,9 +80,11 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     mend_trust(fleet, &authority.register)?;
     // Nobody sees the record before it is counted, so a crash wastes a number at worst.
     EpochMemory::open(fleet.root, others).keep_signed(&epoch);
-    // A key that the folder doesn't know may be a replica's.
+    // A key that the folder doesn't know may be a replica's, unless it was leased. Those are left to `revoke --publish`,
+    // which looks for the name's other keys only while the log lacks the revocation.
     let others: HashSet<_> = fleet.certificates(|it| it.seat().is_none()).iter().map(|it| it.key()).collect();
-    let carried = trust.revocations().iter().filter(|it| !others.contains(&it.key));
+    let carried =
+        trust.revocations().iter().filter(|it| !others.contains(&it.key) && registrar_in(&it.name).is_none());
     write_epoch(&path, &epoch, carried.cloned().collect())?;
     let (entries, until, file) = (copy.checkpoint.size, utc::spell(copy.ends_ms), path.display().to_string());
     output.result(

@@ -161,3 +161,10 @@ fn known_issue_a_debt_in_a_sentence_outside_the_list_is_unseen() {
         "a debt went unseen"
     );
 }
+
+#[test]
+#[should_panic(expected = "a debt went unseen")]
+fn known_issue_a_debt_in_brackets_outside_the_list_is_unseen() {
+    let rig = debts(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>", "other_amounts": []}));
+    assert!(rig.verdict(b"<ul></ul><p>($900,000)</p></html>").is_err(), "a debt went unseen");
+}
