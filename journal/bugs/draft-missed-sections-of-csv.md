@@ -6,4 +6,4 @@
 
 **Fix.** The words of such a line are held, and its numbers and dates are holes. A shape's `section` names the lines after which rows count, and under a limit every other section must be named in `except`. Two limits on one file still can't be drafted.
 
-**Tests.** The last two in `crates/draft/tests/drafts/unseen.rs`, `a_section_of_csv_that_no_sample_has_may_be_debts` in `limits.rs`, and `crates/shape/tests/shapes/markup/sections.rs`.
+**Tests.** Those about CSV in `crates/draft/tests/drafts/unseen.rs`, `a_section_of_csv_that_no_sample_has_may_be_debts` in `limits.rs`, and `crates/shape/tests/shapes/markup/sections.rs`.

@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::{
     Beside, Result,
     interview::Interview,
-    wording::{ANY, is_word, pieces},
+    wording::{ANY, pieces},
 };
 
 /// The keys that say which rows a list takes, and what may be passed over. The others hold something of a page.
@@ -56,7 +56,7 @@ pub fn review(interview: &mut Interview, new: &Value) -> Result<()> {
     let mut kept = demands(new);
     let words = interview.fields.values().flat_map(|field| field["take"].as_array()).flatten();
     let words = Vec::from_iter(words);
-    words.iter().for_each(|word| add_words(word, &mut kept));
+    words.iter().for_each(|word| add_words("row", word, &mut kept));
     let is_word_of_field =
         |demand: &String| words.iter().any(|word| demand.ends_with(&format!(" is {word}")));
     let lost = Vec::from_iter(
@@ -78,7 +78,8 @@ fn demands(request: &Value) -> BTreeSet<String> {
         .filter_map(|body| body.get("json"))
         .for_each(|json| add_constants(json, "", &mut demands));
     let held = bodies(request).skip(1).filter_map(Value::as_object).flatten();
-    held.filter(|it| !NOT_HELD.contains(&&**it.0)).for_each(|(_, value)| add_words(value, &mut demands));
+    held.filter(|it| !NOT_HELD.contains(&&**it.0))
+        .for_each(|(key, value)| add_words(key, value, &mut demands));
     for (number, _) in (1..).zip(lists(request).filter(|list| list["take"] == "all")) {
         demands.insert(format!("all rows of {number} of its lists"));
     }
@@ -117,18 +118,16 @@ fn add_constants(value: &Value, place: &str, demands: &mut BTreeSet<String>) {
     }
 }
 
-/// Adds each word that some texts of markup or CSV hold.
-fn add_words(value: &Value, demands: &mut BTreeSet<String>) {
-    value.as_array().into_iter().flatten().for_each(|it| add_words(it, demands));
+/// Adds each word and symbol that the texts of markup or CSV under `key` hold.
+fn add_words(key: &str, value: &Value, demands: &mut BTreeSet<String>) {
+    value.as_array().into_iter().flatten().for_each(|it| add_words(key, it, demands));
     let Some(text) = value.as_str() else { return };
     for token in tokens(format!("<p>{text}").as_bytes(), Dialect::Html).into_iter().flatten() {
         let values = token.tag.attributes.iter().map(|it| it.1.decoded()).chain([token.text.decoded()]);
         for text in values.filter(|it| it != ANY) {
             let constants = text.split('{').map(|it| it.rsplit('}').next().unwrap_or(it));
             let needed = constants.flat_map(str::split_whitespace).filter(|it| !it.ends_with('?'));
-            demands.extend(
-                needed.flat_map(pieces).filter(|it| is_word(it)).map(|word| format!("the word {word:?}")),
-            );
+            demands.extend(needed.flat_map(pieces).map(|piece| format!("{piece:?} in its {key}")));
         }
     }
 }

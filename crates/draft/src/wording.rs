@@ -1,6 +1,6 @@
 //! A text of markup or CSV, as a shape has it: the words that customers share, with holes for the others.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crate::{
     Beside, Kind, Pointer, Result,
@@ -77,37 +77,49 @@ pub fn likely_total(lists: &[Vec<String>]) -> Option<String> {
     .then(|| total.clone())
 }
 
-/// A title as a shape has it, with holes for its numbers and dates, which change from day to day.
+/// A title as a shape has it, with holes for its digits and the words of its dates, which change from day to day.
 pub fn loosened(title: &str) -> String {
     let words = Vec::from_iter(title.split(' '));
-    let has_digit = |index: usize| words.get(index).is_some_and(|it| numbers_freed(it) != *it);
-    let loosen = |(index, word): (usize, &&str)| {
-        let bare = word.trim_end_matches([',', '.']);
-        let names_day = ["%B", "%b", "%A", "%a"].iter().any(|it| jiff::fmt::strtime::parse(it, bare).is_ok());
-        let is_in_date = index > 0
-            && has_digit(index - 1)
-            && has_digit(index + 1)
-            && bare.chars().all(char::is_alphabetic);
-        match numbers_freed(word) {
-            _ if !bare.is_empty() && (names_day || is_in_date) => word.replacen(bare, "{any word}", 1),
-            // An amount may gain a group or a sign.
-            freed if freed.contains("}.{") || freed.contains("},{") => ANY.to_owned(),
-            freed => freed,
-        }
+    let bare = |index: usize| words.get(index).map_or("", |it| it.trim_end_matches([',', '.']));
+    let is_number =
+        |index: usize, range: RangeInclusive<u16>| bare(index).parse().is_ok_and(|it| range.contains(&it));
+    let spells = |index: usize, formats: &[&str]| {
+        !bare(index).is_empty() && formats.iter().any(|it| jiff::fmt::strtime::parse(it, bare(index)).is_ok())
+    };
+    let is_in_date = |index: usize| {
+        let (before, after) = (index.wrapping_sub(1), index + 1);
+        let (follows_day, has_year) = (is_number(before, 1..=31), is_number(after, 1970..=2099));
+        let starts_date =
+            bare(after).starts_with(|c: char| c.is_ascii_digit()) || spells(after, &["%B", "%b"]);
+        spells(index, &["%B", "%b", "%A", "%a"]) && (follows_day || starts_date || words.len() == 1)
+            || follows_day
+                && has_year
+                && !bare(index).is_empty()
+                && bare(index).chars().all(char::is_alphabetic)
+            || spells(index, &["%p"]) && bare(before).contains(':')
+    };
+    let loosen = |(index, word): (usize, &&str)| match is_in_date(index) {
+        true => word.replacen(bare(index), "{any word}", 1),
+        false => digits_freed(word),
     };
     Vec::from_iter(words.iter().enumerate().map(loosen)).join(" ")
 }
 
-/// A shape's `word` with a hole for each piece that has a digit, and isn't a character reference.
-fn numbers_freed(word: &str) -> String {
-    pieces(word).fold(String::new(), |text, piece| {
-        let freed = match piece.bytes().filter(u8::is_ascii_digit).count() {
-            digits if digits == 0 || text.ends_with("&#") => piece,
-            digits if digits == piece.len() => "{any digits}",
-            _ => "{any word}",
-        };
-        text + freed
-    })
+/// Like [`loosened`], for a title that must tell its section from every other. Its only word stays, even if it is a month.
+pub fn section_name(title: &str) -> String {
+    Some(loosened(title)).filter(|name| holds_letter(name)).unwrap_or_else(|| digits_freed(title))
+}
+
+/// A shape's `text` with a hole for each run of digits that isn't a character reference's.
+fn digits_freed(text: &str) -> String {
+    let chars = Vec::from_iter(text.chars());
+    chars.chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit()).fold(
+        String::new(),
+        |text, run| match run[0].is_ascii_digit() && !text.ends_with("&#") {
+            true => text + "{any digits}",
+            false => text + &String::from_iter(run),
+        },
+    )
 }
 
 /// Whether a shape's `text` holds some letter.

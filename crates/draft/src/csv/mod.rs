@@ -261,6 +261,14 @@ impl Meant for File {
             if customer == 0 {
                 own_label = label(twin);
             }
+            // Names that differ only in their numbers fit one line of a shape.
+            let name = |row: usize| outline.name_of(row).map(|it| lines[it].join(" "));
+            let merged = rows
+                .keys()
+                .filter(|&&it| name(it) != name(twin) && outline.section(it) == outline.section(twin));
+            rivals.extend(
+                merged.map(|&it| format!("{:.60}: {}", name(it).unwrap_or_default(), lines[it].join(" "))),
+            );
             for &row in rows.keys().filter(|_| !self.names_section) {
                 let mut label = label(row);
                 let differs = own_label.iter().zip(&label).any(|(own, it)| loosened(own) != loosened(it));

@@ -13,7 +13,7 @@ use super::{
     total::written,
     unit::{Unit, escape},
 };
-use crate::{Result, interview::Interview, wording::loosened};
+use crate::{Result, interview::Interview, wording::section_name};
 
 /// By a page's text that it has, a value of the shape and the customers who share that.
 type Written = BTreeMap<String, (Value, BTreeSet<usize>)>;
@@ -72,7 +72,7 @@ fn subheadings(unit: &Unit, entry: &Value) -> Written {
                     let names = ["class", "style", "colspan", "scope"].into_iter();
                     names.filter_map(|name| Some(attribute(name, &tree.attribute(token, name)?))).collect()
                 };
-                let row = written(tree, sibling, marks, |text| loosened(&escape(text)));
+                let row = written(tree, sibling, marks, |text| section_name(&escape(text)));
                 rows.entry(row.clone()).or_insert((row.into(), BTreeSet::new())).1.insert(customer);
             }
         }
@@ -89,7 +89,7 @@ fn by_label(
 ) -> Option<(String, Value)> {
     let own = &unit.alike.twins[0];
     held_labels(unit, entry).find_map(|label| {
-        let text = |row: &Row| label.text(own.tree, row).map(|text| loosened(&escape(&text)));
+        let text = |row: &Row| label.text(own.tree, row).map(|text| section_name(&escape(&text)));
         let written = label.written(own.tree, &text(row).filter(|_| text(row) != text(own))?);
         let inside = inside(own.tree, (row.tree, label.before(row)?), ancestors);
         let mut place = json!({"labels": [within(&inside, &written)]});
@@ -109,7 +109,12 @@ fn by_text(row: &Row, twin: &Row, entry: &Value) -> Option<(String, Value)> {
             _ => Some(row.tree.titles(row.start)?.1),
         };
         let texts = of(row).filter(|_| of(row) != of(twin))?;
-        let texts = Vec::from_iter(texts.iter().map(|text| loosened(&escape(text))));
+        let names = |texts: &[String]| Vec::from_iter(texts.iter().map(|text| section_name(&escape(text))));
+        // If only numbers tell this section from the debts', another number may be debts too.
+        let texts = match names(&texts) == names(&of(twin).unwrap_or_default()) {
+            true => Vec::from_iter(texts.iter().map(|text| escape(text))),
+            false => names(&texts),
+        };
         Some((texts.join("|"), if key == "columns" { json!({key: texts}) } else { json!({key: texts[0]}) }))
     })
 }

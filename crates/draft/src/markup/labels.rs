@@ -16,7 +16,7 @@ use crate::wording::{holds_letter, loosened};
 /// How many levels around a row are searched.
 const MAX_LEVELS: usize = 5;
 /// How many labels a row gets.
-const MAX_LABELS: usize = 3;
+const MAX_LABELS: usize = 16;
 /// The most tags of an element that has a label.
 const MAX_TAGS: usize = 16;
 
@@ -27,6 +27,8 @@ pub struct Label {
     pub section: Option<usize>,
     /// The start tag that other sections' labels would share.
     pub kind: String,
+    /// Whether it is only a table's last title, which a subheading would follow as another of its kind.
+    pub is_title: bool,
     /// For each customer, the elements of that kind.
     alike: Vec<Vec<usize>>,
 }
@@ -34,21 +36,36 @@ pub struct Label {
 impl Label {
     /// The label in `element` for the row at `start`, if some kind tells it from the elements of all `rows`.
     pub fn new(trees: &[Tree], element: usize, start: usize, rows: &[Range<usize>]) -> Option<Self> {
+        kinds(&trees[0], element)
+            .into_iter()
+            .find_map(|kind| Self::of_kind(trees, (element, kind), start, rows))
+    }
+
+    fn of_kind(
+        trees: &[Tree],
+        (element, kind): (usize, String),
+        start: usize,
+        rows: &[Range<usize>],
+    ) -> Option<Self> {
         let tree = &trees[0];
         let name = &tree.tag(element).name;
         let section = tree.lineage(element).find(|&it| tree.span(it).contains(&start));
-        kinds(tree, element).into_iter().find_map(|kind| {
-            let of = |tree: &Tree| {
-                Vec::from_iter(
-                    (0..tree.tokens.len()).filter(|&it| tree.starts(it, name) && fits(tree, it, &kind)),
-                )
-            };
-            let alike = Vec::from_iter(trees.iter().map(of));
-            let is_rival =
-                |it: &usize| (element + 1..=start).contains(it) || rows.iter().any(|row| row.contains(it));
-            let has_end = tree.span(element).skip(1).find(|&it| tree.tag(it).name == *name)
-                == Some(tree.span(element).end - 1);
-            (has_end && !alike[0].iter().any(is_rival)).then_some(Self { element, section, kind, alike })
+        let of = |tree: &Tree| {
+            Vec::from_iter(
+                (0..tree.tokens.len()).filter(|&it| tree.starts(it, name) && fits(tree, it, &kind)),
+            )
+        };
+        let alike = Vec::from_iter(trees.iter().map(of));
+        let is_rival =
+            |it: &usize| (element + 1..=start).contains(it) || rows.iter().any(|row| row.contains(it));
+        let has_end = tree.span(element).skip(1).find(|&it| tree.tag(it).name == *name)
+            == Some(tree.span(element).end - 1);
+        (has_end && !alike[0].iter().any(is_rival)).then_some(Self {
+            element,
+            section,
+            kind,
+            is_title: false,
+            alike,
         })
     }
 
@@ -121,6 +138,7 @@ pub fn is_legend(tree: &Tree, element: usize) -> bool {
 }
 
 /// The labels of one of the units' `rows`: its legends, and the last and first texts of the nearest level that has any.
+/// In XML each earlier text is one.
 pub fn find(trees: &[Tree], row: &Range<usize>, rows: &[Range<usize>]) -> Vec<Label> {
     let tree = &trees[0];
     let has_digit =
@@ -147,16 +165,43 @@ pub fn find(trees: &[Tree], row: &Range<usize>, rows: &[Range<usize>]) -> Vec<La
         let siblings = successors(tree.previous(element), |&it| tree.previous(it)).filter(may_label);
         let worded = Vec::from_iter(siblings.filter_map(|it| Some((it, first_words(tree, it, element)?))));
         let first = worded.last().filter(|it| it.0 == parent.map_or(0, |it| it + 1) || is_legend(tree, it.0));
-        for &(sibling, holder) in worded.first().into_iter().chain(first) {
+        let others = worded.iter().filter(|_| tree.dialect == Dialect::Xml);
+        for &(sibling, holder) in worded.first().into_iter().chain(first).chain(others) {
             let around = tree.lineage(holder).take_while(|&it| it >= sibling);
             let mut around = around.filter(|&it| it == sibling || !is_legend(tree, sibling));
             let label = around.find_map(|it| Label::new(trees, it, row.start, rows));
             labels.extend(label.filter(|new| labels.iter().all(|it| it.kind != new.kind)));
         }
-        is_named |= !labels.is_empty();
+        is_named |= !labels.is_empty() && tree.dialect == Dialect::Html;
     }
+    // An `h1` is the whole page's, and often a greeting.
+    let outer = heading.and_then(|own| {
+        let mut earlier = successors(tree.heading(own), |&it| tree.heading(it));
+        earlier.find(|&it| tree.tag(it).name < tree.tag(own).name).filter(|&it| !tree.starts(it, "h1"))
+    });
+    labels.extend(outer.and_then(|it| Label::new(trees, it, row.start, rows)));
+    let last_title = titles.and_then(|it| tree.span(it).rfind(|&cell| tree.starts(cell, "th")));
+    let last_title = last_title.filter(|&title| labels.iter().all(|it| it.element < title));
+    let title = last_title.and_then(|it| Label::of_kind(trees, (it, "<th>".to_owned()), row.start, rows));
+    labels.extend(title.map(|it| Label { section: None, is_title: true, ..it }));
     labels.truncate(MAX_LABELS);
     labels
+}
+
+/// The words in XML that follow a row inside its group, and aren't in one of the units' `rows`. No shape can hold them.
+pub fn later_words(&Row { tree, start, .. }: &Row, rows: &[Range<usize>]) -> Vec<String> {
+    let mut words = Vec::new();
+    for element in tree.lineage(start).filter(|_| tree.dialect == Dialect::Xml) {
+        let Some(parent @ 1..) = tree.lineage(element).nth(1) else { break };
+        let is_sibling = |&it: &usize| !tree.tag(it).is_end && tree.lineage(it).nth(1) == Some(parent);
+        let holders = (element + 1..tree.span(parent).end)
+            .filter(is_sibling)
+            .filter_map(|it| first_words(tree, it, element));
+        let free = holders.filter(|it| rows.iter().all(|row| !row.contains(it)));
+        let plain = free.filter(|&it| !tree.text(it).contains(|c: char| c.is_ascii_digit()));
+        words.extend(plain.map(|it| format!("<{}>{}", tree.tag(it).name, tree.text(it))));
+    }
+    words
 }
 
 /// The element that has the first words in a `sibling` of `element`, unless that is another row or section like it.
@@ -172,6 +217,9 @@ fn first_words(tree: &Tree, sibling: usize, element: usize) -> Option<usize> {
                 && tree.classes(sibling).first() == tree.classes(element).first()
         }
     };
-    let has_words = |&token: &usize| holds_letter(&loosened(&escape(&tree.text(token))));
+    let is_sentence = |text: &str| text.ends_with(['.', '!', '?']) && text.split(' ').count() > 2;
+    let has_words = |&token: &usize| {
+        holds_letter(&loosened(&escape(&tree.text(token)))) && !is_sentence(&tree.text(token))
+    };
     tree.holder(texts.into_iter().find(has_words).filter(|_| !is_alike)?)
 }

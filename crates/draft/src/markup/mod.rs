@@ -65,7 +65,9 @@ pub fn draft<'p>(
     // A proof may have no room for them all.
     let amounts =
         Vec::from_iter(units.iter().filter(|it| it.has_amount()).map(|it| interview.full_name(&it.name(""))));
-    interview.defaults.sort_by_key(|(name, _)| !amounts.iter().any(|it| name.starts_with(it)));
+    interview.defaults.sort_by_key(|(name, _)| {
+        (name.ends_with(".subheadings"), !amounts.iter().any(|it| name.starts_with(it)))
+    });
     let written = units.into_iter().zip(&entries).zip(skeletons);
     let units =
         Vec::from_iter(written.map(|((unit, entry), skeleton)| drafted(unit, entry, skeleton, &trees)));

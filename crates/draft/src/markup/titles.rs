@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use blindnotary_shape::markup::Dialect;
 use serde_json::Value;
 
 use super::{
-    labels::{Label, is_legend},
+    labels::{Label, is_legend, later_words},
     place::{fits, numbered},
     rows::{Part, Row},
     sections::has_figure,
@@ -17,6 +18,9 @@ use crate::{
     interview::{Decision, Interview},
     wording::{ANY, holds_letter, loosened, shared, shared_title},
 };
+
+/// How many labels a page's shape may have.
+const MAX_HELD: usize = 4;
 
 /// The texts of one `part` of a unit's place, unless it is free. `of` gives a row's.
 pub fn decide(
@@ -33,6 +37,13 @@ pub fn decide(
     let name = unit.name(part);
     if unit.is_confined(interview) && holds_letter(&usual.concat()) {
         interview.hold_by_default(&name, Some(usual.join("|")).filter(|_| usual != held));
+    }
+    if interview.is_held(&name) {
+        interview.notes.push(format!(
+            "In your own page, {} is {:?}.",
+            interview.full_name(&name),
+            found[0].join("|")
+        ));
     }
     let beside = Beside {
         name,
@@ -63,13 +74,17 @@ pub fn labels(
         }
     };
     for (index, label) in unit.labels.iter().enumerate() {
-        let word = |label: &Label| if is_legend(tree, label.element) { "legend" } else { "label" };
+        let word = |label: &Label| match (label.is_title, is_legend(tree, label.element)) {
+            (true, _) => "subheadings",
+            (_, true) => "legend",
+            _ => "label",
+        };
         let part =
             numbered(word(label), unit.labels[..index].iter().filter(|it| word(it) == word(label)).count());
         if !unit.needs_place() && !interview.is_held(&unit.name(&part)) {
             continue;
         }
-        let is_asked = is_legend(tree, label.element) || tells_rows_apart(unit, label);
+        let is_asked = is_legend(tree, label.element) || !label.is_title && tells_rows_apart(unit, label);
         if let Some(texts) =
             decide(interview, unit, (&part, is_asked), |row| Some(vec![label.text(tree, row)?]))?
         {
@@ -83,7 +98,29 @@ pub fn labels(
             hold(&label, words);
         }
     }
+    doubt_unheld(interview, unit, units)?;
     Ok(written)
+}
+
+/// Asks about the words around an amount's row in XML that all customers share, and that no shape can hold.
+fn doubt_unheld(interview: &mut Interview, unit: &Unit, units: &[Unit]) -> Result<()> {
+    let (own, others) = (&unit.alike.twins[0], &unit.alike.twins[1..]);
+    let mut words = later_words(own, &Vec::from_iter(units.iter().map(|it| it.span.clone())));
+    for theirs in others.iter().map(|twin| later_words(twin, &[])) {
+        words.retain(|word| theirs.contains(word));
+    }
+    let shared = unit.labels.iter().filter_map(|label| {
+        label
+            .text(own.tree, own)
+            .filter(|text| others.iter().all(|it| label.text(own.tree, it).as_ref() == Some(text)))
+    });
+    words.extend(shared.skip(MAX_HELD).filter(|_| own.tree.dialect == Dialect::Xml));
+    if words.is_empty() || !unit.is_confined(interview) {
+        return Ok(());
+    }
+    let problem = format!("{} counts whatever these elements of its group say", unit.fields[0].0.name);
+    let rows = Beside::of_rows(unit.name("unheld"), own.tree.read_all(&unit.span), words);
+    interview.doubt(rows, &problem, "choose a row that has them")
 }
 
 /// Whether the customers share a label, and some like row of theirs has another.

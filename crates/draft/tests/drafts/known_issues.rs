@@ -75,3 +75,21 @@ fn known_issue_a_total_passes_for_an_account_with_that_nickname() {
     )
     .judge(&[], &[&of("$3,000.00", "$6,000.00")]);
 }
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_a_subheading_in_a_plain_cell_that_no_sample_has_is_passed_over() {
+    let of = |before: &str, sum: &str| {
+        format!("<table><tr><th>Sum</th></tr>{before}<tr><td>{sum}</td></tr></table>")
+    };
+    draft(HTML, &[&of("", "$6,000.50"), &of("", "$1.25")], &format!("{FUNDS}; free rest"))
+        .judge(&[], &[&of("<tr><td colspan=2>Loans</td></tr>", "$9,000.00")]);
+}
+
+#[test]
+#[should_panic(expected = "<h1>Good evening")]
+fn known_issue_a_greeting_above_the_rows_is_held_as_their_title() {
+    let of = |time: &str, sum: &str| format!("<h1>Good {time}</h1><table><tr><td>{sum}</td></tr></table>");
+    draft(HTML, &[&of("morning", "$6,000.50"), &of("morning", "$1.25")], &format!("{FUNDS}; free rest"))
+        .judge(&[&of("evening", "$9,000.00")], &[]);
+}

@@ -88,3 +88,19 @@ fn an_amount_in_other_markup_is_accepted_by_the_author_or_refuses_the_page() {
     draft(HTML, &pages, &format!("{said}; free debt.unread"))
         .judge(&pages, &[&page("Cy", "1.00", "<div>Mortgage <span>90000.00</span></div>")]);
 }
+
+#[test]
+fn an_excepted_title_fits_no_other_words() {
+    for (savings, loan) in [("Savings 0.50%", "Savings Secured Loan 4.25%"), ("Account S01", "Account L02")] {
+        let page = |name: &str, owed: &str| {
+            format!(
+                "<p class=name>{name}</p><h2>{savings}</h2>{}<h2>Loans</h2>{}",
+                table("9000.00"),
+                table(owed)
+            )
+        };
+        let pages = [&*page("Ann", "300.50"), &page("Bob", "1.25")];
+        draft(HTML, &pages, &format!("{DEBT}; hold debt.heading; hold debt.columns; free debt.unread"))
+            .judge(&pages, &[&pages[0].replace(savings, loan)]);
+    }
+}

@@ -72,3 +72,13 @@ fn a_cell_that_was_held_to_be_empty_is_freed_only_by_name() {
         redraft(request, content_type, page, &format!("hold {name}")).judge(&[page], &[]);
     }
 }
+
+#[test]
+fn a_held_symbol_or_a_word_of_the_titles_is_freed_only_by_name() {
+    for sign in ["CR", "+", "€"] {
+        let request = json!({"csv": {"columns": ["Id", "CR/DR", "Sum"], "row": ["{tx}", sign, "{pay}"]}});
+        let page = &format!("Id,CR/DR,Sum\nt1,{sign},2500.00\n");
+        assert_eq!(redraft(request.clone(), "text/csv", page, "").asked(), ["dropped"]);
+        redraft(request, "text/csv", page, "hold column2").judge(&[page], &[]);
+    }
+}

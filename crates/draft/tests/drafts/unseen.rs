@@ -168,3 +168,44 @@ fn ancestors_that_no_template_can_hold_get_a_plain_error() {
     holding(&["", "2", "3", "4", "5"].map(|level| format!("hold funds.inside{level}")).join("; "))
         .fails("can hold 4 elements");
 }
+
+#[test]
+fn only_a_titles_digits_and_dates_may_vary() {
+    let of = |title: &str| format!("<h2>{title}</h2><table><tr><td>@</td></tr></table>");
+    for (own, honest, misleading) in [
+        ("Account 123 EUR 08.01.2027", "Account 45 EUR 09.02.2027", "Account 123 HUF 08.01.2027"),
+        ("Savings 0.50%", "Savings 1.25%", "Savings Secured Loan 4.25%"),
+        ("S01 at 10:32 AM", "S02 at 2:05 PM", "L01 at 10:32 AM"),
+    ] {
+        judge(HTML, &of(own), "", &[&of(honest)], &[&of(misleading)]);
+    }
+}
+
+#[test]
+fn another_outer_heading_or_a_new_subheading_keeps_rows_out() {
+    let own = "<h2>Savings</h2><h3>Personal</h3><table><tr><th>Sum</th></tr><tr><td>@</td></tr></table>";
+    judge(
+        HTML,
+        own,
+        "",
+        &[],
+        &[&own.replace("Savings", "Loans"), &own.replace("<tr><td>", "<tr><th>Loans</th></tr><tr><td>")],
+    );
+}
+
+#[test]
+fn each_word_of_a_group_of_xml_is_held_or_put_to_the_author() {
+    let own = "<r><group><bank>Harbor</bank><kind>Savings</kind><ccy>USD</ccy><list><sum>@</sum></list></group></r>";
+    judge(XML, own, "set funds.row=1", &[], &[&own.replace("Savings", "Loan")]);
+    let of = |sum: &str| format!("<r><group><list><sum>{sum}</sum></list><kind>Savings</kind></group></r>");
+    draft(XML, &[&of("$6,000.50"), &of("$1.25")], &format!("{FUNDS}; set funds.row=1"))
+        .doubts("funds.unheld", "Savings");
+}
+
+#[test]
+fn sections_of_csv_that_only_numbers_tell_apart_are_put_to_the_author() {
+    let of = |sum: &str| format!("Last 30 days\nNo;Sum\n1;{sum}\nLast 365 days\nNo;Sum\n2;$80,000.00\n");
+    let pages = [&*of("$6,000.50"), &of("$1.25")];
+    draft(CSV, &pages, FUNDS).doubts("funds.place", "Last 365 days");
+    draft(CSV, &pages, &format!("{FUNDS}; hold funds.section=Last 30 days")).judge(&pages[..1], &pages[1..]);
+}
