@@ -28,6 +28,7 @@ any level of the named ancestors, and remembered which. That copied the reader's
 | With labels, sections of CSV and listed attributes | 1000 to 1299 | 42 | 0 | 1,830 of 2,156 (85%) |
 | With cheaper labels, and the question about other signs | 1000 to 1399 | 21 | 0 | 2,684 of 2,870 (94%) |
 | With depths and other amounts, on fresh seeds | 50000 to 50999 | 45 | 2 | 6,612 of 6,976 (94.8%) |
+| With totals asked about, and stricter titles | 60000 to 60249 | 15 | 0 | 1,730 of 1,853 (93.4%) |
 
 Both false verdicts were [one bank's total](bugs/draft-took-a-total-for-an-account.md). We didn't repeat the run after that
 fix, and never ran 10,000 banks.
