@@ -1,10 +1,14 @@
-# The link's window worked only on its tests' seed (partly open)
+# The link's window worked only on its tests' seed (open)
 
 **Found by** a model that reran the link's tests on other seeds. [link-window.md](../link-window.md) lists the symptoms.
 
 **How it showed.** Without `bandwidth_mbit`, seeds 1 to 40 gave 37 failures, and in 12 of them a dozen slow borrowers passed for a full link. Borrowers who gave up slow downloads kept most of their tenant out. A flood on 5 Mbit/s finished no session.
 
-## Causes and fixes
+**The attempt below was undone.** A model that tested it on real processes found that 16 borrowers at 0.35 Mbit/s then closed an idle notary to their
+tenant: 7 of 8 fast ones failed, who had taken a second each. That is plain use, and worse than what it mended. Commits 3652c16c and 2d67c4c0 have its
+code and its tests. The suspect is the least pace of 0.4 Mbit/s, since a notary keeps downloads down to 0.26.
+
+## Causes, and what we tried
 
 | Cause | Fix |
 |---|---|
@@ -23,7 +27,7 @@
 - Capping the rate by the sum of the paces while they are low. Borrowers of mixed speeds then filled 85% of the link.
 - That a download's own slowdown could replace the earlier crowd. On a fast link a download ends before the crowd has grown much, so no mechanism was deleted.
 
-## What is left
+## What it left
 
 - On seeds 101 to 140, which we didn't tune on, 11 runs still failed, most by a few percent. That was before the last change for uneven sharing. After it, seeds 201 to 220 gave 4, leaving out the slowest tests.
 - On real processes, 24 borrowers within 20 s still stall a link of 5 Mbit/s. After 220 s, 17 sessions had missed the handshake's deadline and one borrower had a proof. A session seems to need more than 0.4 Mbit/s, since borrowers at 0.6 miss that deadline too.

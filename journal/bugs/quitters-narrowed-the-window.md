@@ -8,4 +8,4 @@
 
 **Cost.** On a link that really stalls, each tenant must lose three sessions before it is held back. One tenant's burst on real processes, as in [link-window.md](../link-window.md), failed nobody: it lost 38 sessions against 28 before, and 6 against 3 with `--mtu 1500`, in one run each. We didn't run several tenants on real TCP.
 
-**Left.** One borrower who keeps giving up can still narrow its own tenant's window, though [now only by letting downloads stall](link-tests-fit-their-seed.md). While any tenant's window is full, the notary's load says so to all.
+**Left.** One borrower who keeps giving up can still narrow its own tenant's window. While any tenant's window is full, the notary's load says so to all.

@@ -1,6 +1,6 @@
 //! The downloads under way: how fast each is, and which of them compete for the notary's link.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,18 +21,7 @@ const NEW_FOR: Duration = Duration::from_secs(4);
 /// The bytes a second, 8 Mbit/s, at which a download earns room for a new one.
 const FAIR_PACE: f64 = 1e6;
 /// One download starts this long after the last, however slow the others are. If it is fast, it clears them.
-/// The gap doubles with each such probe in a row, or the probes alone would overfill a narrow link.
-const PROBE_GAP: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
-/// The first such gap on a link that has been found full.
-const FULL_PROBE_GAP: Duration = Duration::from_secs(8);
-/// A longer gap is needed only until the link has delivered so many times a probe's bytes.
-const PROBE_COST: f64 = 3.0;
-/// The bytes a second, 0.4 Mbit/s, under which a session misses the handshake's deadline.
-const LEAST_PACE: f64 = 5e4;
-/// A pace is measured over at least so many bytes, or else so much time. One acknowledgement is too coarse.
-const PACE_SPAN: (u64, Duration) = (4 * ACK_STEP, Duration::from_secs(1));
-/// The part of a crowd, oldest first, whose pace is compared with its own earlier one.
-const OLDEST: f64 = 0.4;
+const LONGEST_GAP: Duration = Duration::from_secs(8);
 /// On a full link, downloads start at no more than this many times its rate, so that they don't all end together.
 const PACING: f64 = 3.0;
 /// The bytes a second, 16 Mbit/s, that a full link is taken to have at least.
@@ -78,10 +67,6 @@ struct Download {
     /// When its borrower last acknowledged any bytes, and their rate. That is zero before the first.
     heard: Duration,
     pace: f64,
-    /// Earlier acknowledgements, each with the bytes delivered by then. The pace counts from the first.
-    marks: VecDeque<(Duration, u64)>,
-    /// The highest that its mean has been.
-    peak: f64,
     /// The lesser of that pace and its mean, which acknowledgements that come in a bunch don't raise.
     kept_up: f64,
     /// The most that its mean can be, once it has had time to get going.
@@ -97,11 +82,6 @@ impl Download {
         self.backed_up_since.is_some_and(|since| now - since >= LONG_WAIT)
     }
 
-    fn has_stalled(&self, now: Duration) -> bool {
-        let overdue = self.pace * (now - self.heard).as_secs_f64();
-        self.has_waited_long(now) && (self.pace < LEAST_PACE || overdue > LATE as f64)
-    }
-
     fn is_outrun(&self) -> bool {
         self.pace < self.outrun_below
     }
@@ -110,7 +90,7 @@ impl Download {
 /// What one tenant's losses show. Anyone can give downloads up, so they narrow only that tenant's own window.
 #[derive(Default)]
 struct Losses {
-    /// How many downloads have lately stalled and been given up, less a quarter of those that have arrived.
+    /// How many downloads have lately been given up, less a quarter of those that have arrived.
     count: f64,
     lossy_until: Duration,
     window: Window,
@@ -130,8 +110,6 @@ pub(super) struct Downloads {
     has_grown: bool,
     /// When the last one began, and its bytes.
     last_start: (Duration, u64),
-    /// How many in a row have begun without room.
-    probes: u32,
     /// The most sessions that have lately waited for a thread.
     runnable: f64,
     /// Of the tenants that have lately lost any.
@@ -162,15 +140,9 @@ impl Downloads {
         }
         let seconds = (now - replace(&mut self.sampled_since, now)).as_secs_f64();
         let rate = take(&mut self.sampled_bytes) as f64 / seconds;
-        let is_filled = self.is_filled(None) || self.losses.keys().any(|tenant| self.is_filled(Some(tenant)));
-        let faded = self.rate * (-seconds / FADE).exp();
-        self.rate = rate.max(match self.is_found_full() {
-            false => faded,
-            // A link that has slowed sharply would otherwise keep its old window for many seconds.
-            true if is_filled && rate > 0.0 => faded.min(2.0 * rate),
-            // Neither a cut nor a window that has room shows what the link can do.
-            true => self.rate,
-        });
+        // A window that has room shows how few borrowers there are, and not what the link can do.
+        let is_unused = self.is_found_full() && self.has_room_for_all();
+        self.rate = rate.max(if is_unused { self.rate } else { self.rate * (-seconds / FADE).exp() });
         // A link that delivers nothing is idle or cut, and not full.
         if rate == 0.0 {
             self.window = Window::default();
@@ -202,66 +174,32 @@ impl Downloads {
 
     /// Whether one more fits in the window of a `tenant` that has losses, or else in that of all.
     fn fits(&self, tenant: Option<&str>, may_pass: bool) -> bool {
-        self.is_within_window(tenant, may_pass) || self.is_probe_due()
-    }
-
-    fn limit(&self, tenant: Option<&str>) -> Option<f64> {
-        tenant.map_or(&self.window, |tenant| &self.losses[tenant].window).limit(self.rate)
-    }
-
-    fn is_filled(&self, tenant: Option<&str>) -> bool {
-        self.limit(tenant).is_some_and(|limit| self.competing(tenant).count() as f64 >= limit)
-    }
-
-    fn is_within_window(&self, tenant: Option<&str>, may_pass: bool) -> bool {
         let (began, bytes) = self.last_start;
         let gap = self.now - began;
         let competing = || self.competing(tenant).count() as f64;
-        match self.limit(tenant) {
+        match tenant.map_or(&self.window, |tenant| &self.losses[tenant].window).limit(self.rate) {
+            _ if gap >= LONGEST_GAP => true,
             Some(limit) if may_pass => competing() <= limit,
-            Some(limit) => {
-                competing() < limit
-                    && PACING * gap.as_secs_f64() >= self.seconds(bytes)
-                    && self.can_bear_another()
-            }
-            None if tenant.is_some() || self.stated.is_some() => true,
-            None if self.running.values().all(|it| !it.has_sent) => true,
-            None => self.may_grow() && (may_pass || self.can_bear_another()),
+            Some(limit) => competing() < limit && PACING * gap.as_secs_f64() >= self.seconds(bytes),
+            None => tenant.is_some() || self.stated.is_some() || self.may_grow(),
         }
-    }
-
-    /// If nobody acknowledges anything, they may all have stopped reading, so probes then come quickly.
-    fn is_probe_due(&self) -> bool {
-        let (began, bytes) = self.last_start;
-        let gap = self.now - began;
-        let is_harmless = gap >= FULL_PROBE_GAP && self.rate * gap.as_secs_f64() >= PROBE_COST * bytes as f64;
-        let first = if self.is_found_full() { FULL_PROBE_GAP } else { PROBE_GAP.0 };
-        let is_silent = || !self.is_found_full() && self.running.values().all(|it| it.pace == 0.0);
-        let doubled = (first * 2u32.saturating_pow(self.probes)).min(PROBE_GAP.1);
-        gap >= doubled || is_harmless || gap > LONG_WAIT && is_silent()
     }
 
     /// TCP's slow start, for a link of unknown rate: once bytes are on their way, new downloads must be earned. Slow
     /// ones earn far less, because the link that slows them may be full, and takes long to drain.
+    ///
+    /// A download that has long acknowledged nothing holds others back only while the link delivers, and to nobody much
+    /// faster. Otherwise its borrower has stopped reading or the link is cut, and waiting would mend neither.
     fn may_grow(&self) -> bool {
         let all = || self.running.values();
-        let paces = all().map(|it| it.pace.min(LATE as f64 / (self.now - it.heard).as_secs_f64()));
-        let earned = paces.map(|pace| (pace / FAIR_PACE).powi(2).clamp(0.125, 1.5));
+        let earned = all().map(|it| (it.pace / FAIR_PACE).powi(2).clamp(0.125, 1.5));
+        let is_silent = all().all(|it| it.pace == 0.0);
         let new = all().map(|it| match it.pace > 0.0 {
             true => 1.0 - (self.now - it.began).div_duration_f64(NEW_FOR).min(1.0),
-            false if it.has_waited_long(self.now) && it.is_outrun() => 0.0,
+            false if it.has_waited_long(self.now) && (is_silent || it.is_outrun()) => 0.0,
             false => 1.0,
         });
-        new.sum::<f64>() < FIRST_DOWNLOADS + earned.sum::<f64>()
-    }
-
-    /// Whether all would still get the least pace with one more, if the link is full. Real TCP shares a full link
-    /// unevenly, so those that were outrun count too, and show only that the link has the faster one's pace.
-    fn can_bear_another(&self) -> bool {
-        let total = self.running.values().map(|it| it.pace).sum::<f64>();
-        let fastest = self.running.values().map(|it| 2.0 * it.outrun_below).fold(0.0, f64::max);
-        let bearable = total.min(self.rate).max(fastest) / LEAST_PACE;
-        self.running.len() as f64 <= FIRST_DOWNLOADS.max(bearable - 1.0)
+        all().all(|it| !it.has_sent) || new.sum::<f64>() < FIRST_DOWNLOADS + earned.sum::<f64>()
     }
 
     pub fn is_sick(&self) -> bool {
@@ -271,37 +209,22 @@ impl Downloads {
     /// Notes the `progress` of a download of `total` bytes. Of those delivered, `new_bytes` are news.
     pub fn note(&mut self, slot: Slot, owner: &Owner, total: u64, progress: Progress, new_bytes: u64) {
         let now = self.now;
-        // Acknowledgements that took longer than two samples to earn would, if they coincide, pass for a fast link.
-        let took = self.running.get(&slot).map_or(Duration::ZERO, |download| now - download.heard);
-        self.sampled_bytes += (new_bytes as f64 / took.div_duration_f64(2 * SAMPLE).max(1.0)) as u64;
+        self.sampled_bytes += new_bytes;
         self.rate = self.rate.max(self.sampled_bytes as f64 / SAMPLE.as_secs_f64());
         if !progress.transferring {
             return self.end(slot, owner, false);
         }
-        // A session that goes on after a wait for its server is no new start.
-        if !self.running.contains_key(&slot) && progress.produced == 0 {
-            let had_room = self.is_within_window(None, self.limit(None).is_some());
-            self.probes = if had_room { 0 } else { self.probes + 1 };
-            self.last_start = (now, total);
-        }
         let download = self.running.entry(slot).or_insert_with(|| {
             self.origins.add(owner.origin, 1);
+            self.last_start = (now, total);
             Download { tenant: owner.tenant.clone(), began: now, heard: now, ..Download::default() }
         });
         download.has_sent = progress.produced > 0;
         let rate = |bytes: u64, since: Duration| bytes as f64 / (now - since).max(HEARTBEAT).as_secs_f64();
         if new_bytes > 0 {
             self.has_grown |= download.pace == 0.0;
-            download.marks.push_back((replace(&mut download.heard, now), download.delivered));
+            download.pace = rate(new_bytes, replace(&mut download.heard, now));
             download.delivered += new_bytes;
-            while let Some(&(time, bytes)) = download.marks.get(1)
-                && (download.delivered - bytes >= PACE_SPAN.0 || now - time >= PACE_SPAN.1)
-            {
-                download.marks.pop_front();
-            }
-            let (since, before) = download.marks[0];
-            download.pace = rate(download.delivered - before, since);
-            download.peak = download.peak.max(rate(download.delivered, download.began));
             download.kept_up = download.pace.min(rate(download.delivered, download.began));
         }
         let has_got_going = now >= download.began + 2 * HEARTBEAT;
@@ -312,14 +235,14 @@ impl Downloads {
         }
     }
 
-    /// Ends a download, which `is_lost` if its borrower has given it up. That says something of the link only if it had stalled.
+    /// Ends a download, which `is_lost` if its borrower has given it up.
     pub fn end(&mut self, slot: Slot, owner: &Owner, is_lost: bool) {
         let Some(download) = self.running.remove(&slot) else { return };
         self.origins.remove(&owner.origin, 1);
-        if is_lost && download.has_stalled(self.now) {
+        if is_lost && download.has_sent {
             let losses = self.losses.entry(download.tenant).or_default();
             losses.count = (losses.count + 1.0).min(2.0 * LOSSES);
-        } else if !is_lost && let Some(losses) = self.losses.get_mut(&download.tenant) {
+        } else if let Some(losses) = self.losses.get_mut(&download.tenant) {
             losses.count = (losses.count - 0.25).max(0.0);
         }
     }
@@ -372,9 +295,7 @@ impl Downloads {
         let on_link = 1.0 - self.runnable / size.max(1.0);
         // The budget fills a stated link on purpose, which can halve the pace.
         let excused = 1.0 - if self.stated.is_some() { on_link / 2.0 } else { on_link };
-        let oldest = || self.competing(tenant).filter(|it| it.pace > 0.0).take((size * OLDEST) as usize);
         Crowd {
-            slowed: oldest().map(|it| it.peak / it.pace).sum::<f64>() / oldest().count().max(1) as f64,
             size,
             total: paces().sum(),
             pace,

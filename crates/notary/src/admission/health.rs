@@ -41,12 +41,10 @@ impl Health {
     /// way, after which every session may be a witness again.
     pub fn observe(&mut self, now: Duration, rate: f64) -> bool {
         // Acknowledgements come in large steps, so one sample alone can look fast.
-        let rate = f64::midpoint(std::mem::replace(&mut self.last_rate, rate), rate);
-        let is_clear = rate >= HEALTHY;
-        self.slow_samples += u32::from(self.witnesses > 0);
+        let is_clear = f64::midpoint(std::mem::replace(&mut self.last_rate, rate), rate) >= HEALTHY;
         // A link that delivers nothing is cut. Borrowers see that themselves, and a verdict would outlast the cut.
-        let is_decided =
-            is_clear || self.witnesses >= WITNESSES && self.slow_samples >= SAMPLES && rate > 0.0;
+        self.slow_samples += u32::from(self.witnesses > 0 && rate > 0.0);
+        let is_decided = is_clear || self.witnesses >= WITNESSES && self.slow_samples >= SAMPLES;
         if is_decided {
             self.sick_until = if is_clear { now } else { now + VERDICT };
             (self.witnesses, self.slow_samples) = (0, 0);

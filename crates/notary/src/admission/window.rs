@@ -11,20 +11,12 @@
 
 use std::time::Duration;
 
-use blindnotary_wire::ACK_STEP;
-
 /// The bytes a second, 50 Mbit/s, at which a download is fast enough whatever slows it.
 pub(super) const FAST: f64 = 6.25e6;
 /// The fewest downloads whose pace says more about the link than about their borrowers. Half as many set the standard.
 const CROWD: f64 = 10.0;
 /// The link is full once the crowd has grown, and its pace has fallen, by the first factor, and its best pace by the second.
 const SLOWDOWN: (f64, f64) = (1.5, 1.3);
-/// By what factor a slow crowd's oldest downloads have fallen from their own pace. Under the first, its borrowers are
-/// merely slower than the last. From the second, the link is to blame.
-const SLOWED: (f64, f64) = (1.15, 1.3);
-/// In a sudden flood the standard itself is set on a full link. So once they have fallen by the first factor, the
-/// standard counts as higher by the second.
-const LATE_STANDARD: (f64, f64) = (1.5, 1.25);
 /// The window, over the downloads that fill the link.
 const GAIN: f64 = 1.25;
 /// The part of the crowd that is left by the first drain, and by those that renew the measurement.
@@ -32,12 +24,8 @@ const DRAINED: (f64, f64) = (0.25, 0.6);
 /// The time over which a drained crowd's pace is measured, and the time for which that is believed.
 const MEASURING: Duration = Duration::from_millis(750);
 const BELIEVED: Duration = Duration::from_secs(20);
-/// The fewest bytes of a download that give that pace, since acknowledgements are coarse.
-const MEASURED_BYTES: f64 = 10.0 * ACK_STEP as f64;
 /// A crowd that hasn't drained in this time is measured as it is.
 const LONGEST_DRAIN: Duration = Duration::from_secs(90);
-/// The bytes a second that acknowledgements which come together can add to a narrow link's rate.
-const RATE_NOISE: f64 = 8.0 * ACK_STEP as f64;
 /// The window opens when it has had room for this much longer than it has had none.
 const UNNEEDED: Duration = Duration::from_secs(5);
 
@@ -50,8 +38,6 @@ pub(super) struct Crowd {
     pub pace: f64,
     /// The most bytes a second that any is keeping up, or zero if none has just been heard from.
     pub best_pace: f64,
-    /// By what factor the oldest have fallen from their own best pace.
-    pub slowed: f64,
     /// The part of their pace that they may have lost to something other than a full link.
     pub excused: f64,
     /// Whether many are being given up, and whether that has lately been so.
@@ -64,12 +50,11 @@ pub(super) struct Crowd {
 impl Crowd {
     fn is_slower_than(self, standard: Self) -> bool {
         let expected = standard.pace.min(FAST) * (1.0 - self.excused);
-        let lenience = if self.slowed >= LATE_STANDARD.0 { LATE_STANDARD.1 } else { 1.0 };
-        (SLOWDOWN.0 * self.pace).max(SLOWDOWN.1 * self.best_pace) < lenience * expected
+        (SLOWDOWN.0 * self.pace).max(SLOWDOWN.1 * self.best_pace) < expected
     }
 }
 
-/// A `least_rate` is the lowest that the link has had since it was first measured.
+/// A `least_rate` is the lowest that the link has had since it was found full.
 pub(super) enum Window {
     /// Nothing shows that the link is full. The standard is the crowd when it was last at its smallest or its fastest.
     Open { standard: Crowd },
@@ -90,7 +75,7 @@ impl Window {
     pub fn limit(&self, rate: f64) -> Option<f64> {
         match *self {
             Self::Open { .. } => None,
-            Self::Draining { to, .. } => Some(least(rate).max(to).ceil()),
+            Self::Draining { to, .. } => Some(to),
             Self::Full { unloaded, .. } => Some(least(rate).max(GAIN * rate / unloaded).round()),
         }
     }
@@ -101,22 +86,18 @@ impl Window {
         let is_stalling = crowd.is_lossy && size > CROWD / 2.0 && crowd.best_pace < FAST / 2.0;
         let drain = |part: f64, least_rate: f64| Self::Draining {
             least_rate,
-            to: part * size,
+            to: least(crowd.total).max(part * size).ceil(),
             began: now,
             bytes: 0.0,
             time: Duration::ZERO,
         };
         match self {
             Self::Open { .. } if is_stalling => {
-                *self = drain(DRAINED.0, f64::INFINITY);
+                *self = drain(DRAINED.0, rate);
             }
             Self::Open { standard } if size > CROWD / 2.0 && crowd.is_slower_than(*standard) => {
                 if size >= CROWD.max(SLOWDOWN.0 * standard.size) && crowd.best_pace > 0.0 {
-                    if crowd.slowed >= SLOWED.1 {
-                        *self = drain(DRAINED.0, f64::INFINITY);
-                    } else if crowd.slowed < SLOWED.0 {
-                        *standard = crowd;
-                    }
+                    *self = drain(DRAINED.0, rate);
                 }
             }
             Self::Open { standard } => {
@@ -125,13 +106,12 @@ impl Window {
                 }
             }
             Self::Draining { least_rate, to, began, bytes, time } => {
-                if size > 0.0 && (size <= least(rate).max(*to).ceil() || now > *began + LONGEST_DRAIN) {
+                if size > 0.0 && (size <= *to || now > *began + LONGEST_DRAIN) {
                     *bytes += crowd.total / size * elapsed.as_secs_f64();
                     *time += elapsed;
                 }
                 // Downloads that have stalled take a while to recover.
-                let needed = if crowd.was_lossy { 3 * MEASURING } else { MEASURING };
-                if *time >= needed && *bytes >= MEASURED_BYTES {
+                if *time >= if crowd.was_lossy { 3 * MEASURING } else { MEASURING } {
                     let unloaded = *bytes / time.as_secs_f64();
                     *self = Self::Full {
                         least_rate: *least_rate,
@@ -149,7 +129,7 @@ impl Window {
                 // A few borrowers who are far slower than those measured would otherwise keep the window shut.
                 let is_outdated =
                     (1.0..CROWD).contains(&size) && pace.max(crowd.best_pace) < DRAINED.0 * *unloaded;
-                if now >= *opens_at || rate > 2.0 * *least_rate + RATE_NOISE || is_outdated {
+                if now >= *opens_at || rate > 2.0 * *least_rate || is_outdated {
                     *self = Self::Open { standard: crowd };
                 } else if now >= *began + BELIEVED && size >= CROWD || is_stalling {
                     *self = drain(DRAINED.1, *least_rate);
