@@ -1,7 +1,5 @@
 //! Whether a bank counts bytes for its Content-Length. If it counts characters, accents push a page's end out of a proof.
 
-use std::collections::BTreeSet;
-
 use blindnotary_shape::{Cut, Page, Shape};
 
 use crate::{Error, Result, interview::Interview};
@@ -20,7 +18,6 @@ pub fn counts_bytes(interview: &mut Interview, shape: &Shape, pages: &[Page<&[u8
     let is_harmless = |body: &[u8]| boundary.is_some_and(|byte| ending(body).contains(&byte));
     let answer = match interview.setting(KEY) {
         Some(answer) => Some(answer),
-        None if show_it(&bodies) => return Ok(true),
         None if bodies.iter().all(|body| is_harmless(body)) => None,
         None if bodies.iter().any(|body| uncounted(body) > 0) => ask(interview),
         None => {
@@ -41,15 +38,6 @@ fn ask<'a>(interview: &mut Interview<'a>) -> Option<&'a str> {
     let choices = [("true", "each is whole"), ("false", "refuse every page with an accent")];
     let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
     interview.answer(KEY.to_owned(), question.to_owned(), choices.into())
-}
-
-/// Whether the samples all end alike, with a line or a tag, though a count of characters would cut them unequally.
-fn show_it(bodies: &[&[u8]]) -> bool {
-    let endings = BTreeSet::from_iter(bodies.iter().map(|body| ending(body)));
-    let losses = BTreeSet::from_iter(bodies.iter().map(|body| uncounted(body)));
-    losses.len() > 1
-        && endings.len() == 1
-        && endings.iter().all(|it| it.contains(&b'\n') || it.contains(&b'>'))
 }
 
 /// The white space at the end of `body`, with any `>` before it.

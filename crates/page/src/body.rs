@@ -84,7 +84,9 @@ impl Page {
             true => self.read_html(&mut Tape::open(body), Document::is_balanced),
             // A PDF that was updated has that end several times, but no server counts its length in characters.
             false => {
-                is_json_container(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body))
+                // Under a type such as `x-ndjson`, another value may have followed.
+                let is_sequence = self.media_type.contains("json") && !self.is_json();
+                (!is_sequence && is_json_container(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body)))
                     || (self.has_exact_length() && is_whole_pdf(body))
                     || (!self.has_surplus && self.may_be_xml(body) && is_whole_xml(body))
             }

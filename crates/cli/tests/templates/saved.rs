@@ -183,7 +183,7 @@ fn a_draft_judges_its_samples_with_their_own_framing_and_heads() {
 }
 
 #[test]
-fn a_draft_trusts_a_length_only_if_its_samples_or_its_author_show_that_it_counts_bytes() {
+fn a_draft_trusts_a_length_only_if_its_author_says_that_it_counts_bytes() {
     let desk = Desk::new();
     let response = |rows: &str| {
         let body = format!("Sum,Memo\r\n{rows}");
@@ -198,10 +198,8 @@ fn a_draft_trusts_a_length_only_if_its_samples_or_its_author_show_that_it_counts
     let accented = response("20.00,crêpes\r\n");
     drafted("60.00,cafe\r\n", "").ok();
     assert_eq!(desk.tried(&accented, 1)["reason"], "end");
-    drafted("60.00,café\r\n", "").ok();
-    desk.tried(&accented, 0);
-    // A bank that counts characters has lost a byte of this one.
-    assert_eq!(drafted("60.00,café\r", "").json(2)["questions"][0]["name"], "length_counts_bytes");
+    // A bank that counts characters may have lost a whole row of this one.
+    assert_eq!(drafted("60.00,café\r\n", "").json(2)["questions"][0]["name"], "length_counts_bytes");
     drafted("60.00,café", "--set length_counts_bytes=true").ok();
     desk.tried(&accented, 0);
 }

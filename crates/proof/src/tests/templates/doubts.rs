@@ -458,6 +458,8 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
     assert_eq!(shown(world.page("application/json", "\u{feff}[]Fatal error")), "end");
     assert_eq!(shown(world.page("application/json", "\u{feff}[]")), "valid");
     assert_eq!(shown(whole("application/x-ndjson", "{\"loan\":1}\n{\"loan\":2}\n")), "valid");
+    assert_eq!(shown(whole("application/x-ndjson", "{\"memo\":\"e\"}\n")), "valid");
+    assert_eq!(shown(whole("application/x-ndjson", "{\"memo\":\"é\"}\n")), "end");
 
     let mut loan =
         strict(json!({"fragment": true, "fields": {"file": {"select": "body", "members": "any"}}}));
