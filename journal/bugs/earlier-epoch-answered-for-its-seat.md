@@ -6,7 +6,7 @@
 
 **Cause.** Any folder of an earlier epoch counted as an answer, so that a seat which missed the restore wouldn't hold up its first start.
 
-**Fix.** It counts only if its seat can't have voted in this epoch. A seat gets a vote by adopting the copy, or by a later membership. So as many voters must answer as the record names folders, and no membership may lie beyond the copy's end. `--adopt` writes that end to the file `copy-end`.
+**Fix.** It counts only if its seat can't have voted in this epoch. A seat gets a vote by adopting the copy, or by a later membership. So as many voters must answer as the record names folders, and no membership may lie beyond the copy's end. `--adopt` writes that end to the file `copy-end`. That proved [too strict](late-seat-halted-after-another-joined.md), and the copy's ids have replaced its end.
 
 **Wrong guesses, and what was rejected.** Asking the host whether it had adopted fails when the whole earlier host comes back. The pledges name only a majority of the adopters.
 

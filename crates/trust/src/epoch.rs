@@ -159,6 +159,11 @@ impl PledgedEpoch {
         Self { epoch, pledges }
     }
 
+    /// The seats that have pledged. That proves nothing until [`verify`](Self::verify) has passed.
+    pub fn seats(&self) -> impl Iterator<Item = u8> {
+        self.pledges.iter().filter_map(|pledge| pledge.replica.seat())
+    }
+
     /// Whether it has the pledges of a majority. That proves nothing until [`verify`](Self::verify) has passed.
     pub fn has_begun(&self) -> bool {
         self.pledges.len() > usize::from(self.epoch.seats) / 2

@@ -123,10 +123,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     // The log doesn't say under which id such a seat voted, so any folder with a log answers for it.
     let has_log =
         |seat: u8| testimonies().any(|it| it.id.seat() == seat && it.last.is_some() && answers(it.id));
-    missing.extend(
-        plan::added_seats(&longest.members, begun)
-            .filter(|&seat| !has_log(seat) && !has_never_voted(core, &longest.members, seat)),
-    );
+    missing.extend(plan::added_seats(&longest.members, begun).filter(|&seat| !has_log(seat)));
     let missing = Vec::from_iter(missing);
     // A disk that missed the last outage must hear of it, and keep its last batches, before this one takes its place.
     let last_outage = core.peers.register.lock().known().resumption();
@@ -193,26 +190,32 @@ fn silent_seats(core: &Core) -> Vec<u8> {
     let added = added.filter(|seat| *seat != core.id.seat() && !live.contains(seat));
     seats
         .into_iter()
-        .filter(|&seat| !is_heard(seat))
+        .filter(|&seat| !is_heard(seat) && !has_never_voted(core, &members, seat))
         .chain(added)
-        .filter(|&seat| !has_never_voted(core, &members, seat))
         .collect()
 }
 
 /// Whether the seat answers with a folder of an earlier history, and can have had no vote in this one.
 ///
-/// A seat gets a vote by adopting the copy, or by a later membership. If it may have, its later volume may be intact.
+/// A seat gets a vote by adopting the copy, or by joining under a new id. If it may have, its later volume may be intact.
 fn has_never_voted(core: &Core, members: &Members, seat: u8) -> bool {
-    let Some((epoch, copy_end)) = core.epoch.as_ref().zip(core.copy_end) else { return false };
-    let adopters = members.voter_ids().filter(|id| id.seat() != seat && core.peers.is_alive(*id)).count();
+    let Some(epoch) = &core.epoch else { return false };
+    // No joiner takes a founder's id, which even a replica that adopted nothing can tell.
+    let founders = (0..epoch.seats).map(RaftId::founder);
+    let earlier_ids = BTreeSet::from_iter(founders.chain(core.copy_ids.iter().copied()));
+    let ids = BTreeSet::from_iter(members.nodes().map(|(id, _)| *id).filter(|id| id.seat() == seat));
+    let heard = earlier_ids.iter().filter(|id| core.peers.has_live_kin(**id)).map(|id| id.seat());
+    let adopters = BTreeSet::from_iter(heard.chain(core.pledged_seats.iter().copied()));
     let mut answers = core
         .peers
         .others()
         .into_iter()
         .filter(|peer| peer.id.seat() == seat)
         .filter_map(|peer| peer.outsider());
-    *members.log_id() <= Some(copy_end)
-        && adopters >= epoch.folders().len()
+    let may_have_joined = ids.is_empty() || !ids.is_subset(&earlier_ids);
+    let may_have_adopted = adopters.contains(&seat) || adopters.len() < epoch.folders().len();
+    !may_have_joined
+        && !may_have_adopted
         && answers.any(|it| !it.is_empty && core.peers.lineage.outdates(&it.lineage))
 }
 

@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-use blindnotary_net::disk;
+use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::{
     Certificate, Checkpoint, Epoch, FolderNonce, PledgedEpoch, PublicKey, Restore, RootKey, canonical,
 };
@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     archive::Stretch,
     files,
-    folder::{self, COPY_END, Flaw, Folder, MARK},
+    folder::{self, COPY_IDS, Flaw, Folder, MARK},
     label::Label,
     mark::Mark,
     nonce,
@@ -244,7 +244,8 @@ impl Checked {
             self.folder.raft_log.extend(self.applied, entry).await?;
         }
         Mark::create(&path.join(MARK), self.folder.raft_log.last())?;
-        Mark::create(&path.join(COPY_END), self.folder.raft_log.last().max(self.applied))?;
+        let ids = Vec::from_iter(self.members.nodes().map(|(id, _)| *id));
+        disk::write(&path.join(COPY_IDS), &files::record(&ids), 0o644, Existing::Replace)?;
         Stamp::of(config, seat, &Lineage::Pending).renew()?;
         Flaw::forget(path)?;
         disk::sync_folder(path)

@@ -7,7 +7,7 @@
 //! starts                    which process stands for each Raft id
 //! epochs/                   the epochs that its replica has seen
 //! nonce                     lets this very folder adopt an epoch, once
-//! copy-end                  the last batch of the copy that it adopted
+//! copy-ids                  the Raft ids of the members in the copy that it adopted
 //! superseded, adoption      what release 0.4.0 knew of its restores
 //! confirmed                 how far Raft's log has been acknowledged
 //! batches/                  Raft's log and vote
@@ -30,7 +30,7 @@ use tokio::time::{sleep, timeout};
 use super::{
     archive::Stretch,
     backup::NO_SEAT,
-    files::{damage, damaged, remove, sync_links},
+    files::{damage, damaged, read_record, remove, sync_links},
     jobs::Jobs,
     label::{LABEL, Label},
     lacked,
@@ -63,7 +63,7 @@ pub(crate) const REWOUND: &str =
 /// Takes later contents, inside those that were set aside for the same flaw.
 pub(super) const AGAIN: &str = "again";
 pub(super) const MARK: &str = "confirmed";
-pub(super) const COPY_END: &str = "copy-end";
+pub(super) const COPY_IDS: &str = "copy-ids";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const ENTRIES: &str = "entries";
 /// The folders that hold a log, in either format.
@@ -124,8 +124,8 @@ pub(crate) struct Folder {
     pub lineage: Lineage,
     /// The record of the epoch that its log is in. Epoch 0 has none.
     pub record: Option<PledgedEpoch>,
-    /// The last batch of the copy that it adopted, if it adopted one.
-    pub copy_end: Option<LogId>,
+    /// The Raft ids of the members in the copy that it adopted, if it adopted one.
+    pub copy_ids: Vec<RaftId>,
     /// Whether it still waits for an epoch that its host's replica has already been in.
     pub missed_beginning: bool,
     /// Whether its replica has heard that a restore by release 0.4.0 has ended its history.
@@ -151,7 +151,9 @@ impl Folder {
         let Some(record) = &self.record else { return };
         if record.has_begun() {
             // An empty folder may only stand in for a volume that isn't mounted yet.
-            self.copy_end.inspect(|_| host.note_entry(&record.epoch, self.id.seat()));
+            if !self.copy_ids.is_empty() {
+                host.note_entry(&record.epoch, self.id.seat());
+            }
         } else {
             self.missed_beginning = host.has_entered(&record.epoch, self.id.seat());
         }
@@ -288,7 +290,7 @@ impl Folder {
             is_superseded: unsigned::is_superseded(path, &lineage)?,
             lineage,
             record: None,
-            copy_end: Mark::open(&path.join(COPY_END)).ok().and_then(|mark| mark.last()),
+            copy_ids: read_record(&path.join(COPY_IDS)).unwrap_or_default(),
             missed_beginning: false,
             seen,
             lacked: lacked::read(path),
@@ -458,7 +460,7 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
         aside.push(AGAIN);
     }
     disk::create_folder(&aside)?;
-    for part in [LABEL, MARK, COPY_END, STAMP, SEEN, STARTS, SUPERSEDED]
+    for part in [LABEL, MARK, COPY_IDS, STAMP, SEEN, STARTS, SUPERSEDED]
         .into_iter()
         .chain(PARTS)
         .chain([&note[..]])

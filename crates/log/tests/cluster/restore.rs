@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::{
     damage::issue_past_a_snapshot,
     forgotten::{revert, snapshot},
-    harness::{CLIENTS, Cluster, free_address, until},
+    harness::{CLIENTS, Cluster, a_while, free_address, until},
     histories::{assert_waits, await_halt},
 };
 
@@ -362,4 +362,71 @@ async fn a_comparison_names_a_copy_whose_last_entries_lie_behind_damage_or_aside
     until("it runs on an empty log", async || cluster.state(0).await).await;
     cluster.crash(0);
     assert_eq!(named().await, copies[1..]);
+}
+
+/// Seats 3 and 4 miss a restore, and only seat 3 returns. The `rebuilt` seats have no founder's id in the copy.
+async fn restored_log_with_a_late_seat(rebuilt: &[usize]) -> (Cluster, Vec<Attestation>) {
+    let mut cluster = Cluster::start(5).await;
+    for &seat in rebuilt {
+        cluster.wipe(seat);
+        cluster.boot(seat);
+        cluster.await_leader().await;
+    }
+    let kept = cluster.notary().await.issue(1).await;
+    cluster.verify(&kept).await;
+    cluster.back_up(0);
+    restore(&mut cluster, 0, 0..3).await;
+    cluster.declare_gone(&[3, 4]).await;
+    cluster.await_leader().await;
+    cluster.boot(3);
+    cluster.await_leader().await;
+    let issued = [kept, cluster.notary().await.issue(1).await].concat();
+    cluster.verify(&issued).await;
+    (cluster, issued)
+}
+
+/// Cuts the power while seat 3 alone has the log's last entries, which it returns.
+async fn cut_with_the_joiner_ahead(cluster: &mut Cluster) -> Vec<Attestation> {
+    for seat in 0..3 {
+        cluster.back_up(seat);
+        cluster.boot(seat);
+        cluster.await_leader().await;
+    }
+    let issued = cluster.notary().await.issue(1).await;
+    cluster.verify(&issued).await;
+    power_cut(cluster, |cluster| (0..3).for_each(|seat| cluster.roll_back(seat)));
+    issued
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seat_that_never_voted_in_the_epoch_halts_nothing_once_another_has_joined() {
+    let (mut cluster, kept) = restored_log_with_a_late_seat(&[4]).await;
+    // The adopters have the longest log.
+    cluster.crash(3);
+    let issued = [kept, cluster.notary().await.issue(1).await].concat();
+    power_cut(&mut cluster, |_| ());
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_joiner_with_the_longest_log_does_not_wait_for_a_founder_that_never_voted_in_the_epoch() {
+    let (mut cluster, kept) = restored_log_with_a_late_seat(&[1]).await;
+    let issued = cut_with_the_joiner_ahead(&mut cluster).await;
+    cluster.verify(&[kept, issued].concat()).await;
+}
+
+/// The joiner adopted no copy, so it can't tell that seat 4's id is older than the epoch.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it took the operator's word")]
+async fn known_issue_a_joiner_with_the_longest_log_waits_for_a_rebuilt_seat_that_missed_the_restore() {
+    let (mut cluster, kept) = restored_log_with_a_late_seat(&[4]).await;
+    let notary = cluster.notary().await;
+    let issued = cut_with_the_joiner_ahead(&mut cluster).await;
+    let is_halted = notary.try_issue(a_while()).await.is_err();
+    if is_halted {
+        until("it waits for seat 4", async || (cluster.survey().await.missing() == [4]).then_some(())).await;
+        cluster.declare_gone(&[4]).await;
+    }
+    cluster.verify(&[kept, issued].concat()).await;
+    assert!(!is_halted, "it took the operator's word");
 }
