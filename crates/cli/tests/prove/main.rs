@@ -1,5 +1,8 @@
 //! `prove` and `demo` through the real binary, against a real cluster and bank.
 
+// Checking that a flow's future is `Send` takes about as many levels as the default allows.
+#![recursion_limit = "256"]
+
 mod advice;
 mod applications;
 mod authoring;

@@ -1,6 +1,6 @@
 //! A template's requests as browsers send them, at a bank that insists on each detail.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::atomic::Ordering::Relaxed};
 
 use serde_json::{Value, json};
 
@@ -396,7 +396,7 @@ fn the_pages_that_are_fetched_dont_depend_on_the_tests() {
 }
 
 /// Proves a total of `least` from a list of 100 a page. `status_of` gives each page's, and 0 for one without rows.
-fn prove_total(scene: &Scene, least: &str, status_of: fn(u32) -> u16) -> Ran {
+fn prove_total(scene: &Scene, least: &str, mut status_of: impl FnMut(u32) -> u16 + Send + 'static) -> Ran {
     scene.site.serve(move |visit| {
         let number: u32 = visit.line.rsplit('=').next()?.parse().ok()?;
         let list = |rows| with(page(), json!({ "rows": rows })).to_string();
@@ -422,6 +422,39 @@ fn a_rate_limit_on_pages_beyond_a_lists_end_costs_no_proof() {
     prove_total(&scene, "400", |page| if page < 4 { 200 } else { 503 }).refused(1, "status 503");
     *scene.site.headers.lock().unwrap() = "Retry-After: 1\r\n";
     prove_total(&scene, "100", |page| [200, 0, 0, 503, 503, 503][page as usize - 1]).ok();
+}
+
+/// The statuses of a list of so many `pages`, at a bank that is busy at every fourth request.
+fn rate_limited(pages: u32) -> impl FnMut(u32) -> u16 {
+    let mut requests = 0;
+    move |page| {
+        requests += 1;
+        match requests % 4 {
+            0 => 503,
+            _ if page <= pages => 200,
+            _ => 0,
+        }
+    }
+}
+
+#[test]
+fn the_look_ahead_waits_out_a_rate_limit() {
+    prove_total(&Scene::new(), "100", rate_limited(1)).ok();
+}
+
+#[test]
+#[should_panic(expected = "status 503")]
+fn known_issue_a_list_that_is_longer_than_a_rate_limits_burst_is_proved() {
+    let ran = prove_total(&Scene::new(), "100", rate_limited(6));
+    assert_eq!(ran.code, 0, "{}", ran.stdout);
+}
+
+#[test]
+fn a_bank_that_was_slow_to_rehearse_is_asked_for_no_page_beyond_an_empty_one() {
+    let scene = Scene::new();
+    scene.site.stalls_once.store(true, Relaxed);
+    prove_total(&scene, "100", |page| if page == 1 { 200 } else { 0 }).ok();
+    assert!(!scene.site.provers_requests().contains(&"GET /tx?p=3".to_owned()));
 }
 
 #[test]

@@ -663,3 +663,55 @@ async fn the_rest_of_a_page_that_paused_is_waited_for_under_the_step_of_receivin
     .await;
     assert_eq!(puppet.world().steps.last(), Some(&"receiving"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_two_of_four_posts_outwait_a_pause_that_is_longer_than_their_share() {
+    let stage = Stage::without_pipelining(1);
+    let template = stage.write_changed_template(|template| {
+        for name in ["third", "fourth"] {
+            let more = template["requests"][1].to_string().replace("{checking}", &format!("{{{name}}}"));
+            template["fields"][name] = template["fields"]["checking"].clone();
+            template["requests"].as_array_mut().unwrap().push(serde_json::from_str(&more).unwrap());
+        }
+        for index in 0..4 {
+            template["requests"][index]["repeatable"] = false.into();
+            add_query(template, index, "pause_ms=200000");
+        }
+    });
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    puppet.change(|world| world.drops_half_close = true);
+    let options = crate::template::options();
+    let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
+    show.until("two pages", |world| world.has("receiving") && stage.bank.exchanges().len() == 2).await;
+    puppet.change(skip(12));
+    tokio::select! {
+        () = show.until("the share's end", |world| world.has_half_closed || world.has("attesting")) => {}
+        never = tick(&puppet, 12) => never,
+    }
+    assert!(!puppet.world().has("attesting"), "a pause was taken for the page's end");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_waits_for_both_connections_of_a_slow_rehearsal() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --ignore-close");
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    let prepared = client.prepare(1024).await.unwrap();
+    let (request, options) = (stage.request().body("a=1"), balance());
+    let mut show = puppet.show(client.prove_prepared(prepared, &request, &options));
+    show.until("the first connection", |_| stage.bank.heads().len() == 1).await;
+    // With the clock stopped, the session gets as far as it can.
+    _ = tokio::time::timeout(Duration::from_secs(2), show.until("nothing", |_| false)).await;
+    let greetings = puppet.world().greetings;
+    puppet.change(|world| world.servers_held = true);
+    puppet.change(skip(4));
+    show.until("the second connection", |world| world.greetings > greetings).await;
+    puppet.change(skip(2));
+    show.advance(10).await;
+    puppet.change(|world| world.servers_held = false);
+    tokio::select! {
+        () = show.until("the page", |world| world.has("receiving")) => {}
+        never = creep(&puppet, |_| {}) => never,
+    }
+    show.until("the marker", |_| stage.markers() == 1).await;
+}

@@ -6,7 +6,7 @@ pub mod filter;
 pub mod habits;
 mod marker;
 mod probe;
-mod rehearsal;
+pub mod rehearsal;
 pub mod relay;
 pub mod response;
 pub mod silence;

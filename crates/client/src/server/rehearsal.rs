@@ -21,8 +21,8 @@ use crate::{
     },
 };
 
-/// The most that a rehearsal may take, from the dial. Like the next two, it runs only while no session downloads.
-const REHEARSAL: Duration = Duration::from_secs(5);
+/// The most that each of a rehearsal's two connections may take. Like the next two, it runs only while no session downloads.
+pub const REHEARSAL: Duration = Duration::from_secs(5);
 /// How long the server may think before its first answer. A slower marker would cost more than it saves.
 const FIRST_ANSWER: Duration = Duration::from_secs(2);
 /// How much longer than the first answer the second may take.

@@ -17,8 +17,10 @@ use super::expectation::LONG;
 const IN_ALL: Duration = Duration::from_secs(40);
 /// How long after the first of them has left a session can still be ended in time.
 const LATEST: Duration = Duration::from_secs(55);
-/// What a request that has half-closed leaves to each unanswered one: a set-up and the least share.
-const TURN: Duration = Duration::from_secs(15);
+/// What a session is allowed for its set-up.
+const SET_UP: Duration = Duration::from_secs(5);
+/// What a request that takes more than its even part of the minute leaves to each unanswered one.
+const TURN: Duration = SET_UP.saturating_add(LONG);
 
 /// One proof's account of that silence.
 pub struct SharedSilence {
@@ -29,6 +31,9 @@ pub struct SharedSilence {
     /// The requests that have used their share or may yet, and the repeatable ones that still need time of their own.
     claims: AtomicU32,
     unanswered: AtomicU32,
+    /// The unrepeatable requests that have left and are unanswered.
+    running: AtomicU32,
+    most_at_once: AtomicU32,
 }
 
 impl SharedSilence {
@@ -41,7 +46,21 @@ impl SharedSilence {
             first_left: OnceLock::new(),
             claims: requests.into(),
             unanswered: requests.into(),
+            running: 0.into(),
+            most_at_once: 1.into(),
         }
+    }
+
+    /// Notes that an unrepeatable request has left.
+    pub fn began(&self) {
+        let running = self.running.fetch_add(1, Relaxed) + 1;
+        self.most_at_once.fetch_max(running, Relaxed);
+    }
+
+    /// Notes that such a request's response has ended after this much `silence`.
+    pub fn ended(&self, silence: Duration) {
+        self.running.fetch_sub(1, Relaxed);
+        self.answered(silence);
     }
 
     /// The most silence that a request which `left` then can wait out from `now` on, and not lose the proof by that.
@@ -51,8 +70,11 @@ impl SharedSilence {
 
     /// Until when a request which `left` then can wait for a server that may ignore its half-close.
     pub fn close_due(&self, left: Duration) -> Duration {
-        let others = self.unanswered.load(Relaxed).saturating_sub(1);
-        self.latest(left).saturating_sub(TURN * others)
+        let (unanswered, latest) = (self.unanswered.load(Relaxed), self.latest(left));
+        let waiting = unanswered.saturating_sub(self.running.load(Relaxed));
+        let turns = 1 + waiting.div_ceil(self.most_at_once.load(Relaxed));
+        let even_part = latest.saturating_sub(left + SET_UP) / turns;
+        latest.saturating_sub(TURN * unanswered.saturating_sub(1)).max(left + even_part)
     }
 
     fn latest(&self, left: Duration) -> Duration {

@@ -32,13 +32,14 @@ use crate::{
     platform::{along_with, on_heap, within},
     server::{
         habits::Habits,
+        rehearsal::REHEARSAL,
         response::{End, Response},
     },
 };
 
 /// How long a session keeps its server waiting for a rehearsal to end. It downloads nothing meanwhile, so the link
 /// drains. Without a rehearsal it sends no marker.
-const REHEARSAL_GRACE: Duration = Duration::from_secs(5);
+const REHEARSAL_GRACE: Duration = REHEARSAL.saturating_mul(2);
 
 impl<'a, P: Platform> Session<'a, P> {
     /// Runs the session.

@@ -49,6 +49,7 @@ use crate::{
     options::Proved,
     platform::{Platform, along_with, output, race, within},
     progress::{Progress, Stats},
+    server::habits::Habits,
     session::{Fetched, Served},
 };
 
@@ -118,10 +119,10 @@ pub async fn prove<P: Platform>(
     let likely = Sharing::new(template, |name| from_login.contains(&name));
     let mut held = Connections::new();
     let rehearsal = rehearse(context, template, &likely).map(Some);
-    let mut pipelines = race(login.as_mut().map(|()| None), rehearsal).await;
-    if let Some(pipelines) = &pipelines {
+    let mut habits = race(login.as_mut().map(|()| None), rehearsal).await;
+    if let Some(habits) = &habits {
         let spare = |group: &[usize]| template.unknown_login_len(group);
-        sessions.open_all(&likely, pipelines, |index| template.request_len(index), spare);
+        sessions.open_all(&likely, habits, |index| template.request_len(index), spare);
         let ahead = lookup::connect_ahead(context, (template, &likely.sources), awaited, &mut held);
         sessions.beside(along_with(race(login.as_mut(), ahead), compiling.as_mut())).await?;
     }
@@ -133,17 +134,16 @@ pub async fn prove<P: Platform>(
     let sharing = Sharing::new(template, |name| values.get(name).is_some());
     let looking = lookup::look_up(context, (template, &sharing.sources), (&values, &options.choices), held);
     let mut looking = Box::pin(maybe_done(looking));
-    if pipelines.is_none() {
+    if habits.is_none() {
         attempts.check_unspent()?;
         // A session pays for each byte of its capacity, so a quick lookup is waited for, to know the lengths.
-        let pipelines =
-            pipelines.insert(along_with(rehearse(context, template, &sharing), looking.as_mut()).await);
+        let habits = habits.insert(along_with(rehearse(context, template, &sharing), looking.as_mut()).await);
         if !lookup::awaits_notary(context, template) {
             within(&*context.platform, QUICK_LOOKUP, looking.as_mut()).await;
         }
         let found = looking.as_mut().output_mut().and_then(|found| found.as_ref().ok());
         let known = found.map_or(&values, |found| &found.values);
-        sessions.open_all(&sharing, pipelines, |index| lookup::likely_len(template, index, known), |_| 0);
+        sessions.open_all(&sharing, habits, |index| lookup::likely_len(template, index, known), |_| 0);
     }
     let (found, compiled) = sessions.beside(join(output(looking.as_mut()), output(compiling))).await?;
     let (foreseen, failure) = match compiled.and(found) {
@@ -208,14 +208,14 @@ fn take_login<P>(
     Ok((values, attempts))
 }
 
-/// For each list of candidates, whether its server lets requests share a session.
-async fn rehearse<P: Platform>(context: &Context<P>, template: &Template, sharing: &Sharing) -> Vec<bool> {
+/// For each list of candidates, its server's habits.
+async fn rehearse<P: Platform>(context: &Context<P>, template: &Template, sharing: &Sharing) -> Vec<Habits> {
     let mut rehearsals = Vec::new();
     for candidates in &sharing.candidates {
         let request = &template.requests()[candidates[0]];
         rehearsals.push(async move {
-            let Ok(name) = request.host().parse() else { return false };
-            context.habits(target_of(context, &name, request)).await.pipelines()
+            let Ok(name) = request.host().parse() else { return Habits::OneAtATime };
+            context.habits(target_of(context, &name, request)).await
         });
     }
     join_all(rehearsals).await

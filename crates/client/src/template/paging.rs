@@ -3,7 +3,7 @@
 //! Numbered pages that fit go along in the first page's session. A session pays for each byte of its requests, so for
 //! any others the borrower first *looks ahead* over ordinary connections, and has only those that exist attested.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use blindnotary_proof::{Pages, Template, Values, template::Request};
 use zeroize::Zeroizing;
@@ -20,6 +20,17 @@ use crate::{
     platform::Platform,
     request::MAX_REQUEST,
 };
+
+/// The wait that a rate limit names buys only one request, and finding a list's end takes several.
+const LEAST_WAIT: Duration = Duration::from_secs(5);
+/// A server that asks for a longer wait fails the proof, whose pages must lie within a minute.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// How long to wait before the next request, if the `answer` is a busy server's and there is time for that.
+pub fn wait_after(answer: &ResponseSummary) -> Option<Duration> {
+    let wait = answer.retry_after.unwrap_or_default().max(LEAST_WAIT);
+    (answer.is_busy() && wait <= LONGEST_WAIT).then_some(wait)
+}
 
 /// Takes in that the `answer` to request `index` is no page that can be used, and says whether its list ends there.
 /// Banks answer a number beyond the last page in many ways, even with 500, and only some statuses are sure to mean that.
@@ -120,6 +131,7 @@ async fn look_ahead<P: Platform>(
     refused: &mut Refusals,
 ) -> Result<Vec<usize>, Error> {
     let (mut pages, mut needed) = (attested.clone(), Vec::new());
+    let mut has_waited = false;
     while let Some(index) = pages.next_of(origin) {
         let request = template.request(index);
         let is_spent = |name| template.hole(name).fresh && Some(name) != request.cursor();
@@ -146,7 +158,11 @@ async fn look_ahead<P: Platform>(
                 note_refusal(refused, request, answer);
                 ends_before(attested, (index, request), &answer, more.is_too_long(index));
             }
-            Err(error) => return Err(explain(request, answer, error)),
+            Err(error) => {
+                let wait = wait_after(&answer).filter(|_| !has_waited);
+                context.platform.sleep(wait.ok_or_else(|| explain(request, answer, error))?).await;
+                has_waited = true;
+            }
         }
     }
     // A numbered page without rows isn't worth a session.

@@ -14,9 +14,6 @@ use crate::{
     session::Fetched,
 };
 
-/// A server that asks for a longer wait fails the proof, whose pages must lie within a minute.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
-
 /// A template's proof, from the login on.
 pub struct Run<'a> {
     template: &'a Template,
@@ -269,18 +266,19 @@ impl<'a> Run<'a> {
                 false => answer.status != request.status() || share.group.len() == 1,
             };
             // A limit on bursts can refuse a page that only went along, after another had ended the list.
-            let may_be_needless = request.page() > 1
-                && share.group.contains(&request.origin())
-                && answer.is_busy()
-                && answer.retry_after <= Some(LONGEST_WAIT);
+            let may_be_needless = request.page() > 1 && share.group.contains(&request.origin());
             if is_unfit
                 && kept.contains(&index)
                 && paging::ends_before(pages, (index, request), answer, read.is_too_long(index))
             {
                 paging::note_refusal(&mut self.refused, request, *answer);
                 kept.retain(|&it| it < index || template.request(it).origin() != request.origin());
-            } else if is_unfit && kept.contains(&index) && may_be_needless {
-                self.wait = answer.retry_after.unwrap_or_default();
+            } else if is_unfit
+                && kept.contains(&index)
+                && may_be_needless
+                && let Some(wait) = paging::wait_after(answer)
+            {
+                self.wait = wait;
                 // The look ahead asks for no page beyond an empty one.
                 kept.retain(|&it| {
                     it == request.origin() || template.request(it).origin() != request.origin()

@@ -11,6 +11,7 @@ use crate::{
     platform::race,
     progress::Stats,
     request::MAX_REQUEST,
+    server::habits::Habits,
     session::Fetched,
 };
 
@@ -76,11 +77,11 @@ where
     pub fn open_all(
         &mut self,
         sharing: &Sharing,
-        pipelines: &[bool],
+        habits: &[Habits],
         len: impl Fn(usize) -> usize,
         spare: impl Fn(&[usize]) -> usize,
     ) {
-        for group in sharing.groups(self.template, pipelines, &len) {
+        for group in sharing.groups(self.template, habits, &len) {
             let capacity = group.iter().map(|&index| len(index)).sum::<usize>() + spare(&group);
             for fetch in 0..self.template.fetches() {
                 self.open(Share { group: group.clone(), fetch, shunned: None }, capacity, None);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use blindnotary_proof::{Template, template::Request};
 
-use crate::request::MAX_REQUEST;
+use crate::{request::MAX_REQUEST, server::habits::Habits};
 
 /// The requests that could share sessions, if their servers pipeline.
 pub struct Sharing {
@@ -76,18 +76,20 @@ impl Sharing {
     }
 
     /// Every declared request in exactly one group, with as many of its later pages as fit there.
-    /// `pipelines` has an entry for each list of candidates, and `len` gives
+    /// `habits` has an entry for each list of candidates, and `len` gives
     /// the bytes that a request takes in a record.
     pub fn groups(
         &self,
         template: &Template,
-        pipelines: &[bool],
+        habits: &[Habits],
         len: impl Fn(usize) -> usize,
     ) -> Vec<Vec<usize>> {
         let mut groups: Vec<Vec<usize>> = Vec::new();
-        for (candidates, _) in self.candidates.iter().zip(pipelines).filter(|(_, pipelines)| **pipelines) {
+        for (candidates, &habits) in self.candidates.iter().zip(habits).filter(|(_, it)| it.pipelines()) {
             let mut room = 0;
-            for &index in candidates {
+            // A server that has just been slow might take minutes over pages that the customer doesn't have.
+            let is_worth_it = |index: usize| habits != Habits::Unknown || template.request(index).page() == 0;
+            for &index in candidates.iter().filter(|&&index| is_worth_it(index)) {
                 let may_follow =
                     |group: &[usize]| group.iter().all(|&earlier| template.may_precede(earlier, index));
                 let request = template.request(index);
@@ -165,7 +167,8 @@ mod tests {
         let text = json!({"version": 3, "link": "id", "requests": requests, "fields": fields}).to_string();
         let template = Template::parse(&text).unwrap();
         let sharing = Sharing::new(&template, |name| name == "token");
-        let groups = sharing.groups(&template, &vec![pipelines; sharing.candidates.len()], |_| len);
+        let habits = if pipelines { Habits::Closes } else { Habits::OneAtATime };
+        let groups = sharing.groups(&template, &vec![habits; sharing.candidates.len()], |_| len);
         groups.iter().for_each(|group| template.check_group(group).unwrap());
         (groups, sharing.sources)
     }

@@ -5,7 +5,7 @@ use std::{
     net::{TcpListener, TcpStream},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     thread,
 };
@@ -52,6 +52,8 @@ pub struct Site {
     answering: Arc<Mutex<Answering>>,
     /// Further lines of each response's head.
     pub headers: Arc<Mutex<&'static str>>,
+    /// Whether the next `HEAD /` gets no answer.
+    pub stalls_once: Arc<AtomicBool>,
     visits: Arc<Mutex<Vec<Visit>>>,
     /// How many connections came after the prover had made a request.
     pub later_connections: Arc<AtomicUsize>,
@@ -78,6 +80,7 @@ impl Site {
             port,
             answering: Arc::new(Mutex::new(Box::new(|_| None))),
             headers: Arc::default(),
+            stalls_once: Arc::default(),
             visits: Arc::default(),
             later_connections: Arc::default(),
         };
@@ -133,6 +136,9 @@ impl Site {
     fn converse(&self, mut stream: StreamOwned<ServerConnection, TcpStream>) -> io::Result<()> {
         loop {
             let visit = read_request(&mut stream)?;
+            if visit.line == "HEAD /" && self.stalls_once.swap(false, Relaxed) {
+                return io::copy(&mut stream.sock, &mut io::sink()).map(drop);
+            }
             let is_last = visit.header("connection") == Some("close");
             let Some((status, body)) = self.answer(visit) else { return Ok(()) };
             let (kind, length) = (content_type(&body), body.len());
