@@ -201,6 +201,19 @@ fn a_whole_page_is_valid_only_if_its_text_or_a_sure_length_shows_its_end() {
 }
 
 #[test]
+#[should_panic(expected = "a second line may have been cut off")]
+fn known_issue_json_lines_under_a_type_like_plain_jsons_show_no_end() {
+    const GET: &str = "GET / HTTP/1.1\r\nHost: harbor.test\r\nConnection: close\r\n\r\n";
+    let world = World::new();
+    let policy = Policy::url(world.trust.clone(), "https://harbor.test/").unwrap();
+    let policy = Policy { roots: world.roots.clone(), ..policy };
+    let response = page("application/stream+json", "[\"éééé\"]\n");
+    let capture = world.script(GET.as_bytes(), [data(response.as_bytes()), CLOSE_NOTIFY]);
+    let (proof, _) = capture.disclose(&reveal(&["body"])).unwrap();
+    assert!(verify(&proof, &policy, world.now_ms).is_err(), "a second line may have been cut off");
+}
+
+#[test]
 #[should_panic(expected = "not every request has its answer")]
 fn known_issue_a_page_that_holds_a_status_line_is_lost_if_the_marker_gets_no_answer() {
     let response = page("text/plain", "HTTP/1.1 200 OK\r\n");
