@@ -208,6 +208,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Drafting a template anew dropped its tests](redraft-dropped-tests.md)
 - [A template kept the cookie name `token_annlee`](request-kept-a-plain-name.md)
 - [`template try` promised a proof of a 6 MB document](trial-passes-an-oversized-document.md)
+- [Drafted titles fitted other sections](loosened-titles-fit-other-sections.md)
 
 ## Where a login is sent, and how often
 
@@ -292,6 +293,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [close_notify passed for the end of a page whose length counts characters](a-length-that-counts-characters.md)
 - [One lost handshake hid a server's tickets for ten minutes](a-lost-handshake-hid-tickets.md)
 - [A page that paused was waited for under the wrong step](a-paused-page-had-the-wrong-step.md)
+- [A POST left before its rehearsal had ended](a-rehearsal-outlasted-its-grace.md)
+- [A slow bank was asked for every page](a-slow-bank-was-asked-for-every-page.md)
+- [Four POSTs were cut after 10 s of silence](four-posts-were-cut-at-their-share.md)
+- [A limit of one request a second left a short list without a proof](one-request-a-second.md)
 
 ## Failover, waits and advice
 
@@ -410,6 +415,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A deposed leader's copy of an attestation passed for another attestation](deposed-leaders-attestation-passed-for-another.md)
 - [A folder from before a restore answered for its seat](earlier-epoch-answered-for-its-seat.md)
 - [`log recover` took a commitment that the log had refused](recovery-took-a-second-commitment.md)
+- [A seat that missed a restore halted the log once another had joined](late-seat-halted-after-another-joined.md)
 
 ## Old, copied and cloned disks
 
