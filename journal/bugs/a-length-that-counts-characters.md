@@ -6,7 +6,7 @@
 
 **Cause.** We took close_notify, or the marker's answer, for the server's word that it had sent everything. But behind a proxy, a cut page from a bank that counts characters is the same stream, byte for byte, as a whole page from one that counts bytes. Nothing after the body can tell them apart.
 
-**Fix.** Only the body and the template decide. The body must show its own end, or be proved to have one byte for each character, or end with a whole row where rows are only picked. Otherwise the request must say `length_counts_bytes`. A draft asks about that if a sample has accents. At first it set the key if the samples ended alike, but a model that tested it cut one at the end of a row. It also cut JSON Lines after the first, so one value shows no end under such a type. The second fetch with the marker is deleted. That also ends its regression: honest ASCII and XML were refused at servers that stay open.
+**Fix.** Only the body and the template decide. The body must show its own end, or be proved to have one byte for each character, or end with a whole row where rows are only picked. Otherwise the request must say `length_counts_bytes`. A draft asks about that if a sample has accents. At first it set the key if the samples ended alike, but a model that tested it cut one at the end of a row. It also cut JSON Lines after the first, so one value shows no end under such a type. Our first rule for those took in `x-json` too. The second fetch with the marker is deleted. That also ends its regression: honest ASCII and XML were refused at servers that stay open.
 
 **Wrong guesses.** The first fix asked for ASCII and the marker's answer together. ASCII suffices alone. We also thought of trusting a label such as `windows-1252`, but Node sends UTF-8 under any label, so the proof looks at the bytes.
 

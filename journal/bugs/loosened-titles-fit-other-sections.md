@@ -15,3 +15,8 @@ words and symbols are compared key by key. A title with an amount may now refuse
 Still open: a new subheading in a plain `td` is passed over, and a greeting or a month in another language is held.
 
 **Tests.** The last four in `crates/draft/tests/drafts/unseen.rs`, and the last in `limits.rs` and in `redrafts.rs`.
+
+**Afterwards.** A model that tested this found that the fix passed over any label which read as a sentence, and so over `Savings 0.50% p.a.` That
+exception is gone, so a notice that all samples share is held too: `a_label_that_ends_in_a_full_stop_is_held`. Two of its finds are open, each with a
+test in `unseen.rs`. An XML group's kind is free if it follows the rows and has a digit, or if a partly shared label takes its place. And the ending of
+`8th` is held.

@@ -85,7 +85,8 @@ impl Page {
             // A PDF that was updated has that end several times, but no server counts its length in characters.
             false => {
                 // Under a type such as `x-ndjson`, another value may have followed.
-                let is_sequence = self.media_type.contains("json") && !self.is_json();
+                let name = self.media_type.trim_end_matches(|it: char| !it.is_ascii_alphabetic());
+                let is_sequence = name.contains("json") && !name.ends_with("-json") && !self.is_json();
                 (!is_sequence && is_json_container(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body)))
                     || (self.has_exact_length() && is_whole_pdf(body))
                     || (!self.has_surplus && self.may_be_xml(body) && is_whole_xml(body))

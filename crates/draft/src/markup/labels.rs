@@ -217,9 +217,6 @@ fn first_words(tree: &Tree, sibling: usize, element: usize) -> Option<usize> {
                 && tree.classes(sibling).first() == tree.classes(element).first()
         }
     };
-    let is_sentence = |text: &str| text.ends_with(['.', '!', '?']) && text.split(' ').count() > 2;
-    let has_words = |&token: &usize| {
-        holds_letter(&loosened(&escape(&tree.text(token)))) && !is_sentence(&tree.text(token))
-    };
+    let has_words = |&token: &usize| holds_letter(&loosened(&escape(&tree.text(token))));
     tree.holder(texts.into_iter().find(has_words).filter(|_| !is_alike)?)
 }

@@ -175,10 +175,38 @@ fn only_a_titles_digits_and_dates_may_vary() {
     for (own, honest, misleading) in [
         ("Account 123 EUR 08.01.2027", "Account 45 EUR 09.02.2027", "Account 123 HUF 08.01.2027"),
         ("Savings 0.50%", "Savings 1.25%", "Savings Secured Loan 4.25%"),
+        ("Savings 0.50% p.a.", "Savings 1.25% p.a.", "Loans 4.25% p.a."),
         ("S01 at 10:32 AM", "S02 at 2:05 PM", "L01 at 10:32 AM"),
     ] {
         judge(HTML, &of(own), "", &[&of(honest)], &[&of(misleading)]);
     }
+}
+
+#[test]
+fn a_label_that_ends_in_a_full_stop_is_held() {
+    let own = "<div class=title>Savings 0.50% p.a.</div><table><tr><td>@</td></tr></table>";
+    judge(HTML, own, "", &[&own.replace("0.50", "1.25")], &[&own.replace("Savings", "Loans")]);
+}
+
+#[test]
+#[should_panic(expected = "another day is refused")]
+fn known_issue_a_title_holds_the_ending_of_an_ordinal() {
+    let own = "<h2>Savings on the 8th</h2><table><tr><td>@</td></tr></table>";
+    judge(HTML, own, "", &[&own.replace("8th", "9th")], &[]);
+    let judged = std::panic::catch_unwind(|| judge(HTML, own, "", &[&own.replace("8th", "21st")], &[]));
+    assert!(judged.is_ok(), "another day is refused");
+}
+
+#[test]
+#[should_panic(expected = "the kind is free")]
+fn known_issue_a_kind_after_its_rows_is_free_if_it_has_a_digit() {
+    let of =
+        |sum: &str| format!("<r><group><list><sum>{sum}</sum></list><kind>Savings 12</kind></group></r>");
+    let asked = std::panic::catch_unwind(|| {
+        draft(XML, &[&of("$6,000.50"), &of("$1.25")], &format!("{FUNDS}; set funds.row=1"))
+            .doubts("funds.unheld", "Savings");
+    });
+    assert!(asked.is_ok(), "the kind is free");
 }
 
 #[test]

@@ -460,6 +460,9 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
     assert_eq!(shown(whole("application/x-ndjson", "{\"loan\":1}\n{\"loan\":2}\n")), "valid");
     assert_eq!(shown(whole("application/x-ndjson", "{\"memo\":\"e\"}\n")), "valid");
     assert_eq!(shown(whole("application/x-ndjson", "{\"memo\":\"é\"}\n")), "end");
+    for kind in ["text/x-json", "application/x-amz-json-1.1"] {
+        assert_eq!(shown(whole(kind, r#"{"name":"José"}"#)), "valid");
+    }
 
     let mut loan =
         strict(json!({"fragment": true, "fields": {"file": {"select": "body", "members": "any"}}}));
