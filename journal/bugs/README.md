@@ -448,6 +448,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A whole folder was no answer for its seat after it had been copied](moved-folder-was-no-answer.md)
 - [The middle folder of two moves answered for its seat](middle-folder-answered-for-the-last.md)
 - [A moved folder was no answer for its seat if an old `damaged/` lay in it](old-damage-voided-a-moved-folder.md)
+- [After every disk went back, the last copies of four entries were erased (open)](copies-erased-after-every-disk-went-back.md)
 
 ## The log's store, its damage and its repair
 
