@@ -8,10 +8,10 @@
 
 **Fix.** Behind a gap that may hide a session, that session's commitment counts only with a valid attestation, and not if two digests are attested. That also brings back an attestation whose commitment lay in the gap. A batch that has kept its form and its session ids is no gap, since a rival in it can be seen. Proofs are taken before folders.
 
-**What is left.** If the damage takes the first commitment and its attestation, and the notary also signed the refused digest, that pair is byte for byte an honest one. It yields no proof, the command exits with 1, and the true proof shows the conflict.
+**What was left.** A notary could also sign the refused digest. [A later fix](recovery-took-a-second-attestation.md) no longer takes a signature for the log's verdict.
 
 **Wrong guesses, and what was rejected.** A leader that kept rivals out of its batches would need a search for each entry, and couldn't take any until it had applied its predecessor's batches.
 
 **Cost.** An honest commitment without an attestation is left out behind such a gap. Its session has no proof in that folder, and the log refuses it a new commitment in any case.
 
-**Tests.** `a_recovery_takes_no_second_commitment_though_damage_has_wiped_out_the_first` and `behind_a_wiped_commitment_an_attestation_comes_back_unless_its_notary_signed_twice`.
+**Test.** `a_recovery_takes_no_second_commitment_though_damage_has_wiped_out_the_first`.

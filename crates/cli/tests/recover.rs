@@ -2,14 +2,15 @@
 
 mod rig;
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use blindnotary_log::{LogClient, WallClock};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Attestation, Entry, Role, SigningKey};
+use blindnotary_trust::{Attestation, Entry, Role, SessionId, SigningKey};
 use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};
 use serde_json::{Value, json};
-use testbed::copy_folder;
+use testbed::{Route, copy_folder, link::Direction};
+use tokio::time::Instant;
 
 const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
 
@@ -240,7 +241,7 @@ async fn a_restored_copy_that_holds_a_proof_elsewhere_and_under_another_key_accu
         Entry::Commitment { session, digest },
         key.attest_with(session, digest, signature.key_digest),
     ] {
-        client.append(&entry, tokio::time::Instant::now() + PATIENCE).await.unwrap();
+        client.append(&entry, Instant::now() + PATIENCE).await.unwrap();
     }
     // Without a noted loss, that is a fork.
     log(&stage, "check page.proof").refused(1, "two histories");
@@ -259,7 +260,7 @@ async fn a_second_digest_raises_an_alarm_and_holds_up_no_other_proof() {
     lose_unnoticed(&mut stage, "backup").await;
     let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
     let client = LogClient::connect(&stage.config.replicas, &notary);
-    client.commit(twice.session, [9; 32], tokio::time::Instant::now() + PATIENCE).await.unwrap();
+    client.commit(twice.session, [9; 32], Instant::now() + PATIENCE).await.unwrap();
 
     recover(&stage, "once.proof").refused(1, "the log has noted no loss");
     recover(&stage, "once.proof --since 2001-01-01").refused(2, "both --since and --until");
@@ -375,4 +376,123 @@ async fn one_backup_of_a_running_log_restores_it_and_a_later_one_gives_back_the_
     assert_eq!(counts(&recover(&stage, "late").ok()), [1, 1]);
     start_notary(&mut stage).await;
     prove(&stage, "new.proof").await;
+}
+
+/// Has each replica reach each other one by a route of its own, from its next start. Gives the routes with their two seats.
+fn route_replicas(stage: &Stage) -> Vec<([usize; 2], Route)> {
+    let mut routes = Vec::new();
+    for (from, replica) in REPLICAS.iter().enumerate() {
+        let file = stage.cluster.node(replica).config();
+        let mut config: toml::Table = fs::read_to_string(file).unwrap().parse().unwrap();
+        for to in (0..3).filter(|to| *to != from) {
+            let route = Route::new(config["replicas"][to].as_str().unwrap().parse().unwrap()).unwrap();
+            config["replicas"][to] = route.addr().to_string().into();
+            routes.push(([from, to], route));
+        }
+        fs::write(file, config.to_string()).unwrap();
+    }
+    routes
+}
+
+fn isolate(routes: &[([usize; 2], Route)], seat: Option<usize>) {
+    for (seats, route) in routes {
+        for direction in [Direction::Up, Direction::Down] {
+            route.link().block(direction, seat.is_some_and(|seat| seats.contains(&seat)));
+        }
+    }
+}
+
+/// A leader that is cut off writes a commitment, which the next leader confirms. Then both holders go back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_entry_whose_last_copy_is_a_deposed_leaders_outlives_the_next_leader() {
+    let mut stage = Stage::new(1, &[]);
+    stop_and_copy(&mut stage, "first").await;
+    let routes = route_replicas(&stage);
+    start_log(&mut stage).await;
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let mint = || SessionId::mint(WallClock::default().now_ms(), notary.certificate().node_id());
+    let addresses = stage.config.replicas.clone();
+    let commit = async |session: SessionId| {
+        let client = LogClient::connect(&addresses, &notary);
+        client.commit(session, [7; 32], Instant::now() + PATIENCE).await.unwrap();
+        client
+    };
+    let folders = REPLICAS.map(|replica| stage.cluster.node(replica).data_dir.clone());
+    let has_written = |seat: usize, session: SessionId| {
+        let journal = fs::read(folders[seat].join("batches/0000000000")).unwrap();
+        journal.windows(32).any(|window| window == session.to_bytes())
+    };
+    let mut written = None;
+    until("a leader has written it before it notices the cut", async || {
+        isolate(&routes, None);
+        let client = commit(mint()).await;
+        let leader = client.status(Instant::now() + PATIENCE).await.unwrap().seat.into();
+        isolate(&routes, Some(leader));
+        let session = mint();
+        client.commit(session, [7; 32], Instant::now() + Duration::from_millis(200)).await.ok();
+        written = Some((leader, session));
+        (0..3).all(|seat| has_written(seat, session) == (seat == leader))
+    })
+    .await;
+    let (deposed, session) = written.unwrap();
+    stage.cluster.kill(REPLICAS[deposed]).unwrap();
+    commit(mint()).await;
+    let holders = || (0..3).filter(|seat| *seat != deposed);
+    for seat in holders() {
+        stage.cluster.pause_together(&[REPLICAS[seat]]).unwrap();
+        copy_folder(&folders[seat], &stage.cluster.path(&format!("backup-{seat}"))).unwrap();
+        stage.cluster.resume(REPLICAS[seat]).unwrap();
+    }
+    commit(session).await;
+    for seat in holders() {
+        stage.cluster.kill(REPLICAS[seat]).unwrap();
+        roll_back(&stage, "backup", seat..seat + 1);
+    }
+    isolate(&routes, None);
+    start_log(&mut stage).await;
+    stop_and_copy(&mut stage, "later").await;
+    start_log(&mut stage).await;
+    assert!(stage.kinds(session).is_empty());
+
+    // Any change of leader may leave such an entry. So it raises no alarm, and fails no recovery of another time.
+    assert!(stage.get(REPLICAS[deposed], "/metrics").contains("\nblindnotary_log_keeps_lost_entries 0"));
+    assert_eq!(counts(&recover(&stage, &format!("later-{deposed}")).ok()), [0, 0]);
+    recover(&stage, &format!("later-{deposed} --since 2001-01-01 --until {}", now())).ok();
+    assert_eq!(stage.kinds(session), ["recovered_commitment"]);
+}
+
+/// A notary has a second digest refused for a session that gave a proof, and damage then wipes out the first.
+#[tokio::test]
+async fn a_damaged_folder_gives_no_refused_attestation_and_still_gives_an_honest_one() {
+    let mut stage = backed_up().await;
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let (client, key) =
+        (LogClient::connect(&stage.config.replicas, &notary), SigningKey::generate(notary.identity()));
+    let append = async |entry: Entry| client.append(&entry, Instant::now() + PATIENCE).await;
+    append(Entry::KeyRegistered(key.certificate().clone().into())).await.unwrap();
+    let Entry::Attestation { session, digest, .. } = prove(&stage, "page.proof").await.entry() else {
+        panic!("a proof has an attestation");
+    };
+    append(Entry::Commitment { session, digest: [9; 32] }).await.unwrap_err();
+    append(key.attest(session, [9; 32])).await.unwrap_err();
+    // By its date, the damage may hide a rival of this one too.
+    let honest = SessionId::mint(session.time_ms(), session.node());
+    append(Entry::Commitment { session: honest, digest: [7; 32] }).await.unwrap();
+    append(key.attest(honest, [7; 32])).await.unwrap();
+    drop(client);
+    restore(&mut stage, "backup-0").await;
+
+    // On a slow machine a snapshot may have covered these batches.
+    copy_folder(&stage.cluster.path("backup-0/entries"), &stage.cluster.path("lost-0/entries")).unwrap();
+    let journal = stage.cluster.path("lost-0/batches/0000000000");
+    let (mut bytes, first) = (fs::read(&journal).unwrap(), [session.to_bytes(), digest].concat());
+    while let Some(at) = bytes.windows(64).position(|window| window == first) {
+        bytes[at..at + 64].fill(0);
+    }
+    fs::write(journal, bytes).unwrap();
+    recover(&stage, "lost-0").refused(1, "from proofs");
+    assert_eq!(stage.kinds(session), [""; 0], "the refused entries are left out");
+    assert_eq!(stage.kinds(honest), ["recovered_commitment", "recovered_attestation"]);
+    assert_eq!(counts(&recover(&stage, "page.proof").ok()), [1, 1]);
+    log(&stage, "check page.proof").ok();
 }

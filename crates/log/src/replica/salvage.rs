@@ -4,10 +4,13 @@
 //! been confirmed without its knowledge. So if the log has resumed without this disk's testimony, it copies those before a
 //! leader can overwrite them, and once it has caught up keeps in `lost/` what the log lacks of them. It does the same for
 //! segments that an unfinished catch-up had copied.
+//!
+//! Whatever else a leader replaces was not confirmed in that place, and goes to [`overwritten`] without an alarm.
 
 use std::{convert::Infallible, io, path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_trust::{Checkpoint, Entry};
+use futures::TryFutureExt;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, raft::AppendEntriesRequest};
 use tokio::{
     sync::{Mutex, Notify},
@@ -32,6 +35,7 @@ use crate::{
         ledger::{Ledger, preview::Preview},
         lost::{self, Unchecked, not_in},
         machine::Progress,
+        overwritten,
         raft_log::RaftLog,
         seen::{self, Seen},
     },
@@ -47,12 +51,21 @@ pub(super) struct Salvage {
     log: RaftLog,
     /// The term of the latest outage for which the last batches are safe.
     kept_for: Mutex<u64>,
+    /// The leader for which the unconfirmed batches were last kept. Locked while `overwritten/` is changed.
+    overwriter: Mutex<Option<LeaderId>>,
     has_kept: Notify,
 }
 
 impl Salvage {
     pub fn new(core: Arc<Core>, folder: PathBuf, log: RaftLog) -> Self {
-        Self { core, folder, log, kept_for: Mutex::default(), has_kept: Notify::new() }
+        Self {
+            core,
+            folder,
+            log,
+            kept_for: Mutex::default(),
+            overwriter: Mutex::default(),
+            has_kept: Notify::new(),
+        }
     }
 
     /// Must pass before Raft sees a leader's message. Raft would take a committed batch for the leader's unseen, and
@@ -66,7 +79,7 @@ impl Salvage {
         let overrules = |id: LogId| {
             applied.is_some_and(|last| is_out_of_order(id, last) || id.index <= last.index && replaces(id))
         };
-        let (leader, differs) = match message {
+        let (leader, differs, overwrites) = match message {
             RaftRequest::Append(request) => {
                 let ids = || {
                     request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id))
@@ -75,14 +88,15 @@ impl Salvage {
                     Some(id) => Some(id.index) <= committed_members(core).await,
                     None => false,
                 };
-                (request.vote, overrules_members || ids().any(overrules))
+                (request.vote, overrules_members || ids().any(overrules), ids().any(replaces))
             }
             RaftRequest::Install(leader, saved) => {
                 let differs = saved.applied.is_some_and(overrules)
                     || saved.applied > applied
                         && (saved.head.checkpoint.size < own.size
                             || has_tree(core, leader.leader_id.node_id, own).await == Some(false));
-                (*leader, differs)
+                // A snapshot that doesn't end in this log takes the place of all of it.
+                (*leader, differs, saved.applied.is_some_and(|id| self.log.id_at(id.index) != Some(id)))
             }
             _ => return Ok(()),
         };
@@ -97,7 +111,42 @@ impl Salvage {
             .lock()
             .rival
             .take_if(|rival| rival.node_id.seat() != leader.leader_id.node_id.seat() || core.is_fresh());
-        self.keep_last_batches().await.map_err(|error| core.fail(error).to_string())
+        let fail = |error: io::Error| core.fail(error).to_string();
+        self.keep_last_batches().await.map_err(fail)?;
+        if overwrites {
+            self.keep_unconfirmed(leader.leader_id).await.map_err(fail)?;
+        }
+        Ok(())
+    }
+
+    /// Copies the entries that it doesn't know to be committed, once for each leader that is about to replace any.
+    async fn keep_unconfirmed(&self, leader: LeaderId) -> io::Result<()> {
+        let mut overwriter = self.overwriter.lock().await;
+        let confirmed = committed(&self.core).applied;
+        if *overwriter != Some(leader) && self.log.last() > confirmed {
+            let batches = self.unapplied().await?;
+            let (folder, ledger) = (self.folder.clone(), self.core.ledger.clone());
+            let keep = move || {
+                let mut entries = Vec::new();
+                for batch in accepted(&ledger, &batches)? {
+                    // An attestation needs its key, which the ledger may not show yet.
+                    let is_needed = |entry: &Entry| {
+                        Some(batch.id) > confirmed || matches!(entry, Entry::KeyRegistered(_))
+                    };
+                    entries.extend(batch.entries.into_iter().filter(is_needed));
+                }
+                overwritten::keep(&folder, &ledger, leader.term, &entries)
+            };
+            self.core.ledger.jobs.run_past_damage(keep).await?;
+            self.has_kept.notify_one();
+            *overwriter = Some(leader);
+        }
+        Ok(())
+    }
+
+    async fn unapplied(&self) -> io::Result<Vec<RaftEntry>> {
+        let first = self.core.progress.borrow().applied.next_index();
+        self.log.clone().try_get_log_entries(first..).await
     }
 
     /// How much of what `request` calls committed this log holds. Raft would remember the rest, and if those batches
@@ -113,8 +162,7 @@ impl Salvage {
         let Some(term) = self.core.peers.register.lock().passed_over_at() else { return Ok(()) };
         let mut kept_for = self.kept_for.lock().await;
         if *kept_for < term && self.log.last().is_some_and(|last| last.leader_id.term <= term) {
-            let first = self.core.progress.borrow().applied.next_index();
-            let batches = self.log.clone().try_get_log_entries(first..).await?;
+            let batches = self.unapplied().await?;
             let (folder, ledger) = (self.folder.clone(), self.core.ledger.clone());
             let keep = move || lost::keep_unchecked(&folder, term, &accepted(&ledger, &batches)?);
             self.core.ledger.jobs.run_past_damage(keep).await?;
@@ -127,12 +175,22 @@ impl Salvage {
     /// Checks the batches that were kept, by this process or an earlier one.
     pub async fn check_kept(self: Arc<Self>, issuer: Issuer) {
         loop {
-            if let Err(error) = self.check_all(&issuer).await {
+            if let Err(error) = self.check_all(&issuer).and_then(|()| self.prune_overwritten(&issuer)).await {
                 self.core.fail(error);
                 return;
             }
             self.has_kept.notified().await;
         }
+    }
+
+    async fn prune_overwritten(&self, issuer: &Issuer) -> io::Result<()> {
+        let (ledger, folder) = (&self.core.ledger, self.folder.clone());
+        if ledger.jobs.run(move || overwritten::lists(&folder)).await?.is_empty() {
+            return Ok(());
+        }
+        apply_all(&self.core, issuer).await;
+        let (_none_is_added, folder) = (self.overwriter.lock().await, self.folder.clone());
+        ledger.run(move |ledger| overwritten::prune(&folder, ledger)).await
     }
 
     async fn check_all(&self, issuer: &Issuer) -> io::Result<()> {

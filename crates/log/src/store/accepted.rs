@@ -1,7 +1,8 @@
 //! Judges the batches of a journal that may have gaps.
 //!
 //! A batch also holds the entries that the log refused, such as a cheating notary's second commitment for a session.
-//! If a gap hides the first, the second looks like a first. So behind such a gap only a signature vouches for a digest.
+//! If a gap hides the first, the second looks like a first, and that notary can sign either. So behind such a gap, a
+//! session's entry counts only if its batch is known to be [unrefused](super::unrefused). A proof can bring back any other.
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -28,8 +29,8 @@ pub(super) fn accepted(
 ) -> io::Result<Vec<Entry>> {
     let batches = Vec::from_iter(journal.batches.values().filter_map(batch_of));
     let rivalled = rivalled(&batches, &journal.scraps);
-    let signed_twice = signed_twice(&batches);
     let legible = legible(&batches, &journal.unsound);
+    let unsound = || journal.unsound.iter().filter_map(batch_of).flat_map(Batch::entries);
     let (mut accepted, mut has_gap, mut hidden_until_ms) = (Vec::new(), false, None);
     for (&index, record) in &journal.batches {
         has_gap |= next.replace(index + 1).is_none_or(|next| (next..index).any(|it| !legible.contains(&it)));
@@ -39,19 +40,19 @@ pub(super) fn accepted(
             hidden_until_ms =
                 hidden_until_ms.max(Some(preview.time_ms().saturating_add(ID_LEAD.as_millis() as u64)));
         }
-        let may_be_hidden = |session: SessionId| Some(session.time_ms()) <= hidden_until_ms;
+        let is_unrefused = journal.unrefused.is_some_and(|run| run.contains(record.log_id));
         for entry in batch.entries() {
             let verdict = match *entry {
-                Entry::Commitment { session, digest }
-                    if may_be_hidden(session) || rivalled.contains(&(session, digest)) =>
+                Entry::Commitment { session, digest } | Entry::Attestation { session, digest, .. }
+                    if !is_unrefused
+                        && (Some(session.time_ms()) <= hidden_until_ms
+                            || rivalled.contains(&(session, digest))
+                            || unsound().any(|other| may_be_rivals(entry, other))) =>
                 {
                     continue;
                 }
                 Entry::Attestation { session, digest, .. }
-                    if (may_be_hidden(session)
-                        || holds(&journal.unsound, &Entry::Commitment { session, digest }))
-                        && !rivalled.contains(&(session, digest))
-                        && !signed_twice.contains(&session) =>
+                    if is_unrefused || unsound().any(|it| *it == Entry::Commitment { session, digest }) =>
                 {
                     preview.apply_with(&Entry::Commitment { session, digest }, entry)
                 }
@@ -67,8 +68,15 @@ fn batch_of(record: &RaftEntry) -> Option<&Batch> {
     if let EntryPayload::Normal(batch) = &record.payload { Some(batch) } else { None }
 }
 
-fn holds(records: &[RaftEntry], entry: &Entry) -> bool {
-    records.iter().filter_map(batch_of).any(|batch| batch.entries().contains(entry))
+/// Whether two attestations differ, and may be of one session though either has a bad spot.
+fn may_be_rivals(one: &Entry, other: &Entry) -> bool {
+    match (one, other) {
+        (
+            Entry::Attestation { session, digest, .. },
+            Entry::Attestation { session: id, digest: hash, .. },
+        ) => one != other && (session == id || digest == hash),
+        _ => false,
+    }
 }
 
 fn sessions(batch: &Batch) -> impl Iterator<Item = SessionId> {
@@ -87,26 +95,14 @@ fn legible(sound: &[&Batch], unsound: &[RaftEntry]) -> HashSet<u64> {
     unsound.iter().filter(|it| batch_of(it).is_none_or(is_legible)).map(|it| it.log_id.index).collect()
 }
 
-/// The sessions that have attestations of two digests in `batches`.
-fn signed_twice(batches: &[&Batch]) -> HashSet<SessionId> {
-    let mut digests = HashMap::new();
-    let second = |entry: &Entry| match *entry {
-        Entry::Attestation { session, digest, .. } => {
-            (*digests.entry(session).or_insert(digest) != digest).then_some(session)
-        }
-        _ => None,
-    };
-    batches.iter().flat_map(|batch| batch.entries()).filter_map(second).collect()
-}
-
-/// The commitments in `batches` whose session `scraps` name with another digest. The log may have accepted that instead.
+/// The entries in `batches` whose session `scraps` name with another digest. The log may have accepted that instead.
 ///
 /// A session is known by either half of its id's random part, so that one bad spot doesn't hide it.
 fn rivalled(batches: &[&Batch], scraps: &[u8]) -> HashSet<(SessionId, [u8; 32])> {
     const HALF: usize = 8;
     let mut sought = HashMap::<Vec<u8>, Vec<_>>::new();
     for entry in batches.iter().flat_map(|batch| batch.entries()).take_while(|_| !scraps.is_empty()) {
-        if let &Entry::Commitment { session, digest } = entry {
+        if let Entry::Commitment { session, digest } | Entry::Attestation { session, digest, .. } = *entry {
             for (to_digest, half) in [HALF, 2 * HALF].into_iter().zip(session.to_bytes().rchunks(HALF)) {
                 sought.entry(half.to_vec()).or_default().push((session, digest, to_digest));
             }

@@ -24,6 +24,7 @@ use super::{
     seen::SEEN,
     stamp::Stamp,
     starts::STARTS,
+    unrefused::UNREFUSED,
     unsigned::SUPERSEDED,
 };
 use crate::{
@@ -240,6 +241,8 @@ impl Checked {
         [SEEN, STARTS, SUPERSEDED].iter().try_for_each(|name| files::remove(&path.join(name)))?;
         config.epoch_memory(root).keep_signed(epoch);
         self.folder.accept_end(path).await?;
+        // The new history may use the ids of batches that this copy has lost.
+        files::remove(&path.join(UNREFUSED))?;
         if let Some(entry) = self.closing {
             self.folder.raft_log.extend(self.applied, entry).await?;
         }

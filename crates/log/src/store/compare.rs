@@ -15,8 +15,9 @@ use super::{
     files::damage,
     folder,
     label::Label,
-    lost,
+    lost::{self, Lists},
     lost_source::LostSource,
+    overwritten::OVERWRITTEN,
     shadow::Shadow,
 };
 use crate::{
@@ -80,7 +81,7 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
         if !best.holds(&other.tree())? {
             with_more.push(other.path.to_owned());
             times_ms.extend(other.parting_time(best).map_err(|error| folder::refusal(other.path, error))?);
-        } else if other.keeps_more().map_err(|error| folder::refusal(other.path, error))? {
+        } else if other.keeps_more(best).map_err(|error| folder::refusal(other.path, error))? {
             with_more.push(other.path.to_owned());
         }
     }
@@ -120,9 +121,14 @@ impl Candidate<'_> {
     }
 
     /// Whether it has entries outside its tree: set aside, or copied by a catch-up or a backup that never finished.
-    fn keeps_more(&self) -> io::Result<bool> {
+    fn keeps_more(&self, best: &Self) -> io::Result<bool> {
         let ledger = &self.checked.folder.ledger;
-        Ok(LostSource::layers(self.path).len() > 1
+        let since_ms = best.checked.description.ends_ms.saturating_sub(ID_LIFETIME.as_millis() as u64);
+        let mut overwritten = Lists::lost(&self.path.join(OVERWRITTEN))?.entries;
+        overwritten
+            .retain(|it| Subject::of(it).session_key().is_some_and(|(id, _)| id.time_ms() >= since_ms));
+        Ok(LostSource::layers(self.path)[1..].iter().any(|layer| !LostSource::is_overwritten(layer))
+            || !lost::not_in(&best.checked.folder.ledger, &overwritten)?.is_empty()
             || !lost::unchecked_terms(self.path)?.is_empty()
             || ledger.is_sealed_ahead()
             || lost::has_loose_segments(ledger)?)

@@ -17,7 +17,8 @@ pub(super) const TORN: &str = "torn";
 
 /// What a file holds that has to go.
 pub(super) enum Doomed {
-    /// All of it. The ledger has each of its entries, durably or in Raft's log.
+    /// All of it. The ledger has each of its entries, durably or in Raft's log. Those of a journal's batches that a leader
+    /// replaced were [kept](super::overwritten) before it could.
     Held,
     /// The bytes of a journal's file from this offset on.
     End(u64),

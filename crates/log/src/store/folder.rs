@@ -10,12 +10,14 @@
 //! copy-ids                  the Raft ids of the members in the copy that it adopted
 //! superseded, adoption      what release 0.4.0 knew of its restores
 //! confirmed                 how far Raft's log has been acknowledged
+//! unrefused                 the latest batches of which the log refused no entry
 //! batches/                  Raft's log and vote
 //! entries/                  the ledger
 //! damaged.txt, forked.txt   why the above must not be used again
 //! rewinding                 the label to take again, once the above is set aside
 //! damaged/, forked/         the above, set aside
 //! unchecked/, lost/         entries that the log may have lost when it went on without this seat
+//! overwritten/              entries of unconfirmed batches that a later leader replaced
 //! torn/                     what crashes left of writes to Raft's log that were never acknowledged
 //! lock                      held by the process that uses the folder
 //! ```
@@ -43,6 +45,7 @@ use super::{
     seen::{self, SEEN, Seen},
     stamp::{STAMP, Stamp},
     starts::{self, STARTS},
+    unrefused::UNREFUSED,
     unsigned::{self, SUPERSEDED},
 };
 use crate::{
@@ -282,7 +285,7 @@ impl Folder {
         let raft_log = RaftLog::open(&path.join(BATCHES), jobs.clone())?;
         let (ledger, applied) = Ledger::open(&path.join(ENTRIES), root, jobs)?;
         let ledger = Arc::new(ledger);
-        let machine = Machine::new(ledger.clone(), applied);
+        let machine = Machine::new(path, ledger.clone(), applied);
         raft_log.check_joins(machine.progress().borrow().applied)?;
         let (seen, has_set_aside) = (seen::read(path), Flaw::Damaged.is_set_aside(path));
         Ok(Self {
@@ -460,7 +463,7 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
         aside.push(AGAIN);
     }
     disk::create_folder(&aside)?;
-    for part in [LABEL, MARK, COPY_IDS, STAMP, SEEN, STARTS, SUPERSEDED]
+    for part in [LABEL, MARK, COPY_IDS, STAMP, SEEN, STARTS, SUPERSEDED, UNREFUSED]
         .into_iter()
         .chain(PARTS)
         .chain([&note[..]])

@@ -192,7 +192,7 @@ pub fn read_lost(path: &Path) -> io::Result<Vec<Entry>> {
 }
 
 /// Puts the new ones of `items` at the start of the list for `term` in `part`. A crash leaves the old list or the longer one.
-fn keep<T: Serialize + DeserializeOwned>(
+pub(super) fn keep<T: Serialize + DeserializeOwned>(
     folder: &Path,
     part: &str,
     term: u64,
@@ -218,7 +218,7 @@ fn keep<T: Serialize + DeserializeOwned>(
 }
 
 /// The files of `folder` that have a number for a name, in its order.
-fn numbered(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+pub(super) fn numbered(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     let names = if folder.is_dir() { files::names(folder)? } else { Default::default() };
     let mut files: Vec<_> =
         names.iter().filter_map(|name| Some((name.parse().ok()?, folder.join(name)))).collect();

@@ -17,6 +17,7 @@ use super::{
     folder::{self, ENTRIES, Flaw, Folder},
     ledger::Ledger,
     lost, mending,
+    overwritten::{self, OVERWRITTEN},
     remains::Remains,
     shadow::Shadow,
 };
@@ -110,11 +111,18 @@ impl LostSource {
             .map(|name| path.join(name))
             .into_iter()
             .filter(|it| it.is_dir());
+        let has_lists = !overwritten::lists(path).is_ok_and(|lists| lists.is_empty());
+        let others = others.chain(has_lists.then(|| path.join(OVERWRITTEN)));
         let inner = lost::kept(path).into_iter().map(|name| path.join(name)).chain(others);
         [path.to_owned()].into_iter().chain(inner.flat_map(|folder| Self::layers(&folder))).collect()
     }
 
-    /// Opens a replica's `lost/`, or a data folder on which no replica runs, and compares it with the `live` replica's log.
+    /// Whether `path` is a replica's `overwritten/`, most of whose entries were never confirmed.
+    pub fn is_overwritten(path: &Path) -> bool {
+        path.is_dir() && path.ends_with(OVERWRITTEN)
+    }
+
+    /// Opens a replica's `lost/` or `overwritten/`, or a data folder on which no replica runs, and compares it with the `live` replica's log.
     ///
     /// Batches count even if the folder doesn't know them to be committed: their receipts may have come from others.
     pub async fn open(path: &Path, root: RootKey, live: &Reader) -> Result<Self, LostSourceError> {

@@ -7,7 +7,7 @@ use std::{io, mem::take, path::Path, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use openraft::{
-    EntryPayload, RaftSnapshotBuilder, alias,
+    EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias,
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tokio::{sync::watch, time::Instant};
 use super::{
     files::decode,
     ledger::{Head, Ledger, snapshot},
+    unrefused::UnrefusedFile,
 };
 use crate::{
     judge::Refusal,
@@ -101,6 +102,7 @@ struct Disk {
     ledger: Arc<Ledger>,
     saved: Mutex<Option<Saved>>,
     saving: Mutex<()>,
+    unrefused: Mutex<UnrefusedFile>,
 }
 
 impl Disk {
@@ -116,8 +118,8 @@ impl Disk {
 }
 
 impl Machine {
-    /// Resumes from the snapshot at which the ledger has just been opened.
-    pub(super) fn new(ledger: Arc<Ledger>, Applied { last: applied, members }: Applied) -> Self {
+    /// Resumes from the snapshot at which the ledger of the data folder `path` has just been opened.
+    pub(super) fn new(path: &Path, ledger: Arc<Ledger>, Applied { last: applied, members }: Applied) -> Self {
         let head = ledger.head();
         let saved = applied.map(|_| Saved { applied, members: members.clone(), head: head.clone() });
         let progress = watch::Sender::new(Progress {
@@ -127,7 +129,8 @@ impl Machine {
             head,
             at: None,
         });
-        let disk = Arc::new(Disk { ledger, saved: Mutex::new(saved), saving: Mutex::default() });
+        let unrefused = Mutex::new(UnrefusedFile::new(path, applied.next_index()));
+        let disk = Arc::new(Disk { ledger, saved: Mutex::new(saved), saving: Mutex::default(), unrefused });
         Self { disk, members, progress }
     }
 
@@ -173,9 +176,9 @@ impl RaftStateMachine<Types> for Machine {
                 }
             }
             let last = entries.last().map(|entry| entry.log_id);
-            let (ledger, mut verdicts) = (self.disk.ledger.clone(), Vec::new());
+            let (disk, mut verdicts) = (self.disk.clone(), Vec::new());
             let apply =
-                move || apply_batches(&ledger, &mut entries, &mut verdicts).map(|()| take(&mut verdicts));
+                move || apply_batches(&disk, &mut entries, &mut verdicts).map(|()| take(&mut verdicts));
             let verdicts = self.disk.ledger.jobs.run_past_damage(apply).await?;
             self.publish(last, last_batch);
             for (responder, verdicts) in responders.into_iter().zip(verdicts) {
@@ -208,7 +211,7 @@ impl RaftStateMachine<Types> for Machine {
 
 /// Adds a list of verdicts for each Raft entry. After a failure, a second call goes on where those end.
 fn apply_batches(
-    ledger: &Ledger,
+    Disk { ledger, unrefused, .. }: &Disk,
     entries: &mut [RaftEntry],
     verdicts: &mut Vec<Vec<Result<u64, Refusal>>>,
 ) -> io::Result<()> {
@@ -224,6 +227,9 @@ fn apply_batches(
         }
         for case in batch.iter().flat_map(|(_, checks)| checks.cases()).skip(verdicts[number].len()) {
             verdicts[number].push(ledger.apply(case)?);
+        }
+        if !verdicts[number].is_empty() {
+            unrefused.lock().note(entries[number].log_id, verdicts[number].iter().any(Result::is_err));
         }
     }
     Ok(())

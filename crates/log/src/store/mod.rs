@@ -28,6 +28,7 @@ mod mark;
 mod mending;
 mod migrate;
 mod nonce;
+pub(crate) mod overwritten;
 pub(crate) mod raft_log;
 mod remains;
 pub(crate) mod seen;
@@ -39,5 +40,6 @@ pub(crate) mod starts;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tree;
+mod unrefused;
 pub(crate) mod unsigned;
 mod vouched;

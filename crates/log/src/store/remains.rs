@@ -24,6 +24,7 @@ use super::{
     mark::Mark,
     mending::Unmended,
     raft_log::{RaftLog, Salvaged},
+    unrefused::Unrefused,
     vouched,
 };
 use crate::{
@@ -238,7 +239,7 @@ impl Remains {
         let Some(mut log) = unless_damaged(open(), &mut self.harms)? else { return salvage(path, applied) };
         let batches = log.try_get_log_entries(applied.next_index()..).await?;
         let batches = batches.into_iter().map(|batch| (batch.log_id.index, batch)).collect();
-        Ok(Salvaged { batches, ..Salvaged::default() })
+        Ok(Salvaged { batches, unrefused: Unrefused::read(path), ..Salvaged::default() })
     }
 }
 
@@ -265,5 +266,5 @@ impl Folder {
 fn salvage(path: &Path, applied: Option<LogId>) -> io::Result<Salvaged> {
     let mut journal = Salvaged::read(&path.join(BATCHES))?;
     journal.batches = journal.batches.split_off(&applied.next_index());
-    Ok(journal)
+    Ok(Salvaged { unrefused: Unrefused::read(path), ..journal })
 }

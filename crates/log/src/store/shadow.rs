@@ -19,6 +19,7 @@ use super::{
     lacked::LACKED,
     lost::UNCHECKED,
     seen::SEEN,
+    unrefused::UNREFUSED,
 };
 
 /// As deep as the databases of format 1 go. A link may lead in a circle.
@@ -41,7 +42,7 @@ impl Shadow {
         // A container may have no writable folder but its volume.
         let folder = tempfile::tempdir().or_else(|error| tempfile::tempdir_in(original).or(Err(error)))?;
         let from = std::path::absolute(original)?;
-        for part in [LABEL, MARK, SEEN, LACKED, UNCHECKED].into_iter().chain(PARTS) {
+        for part in [LABEL, MARK, SEEN, LACKED, UNCHECKED, UNREFUSED].into_iter().chain(PARTS) {
             mirror(&from.join(part), &folder.path().join(part), DEPTH)?;
         }
         Ok(Self { original: original.into(), folder, _lock: lock })

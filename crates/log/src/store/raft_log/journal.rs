@@ -26,6 +26,7 @@ use crate::{
     store::{
         discard::{Doomed, discard},
         files::{self, damaged, unreadable},
+        unrefused::Unrefused,
     },
 };
 
@@ -81,6 +82,8 @@ pub(in crate::store) struct Salvaged {
     pub scraps: Vec<u8>,
     /// The batches among those bytes that have kept their form, and fail only their checksums.
     pub unsound: Vec<RaftEntry>,
+    /// The batches of which the log is known to have refused no entry.
+    pub unrefused: Option<Unrefused>,
 }
 
 impl Salvaged {

@@ -15,13 +15,13 @@ use super::{
 };
 use crate::{
     raft::types::{Batch, RaftEntry},
-    store::{ledger::Ledger, lost_source::LostSource, machine::Applied},
+    store::{ledger::Ledger, lost_source::LostSource, machine::Applied, unrefused::UNREFUSED},
 };
 
 /// Segments of 128 entries, which fill several pages.
 const HEIGHT: u8 = 7;
 
-/// A closed folder with `saved` in its ledger, and then these batches.
+/// A closed folder with `saved` in its ledger, and then these batches, which its replica has applied.
 async fn folder(fleet: &Fleet, saved: &[Entry], batches: &[&[Entry]]) -> TempDir {
     let (dir, root) = (tempfile::tempdir().unwrap(), fleet.root.key());
     reopen(dir.path(), root).unwrap();
@@ -34,6 +34,7 @@ async fn folder(fleet: &Fleet, saved: &[Entry], batches: &[&[Entry]]) -> TempDir
         let payload = EntryPayload::Normal(Batch::new(0, entries.to_vec()));
         folder.raft_log.blocking_append([RaftEntry { log_id: id(1, index), payload }]).await.unwrap();
     }
+    folder.apply_rest().await.unwrap();
     drop(folder);
     await_closed(dir.path());
     dir
@@ -110,23 +111,43 @@ async fn a_damaged_segment_lets_no_retired_key_attest() {
     assert!(!read(&fleet, dir.path(), &[]).await.0.contains(&refused[1]));
 }
 
-#[tokio::test]
-async fn behind_a_wiped_commitment_an_attestation_comes_back_unless_its_notary_signed_twice() {
-    let fleet = Fleet::new();
-    let [[first, attested], [second, rival]] = session(&fleet);
-    let cases = [
-        (vec![attested.clone()], true),
-        (vec![second.clone(), attested.clone()], true),
-        (vec![second, rival, attested.clone()], false),
-    ];
-    for (later, comes_back) in cases {
-        let dir = folder(&fleet, &[registration(&fleet)], &[std::slice::from_ref(&first), &later]).await;
-        let (journal, leaf) = (dir.path().join("batches/0000000000"), first.to_leaf());
-        let mut bytes = fs::read(&journal).unwrap();
+/// Harms the session and the digest of the journal's first `count` entries that have those of `commitment`.
+fn spoil(path: &Path, commitment: &Entry, count: usize, how: fn(&mut [u8])) {
+    let (journal, leaf) = (path.join("batches/0000000000"), commitment.to_leaf());
+    let mut bytes = fs::read(&journal).unwrap();
+    for _ in 0..count {
         let at = bytes.windows(64).position(|window| leaf.ends_with(window)).unwrap();
-        bytes[at..at + 64].fill(0);
-        fs::write(journal, bytes).unwrap();
-        let expected = if comes_back { vec![first.clone(), attested.clone()] } else { Vec::new() };
-        assert_eq!(read(&fleet, dir.path(), &[]).await, (expected, false));
+        how(&mut bytes[at..at + 64]);
+    }
+    fs::write(journal, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn behind_a_wiped_commitment_its_attestation_comes_back_only_if_the_log_is_known_to_have_taken_it() {
+    let fleet = Fleet::new();
+    let [[honest, _], [[bare, _], _]] = [(); 2].map(|()| session(&fleet));
+    let all = [&honest[..], &[bare]].concat();
+    let dir = folder(&fleet, &[registration(&fleet)], &[&all[..1], &all[1..]]).await;
+    spoil(dir.path(), &honest[0], 1, |bytes| bytes.fill(0));
+    assert_eq!(read(&fleet, dir.path(), &[]).await, (all, false));
+    harm(&dir.path().join(UNREFUSED), Harm::Flip(4));
+    assert_eq!(read(&fleet, dir.path(), &[]).await, (Vec::new(), false));
+}
+
+#[tokio::test]
+async fn no_damage_to_a_sessions_entries_lets_their_refused_rivals_through() {
+    let fleet = Fleet::new();
+    let [first, second] = session(&fleet);
+    let Entry::Commitment { session, digest } = first[0] else { panic!("{first:?}") };
+    let other_keys = [fleet.signing_key.attest_with(session, digest, Some([3; 32]))];
+    let together = [&first[..], &second[..1]].concat();
+    let journals: [&[&[Entry]]; 3] = [&[&first, &second], &[&first, &other_keys], &[&together, &second[1..]]];
+    let harms: [fn(&mut [u8]); 3] = [|bytes| bytes.fill(0), |bytes| bytes[31] ^= 1, |bytes| bytes[63] ^= 1];
+    for (number, batches) in journals.into_iter().enumerate() {
+        for how in harms {
+            let dir = folder(&fleet, &[registration(&fleet)], batches).await;
+            spoil(dir.path(), &first[0], 2, how);
+            assert_eq!(read(&fleet, dir.path(), &[]).await, (Vec::new(), false), "journal {number}");
+        }
     }
 }

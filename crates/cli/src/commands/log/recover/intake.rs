@@ -78,6 +78,11 @@ impl<'a> Intake<'a> {
         Ok(())
     }
 
+    /// Whether the root may approve an entry of a folder.
+    pub fn approves(&self, lost: &LostEntry) -> bool {
+        self.objection(lost, None).is_none()
+    }
+
     /// Retires signing keys again. One whose registration was lost too needs nothing.
     pub async fn retire(&self, keys: &[KeyId]) -> Result<(), Failure> {
         let retire = async |&key_id| match self.log.append(&Entry::KeyRetired { key_id }, deadline()).await {

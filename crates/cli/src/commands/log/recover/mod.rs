@@ -26,7 +26,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Proofs, and folders: a replica's forked/, damaged/ or lost/, or a data folder that no replica runs on
+    /// Proofs, and folders: a replica's forked/, damaged/, lost/ or overwritten/, or a data folder that no replica runs on
     #[arg(required = true, value_name = "PATH")]
     sources: Vec<PathBuf>,
     #[command(flatten)]
@@ -69,7 +69,9 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
         }
     }
     // A proof has its receipt, whereas a folder's last batches may never have been confirmed.
-    sources.sort_by_key(|(_, source)| matches!(source, Source::Folder(_)));
+    sources.sort_by_key(|(path, source)| {
+        (matches!(source, Source::Folder(_)), LostSource::is_overwritten(path))
+    });
     let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
     let mut intake = Intake::new(&log, authority, intervals, status, trust);
     for (path, source) in sources {
@@ -83,10 +85,13 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
             }
             Source::Folder(mut folder) => {
                 intake.folders_roster = folder.roster();
-                while let Some(found) = folder.next().await.unwrap_or_else(|error| {
+                while let Some(mut found) = folder.next().await.unwrap_or_else(|error| {
                     failures.push(source_failure(&path, error));
                     None
                 }) {
+                    if LostSource::is_overwritten(&path) {
+                        found.entries.retain(|lost| intake.approves(lost));
+                    }
                     intake.tally.invalid += found.keyless;
                     intake.take(found.entries, None).await?;
                     intake.retire(&found.retired).await?;
