@@ -37,9 +37,7 @@ pub fn content_type(interview: &mut Interview, pages: &[Page<&[u8]>]) -> Result<
 /// The headers that a lender would take for a cache's reports, unless the template names them.
 fn possible_reports<'p>(request: &Value, pages: &[Page<&'p [u8]>]) -> Vec<&'p str> {
     let method = request["method"].as_str().unwrap_or("GET");
-    let mut sent = request["headers"].as_object().into_iter().flatten();
-    let is_authorized = sent.any(|(name, _)| name.eq_ignore_ascii_case("authorization"));
-    let kept = pages.iter().filter(|page| may_be_kept_for_ever(method, is_authorized, headers(page.head)));
+    let kept = pages.iter().filter(|page| may_be_kept_for_ever(method, headers(page.head)));
     let names = kept.flat_map(|page| headers(page.head)).map(|(name, _)| name);
     let mut unknown = Vec::from_iter(names.filter(|name| is_token(name.as_bytes()) && !is_understood(name)));
     unknown.sort_by_key(|name| name.to_ascii_lowercase());

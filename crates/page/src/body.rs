@@ -84,10 +84,8 @@ impl Page {
             true => self.read_html(&mut Tape::open(body), Document::is_balanced),
             // A PDF that was updated has that end several times, but no server counts its length in characters.
             false => {
-                // Under a type such as `x-ndjson`, another value may have followed.
-                let name = self.media_type.trim_end_matches(|it: char| !it.is_ascii_alphabetic());
-                let is_sequence = name.contains("json") && !name.ends_with("-json") && !self.is_json();
-                (!is_sequence && is_json_container(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body)))
+                let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+                (is_json_container(text) && !self.may_lack_lines(body))
                     || (self.has_exact_length() && is_whole_pdf(body))
                     || (!self.has_surplus && self.may_be_xml(body) && is_whole_xml(body))
             }
@@ -141,6 +139,12 @@ impl Page {
 
     fn may_be_xml(&self, body: &[u8]) -> bool {
         self.media_type.ends_with("xml") || body.starts_with(b"<?xml")
+    }
+
+    /// Whether its type says that the body is one JSON value, and no sequence such as `x-ndjson` or `stream+json`.
+    pub(crate) fn promises_one_value(&self) -> bool {
+        let name = self.media_type.trim_end_matches(|it: char| !it.is_ascii_alphabetic());
+        (name.ends_with("-json") || self.is_json()) && !name.ends_with("/stream+json")
     }
 
     pub(crate) fn is_xhtml(&self) -> bool {

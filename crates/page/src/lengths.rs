@@ -10,6 +10,9 @@ use quick_xml::{Reader, events::Event};
 
 use crate::body::Page;
 
+/// The least that a further record of JSON Lines takes.
+const SHORTEST_RECORD: usize = r#"{"a":1}"#.len();
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Seen {
     /// Only characters of one byte. In UTF-8, the last byte may start a longer one.
@@ -45,6 +48,18 @@ impl Page {
     pub fn may_go_on(&self, body: &[u8]) -> bool {
         let is_binary = str::from_utf8(body).is_err_and(|error| error.error_len().is_some());
         (self.has_wide_charset() || !is_binary) && !body.is_ascii() && !self.shows_own_end(body)
+    }
+
+    /// Whether a `body` of one JSON value may be the first of several lines, of which the others were cut off.
+    pub(crate) fn may_lack_lines(&self, body: &[u8]) -> bool {
+        let line = body.trim_ascii();
+        let is_uncounted =
+            |byte: &&u8| matches!(**byte, 0x80..=0xbf) || (self.has_wide_charset() && !byte.is_ascii());
+        let shortest = if line.ends_with(b"}") { SHORTEST_RECORD } else { "[1]".len() };
+        let has_room = !self.has_exact_length() || body.iter().filter(is_uncounted).count() >= shortest;
+        // A type that names a sequence may also have records of several lines.
+        let is_sequence = self.media_type.contains("json");
+        !self.promises_one_value() && (is_sequence || (has_room && !line.contains(&b'\n')))
     }
 
     /// Whether its charset is Shift_JIS or another, besides UTF-8, whose characters may have several bytes.

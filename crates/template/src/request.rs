@@ -115,11 +115,6 @@ impl Request {
         self.allow_unreadable_date
     }
 
-    /// Whether it has an `Authorization` header.
-    pub fn is_authorized(&self) -> bool {
-        self.headers.iter().any(|(name, _)| name.eq_ignore_ascii_case("authorization"))
-    }
-
     /// Whether the author has seen that the response's Content-Length counts bytes, and not characters.
     pub fn length_counts_bytes(&self) -> bool {
         self.length_counts_bytes

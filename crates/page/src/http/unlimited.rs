@@ -19,13 +19,9 @@ const UNDERSTOOD: &str = "accept-* access-control-* age allow alt-svc cache-cont
 /// The longest head in which names are proved. It bounds a verifier's work.
 const MAX_HEAD: usize = 32 << 10;
 
-/// Whether nothing limits how long a shared cache may keep the response to a request with this `method`, which may be
-/// `authorized` by a header. `headers` has the name and value of each of the response's.
-pub fn may_be_kept_for_ever<'a>(
-    method: &str,
-    is_authorized: bool,
-    headers: impl Iterator<Item = (&'a str, &'a str)>,
-) -> bool {
+/// Whether nothing limits how long a shared cache may keep the response to a request with this `method`. `headers` has
+/// the name and value of each of the response's. `Authorization` is no limit, since nginx and API gateways ignore it.
+pub fn may_be_kept_for_ever<'a>(method: &str, headers: impl Iterator<Item = (&'a str, &'a str)>) -> bool {
     let mut control = String::new();
     for (name, value) in headers {
         if name.eq_ignore_ascii_case("expires") {
@@ -35,13 +31,11 @@ pub fn may_be_kept_for_ever<'a>(
             control.extend(value.to_ascii_lowercase().split('"').step_by(2).chain([","]));
         }
     }
-    let directives = || control.split(',').map(str::trim);
     let limits = |directive: &str| {
         ["no-store", "no-cache", "private"].contains(&directive)
             || ["max-age=", "s-maxage="].iter().any(|start| directive.starts_with(start))
     };
-    let is_shared = !is_authorized || directives().any(|it| ["public", "must-revalidate"].contains(&it));
-    ["GET", "HEAD"].contains(&method) && is_shared && !directives().any(limits)
+    ["GET", "HEAD"].contains(&method) && !control.split(',').map(str::trim).any(limits)
 }
 
 /// Whether the header with this `name` can't be a report that goes unnoticed.

@@ -37,13 +37,16 @@ pub(crate) fn lifetime_ms(order: &str, until_expiry_ms: Option<u64>) -> u64 {
     };
     let shared_ms = ms(&["s-maxage"]);
     // Beside `must-understand`, `no-store` is only for older caches.
-    if has(&["no-cache", "private"]) || (has(&["no-store"]) && !has(&["must-understand"])) {
-        return shared_ms.unwrap_or(0);
+    let is_forbidden = has(&["no-cache", "private"]) || (has(&["no-store"]) && !has(&["must-understand"]));
+    let other_ms = ms(&["max-age", "cache-maxage"]).or(until_expiry_ms).filter(|_| !is_forbidden);
+    let fresh_ms = shared_ms.or(other_ms).unwrap_or(0);
+    // Once nginx has stored a page, it serves that stale in spite of `must-revalidate`.
+    if fresh_ms == 0 && (is_forbidden || has(&["must-revalidate", "proxy-revalidate"])) {
+        return 0;
     }
-    let fresh_ms = shared_ms.or(ms(&["max-age", "cache-maxage"])).or(until_expiry_ms).unwrap_or(0);
     let stale_ms = ms(&["stale-while-revalidate", "stale-if-error"])
         .max(has(&["stale-while-revalidate"]).then_some(YEAR_MS));
-    fresh_ms.saturating_add(stale_ms.filter(|_| !has(&["must-revalidate", "proxy-revalidate"])).unwrap_or(0))
+    fresh_ms.saturating_add(stale_ms.unwrap_or(0))
 }
 
 /// Reads seconds, or as some CDNs have it a time with its unit, such as `7d`, or a sum, such as `60+3600`.

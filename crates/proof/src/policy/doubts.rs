@@ -77,8 +77,6 @@ impl Policy {
 
     /// Says which headers, besides the `allowed` ones, may be a cache's report that the page is too old.
     fn unknown_reports(&self, view: &View, allowed: &[String]) -> Option<String> {
-        let is_authorized =
-            view.request().headers.iter().any(|it| it.name.eq_ignore_ascii_case("authorization"));
         let headers = view.response_headers().iter().map(|header| match &header.value[..] {
             [Piece::Text(value)] => (header.name.as_str(), value.as_str()),
             _ => (header.name.as_str(), ""),
@@ -87,7 +85,7 @@ impl Policy {
             |name: &str| is_understood(name) || allowed.iter().any(|it| it.eq_ignore_ascii_case(name));
         let unknown = Vec::from_iter(headers.clone().map(|(name, _)| name).filter(|name| !is_known(name)));
         let matters = matches!(self.max_age, MaxAge::Limit(_)) && !unknown.is_empty();
-        (matters && may_be_kept_for_ever(view.method(), is_authorized, headers)).then(|| {
+        (matters && may_be_kept_for_ever(view.method(), headers)).then(|| {
             format!(
                 "the response sets no limit on caching, and {} may say that a cache held it",
                 unknown.join(" or ")

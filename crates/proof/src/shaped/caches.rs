@@ -65,8 +65,7 @@ impl Response {
         let is_storable =
             allows_storing(&control, orders_cdn) || is_current && lifetime_ms(&control, None) > 0;
         let mut runs = vec![(WITHOUT_AGE.clone(), self.trailers.clone())];
-        if is_current && may_be_kept_for_ever(request.method(), request.is_authorized(), self.stated.stated())
-        {
+        if is_current && may_be_kept_for_ever(request.method(), self.stated.stated()) {
             let names =
                 only_understood(shape.named_headers(request.origin()), self.head.len() + self.trailers.len());
             runs.extend([&self.head, &self.trailers].map(|run| (names.clone(), run.clone())));

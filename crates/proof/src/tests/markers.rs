@@ -200,17 +200,56 @@ fn a_whole_page_is_valid_only_if_its_text_or_a_sure_length_shows_its_end() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a second line may have been cut off")]
-fn known_issue_json_lines_under_a_type_like_plain_jsons_show_no_end() {
+/// The reason for which a proof of this whole `response` is refused by its URL, if it is.
+fn refusal_by_url(world: &World, response: &str) -> Option<&'static str> {
     const GET: &str = "GET / HTTP/1.1\r\nHost: harbor.test\r\nConnection: close\r\n\r\n";
-    let world = World::new();
     let policy = Policy::url(world.trust.clone(), "https://harbor.test/").unwrap();
     let policy = Policy { roots: world.roots.clone(), ..policy };
-    let response = page("application/stream+json", "[\"éééé\"]\n");
     let capture = world.script(GET.as_bytes(), [data(response.as_bytes()), CLOSE_NOTIFY]);
     let (proof, _) = capture.disclose(&reveal(&["body"])).unwrap();
-    assert!(verify(&proof, &policy, world.now_ms).is_err(), "a second line may have been cut off");
+    verify(&proof, &policy, world.now_ms).err().map(|error| error.reason.unwrap())
+}
+
+/// The first of two lines. Its memo has an accent for each byte of the second.
+const FIRST_LINE: &str = "{\"debt\":20,\"memo\":\"éééééééééééééééé\"}\n";
+
+#[test]
+fn one_line_of_json_shows_its_end_only_if_its_type_promises_one_value() {
+    let world = World::new();
+    let chunked = |kind: &str, body: &str| {
+        let head = format!("HTTP/1.1 200 OK\r\nContent-Type: {kind}\r\nTransfer-Encoding: chunked\r\n\r\n");
+        format!("{head}{:x}\r\n{body}\r\n0\r\n\r\n", body.len())
+    };
+    for (kind, reason) in [
+        ("text/plain", Some("end")),
+        ("application/octet-stream", Some("end")),
+        ("application/stream+json", Some("end")),
+        ("application/jsonl", Some("end")),
+        ("application/json", None),
+        ("application/hal+json", None),
+        ("text/x-json", None),
+    ] {
+        for body in [FIRST_LINE, FIRST_LINE.trim_end()] {
+            assert_eq!(refusal_by_url(&world, &page(kind, body)), reason, "{kind}");
+            assert_eq!(refusal_by_url(&world, &chunked(kind, body)), reason, "{kind}");
+        }
+    }
+    let indented = FIRST_LINE.replace(',', ",\n ");
+    for whole in [
+        page("text/plain", &FIRST_LINE.replace('é', "e")),
+        page("text/plain", r#"{"name":"José Muñoz García"}"#),
+        page("text/plain", &indented),
+        chunked("text/plain", &indented),
+    ] {
+        assert_eq!(refusal_by_url(&world, &whole), None, "{whole}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a second line may have been cut off")]
+fn known_issue_json_lines_that_call_themselves_json_pass_for_whole_after_the_first() {
+    let refusal = refusal_by_url(&World::new(), &page("application/json", FIRST_LINE));
+    assert!(refusal.is_some(), "a second line may have been cut off");
 }
 
 #[test]

@@ -53,7 +53,7 @@ fn every_report_is_judged_as_in_format_4() {
     }
 }
 
-/// A loan whose login is a cookie, so that nothing in its request keeps a shared cache away.
+/// A loan whose login is a cookie, and whose template has this `head`.
 fn by_cookie(head: Value) -> Loan {
     let mut template = funds();
     template["requests"][0]["headers"] = json!({"Cookie": "s={{token}}"});
@@ -82,6 +82,15 @@ fn a_page_that_sets_no_limit_on_caching_may_have_no_unknown_header() {
     for limit in ["Cache-Control: private", "Cache-Control: max-age=5", "Expires: 0"] {
         loan.only(&page_with(&format!("{limit}\r\nX-Trace: 7\r\n"), FUNDED)).assert_valid();
     }
+}
+
+#[test]
+fn authorization_keeps_no_cache_away() {
+    let mut loan = Loan::new(&funds());
+    let report = "X-Edge-Status: HIT from edge1\r\n";
+    assert_eq!(reason(loan.only(&page_with(report, FUNDED)).prove()), "age");
+    loan.only(&page_with("Server: nginx\r\n", FUNDED)).assert_valid();
+    loan.only(&page_with("Cache-Control: no-store\r\nX-Trace: 7\r\n", FUNDED)).assert_valid();
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# JSON Lines that were cut after the first passed for a whole page
+
+**Found by** a model that tested [the rule for miscounted lengths](a-length-that-counts-characters.md).
+
+**How it showed.** A bank counted characters for its Content-Length, behind nginx. A borrower put one accent into her first record for each byte of the second, a debt of 250,000. `verify --url` called the first record a whole page.
+
+**Cause.** One JSON value was taken to show its own end. The first fix made an exception for the types that name a sequence, which left `text/plain`, downloads and `application/stream+json`.
+
+**Fix.** It is now the other way round. A value on one line shows its end only if its type promises one value, or if its length leaves no room for another record.
+
+**Cost.** At a bank that calls its JSON text, a page is only genuine under `--url` if it is chunked. With seven accents or more it needs `--length-counts-bytes`. That holds for stored proofs too. A template's JSON isn't affected.
+
+**What has no fix.** Take two banks that both say `application/json`. One counts bytes and sends one record with 16 accents. The other counts characters and sends a second line of 16 bytes, which its proxy drops. The two sessions have the same bytes, so refusing the second refuses all JSON that isn't in English. The second bank breaks two standards, and none of its uncut lists is valid, so a lender who has tried one knows.
+
+**Tests.** `one_line_of_json_shows_its_end_only_if_its_type_promises_one_value`, seen to fail before the fix, and `known_issue_json_lines_that_call_themselves_json_pass_for_whole_after_the_first`.
