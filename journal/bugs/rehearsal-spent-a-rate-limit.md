@@ -12,6 +12,8 @@
 
 **Cost.** At a server that stays open, the rehearsal takes a further connection and at least 250 ms more, beside the set-up.
 
-**Still open.** A limit of one request at a time counts the one that is left.
+**A second fix.** A limit with no burst still counted the one `HEAD /`. A request that can't be repeated now leaves at least 1 s after its rehearsal. That costs a cold POST on a fast link up to 1 s, and a prepared one nothing.
 
-**Tests.** `a_bank_that_closes_gets_one_request_ahead_of_a_post`, and `known_issue_a_rehearsal_counts_against_a_banks_rate_limit`.
+**Still open.** A limit of less than one request a second, with no burst. Without a rehearsal, either every POST at a server that stays open waits 60 s, or the marker goes to servers that choke on it.
+
+**Tests.** `a_bank_that_closes_gets_one_request_ahead_of_a_post`, `a_post_passes_a_limit_of_one_request_a_second`, which was seen to fail before the second fix, and `known_issue_a_rehearsal_spends_a_limit_of_one_request_an_hour`.

@@ -73,7 +73,8 @@ impl Failure {
 
     /// For a local failure of a borrower's command, after a call that had these `effects`.
     pub fn after(self, effects: &blindnotary_client::Effects) -> Self {
-        effects.advise(blindnotary_client::Error::new(self.kind, self.party, self.message)).into()
+        let error = effects.advise(blindnotary_client::Error::new(self.kind, self.party, self.message));
+        Self { beside: self.beside, ..error.into() }
     }
 
     /// Adds a field beside `error` in the JSON output.

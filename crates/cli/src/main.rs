@@ -15,6 +15,7 @@ mod operator;
 mod output;
 mod resolve;
 mod service;
+mod set_aside;
 mod tether;
 mod usage;
 mod utc;

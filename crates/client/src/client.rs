@@ -58,6 +58,7 @@ impl<P: Platform> Client<P> {
             only_tls13: false,
             meter: Arc::default(),
             retry_for: crate::choice::PATIENCE,
+            rest: crate::server::rehearsal::REST,
             observer: Box::new(|_, _| {}),
             budgets: Budgets::default(),
             memory: Memory::default(),
@@ -104,6 +105,13 @@ impl<P: Platform> Client<P> {
     /// How long to wait for room in a fleet that refuses. The default is 60 seconds.
     pub fn retry_for(mut self, retry_for: Duration) -> Self {
         self.context.retry_for = retry_for;
+        self
+    }
+
+    /// Sends a request right after its rehearsal, for a test whose clock stands still.
+    #[doc(hidden)]
+    pub fn without_rest(mut self) -> Self {
+        self.context.rest = Duration::ZERO;
         self
     }
 

@@ -29,6 +29,8 @@ pub struct Context<P> {
     pub only_tls13: bool,
     /// How long to wait for room in a fleet that refuses.
     pub retry_for: Duration,
+    /// How long after a rehearsal a request may leave that can't be sent again.
+    pub rest: Duration,
     pub observer: Box<Observer>,
     pub budgets: Budgets,
     pub memory: Memory,

@@ -13,7 +13,7 @@ use blindnotary_client::{
     Advice, Budget, Client, Config, Effects, Error, Kept, Kind, Login, Options, Progress, Proved, Request,
     Secrets, TemplateOptions, Tokio,
 };
-use blindnotary_proof::{ConsentKind, shell_word};
+use blindnotary_proof::ConsentKind;
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -26,6 +26,7 @@ use crate::{
     files,
     output::{Output, escape},
     resolve::{HostPort, ServerArgs},
+    set_aside,
 };
 
 /// Fetch a page through a notary, and write a proof of it
@@ -43,7 +44,8 @@ pub struct Args {
     /// Where to write the proof
     #[arg(short = 'o', long = "output", value_name = "FILE")]
     proof: PathBuf,
-    /// Also write a capture, from which `disclose` makes other proofs. It holds your login
+    /// Also write a capture, from which `disclose` makes other proofs. It holds your login. Without this, one is
+    /// written only if a request that can't be repeated gives no proof; /dev/null prevents that
     #[arg(long, value_name = "FILE")]
     keep: Option<PathBuf>,
     /// Tie the proof to this text, such as a loan application's number
@@ -105,6 +107,10 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 /// Writes the files and the report.
 fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Failure> {
     let Proved { proof, verified, capture, stats } = proved;
+    let rescuing = |failure: Failure, is_saved: bool| match stats.effects.delivered.is_some() && !is_saved {
+        true => set_aside::capture(&args.proof, capture, failure),
+        false => failure,
+    };
     if !args.silent {
         disclosure::preview(output, verified, proof.len());
     }
@@ -113,24 +119,30 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         // Another run would send such a request again, or might find other codes.
         let is_unrepeatable = stats.effects.delivered.is_some()
             || verified.needs_consent().iter().any(|item| item.kind == ConsentKind::Code);
-        failure.message += &match (&args.keep, args.keep(capture, output)) {
-            (_, Err(unkept)) => format!("; {}", unkept.message),
-            (Some(path), _) => format!(
-                " to `blindnotary disclose {}`, which fetches nothing. It needs -o and your flags for what the \
-                 lender sees too",
-                path.display()
-            ),
-            (None, _) => {
-                is_unrepeatable.then(|| set_aside(&args.proof, proof)).flatten().unwrap_or_else(|| {
-                    ". If that changes with each fetch, add --keep FILE and give `disclose` the flag".into()
-                })
+        let (remark, is_saved) = match (&args.keep, args.keep(capture, output)) {
+            (_, Err(unkept)) => (format!("; {}", unkept.message), false),
+            (Some(path), _) => {
+                let remark = format!(
+                    " to `blindnotary disclose {}`, which fetches nothing. It needs -o and your flags for what the \
+                     lender sees too",
+                    path.display()
+                );
+                (remark, true)
             }
+            (None, _) => match is_unrepeatable.then(|| set_aside::proof(&args.proof, proof)).flatten() {
+                Some(remark) => (remark, true),
+                None => (
+                    ". If that changes with each fetch, add --keep FILE and give `disclose` the flag".into(),
+                    false,
+                ),
+            },
         };
-        return Err(failure);
+        failure.message += &remark;
+        return Err(rescuing(failure, is_saved));
     }
     // Either file can stand in for the other, so each is tried.
     let (written, kept) = (files::write(&args.proof, proof), args.keep(capture, output));
-    written?;
+    written.map_err(|failure| rescuing(failure, args.keep.is_some() && kept.is_ok()))?;
     kept.map_err(|mut failure| {
         failure.message += &format!("; the proof was written to {}", args.proof.display());
         failure
@@ -168,18 +180,6 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         &report,
         format_args!("Wrote {path} in {seconds:.2} s: session {session}, log entry {log_index}{more}."),
     )
-}
-
-/// Writes a `proof` that lacks consent beside its `path`, where only the borrower can read it, and says how to agree.
-/// Unlike a capture, it holds no secret that was sent.
-fn set_aside(path: &Path, proof: &[u8]) -> Option<String> {
-    let aside = path.with_added_extension("unagreed");
-    if files::is_stream(path) || aside.is_symlink() {
-        return None;
-    }
-    files::write_secret(&aside, proof).ok()?;
-    let [aside, path] = [&*aside, path].map(|it| shell_word(&it.to_string_lossy()));
-    Some(format!(". Or agree without another fetch, which may differ from this one: `mv {aside} {path}`"))
 }
 
 impl Args {
@@ -278,12 +278,14 @@ impl Args {
         });
         spinner.finish_and_clear();
         outcome?.map_err(|error| {
-            let kept = error.kept().map_or(Ok(()), |kept| self.keep(kept, output));
-            let mut failure = Failure::from(error);
-            if let Err(unkept) = kept {
+            let mut failure = Failure::from(error.clone());
+            let Some(capture) = error.kept() else { return failure };
+            let kept = self.keep(capture, output);
+            if let Err(unkept) = &kept {
                 failure.message += &format!("; {}", unkept.message);
             }
-            failure
+            let is_lost = error.advice() == Advice::CheckOutcome && (self.keep.is_none() || kept.is_err());
+            if is_lost { set_aside::capture(&self.proof, capture, failure) } else { failure }
         })
     }
 

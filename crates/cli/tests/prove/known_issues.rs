@@ -12,17 +12,6 @@ use crate::{
     rig::{PATIENCE, Stage, until},
 };
 
-#[test]
-#[should_panic(expected = "--show-credential X-App")]
-fn known_issue_a_post_whose_page_repeats_a_long_header_gives_no_proof() {
-    let stage = Stage::simulated(1, &[]);
-    let site = Site::start(&stage);
-    site.serve(|_| Some((200, r#"["online-banking-web"]"#.into())));
-    let prove = |header| stage.prove_url(&site.url("/me"), &["-d", "a=1", "-H", header], "");
-    assert_eq!(prove("X-App: mobile-client-four").code, 0);
-    prove("X-App: online-banking-web").ok();
-}
-
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it still waits, though the page is whole")]
 async fn known_issue_a_post_waits_at_a_server_that_stays_open_and_drops_the_marker() {

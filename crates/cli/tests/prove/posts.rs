@@ -1,18 +1,26 @@
 //! A request that can't be sent again keeps its proof.
 
 use std::{
+    fs,
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
     thread,
+    time::{Duration, Instant},
 };
 
 use blindnotary_client::Request;
+use serde_json::json;
 
-use crate::rig::Stage;
+use crate::{
+    flow::site::Site,
+    rig::{BALANCE, Stage},
+};
 
 const POST: [&str; 3] = ["-d", "a=1", "--reveal-request-body"];
 
@@ -96,8 +104,7 @@ fn proxy_without_half_close(stage: &Stage, cuts: impl Fn(&[u8]) -> bool + Clone 
 }
 
 #[test]
-#[should_panic(expected = "the server cut its response short")]
-fn known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close() {
+fn a_post_outlasts_a_pause_after_two_bytes_though_its_server_gives_up_at_a_half_close() {
     let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
     stage.assert_proves("/api/accounts?end=fin", &[]);
@@ -106,6 +113,24 @@ fn known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a
     let (host, port) = (stage.bank.host(), proxy_without_half_close(&stage, |_| false));
     let url = format!("https://{host}:{port}/api/accounts?end=fin&pause_ms=40000&record={record}");
     stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "").ok();
+}
+
+#[test]
+#[should_panic(expected = "nothing to show that its response was complete")]
+fn known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --ignore-close");
+    stage.assert_proves("/api/accounts?size=4000", &POST);
+    let page = stage.bank.exchanges().remove(0);
+    let before_pause = page.response_len - page.body.len().div_ceil(2);
+    let misleading = before_pause - stage.bank.heads().pop().unwrap().response_len;
+    let (host, port) = (stage.bank.host(), proxy_without_half_close(&stage, |_| false));
+    let prove = |record: usize| {
+        let url = format!("https://{host}:{port}/api/accounts?size=4000&pause_ms=40000&record={record}");
+        stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "")
+    };
+    assert_eq!(prove(misleading - 1).code, 0);
+    prove(misleading).ok();
 }
 
 #[test]
@@ -122,12 +147,97 @@ fn known_issue_the_longest_post_has_no_room_for_the_marker() {
     assert!(request.contains("keep-alive"), "it waited without a marker");
 }
 
+/// The status of a POST at a bank that turns a request away if another came less than this `gap` before it.
+fn status_under_rate_limit(gap: Duration) -> serde_json::Value {
+    let stage = Stage::new(1, &[]);
+    let site = Site::start(&stage);
+    let mut last: Option<Instant> = None;
+    site.serve(move |_| {
+        let is_early = last.replace(Instant::now()).is_some_and(|last| last.elapsed() < gap);
+        Some((if is_early { 429 } else { 200 }, "[]".into()))
+    });
+    site.answers_heads.store(true, SeqCst);
+    stage.prove_url(&site.url("/me"), &POST, "").ok()["status"].take()
+}
+
 #[test]
-#[should_panic(expected = "a limit of one request at a time is spent")]
-fn known_issue_a_rehearsal_counts_against_a_banks_rate_limit() {
+fn a_post_passes_a_limit_of_one_request_a_second() {
+    assert_eq!(status_under_rate_limit(Duration::from_secs(1)), 200);
+}
+
+#[test]
+#[should_panic(expected = "the rehearsal has spent the limit")]
+fn known_issue_a_rehearsal_spends_a_limit_of_one_request_an_hour() {
+    assert_eq!(status_under_rate_limit(Duration::from_secs(3600)), 200, "the rehearsal has spent the limit");
+}
+
+impl Stage {
+    /// The captures that were set aside unasked.
+    fn captures(&self) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.cluster.path("")).unwrap().map(|entry| entry.unwrap().path());
+        files.filter(|path| path.extension().is_some_and(|it| it == "capture")).collect()
+    }
+}
+
+#[test]
+fn a_post_whose_page_repeats_a_long_header_is_proved_from_the_capture_that_was_set_aside() {
     let stage = Stage::simulated(1, &[]);
-    stage.assert_proves("/api/accounts", &POST);
-    assert!(stage.bank.heads().is_empty(), "a limit of one request at a time is spent");
+    let site = Site::start(&stage);
+    site.serve(|_| Some((200, r#"["online-banking-web"]"#.into())));
+    let prove = |flags: &[&str]| stage.prove_url(&site.url("/me"), &[&["-d", "a=1"], flags].concat(), "");
+    let repeated = ["-H", "X-App: online-banking-web"];
+    prove(&["-H", "X-App: mobile-client-four"]).ok();
+    prove(&[&repeated[..], &["--repeatable"]].concat()).refused(1, "--show-credential X-App");
+    prove(&[&repeated[..], &["--keep", "/dev/null"]].concat()).refused(1, "--show-credential X-App");
+    assert!(stage.captures().is_empty(), "a login was stored without need");
+
+    let refusal = prove(&repeated).json(1);
+    let capture = refusal["capture"].as_str().expect("the capture is lost");
+    assert!(refusal["error"]["message"].as_str().unwrap().contains(capture));
+    assert_eq!(stage.cluster.path(capture).metadata().unwrap().mode() & 0o777, 0o600);
+    stage
+        .run(&["disclose", capture, "-o", "page.proof", "--reveal", "body", "--show-credential", "X-App"])
+        .ok();
+    assert_eq!(stage.verified_body(), (200, br#"["online-banking-web"]"#.to_vec()));
+    prove(&["--reveal", "/missing"]).failed(1, "local");
+    assert_eq!(stage.captures().len(), 2, "one capture took the place of another");
+}
+
+#[test]
+fn a_posts_capture_is_set_aside_if_no_file_that_was_named_can_be_written() {
+    let stage = Stage::simulated(1, &[]);
+    let (url, resolve) = (stage.bank.url("/api/accounts"), stage.bank.resolve());
+    let prove = ["prove", &url, "--cacert", "ca.pem", "--resolve", &resolve, "-b", &stage.login.cookie];
+    for files in
+        [&["-o", "/dev/full"][..], &["-o", "page.proof", "--reveal", "/missing", "--keep", "/dev/full"]]
+    {
+        let failure = stage.run(&[&prove[..], &POST, &["--reveal", BALANCE], files].concat()).json(1);
+        let capture = failure["capture"].as_str().expect("the capture is lost");
+        stage.run(&["disclose", capture, "-o", "page.proof", "--reveal", BALANCE]).ok();
+        fs::remove_file(stage.cluster.path(capture)).unwrap();
+        stage.assert_balance_proved();
+    }
+}
+
+#[test]
+fn a_templates_capture_is_set_aside_if_an_unrepeatable_page_is_refused() {
+    let stage = Stage::simulated(1, &[]);
+    let site = Site::start(&stage);
+    let request = json!({ "url": site.url("/me"), "repeatable": false, "headers": { "Cookie": "session={{session}}" },
+        "content_type": "application/json", "json": { "balance": "{balance}" } });
+    let fields = json!({ "balance": { "type": "amount", "like": "1234.56", "at_least": "5000" } });
+    stage.write(
+        "template.json",
+        &json!({ "version": 3, "fields": fields, "requests": [request] }).to_string(),
+    );
+    let (resolve, session) = (format!("*:{}:127.0.0.1", site.port), &stage.login.cookie);
+    for (page, code, captures) in
+        [(r#"{"balance":9000.00}"#, 0, 0), (r#"{"balance":1.00}"#, 1, 1), (r#"{"funds":9000.00}"#, 1, 2)]
+    {
+        site.serve(move |_| Some((200, page.into())));
+        let ran = stage.prove_template(&["--var", session, "--resolve", &resolve]);
+        assert_eq!((ran.code, stage.captures().len()), (code, captures), "{page}: {}", ran.stdout);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

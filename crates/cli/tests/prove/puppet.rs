@@ -117,7 +117,7 @@ impl Stage {
         let puppet = Puppet { native, world: Arc::default() };
         let watcher = puppet.clone();
         let client = Client::on(puppet.clone(), &self.config).unwrap().roots(self.roots());
-        let client = client.only_notaries(notaries).on_progress(move |progress| {
+        let client = client.without_rest().only_notaries(notaries).on_progress(move |progress| {
             let mut world = watcher.world();
             if progress.step() == step && !world.steps.contains(&step) {
                 cue(&mut world);

@@ -270,7 +270,7 @@ fn a_post_that_is_cut_before_the_markers_answer_is_no_proof_and_is_not_sent_agai
     }
 }
 
-/// The borrower takes the last two bytes for close_notify, which alone would show that an unframed page is whole.
+/// The last two bytes look like close_notify, which alone would show that an unframed page is whole.
 #[test]
 fn a_post_that_stalls_after_two_bytes_is_no_proof_and_is_not_sent_again() {
     let mut stage = Stage::simulated(1, &[]);

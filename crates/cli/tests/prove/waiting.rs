@@ -193,43 +193,6 @@ async fn a_post_does_not_outwait_a_server_that_has_said_close_notify_and_keeps_i
     }
 }
 
-/// Neither bank takes a marker, and both streams end with a record of two bytes and stay open. Only the first bank
-/// keeps its socket after close_notify, so at the second those bytes are the page's.
-#[tokio::test(flavor = "multi_thread")]
-async fn two_bytes_end_a_post_without_a_marker_only_where_close_notify_leaves_the_socket_open() {
-    for (flags, lingers) in [("--linger", true), ("", false)] {
-        let mut stage = Stage::new(1, &[]);
-        stage.change_bank(&format!("--key p256 --only tls13 --pipelined drop {flags}"));
-        let mut query = String::new();
-        if !lingers {
-            tokio::task::block_in_place(|| stage.assert_proves("/api/accounts?end=open", &[]));
-            query = format!("end=open&record={}", stage.bank.exchanges()[0].response_len - 2);
-        }
-        let sent = stage.bank.exchanges().len();
-        let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
-        let mut show = puppet.show(stage.prove_with(&client, stage.request_for(&query).body("a=1")));
-        tokio::select! {
-            () = show.until("the page", |world| world.has("receiving")) => {}
-            never = creep(&puppet, outlast_rehearsals(lingers)) => never,
-        }
-        let rehearsed = stage.bank.heads().len();
-        tokio::select! {
-            () = show.until("the question", |_| stage.bank.heads().len() > rehearsed) => {}
-            never = creep(&puppet, |_| {}) => never,
-        }
-        let limit = puppet.world().now + Duration::from_secs(if lingers { 25 } else { 5 });
-        tokio::select! {
-            () = show.until("the silence", |world| world.has("attesting") || world.now >= limit) => {}
-            never = tick(&puppet, 25) => never,
-        }
-        assert_eq!(puppet.world().has("attesting"), lingers);
-        if lingers {
-            show.finish().await.unwrap();
-        }
-        assert_eq!(stage.bank.exchanges().len(), sent + 1);
-    }
-}
-
 /// In TLS 1.3, two bytes of a page make a record that is as long as close_notify.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_outwaits_a_pause_after_two_bytes_at_a_server_that_keeps_its_socket() {

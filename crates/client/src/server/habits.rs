@@ -51,6 +51,8 @@ pub struct Remembered {
     known: Option<(Habits, Duration)>,
     /// Whether the last rehearsal ran out of time.
     was_late: bool,
+    /// When the last rehearsal ended.
+    pub rehearsed: Option<Duration>,
 }
 
 impl Remembered {
@@ -71,7 +73,8 @@ impl Remembered {
             (false, _) if habits == Habits::OneAtATime => Self::BRIEFLY,
             (false, _) => Self::FOR,
         };
-        *self = Self { known: Some((habits, now + lasts)), was_late: is_late };
+        self.known = Some((habits, now + lasts));
+        self.was_late = is_late;
         habits
     }
 }

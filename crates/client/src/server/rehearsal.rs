@@ -27,6 +27,8 @@ pub const REHEARSAL: Duration = Duration::from_secs(5);
 const FIRST_ANSWER: Duration = Duration::from_secs(2);
 /// How much longer than the first answer the second may take.
 const SECOND_ANSWER: Duration = Duration::from_secs(2);
+/// How long after a rehearsal a request may leave that can't be sent again.
+pub const REST: Duration = Duration::from_secs(1);
 
 impl<P: Platform> Context<P> {
     /// The server's habits: as remembered, or else from a rehearsal. If that fails, a session will say why.
@@ -62,8 +64,19 @@ impl<P: Platform> Context<P> {
             }
             self.within_idle(REHEARSAL, Box::pin(self.rehearse(target))).await.unwrap_or(Ok(Habits::Unknown))
         };
+        let found = found.await;
+        habits.rehearsed = Some(self.platform.now());
         // A connection that failed says nothing about the server.
-        found.await.map_or(Habits::OneAtATime, |found| habits.note(found, self.platform.now()))
+        found.map_or(Habits::OneAtATime, |found| habits.note(found, self.platform.now()))
+    }
+
+    /// Waits until the last rehearsal no longer counts against a limit on requests a second.
+    pub async fn rest_after_rehearsal(&self, target: Target<'_>) {
+        let rehearsed = self.surveys.notes(target).habits.try_lock().and_then(|habits| habits.rehearsed);
+        let left = rehearsed.map(|at| (at + self.rest).saturating_sub(self.platform.now()));
+        if let Some(left) = left.filter(|left| !left.is_zero()) {
+            self.platform.sleep(left).await;
+        }
     }
 
     /// The server's habits, if they are remembered.
@@ -100,18 +113,6 @@ impl<P: Platform> Context<P> {
     /// Some servers send their tickets only once a request has come.
     fn count_tickets(&self, target: Target<'_>, answering: &Answering<'_, P>) {
         self.ticket_lengths(target).note_count(&answering.response.collector.ticket_lengths());
-    }
-
-    /// Whether the server answers a lone request with close_notify, and then keeps its socket.
-    pub async fn lingers(&self, target: Target<'_>) -> bool {
-        let asking = async {
-            let request = marker(&target.authority());
-            let mut answering = self.connect_directly(target).await?.send(request.as_bytes()).await?;
-            answering.read_all(&Pipeline::single("HEAD")).await?;
-            let end = answering.response.await_close().await?;
-            Ok::<_, Error>(end == End::Quiet && answering.plaintext()?.close_notify())
-        };
-        Box::pin(asking).await.unwrap_or(false)
     }
 
     /// Reads the rest of a rehearsal's answers.

@@ -35,8 +35,7 @@ impl<P: Platform> Session<'_, P> {
         response.shared_silence = self.order.shared_silence.clone();
         self.order.shared_silence.as_deref().inspect(|shared| shared.began());
         let grew = |bytes| self.context.report(Progress::Receiving { bytes });
-        let lingers = self.context.lingers(self.order.target(self.context));
-        let reading = response.read_asking(expectation, grew, lingers);
+        let reading = response.read(expectation, grew);
         let end = self.admitted.notary.beside(Phase::RESPONSE, reading).await;
         self.order.shared_silence.as_deref().inspect(|shared| shared.ended(response.silence()));
         end

@@ -176,6 +176,9 @@ impl<'a, P: Platform> Session<'a, P> {
             Some(_) => within(&*context.platform, REHEARSAL_GRACE, order.habits(context)).await,
             None => None,
         };
+        if !order.repeatable {
+            context.rest_after_rehearsal(order.target(context)).await;
+        }
         let answer = habits.and_then(Habits::marker_answer);
         let marked = marked.filter(|_| answer.is_some());
         Sending {

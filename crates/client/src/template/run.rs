@@ -7,7 +7,7 @@ use blindnotary_proof::{Binding, Kind, Pages, Template, Values, WINDOW_MS};
 use super::{Share, TemplateOptions, capture_of, lookup::Foreseen, paging, requests::explain, secrets};
 use crate::{
     context::Context,
-    error::Error,
+    error::{Error, Party},
     fetch::{Drafting, Order, retry::Attempts, secrets::Secrets},
     platform::Platform,
     server::silence::SharedSilence,
@@ -194,13 +194,15 @@ impl<'a> Run<'a> {
         error.with_template_capture(capture)
     }
 
-    /// Adds the capture to an `error` about a secret, if every request has been answered.
+    /// Adds the capture to an `error` about a secret, or to any local one after a request that can't be sent again.
+    /// Every request must have been answered.
     pub fn keeping_capture(&mut self, error: Error) -> Error {
         let answered = self.fetched.iter().flat_map(|(share, _)| &share.group);
         let declared = self.template.requests().len();
         let is_whole =
             answered.filter(|&&index| index < declared).count() == declared * self.template.fetches();
-        if error.kind() != "credential" || !is_whole {
+        let is_irreplaceable = error.party() == Party::Local && self.attempts.effects().delivered.is_some();
+        if !is_whole || !(is_irreplaceable || error.kind() == "credential") {
             return error;
         }
         error.with_template_capture(capture_of(self.template, std::mem::take(&mut self.fetched)))
@@ -334,8 +336,9 @@ impl<'a> Run<'a> {
             let (request, answer) = culprit.or(pages().next()).expect("a session has a request");
             let is_about_secret = error.kind == Kind::Credential;
             let error = explain(request, *answer, error);
-            // The borrower may yet call it no secret, and then needs these pages.
-            self.fetched.extend(is_about_secret.then(|| (share.clone(), fetched)));
+            // The borrower may yet choose otherwise, and then needs these pages.
+            let is_kept = is_about_secret || error.party() == Party::Local;
+            self.fetched.extend(is_kept.then(|| (share.clone(), fetched)));
             return Err(error);
         }
         for _ in share.group.iter().filter(|&&index| template.request(index).repeatable()) {

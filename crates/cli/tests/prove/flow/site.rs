@@ -54,6 +54,8 @@ pub struct Site {
     pub headers: Arc<Mutex<&'static str>>,
     /// Whether the next `HEAD /` gets no answer.
     pub stalls_once: Arc<AtomicBool>,
+    /// Whether the test chooses the answers to `HEAD /` too.
+    pub answers_heads: Arc<AtomicBool>,
     visits: Arc<Mutex<Vec<Visit>>>,
     /// How many connections came after the prover had made a request.
     pub later_connections: Arc<AtomicUsize>,
@@ -81,6 +83,7 @@ impl Site {
             answering: Arc::new(Mutex::new(Box::new(|_| None))),
             headers: Arc::default(),
             stalls_once: Arc::default(),
+            answers_heads: Arc::default(),
             visits: Arc::default(),
             later_connections: Arc::default(),
         };
@@ -126,7 +129,7 @@ impl Site {
     }
 
     fn answer(&self, visit: Visit) -> Answer {
-        if visit.line == "HEAD /" {
+        if visit.line == "HEAD /" && !self.answers_heads.load(Relaxed) {
             return Some((200, String::new()));
         }
         self.visits.lock().unwrap().push(visit.clone());

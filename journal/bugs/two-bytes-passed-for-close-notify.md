@@ -1,0 +1,15 @@
+# Two bytes before a pause passed for close_notify, and lost a POST
+
+**Found by** a model that reviewed the client.
+
+**How it showed.** A server of TLS 1.3 took no marker, and kept its socket after close_notify. Its page paused after a write of two bytes. The client half-closed 2 s later, and the server gave the page up.
+
+**Cause.** Those two bytes look like close_notify. [Earlier fixes](post-lost-after-a-short-record.md) only made the guess rarer.
+
+**Fix.** The guess is deleted, and with it a further `HEAD /` that asked whether the server keeps its socket.
+
+**Cost.** At such a server every POST waits until the socket closes, or for 60 s. Python's asyncio closes after 30 s. `ends_after_silence_ms` shortens that.
+
+**What has no fix.** A page may also pause after a record that is just as long as the marker's answer. Until it goes on, the borrower sees the same lengths at the same times as from a page that has ended. Only [60 s for every POST](../a-half-close-ends-a-post.md) at a server that stays open would tell them apart, and that loses every proof of several such pages.
+
+**Tests.** `a_post_outlasts_a_pause_after_two_bytes_though_its_server_gives_up_at_a_half_close`, seen to fail before the fix. The test that demanded the guess is deleted. `known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close` now shows the marker's case.
