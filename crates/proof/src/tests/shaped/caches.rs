@@ -35,7 +35,12 @@ fn a_report_of_a_miss_or_beside_an_age_is_valid_and_hidden() {
         page_with("Age: 0\r\nX-Cache: MISS from secret\r\n", FUNDED),
         page_with("Age: 5\r\nX-Cache: HIT from secret\r\n", FUNDED),
         page_with("Cache-Control: no-store\r\nX-Cache: secret\r\n", FUNDED),
-        chunked("", "Server-Timing: cdn-cache; desc=MISS\r\nAgent: secret\r\n"),
+        chunked("", "X-Cache: MISS\r\nAllow: secret\r\n"),
+        chunked("", "Server-Timing: cdn-cache; desc=MISS\r\nAgent: secret\r\n").replacen(
+            "\r\n",
+            "\r\nExpires: 0\r\n",
+            1,
+        ),
     ] {
         let proof = loan.only(&fresh).proof().unwrap();
         assert!(loan.verify(&proof).unwrap().is_valid() && !contains(&proof, "secret"), "{fresh}");
@@ -47,7 +52,9 @@ fn every_report_is_judged_as_in_format_4() {
     let mut loan = Loan::new(&funds());
     for (reports, is_held) in [(HELD, true), (FORWARDED, false)] {
         for report in reports {
-            let plan = loan.only(&page_with(&(report.replace(['«', '»'], "") + "\r\n"), FUNDED)).blind_plan();
+            let plan = loan
+                .only(&page_with(&(report.replace(['«', '»'], "") + "\r\nExpires: 0\r\n"), FUNDED))
+                .blind_plan();
             assert_eq!(plan.claim.sessions[0].heads[0].may_be_cached, is_held, "{report}");
         }
     }

@@ -14,7 +14,11 @@ fn template() -> Value {
 }
 
 fn file(body: &str) -> String {
-    String::from_utf8(ok("Content-Type: application/pdf\r\nX-Note: private\r\n", body.as_bytes())).unwrap()
+    String::from_utf8(ok(
+        "Content-Type: application/pdf\r\nCache-Control: no-store\r\nX-Note: private\r\n",
+        body.as_bytes(),
+    ))
+    .unwrap()
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn a_whole_page_proves_however_it_is_framed() {
         format!("HTTP/1.1 103 Early Hints\r\nLink: </a.css>\r\n\r\n{}", page(FUNDED)),
         page_with("Content-Encoding: identity\r\nConnection: close\r\n", FUNDED),
         chunked("", ""),
-        chunked(";signature=private", "Server-Timing: private\r\n"),
+        chunked(";signature=private", "Content-Digest: private\r\n"),
     ] {
         let proof = loan.only(&response).proof().unwrap();
         assert!(loan.verify(&proof).unwrap().is_valid() && !contains(&proof, "private"), "{response}");

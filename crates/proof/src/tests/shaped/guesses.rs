@@ -46,7 +46,7 @@ impl Case {
             "application/json" => format!(r#"{{"a":{body},"of":17}}"#),
             _ => (*body).to_owned(),
         };
-        let head = format!("Content-Type: {content_type}\r\nX-Echo: {token}\r\n");
+        let head = format!("Content-Type: {content_type}\r\nCache-Control: no-store\r\nX-Echo: {token}\r\n");
         String::from_utf8(ok(&head, body.replace("SECRET", spelling).as_bytes())).unwrap()
     }
 
