@@ -130,6 +130,7 @@ impl Hop {
             shared_silence: None,
             declared_silence: None,
             template: None,
+            set_cookies: None,
             secrets: self.secrets,
             record: request,
             repeatable: self.request.is_repeatable(),

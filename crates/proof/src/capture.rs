@@ -5,6 +5,7 @@
 //! ```text
 //! 3   one session, and the requests that redirected to it, each with the cookies that its redirect set
 //! 2   a template's JSON, its sessions and their groups
+//! 4   the same, and the cookies that responses outside those sessions set, if any did
 //! 0   in place of 3, before version 4: only the session
 //! 1   in place of 2, in version 2: no groups, and a session for each fetch
 //! ```
@@ -39,7 +40,7 @@ pub struct Capture {
     pub recording: Recording,
     /// The notary's word on it.
     pub attestation: Attestation,
-    /// The requests that redirected to its own, in order. No proof shows their logins either.
+    /// The requests that redirected to its own, in order. A template's first session has all that are in none. No proof shows their logins either.
     #[serde(skip)]
     pub earlier: Vec<Redirected>,
 }
@@ -78,6 +79,13 @@ enum Stored<Session> {
     ),
     /// Since version 4: a page's session, and the requests that redirected to it.
     Redirected(Session, #[serde(deserialize_with = "several")] Vec<Redirected>),
+    /// Like `Grouped`, with the requests that are in none of its sessions.
+    Preceded(
+        String,
+        #[serde(deserialize_with = "few")] Vec<Session>,
+        #[serde(deserialize_with = "few_of_few")] Vec<Vec<usize>>,
+        #[serde(deserialize_with = "several")] Vec<Redirected>,
+    ),
 }
 
 impl Capture {
@@ -130,7 +138,17 @@ impl TemplateCapture {
 
     /// The capture as a file, which is as secret as the login. [`Kept::from_bytes`] reads it.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
-        encode(&Stored::Grouped(self.template.to_json(), self.captures.iter().collect(), self.groups.clone()))
+        let (text, captures, groups) =
+            (self.template.to_json(), self.captures.iter().collect(), self.groups.clone());
+        encode(&match self.earlier() {
+            [] => Stored::Grouped(text, captures, groups),
+            earlier => Stored::Preceded(text, captures, groups, earlier.to_vec()),
+        })
+    }
+
+    /// What is kept of the requests that are in none of its sessions.
+    pub fn earlier(&self) -> &[Redirected] {
+        self.captures.first().map_or(&[], |first| &first.earlier)
     }
 }
 
@@ -152,6 +170,16 @@ impl Kept {
                     groups: template.separate_groups(),
                     template,
                     captures,
+                }))
+            }
+            Versioned::Later(_, Stored::Preceded(text, mut captures, groups, earlier)) => {
+                if let Some(first) = captures.first_mut() {
+                    first.earlier = earlier;
+                }
+                Self::Template(Box::new(TemplateCapture {
+                    template: stored_template(&text)?,
+                    captures,
+                    groups,
                 }))
             }
             Versioned::Later(_, Stored::Grouped(text, captures, groups)) => {

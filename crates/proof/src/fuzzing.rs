@@ -40,7 +40,7 @@ pub fn plan_shaped(
     recordings: &[&Recording],
     groups: &[Vec<usize>],
 ) -> Result<Vec<u8>, Error> {
-    Ok(canonical::encode(&shaped::plan::Plan::new(template, (recordings, groups), &[])?.claim))
+    Ok(canonical::encode(&shaped::plan::Plan::new(template, (recordings, groups), &[], &[])?.claim))
 }
 
 /// Like [`read`], for a shape. The sessions are also bound to the claim's template.

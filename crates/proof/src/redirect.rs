@@ -1,17 +1,40 @@
-//! What is kept of a request that was redirected, so that no proof of a later one shows its login.
+//! What is kept of a request that is in no proof, so that no proof of a later one shows its login.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-/// A request that was answered with a redirect. It is as secret as the login.
+use crate::format::bounds::MAX_SEVERAL;
+
+/// A request that was answered with a redirect, or a template's that went before its proved ones. It is as secret as the
+/// login.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redirected {
+    /// Empty for a template's, whose values the proved requests have too.
     pub(crate) request: Vec<u8>,
-    /// The value of each Set-Cookie header of the redirect.
+    /// The value of each Set-Cookie header of its response.
     #[serde(deserialize_with = "crate::format::bounds::several")]
     pub(crate) set_cookies: Vec<Vec<u8>>,
+}
+
+impl Redirected {
+    /// What must be kept of a template's responses, of which `stream` may have several, or only the start.
+    pub fn of_responses(stream: &[u8]) -> Vec<Self> {
+        let values = Vec::from_iter(set_cookies(stream));
+        let kept = |values: &[&[u8]]| Self {
+            request: Vec::new(),
+            set_cookies: values.iter().map(|it| it.to_vec()).collect(),
+        };
+        values.chunks(MAX_SEVERAL).map(kept).collect()
+    }
+}
+
+/// The value of each line of `text` that is a Set-Cookie header.
+pub(crate) fn set_cookies(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    const NAME: &[u8] = b"set-cookie:";
+    let lines = text.split(|&byte| byte == b'\n').filter_map(|line| line.split_at_checked(NAME.len()));
+    lines.filter(|(name, _)| name.eq_ignore_ascii_case(NAME)).map(|(_, value)| value)
 }
 
 impl fmt::Debug for Redirected {

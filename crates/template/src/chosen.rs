@@ -14,8 +14,12 @@ impl Template {
                 places.push(place);
             }
         };
-        for request in &self.requests {
-            for (name, place) in request.holes() {
+        // Later pages differ from the second only by their numbers.
+        for request in
+            self.all_requests().filter(|it| it.page() == 0 || it.page() == 1 && it.cursor().is_some())
+        {
+            let is_proved = |name: &str| self.is_banks_cursor(request, name);
+            for (name, place) in request.holes().filter(|(name, _)| !is_proved(name)) {
                 let place = match place {
                     Place::Path => format!("a segment of the path {}", request.url.path_and_query().0),
                     Place::JsonString | Place::JsonNumber => {

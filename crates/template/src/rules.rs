@@ -125,15 +125,18 @@ impl Template {
         }
     }
 
+    /// Whether the hole `name` of `request` is a cursor that a proof ties to the page before.
+    pub(crate) fn is_banks_cursor(&self, request: &Request, name: &str) -> bool {
+        request.cursor() == Some(name)
+            && self.shape().is_some_and(|shape| shape.follows_cursor(request.origin))
+    }
+
     /// A hole of `request` that may name a file which a customer uploaded. Such a file can have the page's own type,
     /// and nothing in the response tells them apart. A value that the bank gives for the link isn't the borrower's to
     /// choose.
     pub(crate) fn hole_for_upload<'r>(&self, request: &'r Request) -> Option<&'r str> {
         let is_customer = |name: &str| self.link() == Some(name) && self.is_handed_out(name);
-        let is_banks_cursor = |name: &str| {
-            request.cursor() == Some(name)
-                && self.shape().is_some_and(|shape| shape.follows_cursor(request.origin))
-        };
+        let is_banks_cursor = |name: &str| self.is_banks_cursor(request, name);
         // A bank's own header, such as `X-Document`, may name a file as well as a path does.
         let in_headers = request.holes().filter(|(_, place)| {
             matches!(place, Place::Header(header) if !has_secrets_name(header) && !is_browsers_header(header))

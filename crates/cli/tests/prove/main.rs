@@ -17,6 +17,7 @@ mod ends;
 mod examples;
 mod failover;
 mod flow;
+mod follow_ups;
 mod known_issues;
 mod leases;
 mod liar;

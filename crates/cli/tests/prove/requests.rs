@@ -12,22 +12,22 @@ use crate::{
 const LOGIN: &str = "9f86d081884c7d659a2feaa0c55ad015";
 const JSON: &str = "Content-Type: application/json";
 
-struct Scene {
-    stage: Stage,
-    site: Site,
+pub struct Scene {
+    pub stage: Stage,
+    pub site: Site,
 }
 
-fn with(mut base: Value, changes: Value) -> Value {
+pub fn with(mut base: Value, changes: Value) -> Value {
     base.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
     base
 }
 
-fn page() -> Value {
+pub fn page() -> Value {
     json!({"id": "48210937", "name": "Ann Lee"})
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let stage = Stage::new(1, &[]);
         Self { site: Site::start(&stage), stage }
     }
@@ -38,13 +38,13 @@ impl Scene {
         });
     }
 
-    fn request(&self, target: &str, changes: Value) -> Value {
+    pub fn request(&self, target: &str, changes: Value) -> Value {
         let usual = json!({"url": self.site.url(target), "headers": {"Cookie": "S={{login}}"}, "no_uploads": true,
             "content_type": "application/json", "json": {"id": "{owner}", "name": "{holder}"}});
         with(usual, changes)
     }
 
-    fn write(&self, requests: Value, fields: Value, top: Value) {
+    pub fn write(&self, requests: Value, fields: Value, top: Value) {
         let usual =
             json!({"owner": {"type": "id", "pattern": "[0-9]{8}"}, "holder": {"type": "name", "show": true}});
         let template =
@@ -82,7 +82,7 @@ impl Scene {
         ran
     }
 
-    fn prove(&self, target: &str, flags: &[&str]) -> Ran {
+    pub fn prove(&self, target: &str, flags: &[&str]) -> Ran {
         self.prove_at(&self.site.url(target), flags)
     }
 

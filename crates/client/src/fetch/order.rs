@@ -12,7 +12,9 @@ use crate::{
     fetch::secrets::Secrets,
     machine::Demand,
     request::MAX_REQUEST,
-    server::{Target, habits::Habits, response::Expectation, silence::SharedSilence},
+    server::{
+        Target, habits::Habits, response::Expectation, set_cookies::SetCookies, silence::SharedSilence,
+    },
 };
 
 /// What the lender's proof of a lone session is to show.
@@ -58,6 +60,8 @@ pub struct Order<'a> {
     pub declared_silence: Option<Duration>,
     /// The template that they are from, if any.
     pub template: Option<&'a Template>,
+    /// Where a template's proof keeps the cookies that their responses set.
+    pub set_cookies: Option<Arc<SetCookies>>,
     /// What they hide, which limits the sessions that may fail.
     pub secrets: Secrets,
     /// Makes each session's binding. They differ, so that notaries can't link them.

@@ -9,6 +9,7 @@ mod probe;
 pub mod rehearsal;
 pub mod relay;
 pub mod response;
+pub mod set_cookies;
 pub mod silence;
 pub mod survey;
 #[cfg(test)]

@@ -62,7 +62,7 @@ impl<P: Platform> Session<'_, P> {
         pipeline: &Pipeline,
         end: End,
     ) -> Result<(Contents, Passed), Error> {
-        let plaintext = collector.open(&released.keys)?;
+        let plaintext = self.decrypt(collector, &released.keys)?;
         let mut judged = match judge(&plaintext, pipeline) {
             Ok(judged) if judged.len() == pipeline.methods.len() => judged,
             judged if self.order.is_shared() && self.may_repeat() => {
@@ -95,6 +95,13 @@ impl<P: Platform> Session<'_, P> {
         Ok((contents, Passed(())))
     }
 
+    /// Opens the server's records, and notes the cookies that they set.
+    fn decrypt(&self, collector: &Collector, keys: &Keys) -> Result<Plaintext, Error> {
+        let plaintext = collector.open(keys)?;
+        self.order.set_cookies.as_deref().inspect(|it| it.note(Some(self.admitted.id), &plaintext.data));
+        Ok(plaintext)
+    }
+
     /// Sees an unfinished response through, to learn what the next session must wait for.
     pub(super) async fn read_on(
         &self,
@@ -109,7 +116,7 @@ impl<P: Platform> Session<'_, P> {
             let end = response
                 .read(Expectation::EAGER, |bytes| context.report(Progress::Receiving { bytes }))
                 .await?;
-            match judge(&response.collector.open(keys)?, pipeline)?[0] {
+            match judge(&self.decrypt(&response.collector, keys)?, pipeline)?[0] {
                 Completeness::Complete { .. } => {
                     return Ok(Expectation::learned(
                         response.collector.data_len(),
@@ -140,7 +147,7 @@ impl<P: Platform> Session<'_, P> {
         let version = keys.server_iv.version();
         let honest =
             keys.client_cipher().seal(ContentType::ApplicationData, version.first_data_seq(), sending.record);
-        let is_unchanged = collector.records().is_empty() || collector.open(&keys).is_ok();
+        let is_unchanged = collector.records().is_empty() || self.decrypt(collector, &keys).is_ok();
         (honest == records.request && is_unchanged).then_some(Passed(())).ok_or_else(|| failure.clone())
     }
 

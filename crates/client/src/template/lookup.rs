@@ -1,7 +1,7 @@
 //! Getting values from responses over ordinary connections, so that the requests which need them can share a
 //! session with the requests that give them. See [`sharing`](super::sharing).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use blindnotary_proof::{Choices, Template, Values, learn, template::Request};
 use blindnotary_tls::{Details, Plaintext};
@@ -14,7 +14,7 @@ use crate::{
     error::Error,
     fetch::login::AwaitedLogin,
     platform::{Platform, within},
-    server::direct::Direct,
+    server::{direct::Direct, set_cookies::SetCookies},
 };
 
 /// How long a connection waits for the login's end. Like a ready session's, that is half of what a bank allows.
@@ -37,6 +37,7 @@ pub type Connections<'a, P> = BTreeMap<usize, Direct<'a, P>>;
 /// What lookups have found.
 #[derive(Default)]
 pub struct Foreseen {
+    pub set_cookies: Arc<SetCookies>,
     /// The login's values, and those that were found.
     pub values: Values,
     /// For each hole that was found, the index of the request that gave it.
@@ -70,7 +71,7 @@ pub async fn look_up<'a, P: Platform>(
 ) -> Result<Foreseen, Error> {
     let lacking = Vec::from_iter(sources.iter().copied().filter(|index| !held.contains_key(index)));
     let mut fresh = connect_all(context, template, &lacking).await;
-    let mut foreseen = Foreseen { values: values.clone(), sources: BTreeMap::new() };
+    let mut foreseen = Foreseen { values: values.clone(), ..Foreseen::default() };
     for &index in sources {
         if !is_in_date(context, template).await {
             break;
@@ -86,8 +87,15 @@ pub async fn look_up<'a, P: Platform>(
         let Some((answer, plaintext)) = fetched else { continue };
         let unknown =
             Vec::from_iter(request.given_holes().filter(|name| foreseen.values.get(name).is_none()));
-        learn(template, index, &plaintext, &mut foreseen.values, choices)
-            .map_err(|error| explain(request, answer, error))?;
+        learn(
+            template,
+            index,
+            &plaintext,
+            &mut foreseen.values,
+            (&foreseen.set_cookies.outside(&[]), choices),
+        )
+        .map_err(|error| explain(request, answer, error))?;
+        foreseen.set_cookies.note(None, &plaintext.data);
         foreseen.sources.extend(unknown.into_iter().map(|name| (name.to_owned(), index)));
     }
     Ok(foreseen)

@@ -163,7 +163,7 @@ pub async fn prove<P: Platform>(
             sessions.open_further(shares, &run);
             stats.add(sessions.finish(&mut run, None).await?);
         }
-        let proved = disclose(context, trust, template, options, std::mem::take(&mut run.fetched)).await;
+        let proved = disclose(context, trust, options, &mut run).await;
         let proved = proved.map_err(|error| run.knowing_ends(error))?;
         let (elapsed, effects) = (context.platform.now() - started, run.attempts.effects());
         Ok(Proved { stats: Stats { elapsed, effects, ..stats }, ..proved })
@@ -259,13 +259,12 @@ async fn fetch_on_cue<P: Platform>(
 async fn disclose<P: Platform>(
     context: &Context<P>,
     trust: Vec<Trust>,
-    template: &Template,
     options: &TemplateOptions,
-    mut fetched: Vec<(Share, Box<Fetched>)>,
+    run: &mut Run<'_>,
 ) -> Result<Proved<TemplateCapture>, Error> {
     // A first session makes the proof early, in case it is the only one.
-    let checked = fetched[0].1.checked.take().filter(|_| fetched.len() == 1);
-    let capture = capture_of(template, fetched);
+    let checked = run.fetched[0].1.checked.take().filter(|_| run.fetched.len() == 1);
+    let capture = run.take_capture();
     let options = options.clone();
     let roots = context.roots.clone();
     let head_start = checked.is_none().then(|| {
@@ -274,8 +273,11 @@ async fn disclose<P: Platform>(
     });
     let work = move || {
         let sessions = (&capture.recordings()[..], &capture.groups[..]);
-        let check =
-            || options.draft(head_start.unwrap_or_default(), &capture.template, sessions)?.check(&roots);
+        let check = || {
+            options
+                .draft(head_start.unwrap_or_default(), &capture.template, sessions, capture.earlier())?
+                .check(&roots)
+        };
         match checked.unwrap_or_else(check).and_then(|it| it.attach(&capture.attestations(), &trust)) {
             Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats: Stats::default() }),
             Err(error) => Err(Error::from(error).with_template_capture(capture)),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindnotary_proof::{Choices, Contents, Draft, HeadStart, Recording, Template};
+use blindnotary_proof::{Choices, Contents, Draft, HeadStart, Recording, Redirected, Template};
 
 use super::sending;
 use crate::fetch::{login::LoginSignal, secrets::Secrets};
@@ -40,8 +40,9 @@ impl TemplateOptions {
         head_start: HeadStart,
         template: &Template,
         sessions: (&[&Recording], &[Vec<usize>]),
+        earlier: &[Redirected],
     ) -> Result<Draft, blindnotary_proof::Error> {
         let preview = |contents: &Contents| self.preview.iter().for_each(|listener| listener(contents));
-        Draft::of_template(head_start, template, sessions, &self.choices, preview)
+        Draft::of_template(head_start, template, sessions, (earlier, &self.choices), preview)
     }
 }

@@ -19,6 +19,7 @@ use crate::{
     error::{Advice, Error},
     platform::Platform,
     request::MAX_REQUEST,
+    server::set_cookies::SetCookies,
 };
 
 /// The wait that a rate limit names buys only one request, and finding a list's end takes several.
@@ -41,7 +42,9 @@ pub fn ends_before(
     is_too_long: bool,
 ) -> bool {
     let is_transient = answer.asks_to_wait() || answer.status > 500;
-    if request.page() == 0 || request.cursor().is_some() || is_transient {
+    // Any other answer to a cursor may only mean that it has gone stale.
+    let may_be_stale = request.cursor().is_some() && !is_too_long && answer.status != 204;
+    if request.page() == 0 || may_be_stale || is_transient {
         return false;
     }
     match answer.status {
@@ -93,6 +96,7 @@ pub async fn next_groups<P: Platform>(
     template: &Template,
     (pages, values): (&mut Pages<'_>, &mut Values),
     (may_share, refused): (&mut bool, &mut Refusals),
+    set_cookies: &SetCookies,
 ) -> Result<Vec<Vec<usize>>, Error> {
     let Some(next) = pages.wanted() else { return Ok(Vec::new()) };
     let request = template.request(next);
@@ -103,7 +107,8 @@ pub async fn next_groups<P: Platform>(
     if request.cursor().is_some() && !pipelines {
         return Ok(vec![vec![next]]);
     }
-    let needed = look_ahead(context, template, (pages, request.origin()), values, refused).await?;
+    let needed =
+        look_ahead(context, template, (pages, request.origin()), values, refused, set_cookies).await?;
     if needed.is_empty() {
         return Ok(Vec::from_iter(pages.wanted().map(|next| vec![next])));
     }
@@ -129,6 +134,7 @@ async fn look_ahead<P: Platform>(
     (attested, origin): (&mut Pages<'_>, usize),
     values: &mut Values,
     refused: &mut Refusals,
+    set_cookies: &SetCookies,
 ) -> Result<Vec<usize>, Error> {
     let (mut pages, mut needed) = (attested.clone(), Vec::new());
     let mut has_waited = false;
@@ -148,6 +154,7 @@ async fn look_ahead<P: Platform>(
         let Some((answer, response)) = lookup::fetch(context, connection, request, &sent).await else {
             break;
         };
+        set_cookies.note(None, &response.data);
         let mut more = pages.clone();
         match more.add_unattested(index, &sent, &response).and_then(|()| more.learn(&[index], values)) {
             Ok(()) => {

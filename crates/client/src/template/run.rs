@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_proof::{Binding, Kind, Pages, Template, Values, WINDOW_MS};
+use blindnotary_proof::{Binding, Kind, Pages, Template, TemplateCapture, Values, WINDOW_MS};
 
 use super::{Share, TemplateOptions, capture_of, lookup::Foreseen, paging, requests::explain, secrets};
 use crate::{
@@ -102,6 +102,7 @@ impl<'a> Run<'a> {
                 self.template,
                 (pages, &mut self.values[fetch]),
                 (&mut self.may_share, &mut self.refused),
+                &self.foreseen.set_cookies,
             )
             .await?;
             if groups.is_empty() {
@@ -149,10 +150,16 @@ impl<'a> Run<'a> {
         let has_all_pages = is_only_session && group.len() == template.all_requests().count();
         let drafting = || {
             let (template, groups, options) = (template.clone(), [group.clone()], options.clone());
+            let set_cookies = self.foreseen.set_cookies.clone();
             Drafting {
                 is_previewed: options.preview.is_some(),
                 draft: Arc::new(move |head_start, recording| {
-                    options.draft(head_start, &template, (&[recording], &groups))
+                    options.draft(
+                        head_start,
+                        &template,
+                        (&[recording], &groups),
+                        &set_cookies.outside(&[recording]),
+                    )
                 }),
             }
         };
@@ -171,6 +178,7 @@ impl<'a> Run<'a> {
             shared_silence: shares_silence.then(|| self.silence.clone()),
             declared_silence: first.ends_after_silence(),
             template: Some(template),
+            set_cookies: Some(self.foreseen.set_cookies.clone()),
             secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
             binding: Box::new(|| Binding::for_template(&options.bind, template)),
             drafting: has_all_pages.then(drafting),
@@ -205,7 +213,14 @@ impl<'a> Run<'a> {
         if !is_whole || !(is_irreplaceable || error.kind() == "credential") {
             return error;
         }
-        error.with_template_capture(capture_of(self.template, std::mem::take(&mut self.fetched)))
+        error.with_template_capture(self.take_capture())
+    }
+
+    /// Takes out all sessions so far.
+    pub fn take_capture(&mut self) -> TemplateCapture {
+        let mut capture = capture_of(self.template, std::mem::take(&mut self.fetched));
+        capture.captures[0].earlier = self.foreseen.set_cookies.outside(&capture.recordings());
+        capture
     }
 
     /// Takes out the sessions that are dated too long before another request's, if they may be repeated, and returns
@@ -359,6 +374,8 @@ impl<'a> Run<'a> {
         let recording = &fetched.capture.recording;
         let kept = &mut self.pages[share.fetch];
         let mut pages = kept.clone();
+        let proved = self.fetched.iter().map(|(_, it)| &it.capture.recording).chain([recording]);
+        pages.add_earlier(&self.foreseen.set_cookies.outside(&Vec::from_iter(proved)));
         pages.add_session(&share.group, recording)?;
         pages.learn(&share.group, values)?;
         for &index in &share.group[1..] {

@@ -179,7 +179,10 @@ pub async fn try_template<P: Platform>(
     values::check(template, &values, choices)?;
     let template = &template.repeating_only(|request| may_repeat(request, choices));
     let sender = Sender::new(platform, roots, template);
-    sender.try_all(no_pages(template)?, values, &[]).await.map_err(|error| sender.advise(error))
+    sender
+        .try_all(no_pages(template)?.for_login(&values), values, &[])
+        .await
+        .map_err(|error| sender.advise(error))
 }
 
 impl TriedRequest {

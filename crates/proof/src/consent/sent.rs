@@ -22,6 +22,7 @@ use crate::{
     error::{Error, Kind, Result},
     headers::is_ordinary,
     http::{Request, Response},
+    redirect::{Redirected, set_cookies},
     tape::Tape,
 };
 
@@ -256,9 +257,12 @@ impl SentValues {
 
     /// Adds the cookies that a response's `head` sets.
     pub fn add_head(&mut self, head: &[u8]) {
-        const NAME: &[u8] = b"set-cookie:";
-        let lines = head.split(|&byte| byte == b'\n').filter_map(|line| line.split_at_checked(NAME.len()));
-        lines.filter(|(name, _)| name.eq_ignore_ascii_case(NAME)).for_each(|(_, pair)| self.add_cookie(pair));
+        set_cookies(head).for_each(|pair| self.add_cookie(pair));
+    }
+
+    /// Adds the cookies that the responses to `earlier` requests set.
+    pub fn add_set_cookies(&mut self, earlier: &[Redirected]) {
+        earlier.iter().flat_map(|it| &it.set_cookies).for_each(|pair| self.add_cookie(pair));
     }
 
     /// Adds the cookies that the response in `text` sets.

@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::Draft;
 use crate::{
-    Contents, HeadStart, Pages, Recording, TemplateCapture,
+    Contents, HeadStart, Pages, Recording, Redirected, TemplateCapture,
     consent::Given,
     error::{Kind, Result},
     shaped,
@@ -57,10 +57,11 @@ pub fn learn(
     index: usize,
     plaintext: &Plaintext,
     values: &mut Values,
-    choices: &Choices,
+    (earlier, choices): (&[Redirected], &Choices),
 ) -> Result<()> {
     let pages = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
     let mut pages = pages.showing(&choices.show_credentials).for_login(values);
+    pages.add_earlier(earlier);
     pages.add_unattested(index, &template.fill(index, values)?, plaintext)?;
     pages.learn(&[index], values)
 }
@@ -73,7 +74,13 @@ impl TemplateCapture {
         }
         let recordings = self.recordings();
         let draft = |head_start: HeadStart, template: &Template| {
-            Draft::of_template(head_start, template, (&recordings, &self.groups), choices, |_| {})
+            Draft::of_template(
+                head_start,
+                template,
+                (&recordings, &self.groups),
+                (self.earlier(), choices),
+                |_| {},
+            )
         };
         draft(head_start, &self.template).or_else(|error| {
             // An older capture still gives the proof that it gave, unless a lender would take that for valid.
@@ -94,9 +101,9 @@ impl Draft {
         head_start: HeadStart,
         template: &Template,
         sessions: (&[&Recording], &[Vec<usize>]),
-        choices: &Choices,
+        (earlier, choices): (&[Redirected], &Choices),
         preview: impl FnOnce(&Contents),
     ) -> Result<Self> {
-        shaped::plan::draft(head_start, template, sessions, choices, preview)
+        shaped::plan::draft(head_start, template, sessions, (earlier, choices), preview)
     }
 }

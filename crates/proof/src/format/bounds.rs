@@ -29,7 +29,7 @@ const MAX_PLACE: usize = 2 * blindnotary_template::MAX_TEMPLATE;
 /// The most hidden runs of a text. A disclosed byte stands between any two.
 const MAX_RUNS: usize = MAX_RESPONSE_PLAINTEXT / 2 + 1;
 /// The most redirects in a capture, and the most cookies that each sets.
-const MAX_SEVERAL: usize = 2048;
+pub(crate) const MAX_SEVERAL: usize = 2048;
 
 /// An item of a list in a file.
 pub(crate) trait Item {

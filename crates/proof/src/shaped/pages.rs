@@ -7,7 +7,7 @@ use std::{
 };
 
 use blindnotary_template::{
-    Located, Place, Template, Values,
+    Filling, Located, Place, Template, Values,
     shape::{Fields, Found, MAX_TEXT, NewName, Page, Peek, Pick, Secrets, Shape, Unmet},
 };
 use blindnotary_tls::Plaintext;
@@ -20,7 +20,7 @@ use super::{
     sharing, unmet,
 };
 use crate::{
-    Recording,
+    Recording, Redirected,
     consent::{
         SentValues,
         locate::{Locator, may_spell},
@@ -46,8 +46,10 @@ pub struct Pages<'t> {
     pub(super) locator: Arc<Locator>,
     /// The name and value of each hole that a proof shows.
     pub(super) shown_holes: Vec<(String, String)>,
-    /// The link, if a request has sent it.
-    owner: Option<String>,
+    /// The link and the other ids that requests have sent, by their fields' names.
+    sent_ids: BTreeMap<String, String>,
+    /// The ids of picked rows that the borrower has given, by their fields' names.
+    chosen_ids: BTreeSet<String>,
     /// By their requests' indexes.
     pub(super) pages: BTreeMap<usize, Page<Text>>,
     /// The values of each request's holes, joined by spaces, by its index.
@@ -83,7 +85,8 @@ impl<'t> Pages<'t> {
             no_secrets: Vec::new(),
             locator: Arc::default(),
             shown_holes: Vec::new(),
-            owner: None,
+            sent_ids: BTreeMap::new(),
+            chosen_ids: BTreeSet::new(),
             pages: BTreeMap::new(),
             filled: BTreeMap::new(),
             documents: BTreeMap::new(),
@@ -103,9 +106,19 @@ impl<'t> Pages<'t> {
 
     /// Veils the borrower's `login` from the first page on, which may repeat a value that only a later request sends.
     pub fn for_login(mut self, login: &Values) -> Self {
+        let chosen = self.shape.fields().filter(|it| it.is_picked && login.get(&it.name).is_some());
+        self.chosen_ids = chosen.map(|it| it.name).filter(|it| self.template.link() != Some(it)).collect();
         self.secrets.add_login(self.template, login);
         self.veil_secrets();
         self
+    }
+
+    /// Veils the cookies that were set by responses which are in no proof.
+    pub fn add_earlier(&mut self, earlier: &[Redirected]) {
+        if !earlier.is_empty() {
+            self.secrets.add_set_cookies(earlier);
+            self.veil_secrets();
+        }
     }
 
     /// Keeps the shape from reading any of the secrets so far.
@@ -162,13 +175,12 @@ impl<'t> Pages<'t> {
         self.secrets.add_session(self.template, (&located, sent), layout.heads(data));
         self.veil_secrets();
         let shown = located.fillings.iter().flatten().filter(|it| it.hole.is_some_and(|hole| hole.shown));
-        self.shown_holes.extend(
-            shown.map(|it| (it.name.to_string(), String::from_utf8_lossy(&sent[it.range.clone()]).into())),
-        );
-        let mut holes = located.fillings.iter().flatten().filter(|it| it.hole.is_some());
-        if let Some(link) = holes.find(|it| self.template.link() == Some(&it.name)) {
-            self.owner = Some(String::from_utf8_lossy(&sent[link.range.clone()]).into());
-        }
+        let named =
+            |it: &Filling| (it.name.to_string(), String::from_utf8_lossy(&sent[it.range.clone()]).into());
+        self.shown_holes.extend(shown.map(named));
+        let holes = located.fillings.iter().flatten().filter(|it| it.hole.is_some());
+        let ids = holes.filter(|it| self.template.requests().iter().any(|request| request.answers(&it.name)));
+        self.sent_ids.extend(ids.map(named));
         Ok((located, layout))
     }
 
@@ -203,7 +215,7 @@ impl<'t> Pages<'t> {
             for name in request.given_holes().filter(|name| request.page() == 0 || is_link(name)) {
                 // A joint list has several owners, so no page of it contradicts the one that was chosen.
                 let is_joint = is_link(name) && self.shape.fields().any(|it| it.name == name && it.in_list);
-                if is_joint && values.get(name).is_some() {
+                if is_joint && values.get(name).is_some() || self.chosen_ids.contains(name) {
                     continue;
                 }
                 let mut givers = group.iter().filter(|&&it| {
@@ -342,7 +354,29 @@ impl<'t> Pages<'t> {
 
     /// Finds the rows to pick. It ignores the names in `ignored`, and any others that it must.
     pub(crate) fn meet(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
-        self.solve(ignored).map_err(|unmet| self.failure(unmet))
+        // If only another row would do, that says more than what the sent one lacks.
+        let with_any_id = |unmet| self.solve_for(ignored.clone(), &self.sent_link()).map_err(|_| unmet);
+        let met = self.solve(ignored.clone()).or_else(with_any_id).map_err(|unmet| self.failure(unmet))?;
+        let differs = |(name, id): &(&String, &String)| {
+            met.fields.get(*name).is_some_and(|all| all.iter().any(|it| it.spelling != **id))
+        };
+        match self.sent_ids.iter().filter(|(name, _)| self.template.link() != Some(name)).find(differs) {
+            None => Ok(met),
+            Some((name, _)) => {
+                let problem = format!(
+                    "the row that meets the template isn't the one that {} was filled from. Unless you give its id, \
+                     with --var {name}=ID, that is a row of its list's first page",
+                    self.template.hole(name)
+                );
+                Err(Kind::Selector.error(problem).because("link").of_field(name))
+            }
+        }
+    }
+
+    fn sent_link(&self) -> BTreeMap<String, String> {
+        let mut ids = self.sent_ids.clone();
+        ids.retain(|name, _| self.template.link() == Some(name));
+        ids
     }
 
     /// The pages of each declared request, as far as none is missing.
@@ -352,11 +386,19 @@ impl<'t> Pages<'t> {
         (0..self.template.requests().len()).map(|origin| of_request(origin).collect()).collect()
     }
 
-    pub(super) fn solve(&self, mut ignored: BTreeSet<NewName>) -> std::result::Result<Met, Unmet> {
+    pub(super) fn solve(&self, ignored: BTreeSet<NewName>) -> std::result::Result<Met, Unmet> {
+        self.solve_for(ignored, &self.sent_ids)
+    }
+
+    fn solve_for(
+        &self,
+        mut ignored: BTreeSet<NewName>,
+        ids: &BTreeMap<String, String>,
+    ) -> std::result::Result<Met, Unmet> {
         let pages = self.in_order();
         loop {
             let shape = self.shape.ignoring(&ignored).map_err(|_| Unmet::NewNames(ignored.clone()))?;
-            match shape.pick_for(&pages, self.owner.as_deref()) {
+            match shape.pick_for(&pages, ids) {
                 Ok(picks) => return Ok(Met { fields: shape.read(&pages, &picks)?, picks, ignored }),
                 Err(Unmet::NewNames(names)) if !names.is_subset(&ignored) => ignored.extend(names),
                 Err(unmet) => return Err(unmet),

@@ -35,8 +35,10 @@ const MAX_BLOCKS: usize = 1 << 18;
 
 /// Fails if no proof can hold records of this many blocks.
 pub(super) fn check_blocks(blocks: usize) -> Result<()> {
-    let problem =
-        format_args!("the responses' records are larger than the limit of {} MiB", MAX_BLOCKS >> 16);
+    let problem = format_args!(
+        "the responses' records are larger than the limit of {} MiB, in which each fetch of a page counts",
+        MAX_BLOCKS >> 16
+    );
     Kind::TooLarge.unless(blocks <= MAX_BLOCKS, problem)
 }
 

@@ -93,8 +93,8 @@ impl Pages<'_> {
         let met = met.and_then(|met| documents::check(self.documents()).map(|()| met));
         let len = self.len_up_to(usize::MAX) + self.documents().map(|(_, file)| file.len()).sum::<usize>();
         // Even a full record has 22 bytes around its text, and a block for its tag.
-        let met =
-            met.and_then(|met| check_blocks((len + len.div_ceil(1 << 14) * (22 + 16)) / 16).map(|()| met));
+        let blocks = (len + len.div_ceil(1 << 14) * (22 + 16)) / 16 * self.template.fetches();
+        let met = met.and_then(|met| check_blocks(blocks).map(|()| met));
         match met
             .and_then(|met| self.check_secrets(&met).and_then(|()| self.check_ages(fetched_ms)).map(|()| met))
         {

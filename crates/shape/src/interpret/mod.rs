@@ -95,7 +95,15 @@ impl Shape {
     /// Reads one page of the request with this index, and judges nothing that depends on other pages.
     pub fn peek(&self, request: usize, page: &Page<&[u8]>) -> Result<Peek, Unmet> {
         let matched = [self.match_page(&self.requests[request], page, None)?];
-        let taken = Taken::of(self, &matched, &self.choose(&matched, true, None))?;
+        let taking = |with_new_names| {
+            Taken::of(self, &matched, &self.choose(&matched, with_new_names, &BTreeMap::new()))
+        };
+        let mut taken = taking(true)?;
+        if !taken.new_names.is_empty() {
+            let gives_as_much =
+                |plain: &Taken| plain.values.iter().map(Vec::len).eq(taken.values.iter().map(Vec::len));
+            taken = taking(false).ok().filter(gives_as_much).unwrap_or(taken);
+        }
         let fields = self.fields.iter().map(|field| field.name.clone()).zip(taken.values);
         let [matched] = matched;
         let is_last = matched.flags.iter().any(|&(list, flag)| self.lists[list].is_last(flag));

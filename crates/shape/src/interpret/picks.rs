@@ -1,7 +1,7 @@
 //! Chooses the rows that an honest borrower takes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Found, Matched, Row, Value};
 use crate::language::{Shape, Take};
@@ -50,14 +50,14 @@ impl Shape {
     /// Finds picks with which [`Shape::read`] succeeds. A list that takes `some` gets as few as will do, or
     /// as many as fit if it shows a field. The error is [`Unmet::NewNames`] only if all else holds.
     pub fn pick(&self, pages: &Pages) -> Result<Vec<Pick>, Unmet> {
-        self.pick_for(pages, None)
+        self.pick_for(pages, &BTreeMap::new())
     }
 
-    /// Like [`Shape::pick`], but rows that have the link are taken only if it is this `owner`.
-    pub fn pick_for(&self, pages: &Pages, owner: Option<&str>) -> Result<Vec<Pick>, Unmet> {
+    /// Like [`Shape::pick`], but it takes no row whose link or other id differs from the one that `ids` has by its name.
+    pub fn pick_for(&self, pages: &Pages, ids: &BTreeMap<String, String>) -> Result<Vec<Pick>, Unmet> {
         let matched = self.match_pages(pages, None)?;
         let attempt = |with_new_names: bool| {
-            let picks = self.choose(&matched, with_new_names, owner);
+            let picks = self.choose(&matched, with_new_names, ids);
             self.read(pages, &picks).map(|_| picks)
         };
         attempt(false).or_else(|_| attempt(true))
@@ -122,10 +122,16 @@ impl Shape {
         furthest.map(|(_, page, cause)| cause.clone().moved(|spot| spot.page = page))
     }
 
-    pub(super) fn choose(&self, pages: &[Matched], with_new_names: bool, owner: Option<&str>) -> Vec<Pick> {
+    pub(super) fn choose(
+        &self,
+        pages: &[Matched],
+        with_new_names: bool,
+        ids: &BTreeMap<String, String>,
+    ) -> Vec<Pick> {
+        let owner = self.links().find_map(|link| ids.get(&self.fields[link].name)).map(String::as_str);
         let mut all = Choice::default();
         for (page, matched) in pages.iter().enumerate() {
-            all.absorb(Chooser { shape: self, page, with_new_names }.settle(matched));
+            all.absorb(Chooser { shape: self, page, with_new_names, ids }.settle(matched));
         }
         // A joint list has rows of several owners, and all lists must take the same one's.
         let mut owners = match self.owner_of(&all).or(owner) {
@@ -250,11 +256,17 @@ struct Chooser<'a> {
     shape: &'a Shape,
     page: usize,
     with_new_names: bool,
+    ids: &'a BTreeMap<String, String>,
 }
 
 impl<'a> Chooser<'a> {
     fn settle(&self, matched: &'a Matched) -> Choice<'a> {
-        let fails = !self.with_new_names && !matched.new_names.is_empty();
+        let is_other_id = |(field, found): &(usize, Found)| {
+            self.ids.get(&self.shape.fields[*field].name).is_some_and(|id| *id != found.spelling)
+                && self.shape.links().all(|link| link != *field)
+        };
+        let fails =
+            !self.with_new_names && !matched.new_names.is_empty() || matched.values.iter().any(is_other_id);
         let mut choice = Choice { values: matched.values.iter().collect(), fails, ..Choice::default() };
         choice.picks.extend(matched.picks.iter().map(|&offset| Pick { page: self.page, offset }));
         for row in &matched.rows {

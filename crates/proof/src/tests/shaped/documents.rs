@@ -121,6 +121,20 @@ fn a_trial_refuses_a_document_that_no_proof_can_hold() {
 }
 
 #[test]
+fn a_trial_counts_a_document_once_for_each_notary() {
+    let problems = |notaries: usize| {
+        let mut template = template();
+        template["notaries"] = notaries.into();
+        let loan = Loan::new(&template);
+        let mut pages = crate::Pages::new(&loan.template).unwrap();
+        pages.add_saved(0, file(&format!("%PDF-1.4\n{}%%EOF", " ".repeat(3 << 19))).as_bytes()).unwrap();
+        pages.trial(None).problems.concat()
+    };
+    assert_eq!(problems(2), "");
+    assert!(problems(3).contains("limit of 4 MiB"));
+}
+
+#[test]
 fn no_byte_of_a_document_can_be_hidden() {
     let mut loan = Loan::new(&template());
     let (response, sent) = (file(PDF), loan.template.fill_group(&[0], &loan.values, false).unwrap());

@@ -167,7 +167,7 @@ impl Loan {
     /// The honest plan.
     fn plan(&self) -> Plan {
         let capture = self.capture();
-        Plan::new(&self.template, (&capture.recordings(), &capture.groups), &[]).unwrap()
+        Plan::new(&self.template, (&capture.recordings(), &capture.groups), &[], &[]).unwrap()
     }
 
     /// A plan that hides what an honest one would, whatever the pages say. It picks no row, and shows Ann as any holder.
