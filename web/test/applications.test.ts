@@ -1,6 +1,7 @@
 // The example's pages show only their own application, lose no shared proof, and leave nobody waiting without end.
 
 import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
 import { mkdirSync, writeFileSync } from "node:fs";
 import { after, before, test, type TestContext } from "node:test";
 
@@ -204,4 +205,27 @@ test("an amendment decides a waiting proof after its template has been replaced"
   assert.match(await (await site.asOfficer("", "GET")).text(), /Check the waiting proofs again/);
   assert.match(await (await site.asOfficer("/amended", "POST")).text(), /Decided: 1\. Still waiting: 0/);
   assert.equal((await new Customer(site).apply("Carla Nunez", "carla")).outcome, "approved");
+});
+
+test("an amendment decides a waiting proof after the spare key has signed its template", async () => {
+  const before = await Ledgerlight.start(demo, { templates: ["old.json"] });
+  assert.equal((await new Customer(before).apply("Ann Archer", "ann")).outcome, "changed");
+  const { privateKey } = generateKeyPairSync("ed25519");
+  writeFileSync(demo.file("spare.key"), privateKey.export({ type: "pkcs8", format: "pem" }), { mode: 0o600 });
+  demo.run("template", "sign", "old.json", "--key=spare.key", "-oresigned.json");
+  mkdirSync(demo.file("resigned"));
+  const amend = (file: string, key: string) =>
+    demo.run(
+      "template",
+      "amend",
+      file,
+      "--ignore=/requests/0/json=visit",
+      `--key=${key}.key`,
+      `-oresigned/${key}.json`,
+    );
+  const site = await Ledgerlight.start(demo, { templates: ["resigned.json"], data: before.site.settings.data });
+  amend("old.json", "template");
+  assert.match(await (await site.asOfficer("/amended", "POST")).text(), /Decided: 0\. Still waiting: 1/);
+  amend("resigned.json", "spare");
+  assert.match(await (await site.asOfficer("/amended", "POST")).text(), /Decided: 1\. Still waiting: 0/);
 });

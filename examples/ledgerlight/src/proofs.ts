@@ -56,13 +56,12 @@ export async function retakeProofs(site: Site, store: Store): Promise<string> {
 }
 
 /** Resolves with a report that isn't valid only if an amendment would make it so. */
-async function check({ settings, amendmentsOf, read }: Site, { template, reference }: Application, proof: Uint8Array) {
+async function check({ settings, amended, read }: Site, { template, reference }: Application, proof: Uint8Array) {
   // The template and the reference are our own record's. trust.json is read anew, for its revocations.
   const options = {
     trust: read(settings.trust),
-    template,
     bind: reference,
-    amendments: await amendmentsOf(template),
+    ...(await amended(template)),
     ...(settings.testAuthority && { cacert: read(settings.testAuthority) }),
   };
   return verify(proof, options).catch((error: unknown) => {

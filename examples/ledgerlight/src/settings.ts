@@ -57,19 +57,23 @@ export interface Site {
   /** Its text as it is now. */
   read: (...names: string[]) => string;
   askFor: (template: string, bind: string) => Promise<SignedAsk>;
-  /** The texts of a template's amendments as they are now, even if another template has replaced it. */
-  amendmentsOf: (template: string) => Promise<string[]>;
+  /** A template under its present signature, and its amendments as they are now, even if another has replaced it. */
+  amended: (template: string) => Promise<{ template: string; amendments: string[] }>;
 }
 
 function refuse(problem: string): never {
   throw new Error(problem);
 }
 
-/** Whether this is an amendment of another template. A file that is no amendment is left for `verify` to complain of. */
-function amendsAnother(text: string, hash: string): boolean {
+function signerOf(text: string): string | undefined {
+  return (JSON.parse(text) as { signature?: { key?: string } }).signature?.key;
+}
+
+/** Whether this amends another template, or has another signer. Any other mistake is left for `verify` to complain of. */
+function amendsAnother(text: string, hash: string, key: string | undefined): boolean {
   try {
     const { amends } = JSON.parse(text) as { amends?: unknown };
-    return typeof amends === "string" && amends !== hash;
+    return typeof amends === "string" && (amends !== hash || (signerOf(text) ?? key) !== key);
   } catch {
     return false;
   }
@@ -109,8 +113,7 @@ export async function loadSite(file: string): Promise<Site> {
   /** Signs an ask, and reads it as an extension would that trusts the template's signer. */
   async function tryAsk(template: string): Promise<void> {
     const signed = await askFor(template, "trial");
-    const { signature } = JSON.parse(template) as { signature: { key: string } };
-    await readAsk(signed, { trust: [read(settings.trust)], templateKeys: [signature.key], origin });
+    await readAsk(signed, { trust: [read(settings.trust)], templateKeys: [signerOf(template)!], origin });
   }
 
   function amendmentsBeside(file: string): string[] {
@@ -119,12 +122,15 @@ export async function loadSite(file: string): Promise<Site> {
     return names.filter((name) => /^[^.].*\.json$/.test(name)).map((name) => read(folder, name));
   }
 
-  async function amendmentsOf(template: string): Promise<string[]> {
-    const own = banks.find((bank) => bank.template === template);
-    const { hash } = own ?? (await readTemplate(template));
+  const amended: Site["amended"] = async (asked) => {
+    const same = banks.find((bank) => bank.template === asked);
+    const { hash } = same ?? (await readTemplate(asked));
+    // A template keeps its hash when the spare key signs it.
+    const own = same ?? banks.find((bank) => bank.hash === hash);
+    const template = own?.template ?? asked;
     const texts = (own ? [own] : banks).flatMap(({ file }) => amendmentsBeside(file));
-    return texts.filter((text) => !amendsAnother(text, hash));
-  }
+    return { template, amendments: texts.filter((text) => !amendsAnother(text, hash, signerOf(template))) };
+  };
 
   const banks = await Promise.all(
     settings.templates.map(async (file) => ({ ...(await readBank(file, read(file), tryAsk)), file })),
@@ -135,7 +141,7 @@ export async function loadSite(file: string): Promise<Site> {
     if (place.startsWith("https://")) return { browser, label, store: place };
     return { browser, label, zip: new Uint8Array(readFileSync(path(place))) };
   });
-  return { settings, banks, installers, path, read, askFor, amendmentsOf };
+  return { settings, banks, installers, path, read, askFor, amended };
 }
 
 async function readBank(name: string, template: string, tryAsk: (template: string) => Promise<void>) {
