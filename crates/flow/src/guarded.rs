@@ -83,6 +83,10 @@ impl<P: Platform> Platform for Guarded<P> {
         self.inner.last_from_notaries()
     }
 
+    fn relay_patience(&self) -> Duration {
+        self.inner.relay_patience()
+    }
+
     fn has_other_relay(&self) -> bool {
         self.inner.has_other_relay()
     }

@@ -2,7 +2,10 @@
 
 use std::pin::pin;
 
-use blindnotary_client::{Budgets, Client, Config, Error, choice::Memory};
+use blindnotary_client::{
+    Budgets, Client, Config, Error,
+    choice::{Memory, PATIENCE},
+};
 use blindnotary_flow::Guarded;
 use futures::future::{Either, select};
 use js_sys::{Function, Promise};
@@ -52,9 +55,13 @@ impl Link {
         let settings: Settings = parse(settings)?;
         let mut configs = settings.configs.iter().map(|text| Config::from_toml(text).map_err(Error::from));
         let first = configs.next().ok_or_else(|| usage("give the text of a client.toml as `config`"))??;
+        let patience = settings.retry_seconds.map_or(Ok(PATIENCE), settings::seconds)?;
+        let mut platform = JavaScript::new(transport, MEMORY.with(Memory::clone));
+        platform.relay_patience = patience;
         // Calls outside a flow have the same type of client, or the module would hold all of its code twice.
-        let platform = Guarded::new(JavaScript::new(transport, MEMORY.with(Memory::clone)), spawn_local);
+        let platform = Guarded::new(platform, spawn_local);
         let mut client = Client::on(platform, &first)?
+            .retry_for(patience)
             .memory(MEMORY.with(Memory::clone))
             .roots(settings::roots(settings.cacert.as_deref())?)
             .budgets(BUDGETS.with(Budgets::clone))
@@ -65,9 +72,6 @@ impl Link {
             });
         if let Some(notaries) = settings.notaries {
             client = client.only_notaries(notaries);
-        }
-        if let Some(seconds) = settings.retry_seconds {
-            client = client.retry_for(settings::seconds(seconds)?);
         }
         let client = configs.try_fold(client, |client, config| client.add_fleet(&config?))?;
         Ok(Self { client, cancelled })

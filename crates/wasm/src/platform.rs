@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_client::{Error, Kind, LastMessage, Party, Platform, Pump, Relays, choice::Memory};
+use blindnotary_client::{
+    Error, Kind, LastMessage, Party, Platform, Pump, Relays,
+    choice::{Memory, PATIENCE},
+};
 use blindnotary_proof::HeadStart;
 use futures::{
     FutureExt,
@@ -180,12 +183,17 @@ pub struct JavaScript {
     transport: Transport,
     /// None where servers are reached directly.
     relays: Option<Rc<Relays>>,
+    pub relay_patience: Duration,
 }
 
 impl JavaScript {
     pub fn new(transport: Transport, memory: Memory) -> Self {
         let listed = transport.relays();
-        Self { transport, relays: (!listed.is_empty()).then(|| Relays::new(listed, memory).into()) }
+        Self {
+            transport,
+            relays: (!listed.is_empty()).then(|| Relays::new(listed, memory).into()),
+            relay_patience: PATIENCE,
+        }
     }
 
     async fn locate(&self, host: &str, port: u16, relay: Option<&str>) -> Result<Stream, Failure> {
@@ -247,6 +255,10 @@ impl Platform for JavaScript {
 
     fn relay_messages(&self, server: &Stream) -> Option<u64> {
         server.socket.relay_messages().map(u64::from)
+    }
+
+    fn relay_patience(&self) -> Duration {
+        self.relay_patience
     }
 
     fn has_other_relay(&self) -> bool {

@@ -60,7 +60,7 @@ export interface FleetOptions {
   resolve?: Record<string, string>;
   /** Dial only these `HOST:PORT` addresses. */
   notaries?: string[];
-  /** How long to wait for room while the notaries refuse. The default is 60. */
+  /** How long to wait for room while the notaries refuse, or the relays. The default is 60. */
   retrySeconds?: number;
   onProgress?: (progress: Progress) => void;
   /** Aborting closes the connections, and rejects with the signal's reason. */

@@ -89,6 +89,11 @@ pub trait Platform: 'static {
         true
     }
 
+    /// How long to keep asking relays that are full or not yet serving.
+    fn relay_patience(&self) -> Duration {
+        crate::choice::PATIENCE
+    }
+
     /// Gives up the silent relay under this connection, whose reads then fail as [`Relays::lost`](crate::Relays::lost) says.
     fn leave_relay(&self, _server: &Self::Stream) {}
 

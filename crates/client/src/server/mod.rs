@@ -95,12 +95,22 @@ impl Target<'_> {
         if self.port == 443 { host } else { format!("{host}:{}", self.port) }
     }
 
+    /// Once a relay has said that it has no room just now, they are asked again, even if that one then restarts.
     async fn locate<P: Platform>(&self, platform: &P) -> Result<P::Route, Error> {
-        let located =
-            within(platform, GREETING, platform.locate_server(&self.name.to_string(), self.port)).await;
-        located
-            .unwrap_or(Err(io::ErrorKind::TimedOut.into()))
-            .map_err(|error| self.unreachable("find", &error))
+        let (name, end) = (self.name.to_string(), platform.now().saturating_add(platform.relay_patience()));
+        let mut was_refused = false;
+        loop {
+            let error = match within(platform, GREETING, platform.locate_server(&name, self.port)).await {
+                Some(Ok(route)) => return Ok(route),
+                Some(Err(error)) => self.unreachable("find", &error),
+                None => self.unreachable("find", &io::ErrorKind::TimedOut.into()),
+            };
+            was_refused |= error.kind() == "busy";
+            match error.retry_after().filter(|_| was_refused && error.party() == Party::Relay) {
+                Some(wait) if platform.now() + wait <= end => platform.sleep(wait).await,
+                _ => return Err(error),
+            }
+        }
     }
 
     /// Dials the server, sends a hello, and checks as much of its answer as needs no secret.

@@ -22,7 +22,8 @@ const SECOND: Duration = Duration::from_secs(1);
 /// How long the bank takes to answer.
 const ANSWER: Duration = Duration::from_secs(30);
 
-/// A platform whose relays are `ws://sound`, `ws://down`, `ws://hung`, and `ws://freezes` once it carries bytes.
+/// A platform whose relays are `ws://sound`, `ws://down`, `ws://hung`, `ws://full`, `ws://restarts`, and
+/// `ws://freezes` once it carries bytes.
 struct Relayed {
     origin: Instant,
     relays: Rc<Relays>,
@@ -73,6 +74,9 @@ impl Platform for Relayed {
         let open = async |url: String| match &*url {
             "ws://down" => Err(stopped()),
             "ws://hung" => pending().await,
+            "ws://full" => Err(full()),
+            "ws://restarts" if self.now() < 20 * SECOND => Err(full()),
+            "ws://restarts" if self.now() < 25 * SECOND => Err(stopped()),
             _ => Ok(url),
         };
         self.relays.open(self, open).await.map_err(io::Error::other)
@@ -160,6 +164,20 @@ fn stopped() -> Error {
 async fn a_slow_bank_behind_a_relay_that_beats_is_waited_for_even_if_the_first_bytes_are_held_back() {
     for held_for in [Duration::ZERO, 12 * SECOND] {
         assert_eq!(Relayed { held_for, ..Relayed::new(&["sound"]) }.fetch().await.unwrap(), 1);
+    }
+}
+
+fn full() -> Error {
+    Error::new("busy", Party::Relay, "it is full").transient()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_refuses_is_asked_for_a_minute_and_one_that_is_down_only_once() {
+    assert!(Relayed::new(&["down", "restarts"]).connect().await.is_ok());
+    for (relay, kind, seconds) in [("full", "busy", 55..=61), ("down", "unreachable", 0..=0)] {
+        let platform = Relayed::new(&[relay]);
+        assert_eq!(platform.fetch().await.unwrap_err().kind(), kind);
+        assert!(seconds.contains(&platform.now().as_secs()), "{:?}", platform.now());
     }
 }
 
