@@ -6,7 +6,6 @@
 the author pointed at, so nothing was asked.
 
 **Fix.** If several samples' lists end with the same label, in a row that lacks a figure which all others have, that row
-is put to the author. A total among rows that have only a nickname and an amount still passes.
+is put to the author. A total among rows that have only a nickname and an amount needed [another fix](draft-missed-a-total-among-nicknames.md).
 
-**Tests.** `a_total_with_an_accounts_markup_is_put_to_the_author` in `crates/draft/tests/drafts/picks.rs`, and
-`known_issue_a_total_passes_for_an_account_with_that_nickname`.
+**Tests.** `a_total_with_an_accounts_markup_is_put_to_the_author` in `crates/draft/tests/drafts/picks.rs`.

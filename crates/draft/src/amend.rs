@@ -2,19 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_shape::{NewName, Page, Shape};
+use blindnotary_shape::{NewName, Offer};
 
 use crate::{Error, Result};
 
-/// Fails if one of `names` marks only some of a list's rows in a page of the request with this index, as `closed` does,
+/// Fails if one of `names` marks only some of a list's rows among a customer's `offers`, as `closed` does,
 /// unless the author has `accepted` it. Ignoring such a name lets a prover pick the rows that it sets apart.
-pub fn check_amendment(
-    shape: &Shape,
-    (request, page): (usize, &Page<&[u8]>),
-    names: &BTreeSet<NewName>,
-    accepted: &[String],
-) -> Result<()> {
-    let offers = shape.offers(request, page);
+pub fn check_amendment(offers: &[Offer], names: &BTreeSet<NewName>, accepted: &[String]) -> Result<()> {
     for new in names.iter().filter(|new| !accepted.contains(&new.name)) {
         let (marked, plain): (Vec<_>, Vec<_>) =
             offers.iter().partition(|offer| offer.new_names.contains(new));

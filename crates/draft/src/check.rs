@@ -3,7 +3,10 @@
 //! Nothing here trusts how the shape was made. Every sample must fit, every value that a prover could take must be one
 //! that the author meant, and every spoiled copy of a sample must be refused.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use blindnotary_shape::{Found, Offer, Page, Shape, Unmet, decimal};
 use serde_json::{Map, Value, json};
@@ -13,7 +16,8 @@ use crate::{
     draft::{Body, ONE_CUSTOMER},
     file,
     interview::Interview,
-    lengths,
+    lengths, totals,
+    unheld::{self, Surroundings},
 };
 
 /// What stands in a spoiled sample for a value that is held.
@@ -39,6 +43,11 @@ pub trait Meant {
 
     /// The changes to the first customer's page that the shape must not let pass.
     fn spoils(&self, samples: &Samples) -> Vec<Spoil>;
+
+    /// What all samples have around each amount that a borrower would like to be large.
+    fn surroundings(&self, _: &Interview, _: &Samples) -> Vec<Surroundings> {
+        Vec::new()
+    }
 
     /// For each unit of markup, the least `nesting` that the samples need.
     fn nestings(&self) -> Vec<usize> {
@@ -108,6 +117,13 @@ impl Samples<'_> {
         edited
     }
 
+    /// Whether the first customer's page offers as many values for `field` after some `edits`.
+    pub fn keeps_rows(&self, field: &str, edits: &Edits) -> bool {
+        let after = self.offers_of(0, &self.edited(0, edits));
+        after.iter().filter(|offer| offer.field == field).count() >= self.offered(0, field).count()
+            && self.offers[0].iter().all(|before| after.iter().any(|it| it.field == before.field))
+    }
+
     fn check_refused(&self, interview: &Interview, Spoil { field, change, edits }: &Spoil) -> Result<()> {
         let body = self.edited(0, edits);
         let before = self.offered(0, field).count();
@@ -140,10 +156,12 @@ pub fn unread(field: &str) -> Error {
 pub struct Checked {
     /// One for each customer.
     pub readings: Vec<Reading>,
-    /// For each customer, the rows of each value that a prover could give a field that was pointed at.
-    pub picks: Vec<Vec<Vec<usize>>>,
+    /// For each customer, each value that a prover could give a field that was pointed at, with its rows.
+    pub picks: Vec<BTreeSet<(String, Vec<usize>)>>,
     /// Whether some sample has a row with a name that the shape doesn't know.
     pub has_new_names: bool,
+    /// The fields whose rows a borrower picks.
+    pub picked: Vec<String>,
 }
 
 /// Checks a `shape` that has only this `body`. It may add questions.
@@ -178,13 +196,24 @@ pub fn run(
         body.meant.spoils(&samples).iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
         check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
     }
+    if let Some(answers) = interview.authored {
+        for surroundings in body.meant.surroundings(interview, &samples) {
+            unheld::review(interview, answers, &samples, surroundings)?;
+        }
+    }
     let rows = |offers: Vec<Offer>| {
-        let pointed = offers.into_iter().filter(|offer| body.placed.iter().any(|it| it.name == offer.field));
-        pointed.map(|offer| offer.rows).collect()
+        let pointed = offers.into_iter().filter_map(|offer| {
+            let kind = body.placed.iter().find(|it| it.name == offer.field)?.kind;
+            // A page may repeat a name or an id, and any one will do.
+            let rows = if matches!(kind, Kind::Name | Kind::Id) { Vec::new() } else { offer.rows };
+            Some((offer.found.spelling, rows))
+        });
+        pointed.collect()
     };
     let has_new_names =
         pages.iter().zip(&samples.offers).any(|(page, known)| shape.offers(0, page).len() > known.len());
-    Ok(Checked { readings, has_new_names, picks: samples.offers.into_iter().map(rows).collect() })
+    let picked = shape.fields().filter(|field| field.is_picked).map(|field| field.name).collect();
+    Ok(Checked { readings, has_new_names, picked, picks: samples.offers.into_iter().map(rows).collect() })
 }
 
 fn unbounded(mut shape: Value) -> Result<Shape> {
@@ -211,10 +240,7 @@ fn review_limit(
     samples: &Samples,
     Pointer { name, text, .. }: &Pointer,
 ) -> Result<()> {
-    let sign = |offer: &Offer| match offer.found.value {
-        blindnotary_shape::Value::Amount(units) => units.signum(),
-        _ => 0,
-    };
+    let sign = |offer: &Offer| totals::amount(offer).signum();
     let with_sign = |wanted: i128| {
         let mut offers = (0..samples.pages.len()).flat_map(|customer| samples.offered(customer, name));
         offers.find(|offer| sign(offer) == wanted).map(|offer| offer.found.spelling.clone())
@@ -248,7 +274,12 @@ pub fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<Str
     let mut shape = json!({"requests": [keys], "fields": fields});
     let pages = &request["pages"];
     let most = pages.get("most").unwrap_or(pages);
-    for (key, value) in [("status", &request["status"]), ("cursor", &pages["cursor"]), ("pages", most)] {
+    for (key, value) in [
+        ("status", &request["status"]),
+        ("cursor", &pages["cursor"]),
+        ("cursor_longest", &pages["longest"]),
+        ("pages", most),
+    ] {
         if !value.is_null() {
             shape["requests"][0][key] = value.clone();
         }

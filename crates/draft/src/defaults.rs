@@ -7,9 +7,6 @@ use serde_json::{Map, Value};
 
 use crate::{Answers, check::Checked, file, interview::Applied, markup};
 
-/// The levels of nesting that a shape must afford, beyond those of the samples.
-const SPARE_NESTING: usize = 1;
-
 /// A request's shape under some answers, with no question left.
 pub struct Attempt {
     /// The request's keys for its response.
@@ -27,8 +24,6 @@ pub struct Attempt {
     pub notes: Vec<String>,
     /// What more could be held, the most telling first.
     pub defaults: Vec<(String, Option<String>)>,
-    /// Whether its readers were built, and fit in a proof as they are.
-    pub is_compiled: bool,
 }
 
 impl Attempt {
@@ -37,50 +32,60 @@ impl Attempt {
         self.shape["fields"].to_string().contains("{{")
     }
 
-    /// Whether a proof has room for it, with the usual nesting or with only some to `spare`.
-    fn fits_in_proof(&self, spare: Option<usize>) -> bool {
+    /// Whether a proof has room for it, with the usual nesting, or if it `is_tight` with only that of the samples.
+    fn fits_in_proof(&self, is_tight: bool) -> bool {
         let mut shape = self.shape.clone();
         if self.has_inputs() {
             file::remove_bounds(&mut shape);
         }
-        spare
-            .into_iter()
-            .for_each(|spare| markup::limit_nesting(&mut shape["requests"][0], &self.nestings, spare));
+        if is_tight {
+            markup::limit_nesting(&mut shape["requests"][0], &self.nestings, 0);
+        }
         Shape::parse(&shape.to_string()).is_ok_and(|shape| shape.compile().is_ok())
     }
 }
 
-/// Adds to the `first` attempt, which has the author's `answers`, each default that leaves the samples all their picks.
-pub fn apply(first: Attempt, answers: &Answers, attempt: impl Fn(&Answers) -> Option<Attempt>) -> Attempt {
-    let mut answers = answers.clone();
-    let mut attempts: Vec<(&str, Attempt)> = Vec::new();
-    let defaults = first.defaults.clone();
-    for (name, text) in &defaults {
-        answers.hold.insert(name.clone(), text.clone());
-        let last = attempts.last().map_or(&first, |it| &it.1);
-        match attempt(&answers).filter(|it| it.checked.picks == first.checked.picks && it.keys != last.keys) {
-            Some(stricter) => attempts.push((name, stricter)),
-            None => _ = answers.hold.remove(name),
+/// The author's answers, with all that is held by default.
+pub struct Defaults {
+    pub answers: Answers,
+    /// Says what was added.
+    pub note: Option<String>,
+    /// Whether the readers were built, and fit in a proof as they are.
+    pub is_compiled: bool,
+}
+
+/// Adds to the `answers` of the `first` attempt each default that leaves the samples all their picks, while a proof has
+/// room. The last pass asks about whatever stays free.
+pub fn apply(first: &Attempt, answers: &Answers, attempt: impl Fn(&Answers) -> Option<Attempt>) -> Defaults {
+    let add_each = |has_room: &dyn Fn(&Attempt) -> bool| {
+        let (mut answers, mut held, mut best) = (answers.clone(), Vec::new(), None);
+        for (name, _) in &first.defaults {
+            // One default may depend on those before it.
+            let last: &Attempt = best.as_ref().unwrap_or(first);
+            let Some((_, text)) = last.defaults.iter().find(|it| it.0 == *name) else { continue };
+            answers.hold.insert(name.clone(), text.clone());
+            match attempt(&answers).filter(|it| it.checked.picks == first.checked.picks) {
+                Some(same) if same.keys == last.keys => {}
+                Some(stricter) if has_room(&stricter) => {
+                    held.push(name.as_str());
+                    best = Some(stricter);
+                }
+                _ => _ = answers.hold.remove(name),
+            }
         }
+        (answers, held.join(", "), best)
+    };
+    // Building readers takes seconds, and most proofs have room for all.
+    let (mut answers, mut held, best) = add_each(&|_| true);
+    let has_room = best.as_ref().is_some_and(|it| it.fits_in_proof(false));
+    if !has_room && best.is_some_and(|it| !it.fits_in_proof(true)) && first.fits_in_proof(true) {
+        (answers, held, _) = add_each(&|it| it.fits_in_proof(true));
     }
-    let names = Vec::from_iter(attempts.iter().map(|it| it.0));
-    let has_room = attempts.last().is_some_and(|it| it.1.fits_in_proof(None));
-    while !has_room && attempts.pop_if(|it| !it.1.fits_in_proof(Some(SPARE_NESTING))).is_some() {}
-    let (held, dropped) = names.split_at(attempts.len());
-    let mut best = attempts.pop().map_or(first, |it| it.1);
-    best.is_compiled = has_room && !best.has_inputs();
-    if !held.is_empty() {
-        best.notes.push(format!(
-            "What no sample has can't count, so these are held as the samples have them: {}. Free by name any that \
-             the bank varies.",
-            held.join(", ")
-        ));
-    }
-    if !dropped.is_empty() {
-        best.notes.push(format!(
-            "warning: a proof has no room to hold {} too, so what no sample has there goes unnoticed.",
-            dropped.join(", ")
-        ));
-    }
-    best
+    let note = (!held.is_empty()).then(|| {
+        format!(
+            "What no sample has can't count, so these are held as the samples have them: {held}. Free by name any \
+             that the bank varies."
+        )
+    });
+    Defaults { answers, note, is_compiled: has_room && !first.has_inputs() }
 }

@@ -17,12 +17,14 @@ use crate::{
     interview::{Applied, Interview},
     json, lengths, markup,
     old::{self, Old},
-    unlike,
+    spelling, unlike,
     wording::ANY,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
 const SHAPE_KEYS: [&str; 4] = ["head", "lists", "guard", "last_tag"];
+/// The most bytes of a cursor without `longest`.
+const USUAL_CURSOR: usize = 128;
 
 /// A template's requests, and the shapes that they have so far.
 pub struct Draft {
@@ -33,6 +35,8 @@ pub struct Draft {
     fields: Map<String, Value>,
     /// The fields that some request has, each with that request's index.
     placed: BTreeMap<String, usize>,
+    /// Those of them that depend on which row a borrower picks.
+    picked: Vec<String>,
     applied: Applied,
     /// By their requests' indexes, the least `nesting` of each unit of markup.
     nestings: BTreeMap<usize, Vec<usize>>,
@@ -83,6 +87,12 @@ impl Draft {
         let old = file::requests(&file).iter().cloned().map(Old).collect();
         for request in file::requests_mut(&mut file).filter(|it| !file::is_document(it)) {
             file::retain(Some(request), |key| !BODY_KEYS.contains(&key) && !SHAPE_KEYS.contains(&key));
+            let cursor = pointers.iter().find(|it| request["pages"]["cursor"] == it.name);
+            if let Some(longest) = cursor.and_then(|it| spelling::longest(&it.text, USUAL_CURSOR))
+                && request["pages"].get("longest").is_none()
+            {
+                request["pages"]["longest"] = longest.into();
+            }
         }
         let mut known = file::remove(&mut file, "fields");
         let mut fields = Map::new();
@@ -118,6 +128,7 @@ impl Draft {
             pointers,
             fields,
             placed: BTreeMap::new(),
+            picked: Vec::new(),
             applied: Applied::default(),
             nestings: BTreeMap::new(),
             is_compiled: false,
@@ -158,7 +169,7 @@ impl Draft {
             return Err(Error(ONE_CUSTOMER.to_owned()));
         }
         let mut answers = answers.clone();
-        let mut first = self.attempt(request, pages, &answers);
+        let mut first = self.attempt(request, pages, (&answers, None));
         let is_answered = answers.set.keys().any(|name| name.ends_with(".unlike"));
         if is_answered || !matches!(&first, Ok(Ok(it)) if !it.checked.has_new_names) {
             match self.relax(request, pages, &answers)? {
@@ -166,18 +177,26 @@ impl Draft {
                 Ok(None) => {}
                 Err(questions) => return Ok(Step::Asks(questions)),
             }
-            first = self.attempt(request, pages, &answers);
+            first = self.attempt(request, pages, (&answers, None));
         }
         let first = match first? {
             Ok(attempt) => attempt,
             Err(questions) => return Ok(Step::Asks(questions)),
         };
-        let attempt =
-            defaults::apply(first, &answers, |answers| self.attempt(request, pages, answers).ok()?.ok());
+        let defaults = defaults::apply(&first, &answers, |answers| {
+            self.attempt(request, pages, (answers, None)).ok()?.ok()
+        });
+        let mut attempt = match self.attempt(request, pages, (&defaults.answers, Some(&answers)))? {
+            Ok(attempt) => attempt,
+            Err(questions) => return Ok(Step::Asks(questions)),
+        };
+        attempt.notes.extend(defaults.note);
+        let has_picked_hole = self.picked_hole(request).is_some();
+        self.picked.extend(if has_picked_hole { attempt.placed.clone() } else { attempt.checked.picked });
         self.placed.extend(attempt.placed.into_iter().map(|name| (name, request)));
         self.nestings.insert(request, attempt.nestings);
         self.applied = attempt.applied;
-        self.is_compiled = attempt.is_compiled && self.old.len() == 1;
+        self.is_compiled = defaults.is_compiled && self.old.len() == 1;
         self.fields = attempt.fields;
         for (key, value) in attempt.keys.as_object().into_iter().flatten() {
             self.file["requests"][request][key] = value.clone();
@@ -185,14 +204,21 @@ impl Draft {
         Ok(Step::Done(Shaped { readings: attempt.checked.readings, notes: attempt.notes }))
     }
 
+    /// An id that this request sends, and that a borrower picks from an earlier page.
+    fn picked_hole(&self, request: usize) -> Option<&String> {
+        let sent = self.file["requests"][request].to_string();
+        self.picked.iter().find(|&id| self.file["link"] != *id && sent.contains(&format!("{{{{{id}}}}}")))
+    }
+
     /// One pass over a request's pages. There is no body while a question is open that it depends on.
     fn write<'a>(
         &self,
         request: usize,
         pages: &[Page<&[u8]>],
-        answers: &'a Answers,
+        (answers, authored): (&'a Answers, Option<&'a Answers>),
     ) -> Result<(Interview<'a>, Option<Body<'_>>)> {
         let mut interview = Interview::new(answers, request, self.fields.clone());
+        interview.authored = authored;
         interview.old = self.old[request].clone();
         interview.is_last = file::requests(&self.file)[request + 1..].iter().all(file::is_document);
         interview.declared = self.file["requests"][request].clone();
@@ -210,7 +236,7 @@ impl Draft {
             }
             settle(&mut interview, pointer)?;
             if self.file["link"] == pointer.name {
-                settle_link(&mut interview, pointer);
+                settle_link(&mut interview, pointer)?;
                 interview.repeated.insert(pointer.name.clone());
             }
         }
@@ -243,13 +269,15 @@ impl Draft {
         pages: &[Page<&[u8]>],
         answers: &Answers,
     ) -> Result<Asking<Option<Answers>>> {
-        let fits = |answers: &Answers| match self.write(request, pages, answers) {
+        let fits = |answers: &Answers| match self.write(request, pages, (answers, None)) {
             Ok((interview, Some(body))) => {
                 check::reads_all(self.alone(request, (&body.keys, &body.placed), &interview.fields), pages)
             }
             _ => false,
         };
-        let (mut interview, Some(body)) = self.write(request, pages, answers)? else { return Ok(Ok(None)) };
+        let (mut interview, Some(body)) = self.write(request, pages, (answers, None))? else {
+            return Ok(Ok(None));
+        };
         let capped = body.placed.iter().find(|it| interview.is_capped(&it.name));
         let Some(capped) = capped.filter(|_| interview.questions.is_empty() && !fits(answers)) else {
             return Ok(Ok(None));
@@ -259,20 +287,28 @@ impl Draft {
         Ok(if interview.questions.is_empty() { Ok(relaxed) } else { Err(interview.questions) })
     }
 
-    /// The shape that has just these `answers`.
-    fn attempt(&self, request: usize, pages: &[Page<&[u8]>], answers: &Answers) -> Result<Asking<Attempt>> {
+    /// The shape that has just these `answers`. In the last pass, the author's own come with them.
+    fn attempt(
+        &self,
+        request: usize,
+        pages: &[Page<&[u8]>],
+        answers: (&Answers, Option<&Answers>),
+    ) -> Result<Asking<Attempt>> {
         let (mut interview, body) = self.write(request, pages, answers)?;
         let Some(body) = body.filter(|_| interview.questions.is_empty()) else {
             return Ok(Err(interview.questions));
         };
         let shape = self.alone(request, (&body.keys, &body.placed), &interview.fields);
         let checked = check::run(&mut interview, (&shape, &self.file["link"]), &body, pages)?;
+        if let Some(id) = self.picked_hole(request) {
+            body.placed.iter().try_for_each(|field| interview.doubt_picked(field, id))?;
+        }
         old::review(&mut interview, &body.keys)?;
         interview.applied.extend(self.applied.clone());
         if !interview.questions.is_empty() {
             // A misspelled hold is the likeliest cause of a doubt.
             if interview.is_last {
-                interview.applied.check(&Answers { hold: answers.hold.clone(), ..Answers::default() })?;
+                interview.applied.check(&Answers { hold: answers.0.hold.clone(), ..Answers::default() })?;
             }
             return Ok(Err(interview.questions));
         }
@@ -283,18 +319,7 @@ impl Draft {
         if interview.counts_bytes {
             keys[lengths::KEY] = true.into();
         }
-        Ok(Ok(Attempt {
-            keys,
-            shape,
-            placed,
-            nestings,
-            fields,
-            checked,
-            applied,
-            notes,
-            defaults,
-            is_compiled: false,
-        }))
+        Ok(Ok(Attempt { keys, shape, placed, nestings, fields, checked, applied, notes, defaults }))
     }
 
     /// The template so far without its bounds, once every request has its shape. Every sample must fit that.
@@ -302,21 +327,31 @@ impl Draft {
         file::without_bounds(&self.with_fields()?.to_string())
     }
 
-    /// Frees the keys that only later pages have, as the author decides. `names` has what is new in each customer's.
-    pub fn add_keys(&mut self, names: &[BTreeSet<NewName>], answers: &Answers) -> Result<Vec<Question>> {
+    /// Frees the keys that only later pages have, as the author decides. `names` has what is new in each customer's rows,
+    /// and `needed` the names without which some customer has no row.
+    pub fn add_keys(
+        &mut self,
+        (names, needed): (&[BTreeSet<NewName>], &BTreeSet<NewName>),
+        answers: &Answers,
+    ) -> Result<Vec<Question>> {
         let mut interview = Interview::new(answers, 0, Map::new());
         for new @ NewName { place, name } in BTreeSet::from_iter(names.iter().flatten()) {
             let values = Vec::from_iter(
                 names.iter().map(|it| it.contains(new).then(|| "(on a later page)".to_owned())),
             );
-            if !interview.may_write(name, values.iter().flatten().count()) {
+            let is_needed = needed.contains(new);
+            if !is_needed && !place.contains("/json")
+                || !interview.may_write(name, values.iter().flatten().count())
+            {
                 continue;
             }
             let object = self.file.pointer_mut(place).filter(|it| place.contains("/json") && it.is_object());
-            let beside = Beside { name: name.clone(), values, other_rows: Vec::new(), held: None };
+            let held = (!is_needed).then(|| "missing".to_owned());
+            let beside = Beside { name: name.clone(), values, other_rows: Vec::new(), held };
             match (object, interview.holds(beside)?) {
                 (Some(object), false) if interview.questions.is_empty() => object[name] = ANY.into(),
                 (Some(_), false) => {}
+                _ if !is_needed => {}
                 _ => {
                     return Err(Error(format!(
                         "a sample would get the verdict `changed`, since it has {name:?} at {place}"

@@ -13,7 +13,7 @@ pub const REST: &str = "rest";
 /// How many values from other rows a question shows.
 const MAX_EXAMPLES: usize = 5;
 /// How many doubtful rows a question shows.
-const MAX_DOUBTS: usize = 12;
+pub const MAX_DOUBTS: usize = 12;
 /// The most characters of a value that a question shows.
 const MAX_SHOWN: usize = 90;
 
@@ -125,6 +125,15 @@ impl Applied {
                 "nothing is called {name}. Without your answers, the draft lists the names"
             )));
         }
+        for (name, text) in hold {
+            let later = text.iter().flat_map(|text| text.split(',').skip(1));
+            let mut names = later.filter_map(|it| it.split('=').next()).map(str::trim);
+            if let Some(other) = names.find(|it| self.values.contains(*it)) {
+                return Err(Error(format!(
+                    "all that follows `{name}=` is its text, so hold {other} by itself"
+                )));
+            }
+        }
         match keep.intersection(omit).next() {
             Some(text) => Err(Error(format!("{text} can't be both kept and omitted"))),
             None => Ok(()),
@@ -144,6 +153,8 @@ pub enum Decision {
 /// One pass over a request's pages. Where an answer is missing it notes a question, and its result is thrown away.
 pub struct Interview<'a> {
     pub answers: &'a Answers,
+    /// In the last pass, when `answers` have all defaults that could be held, this has the author's own.
+    pub authored: Option<&'a Answers>,
     /// Tells the names of a later request's values from the first's.
     prefix: String,
     /// The request's index.
@@ -187,6 +198,7 @@ impl<'a> Interview<'a> {
         let prefix = if request == 0 { String::new() } else { format!("{}:", request + 1) };
         Self {
             answers,
+            authored: None,
             prefix,
             request,
             earlier: Vec::new(),
@@ -345,6 +357,7 @@ impl<'a> Interview<'a> {
     /// Like [`Interview::decide`], for a part of a row's place. Unless it `is_asked`, it needs no answer.
     pub fn decide_place(&mut self, beside: Beside, is_asked: bool) -> Result<Decision> {
         if !is_asked && !self.is_held(&beside.name) && !self.is_freed(&beside.name) {
+            self.settle(&beside.name);
             return Ok(Decision::Free);
         }
         let (of_rows, telling) = (self.contested.len(), self.telling.len());
@@ -354,11 +367,24 @@ impl<'a> Interview<'a> {
         decision
     }
 
-    /// Whether the shape gets the guard `name`, which is held by default.
-    pub fn guards(&mut self, name: &str) -> bool {
+    /// Whether the shape gets the guard `name`. It is held by default if it `is_possible`, and otherwise the author must
+    /// accept the `problem`.
+    pub fn guards(&mut self, name: &str, is_possible: bool, problem: &str) -> Result<bool> {
+        self.settle(name);
+        if is_possible {
+            self.hold_by_default(name, None);
+        }
+        if self.authored.is_some() && !self.is_held(name) && !self.is_freed(name) {
+            let rows = Beside::of_rows(name.to_owned(), "not held".to_owned(), Vec::new());
+            let remedy = format!("add --hold {}, which says what is in the way", self.full_name(name));
+            self.doubt(Beside { held: None, ..rows }, problem, &remedy)?;
+        }
+        Ok(self.is_held(name))
+    }
+
+    /// Notes that the value `name` needs no answer, though it may have one.
+    pub fn settle(&mut self, name: &str) {
         self.applied.values.insert(self.full_name(name));
-        self.hold_by_default(name, None);
-        self.is_held(name)
     }
 
     /// Has the value `name` held, to `text` if any, unless the author names it or a sample would lose a row by that.

@@ -40,6 +40,8 @@ mod markup;
 mod old;
 mod pointer;
 mod spelling;
+mod totals;
+mod unheld;
 mod unlike;
 mod upgrade;
 mod wording;

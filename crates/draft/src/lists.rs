@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::{Error, Result, interview::Interview};
+use crate::{Beside, Error, Pointer, Result, interview::Interview};
 
 /// The rows that a total may take: two jobs' weekly pay for a quarter.
 const MOST_ROWS: usize = 32;
@@ -24,16 +24,15 @@ impl<'a> Interview<'a> {
                 .copied()
                 .find(|&name| self.fields[name]["type"] == kind && !self.repeated.contains(name))
         };
-        let is_summed = |name: &str| self.bound(name, "sum_at_least").is_some();
-        let totals = self.fields.keys().filter(|name| is_summed(name) || self.is_capped(name)).count();
-        let most = MOST_ROWS.min(blindnotary_shape::MAX_ROWS / totals.max(1));
+        let id = of_type("id");
+        let most = MOST_ROWS.min(self.rows_for_total());
         // `one` would need a row with the same amount on every page.
         let mut list = match self.has_pages && of_type("amount").is_some() {
             true => json!({"take": "some", "most": 1}),
             false => json!({"take": "one"}),
         };
-        if let Some(sum) = fields.iter().find(|name| is_summed(name)) {
-            let distinct = of_type("id").or(of_type("date")).ok_or_else(|| {
+        if let Some(sum) = fields.iter().find(|name| self.is_summed(name)) {
+            let distinct = id.or(of_type("date")).ok_or_else(|| {
                 Error(format!("no row may count twice in {sum}, so point at an id or a date in the same row"))
             })?;
             list = json!({"take": "some", "most": most, "distinct": distinct});
@@ -42,6 +41,9 @@ impl<'a> Interview<'a> {
             list["take"] = "all".into();
             list["most"] = most.into();
             list["end"] = self.end(format!("{capped}.end"), capped, "the list");
+            if let Some(id) = id.filter(|_| self.bound(capped, "sum_at_least").is_some()) {
+                list["distinct"] = id.into();
+            }
             if fields.iter().any(|field| self.needs_row(field)) {
                 list["least"] = 1.into();
             }
@@ -58,6 +60,17 @@ impl<'a> Interview<'a> {
             fields.iter().for_each(|field| self.set_counts(&mut list, field, ""));
         }
         Ok(list)
+    }
+
+    /// Whether `field` has a total that grows towards its bound with each further row.
+    fn is_summed(&self, field: &str) -> bool {
+        self.bound(field, "sum_at_least") >= Some(0.0)
+    }
+
+    /// How many rows all the lists of one total may take together.
+    pub fn rows_for_total(&self) -> usize {
+        let totals = self.fields.keys().filter(|name| self.is_summed(name) || self.is_capped(name));
+        blindnotary_shape::MAX_ROWS / totals.count().max(1)
     }
 
     /// Like [`Interview::taking`], for a list that stands so many `levels` around one with a limit on `capped`.
@@ -90,12 +103,33 @@ impl<'a> Interview<'a> {
 
     /// A field's bound under `key`. An input is never below zero, and counts as 1.
     fn bound(&self, field: &str, key: &str) -> Option<f64> {
-        self.fields[field].get(key).map(|bound| bound.to_string().trim_matches('"').parse().unwrap_or(1.0))
+        let bound = self.fields[field].get(key)?.to_string().replace('"', "");
+        Some(bound.parse().unwrap_or(if bound.starts_with('-') { -1.0 } else { 1.0 }))
     }
 
     /// Whether leaving out a row could help `field` to meet its bounds.
     pub fn is_capped(&self, field: &str) -> bool {
-        self.upper_bound(field).is_some() || self.bound(field, "sum_at_least").is_some_and(|it| it < 0.0)
+        self.upper_bound(field).is_some()
+            || ["at_least", "sum_at_least"]
+                .iter()
+                .any(|key| self.bound(field, key).is_some_and(|it| it < 0.0))
+    }
+
+    /// Asks whether a limit on `field` may cover only the one account or card whose `id` the borrower picks.
+    pub fn doubt_picked(&mut self, Pointer { name, text, .. }: &Pointer, id: &str) -> Result<()> {
+        if !self.is_capped(name) {
+            return Ok(());
+        }
+        self.doubt(
+            Beside::of_rows(format!("{name}.picked"), text.clone(), Vec::new()),
+            &format!("the limit on {name} covers only the one {id} that the borrower picks"),
+            "use a page that lists all debts",
+        )
+    }
+
+    /// Whether a further row could only count against the borrower.
+    pub fn only_limits(&self, field: &str) -> bool {
+        self.is_capped(field) && !self.needs_row(field)
     }
 
     /// Whether a row of the other sign could help the total of `field` to stay within a limit.

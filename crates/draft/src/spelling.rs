@@ -36,9 +36,11 @@ pub fn describe(
         interview.words.insert(pointer.name.clone(), values.iter().cloned().collect());
     }
     let field = &mut interview.fields[&pointer.name];
-    let longest = 2 * values[0].len();
-    if pointer.kind == Kind::Id && values[0].len() > USUAL_ID - 8 && field.get("longest").is_none() {
-        field["longest"] = longest.min(LONGEST_ID).into();
+    if pointer.kind == Kind::Id
+        && field.get("longest").is_none()
+        && let Some(longest) = longest(&values[0], USUAL_ID)
+    {
+        field["longest"] = longest.into();
     }
     let (likes, question) = match pointer.kind {
         _ if field.get("like").is_some() => return Ok(()),
@@ -135,6 +137,11 @@ pub fn check_beside(interview: &mut Interview, pointer: &Pointer, before: &str, 
         return Err(Error(format!("point at {} with its sign, as in {whole:?}", pointer.name)));
     }
     Ok(())
+}
+
+/// The `longest` for ids like this one, unless the `usual` has room to spare.
+pub fn longest(id: &str, usual: usize) -> Option<usize> {
+    (id.len() > usual - 8).then(|| LONGEST_ID.min(2 * id.len()))
 }
 
 /// What an amount shares with others of its spelling: the texts around its number, and its decimals.

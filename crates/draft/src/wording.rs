@@ -11,6 +11,10 @@ use crate::{
 
 pub const ANY: &str = "{any}";
 
+const YEARS: RangeInclusive<u16> = 1970..=2099;
+/// The most digits of a code. A date may have six.
+const MAX_CODE: usize = 5;
+
 /// What the pages have at one place in a row.
 pub struct Texts<'p> {
     /// What an answer calls it.
@@ -58,25 +62,6 @@ pub fn without_figures(text: &str) -> String {
     Vec::from_iter(text.split_whitespace().map(bare)).join(" ")
 }
 
-/// The first customer's last row, if several customers' `lists` end with its words, and it lacks a figure that each other row has.
-pub fn likely_total(lists: &[Vec<String>]) -> Option<String> {
-    let total = lists.first()?.last()?;
-    let figures = |row: &String| row.split_whitespace().filter(|word| is_figure(word)).count();
-    let label = |row: &str| {
-        row.split_whitespace().find(|word| word.chars().all(char::is_alphabetic)).map(str::to_owned)
-    };
-    let ends_so = |rows: &Vec<String>| {
-        rows.split_last().is_some_and(|(last, others)| {
-            label(last) == label(total) && others.iter().all(|row| figures(row) > figures(last))
-        })
-    };
-    (lists[0].len() > 1
-        && label(total).is_some()
-        && lists.iter().filter(|rows| ends_so(rows)).count() > 1
-        && ends_so(&lists[0]))
-    .then(|| total.clone())
-}
-
 /// A title as a shape has it, with holes for its digits and the words of its dates, which change from day to day.
 pub fn loosened(title: &str) -> String {
     let words = Vec::from_iter(title.split(' '));
@@ -86,23 +71,79 @@ pub fn loosened(title: &str) -> String {
     let spells = |index: usize, formats: &[&str]| {
         !bare(index).is_empty() && formats.iter().any(|it| jiff::fmt::strtime::parse(it, bare(index)).is_ok())
     };
+    let is_month = |index: usize| spells(index, &["%B", "%b"]);
     let is_in_date = |index: usize| {
         let (before, after) = (index.wrapping_sub(1), index + 1);
-        let (follows_day, has_year) = (is_number(before, 1..=31), is_number(after, 1970..=2099));
-        let starts_date =
-            bare(after).starts_with(|c: char| c.is_ascii_digit()) || spells(after, &["%B", "%b"]);
-        spells(index, &["%B", "%b", "%A", "%a"]) && (follows_day || starts_date || words.len() == 1)
+        let (follows_day, has_year) = (is_number(before, 1..=31), is_number(after, YEARS));
+        let starts_with_digit = |index: usize| bare(index).starts_with(|c: char| c.is_ascii_digit());
+        let starts_date = starts_with_digit(after) || is_month(after);
+        spells(index, &["%B", "%b", "%A", "%a"])
+            && (starts_with_digit(before) || starts_date || words.len() == 1)
             || follows_day
                 && has_year
                 && !bare(index).is_empty()
                 && bare(index).chars().all(char::is_alphabetic)
             || spells(index, &["%p"]) && bare(before).contains(':')
     };
-    let loosen = |(index, word): (usize, &&str)| match is_in_date(index) {
-        true => word.replacen(bare(index), "{any word}", 1),
-        false => digits_freed(word),
+    let loosen = |(index, word): (usize, &&str)| {
+        let ending = bare(index).trim_start_matches(|c: char| c.is_ascii_digit());
+        let is_ordinal = (1..=2).contains(&(bare(index).len() - ending.len()))
+            && ending.len() == 2
+            && ending.bytes().all(|byte| byte.is_ascii_lowercase());
+        match is_in_date(index) || is_ordinal && [index.wrapping_sub(1), index + 1].into_iter().any(is_month)
+        {
+            true => word.replacen(bare(index), "{any word}", 1),
+            false => dates_freed(word),
+        }
     };
     Vec::from_iter(words.iter().enumerate().map(loosen)).join(" ")
+}
+
+/// A `word` with holes for its digits, and for a month or a half of the day that is joined to some, as in `10:32am`.
+fn dates_freed(word: &str) -> String {
+    let formats: &[&str] = if word.contains(':') { &["%p"] } else { &["%B", "%b"] };
+    let varies = |piece: &&str| {
+        let letters = piece.trim_matches(|c: char| c.is_ascii_digit());
+        !letters.is_empty() && formats.iter().any(|it| jiff::fmt::strtime::parse(it, letters).is_ok())
+    };
+    match pieces(word).find(varies).filter(|_| word.contains(|c: char| c.is_ascii_digit())) {
+        Some(piece) => digits_freed(&word.replacen(piece, "{any word}", 1)),
+        None => digits_freed(word),
+    }
+}
+
+/// A `title` without its digits and the words of its dates.
+pub fn without_dates(title: &str) -> String {
+    // The letters in `c-1234567` or `2027-01-09T10:32Z` are no words.
+    let is_number = |word: &&str| {
+        word.bytes().filter(u8::is_ascii_digit).count() > MAX_CODE
+            && word.split(|c: char| !c.is_alphabetic()).all(|letters| letters.len() < 2)
+    };
+    let words = Vec::from_iter(title.split(' ').map(|word| if is_number(&word) { "0" } else { word }));
+    loosened(&words.join(" ")).replace("{any word}", "").replace("{any digits}", " ")
+}
+
+/// The words of a `title` that have a digit, and are no part of a date, a time or a rate. One may name a product.
+pub fn codes(title: &str) -> Vec<&str> {
+    let loose = loosened(title).replace("{any word}", "\0").replace("{any digits}", "0");
+    let in_date = Vec::from_iter(loose.split(' ').map(|word| word.contains('\0')));
+    let is_code = |&(index, word): &(usize, &str)| {
+        (1..=MAX_CODE).contains(&word.bytes().filter(u8::is_ascii_digit).count())
+            && word.chars().all(char::is_alphanumeric)
+            && !word.parse().is_ok_and(|year: u16| YEARS.contains(&year))
+            && !in_date.iter().take(index + 2).skip(index.saturating_sub(1)).any(|&it| it)
+    };
+    let words = title.split(' ').map(|word| word.trim_matches(['(', ')', '[', ']', ',', '.', ':', '#']));
+    words.enumerate().filter(is_code).map(|it| it.1).collect()
+}
+
+/// A `title` with other digits in its [`codes`], if it has any.
+pub fn with_other_codes(title: &str) -> Option<String> {
+    let codes = codes(title);
+    let other = |c: char| c.to_digit(10).and_then(|digit| char::from_digit(digit % 9 + 1, 10)).unwrap_or(c);
+    let spelled = pieces(title)
+        .map(|it| if codes.contains(&it) { it.chars().map(other).collect() } else { it.to_owned() });
+    (!codes.is_empty()).then(|| spelled.collect())
 }
 
 /// Like [`loosened`], for a title that must tell its section from every other. Its only word stays, even if it is a month.

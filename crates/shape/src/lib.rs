@@ -68,7 +68,7 @@ pub use self::head::{Header, public_headers};
 pub use self::interpret::{Fields, Found, Offer, Peek, Value};
 pub use self::language::Shape;
 pub use self::layout::Confirmed;
-pub use self::like::tells_letters_apart;
+pub use self::like::{IdPattern, tells_letters_apart};
 pub use self::veil::{Secrets, Veiled};
 
 /// The most bytes of a shape's own text.

@@ -261,3 +261,44 @@ fn an_amendment_is_checked_against_a_page() {
     amend(tiered(), "tier").ok();
     amend(closed(), "closed --free closed").ok();
 }
+
+/// A desk with `t.json` for a total over two pages. `member` is in each row of the samples' second pages.
+fn drafted_from_two_pages(member: &str) -> Desk {
+    let desk = Desk::new();
+    desk.run(
+        "new https://bank.test/?page=1 -b S=hush --hole S --hole page --pages 2 --offline -o request.json",
+    )
+    .ok();
+    for (name, id) in [("ann", "10203"), ("bob", "40506")] {
+        for (page, member) in [(1, ""), (2, member)] {
+            let row = format!(r#"{{{member}"no": "t{page}", "sum": "300{page}.00"}}"#);
+            desk.write(&format!("{name}{page}.json"), &format!(r#"{{"id": "{id}", "rows": [{row}]}}"#));
+        }
+    }
+    desk.run(
+        "draft request.json -o t.json --id owner=10203 --link owner --set owner.pattern=[0-9]{5} --id tx=t1 \
+         --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest \
+         --response ann1.json --response ann2.json --next --response bob1.json --response bob2.json",
+    )
+    .ok();
+    desk
+}
+
+#[test]
+fn a_draft_frees_a_key_that_only_the_rows_of_later_pages_have() {
+    drafted_from_two_pages(r#""statement": 7, "#)
+        .run("try t.json --response bob1.json --response bob2.json")
+        .ok();
+}
+
+#[test]
+fn an_amendment_is_checked_against_all_pages_together() {
+    let desk = drafted_from_two_pages("");
+    desk.run("sign t.json --key key").ok();
+    let amend = |marked: &str| {
+        desk.write(marked, &desk.read(marked).unwrap().replace(r#""no""#, r#""reversed": true, "no""#));
+        desk.run("amend t.json --key key -o a.json --response ann1.json --response ann2.json --ignore /requests/0/json/rows/0=reversed")
+    };
+    amend("ann2.json").refused(1, "only some rows have");
+    amend("ann1.json").ok();
+}

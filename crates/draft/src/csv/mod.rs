@@ -1,5 +1,6 @@
 //! Drafting the shape of a CSV file.
 
+mod around;
 mod sections;
 
 use std::{collections::BTreeMap, ops::Range};
@@ -14,7 +15,9 @@ use crate::{
     interview::{Interview, shortened},
     lists::take_of,
     pointer::{Occurrence, locate},
-    wording::{ANY, Texts, decodable, likely_total, likeness, loosened, spoiled},
+    totals,
+    unheld::Surroundings,
+    wording::{ANY, Texts, decodable, likeness, loosened, spoiled},
 };
 
 type Line = Vec<String>;
@@ -44,6 +47,13 @@ fn spans(page: &[u8], separator: u8) -> Vec<Range<usize>> {
     };
     let starts = Vec::from_iter(records(page, separator).map(start).chain([page.len()]));
     starts.windows(2).map(|pair| pair[0]..pair[1]).collect()
+}
+
+/// A `line` as a file has it.
+fn written(line: &Line, separator: u8) -> Vec<u8> {
+    let mut writer = ::csv::WriterBuilder::new().delimiter(separator).from_writer(Vec::new());
+    writer.write_record(line).expect("it writes to memory");
+    writer.into_inner().unwrap_or_default()
 }
 
 fn separator(page: &[u8]) -> u8 {
@@ -185,6 +195,7 @@ pub fn draft<'p>(
     csv["row"] = json!(cells);
     let meant = File {
         separator,
+        preamble,
         titles,
         own: position,
         names_section: section.is_some(),
@@ -199,6 +210,8 @@ pub fn draft<'p>(
 /// What was decided while a file's shape was drafted.
 struct File {
     separator: u8,
+    /// How many lines come before the first titles, or before their section's name.
+    preamble: usize,
     /// The index of the line with the titles.
     titles: usize,
     /// The index of the first customer's line that was pointed at.
@@ -226,7 +239,7 @@ impl Meant for File {
             let offered = |field: &Pointer| {
                 let offers = samples.offered(customer, &field.name);
                 let line = |offset: usize| spans.partition_point(|span| span.start <= offset);
-                BTreeMap::from_iter(offers.map(|offer| (line(offer.rows[0]), offer.found.value.clone())))
+                BTreeMap::from_iter(offers.map(|offer| (line(offer.rows[0]), offer.clone())))
             };
             let rows = offered(field);
             if customer == 0 && !rows.contains_key(&self.own) {
@@ -241,7 +254,7 @@ impl Meant for File {
                     && !rows.contains_key(&index)
             };
             left_out.extend((0..lines.len()).filter(is_left_out).map(|index| lines[index].join(" ")));
-            lists.push(rows.keys().map(|&row| lines[row].join(" ")).collect());
+            lists.push(rows.iter().map(|(&row, it)| (lines[row].join(" "), totals::amount(it))).collect());
             let Some(&first) = rows.keys().next() else { continue };
             let twin = if customer == 0 { self.own } else { first };
             let is_label = |&index: &usize| {
@@ -280,11 +293,12 @@ impl Meant for File {
             }
             for name in self.fields.iter().filter(|it| it.kind == Kind::Name && self.take == "one") {
                 let names = offered(name);
-                let others = names.iter().filter(|it| Some(it.1) != names.get(&twin));
+                let own = names.get(&twin).map(|it| &it.found.value);
+                let others = names.iter().filter(|it| Some(&it.1.found.value) != own);
                 rivals.extend(others.map(|(&row, _)| lines[row].join(" ")));
             }
         }
-        rivals.extend(likely_total(&lists));
+        rivals.extend(totals::find(&lists));
         let own = lines(samples.pages[0].body, self.separator)[self.own].join(" ");
         interview.doubt_unread(
             &field.name,
@@ -293,6 +307,12 @@ impl Meant for File {
             &format!("add their section to --hold '{}.section=NAME|OTHER'", field.name),
         )?;
         interview.doubt_place(&field.name, own, rivals, "hold a cell that tells them apart")
+    }
+
+    fn surroundings(&self, interview: &Interview, samples: &Samples) -> Vec<Surroundings> {
+        let amount =
+            self.fields.iter().find(|it| it.kind == Kind::Amount && !interview.only_limits(&it.name));
+        Vec::from_iter(amount.map(|it| around::of(interview, self, &it.name, samples)))
     }
 
     fn spoils(&self, samples: &Samples) -> Vec<Spoil> {
@@ -310,13 +330,7 @@ impl Meant for File {
             edits: vec![(range, text)],
         };
         let mut spoils = Vec::from_iter(self.held.iter().map(|(name, line)| {
-            let mut writer = ::csv::WriterBuilder::new().delimiter(self.separator).from_writer(Vec::new());
-            writer.write_record(line).expect("it writes to memory");
-            spoil(
-                Change::Held(name.clone()),
-                spans[self.own].clone(),
-                writer.into_inner().unwrap_or_default(),
-            )
+            spoil(Change::Held(name.clone()), spans[self.own].clone(), written(line, self.separator))
         }));
         if self.take == "all" {
             let titles = spans[self.titles].clone();

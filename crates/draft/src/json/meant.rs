@@ -5,11 +5,14 @@ use std::{
     ops::Range,
 };
 
+use serde_json::{Deserializer, Value};
+
 use super::tree::Node;
 use crate::{
     Beside, Kind, Pointer, Result,
     check::{Change, Meant, SPOILED, Samples, Spoil},
     interview::Interview,
+    totals,
 };
 
 /// What was decided while a skeleton was drafted.
@@ -88,6 +91,29 @@ impl Skeleton {
         Ok(())
     }
 
+    /// Asks about a row that could be picked, and that has the total of the others.
+    fn review_totals(&self, interview: &mut Interview, samples: &Samples) -> Result<()> {
+        for (field, _) in self.fields.iter().filter(|it| it.0.kind == Kind::Amount) {
+            let of_customer = |customer: usize| {
+                let rows = samples.offered(customer, &field.name).filter_map(|offer| {
+                    let rest = samples.pages[customer].body.get(*offer.rows.last()?..)?;
+                    let row: Value = Deserializer::from_slice(rest).into_iter().next()?.ok()?;
+                    Some((row.to_string().replace(":", ": ").replace(",\"", ", \""), totals::amount(offer)))
+                });
+                rows.collect()
+            };
+            let lists = Vec::from_iter((0..samples.pages.len()).map(of_customer));
+            let total = Vec::from_iter(totals::find(&lists));
+            interview.doubt_place(
+                &field.name,
+                field.text.clone(),
+                total,
+                "hold a value that tells them apart",
+            )?;
+        }
+        Ok(())
+    }
+
     fn spoil(&self, path: &[usize], change: Change, edit: impl FnOnce(&mut Node)) -> Spoil {
         let (mut root, span) = self.root.clone();
         edit(root.at_mut(path));
@@ -112,6 +138,7 @@ impl Meant for Skeleton {
                 None => {}
             }
         }
+        self.review_totals(interview, samples)?;
         self.review_ties(interview)
     }
 

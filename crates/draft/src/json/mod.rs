@@ -243,10 +243,13 @@ impl Drafter<'_, '_> {
         let levels = |path: &[usize]| of_all.iter().filter(|list| path.starts_with(&list.path)).count();
         let capped =
             self.meant.fields.iter().find(|(field, path)| field.kind == Kind::Amount && levels(path) > 0);
-        let list = match capped {
+        let mut list = match capped {
             Some((field, path)) => self.interview.taking_around(&fields, &field.name, levels(path)),
             None => self.interview.taking(&fields, &self.interview.old.list_at(&place.pointer).clone())?,
         };
+        if list["take"] == "one" {
+            list = self.around_some(&place.pointer).unwrap_or(list);
+        }
         if list["take"] != "one" {
             self.loose.truncate(outside);
         }
@@ -255,6 +258,21 @@ impl Drafter<'_, '_> {
         self.meant.lists.push(List { path: place.path.clone(), take, doubt });
         self.lists.insert(place.pointer.clone(), list);
         Ok(row)
+    }
+
+    /// What the list at `pointer` takes if lists inside it take some rows, which may then come from several groups.
+    fn around_some(&mut self, pointer: &str) -> Option<Value> {
+        let start = format!("{pointer}/");
+        let inner =
+            self.lists.iter_mut().filter(|(key, list)| key.starts_with(&start) && list["take"] == "some");
+        let inner = Vec::from_iter(inner.map(|it| it.1));
+        let share = (self.interview.rows_for_total() / (inner.len() + 1)) as u64;
+        let most = inner.into_iter().filter_map(|list| {
+            let most = list["most"].as_u64()?.min(share);
+            list["most"] = most.into();
+            Some(most)
+        });
+        Some(json!({"take": "some", "most": most.max()?}))
     }
 
     /// A list in which each item has its own meaning.

@@ -10,29 +10,25 @@ use super::{rows::Row, tree::Tree, unit::Unit};
 use crate::{Result, interview::Interview};
 
 /// Adds `depth` to the `entry` of a unit whose row could be found in a further element too, as a memo's or a loan's.
-pub fn add_depth(interview: &mut Interview, unit: &Unit, entry: &mut Value, pages: &[&[u8]]) {
+pub fn add_depth(interview: &mut Interview, unit: &Unit, entry: &mut Value, pages: &[&[u8]]) -> Result<()> {
     let Row { tree, start, .. } = unit.alike.twins[0];
     let is_loose = !has_attribute(unit, "id") && !interview.answers.set.contains_key(&unit.name("anywhere"));
     if entry["take"] == "all" || !unit.has_amount() && !is_loose {
-        return;
+        return Ok(());
     }
     let name = unit.name("depth");
     let declared = &interview.old.0["pages"];
     let count = declared.get("most").unwrap_or(declared).as_u64().unwrap_or(1) as usize;
     // A proof scans the pages once more for it, and so holds fewer bytes of them.
-    if pages.iter().any(|page| page.len().saturating_mul(count) > MAX_TEXT / 2)
-        && !interview.is_held(&name)
-        && !interview.is_freed(&name)
-    {
-        interview.notes.push(format!(
-            "warning: the pages are too long to hold {name}, so a row in a further element counts."
-        ));
-    } else if interview.guards(&name) {
+    let has_room = pages.iter().all(|page| page.len().saturating_mul(count) <= MAX_TEXT / 2);
+    let problem = format!("{} may come from a further element that no sample has", unit.fields[0].0.name);
+    if interview.guards(&name, has_room, &problem)? {
         // The tree has end tags that the page lacks.
         let tokens = tokens(pages[0], tree.dialect).unwrap_or_default();
         let own = tokens.partition_point(|it| it.offset < tree.tokens[start].offset);
         entry["depth"] = depths(&tokens, tree.dialect)[own].into();
     }
+    Ok(())
 }
 
 /// Adds `once` to the `entry` of a unit that describes another's amount, so that it can't be a second account's.

@@ -174,34 +174,16 @@ pub fn find(trees: &[Tree], row: &Range<usize>, rows: &[Range<usize>]) -> Vec<La
         }
         is_named |= !labels.is_empty() && tree.dialect == Dialect::Html;
     }
-    // An `h1` is the whole page's, and often a greeting.
-    let outer = heading.and_then(|own| {
-        let mut earlier = successors(tree.heading(own), |&it| tree.heading(it));
-        earlier.find(|&it| tree.tag(it).name < tree.tag(own).name).filter(|&it| !tree.starts(it, "h1"))
-    });
-    labels.extend(outer.and_then(|it| Label::new(trees, it, row.start, rows)));
+    for outer in tree.headings_over(row.start).into_iter().filter(|&it| Some(it) != heading) {
+        let label = Label::new(trees, outer, row.start, rows);
+        labels.extend(label.filter(|new| labels.iter().all(|it| it.kind != new.kind)));
+    }
     let last_title = titles.and_then(|it| tree.span(it).rfind(|&cell| tree.starts(cell, "th")));
     let last_title = last_title.filter(|&title| labels.iter().all(|it| it.element < title));
     let title = last_title.and_then(|it| Label::of_kind(trees, (it, "<th>".to_owned()), row.start, rows));
     labels.extend(title.map(|it| Label { section: None, is_title: true, ..it }));
     labels.truncate(MAX_LABELS);
     labels
-}
-
-/// The words in XML that follow a row inside its group, and aren't in one of the units' `rows`. No shape can hold them.
-pub fn later_words(&Row { tree, start, .. }: &Row, rows: &[Range<usize>]) -> Vec<String> {
-    let mut words = Vec::new();
-    for element in tree.lineage(start).filter(|_| tree.dialect == Dialect::Xml) {
-        let Some(parent @ 1..) = tree.lineage(element).nth(1) else { break };
-        let is_sibling = |&it: &usize| !tree.tag(it).is_end && tree.lineage(it).nth(1) == Some(parent);
-        let holders = (element + 1..tree.span(parent).end)
-            .filter(is_sibling)
-            .filter_map(|it| first_words(tree, it, element));
-        let free = holders.filter(|it| rows.iter().all(|row| !row.contains(it)));
-        let plain = free.filter(|&it| !tree.text(it).contains(|c: char| c.is_ascii_digit()));
-        words.extend(plain.map(|it| format!("<{}>{}", tree.tag(it).name, tree.text(it))));
-    }
-    words
 }
 
 /// The element that has the first words in a `sibling` of `element`, unless that is another row or section like it.

@@ -6,7 +6,7 @@ use blindnotary_shape::{Offer, Unmet};
 use serde_json::Value;
 
 use super::{
-    others,
+    around, others,
     rows::{Part, Spot},
     sections::{Sections, has_figure},
     spoil::{self, Aspect, Held},
@@ -18,7 +18,9 @@ use crate::{
     interview::Interview,
     json::meant::Skeleton,
     spelling::outline_of_amount,
-    wording::{likely_total, likeness, without_figures},
+    totals,
+    unheld::Surroundings,
+    wording::{likeness, without_figures},
 };
 
 /// How many labels around a row are compared between customers. Further out, most texts are a customer's own.
@@ -44,6 +46,8 @@ pub struct Drafted {
     /// For each customer, the first tokens of the rows with the same tags. The one most like `span` is first.
     pub alike: Vec<Vec<usize>>,
     pub held: Vec<Held>,
+    /// All that has a name, held or not.
+    pub named: Vec<Held>,
     /// Whether an amount's row must follow its word, as a label.
     pub is_label: bool,
     /// Whether a page can have its element only once.
@@ -71,6 +75,11 @@ fn starts<'o>(tree: &Tree, offers: impl Iterator<Item = &'o Offer>) -> BTreeSet<
     offers
         .filter_map(|offer| tree.tokens.binary_search_by_key(offer.rows.first()?, |it| it.offset).ok())
         .collect()
+}
+
+/// The one of a customer's `offered` rows that is most like the author's.
+fn twin(unit: &Drafted, customer: usize, offered: &BTreeSet<usize>) -> Option<usize> {
+    unit.alike[customer].first().filter(|twin| offered.contains(twin)).or(offered.first()).copied()
 }
 
 impl Meant for Units {
@@ -116,6 +125,18 @@ impl Meant for Units {
         self.units.iter().flat_map(of_unit).collect()
     }
 
+    fn surroundings(&self, interview: &Interview, samples: &Samples) -> Vec<Surroundings> {
+        let of_unit = |unit: &Drafted| {
+            let rows = self.trees.iter().enumerate().filter_map(|(customer, tree)| {
+                Some((tree, twin(unit, customer, &self.offered(samples, unit, customer))?))
+            });
+            around::of(unit, &Vec::from_iter(rows))
+        };
+        let amounts =
+            self.units.iter().filter(|it| it.has_amount() && !interview.only_limits(&it.field().name));
+        amounts.map(of_unit).collect()
+    }
+
     fn nestings(&self) -> Vec<usize> {
         self.units.iter().map(|unit| unit.nesting).collect()
     }
@@ -143,8 +164,7 @@ impl Units {
         let mut lists = Vec::new();
         for (customer, tree) in self.trees.iter().enumerate() {
             let offered = self.offered(samples, unit, customer);
-            let twin = unit.alike[customer].first().filter(|twin| offered.contains(twin));
-            let Some(&twin) = twin.or(offered.first()) else { continue };
+            let Some(twin) = twin(unit, customer, &offered) else { continue };
             let read = |start: usize| tree.read_all(&self.row(unit, customer, start));
             if unit.skeleton.is_some() {
                 rivals.extend((offered.len() > 1).then(|| "another script".to_owned()));
@@ -155,20 +175,15 @@ impl Units {
                 let mut sections =
                     Sections::new(tree, rows.into_iter().map(|it| self.row(unit, customer, it)));
                 // A limit must count a second list that nothing tells from the first.
-                let counts_all = interview.is_capped(&unit.field().name)
-                    && !interview.needs_row(&unit.field().name)
-                    && !interview.has_telling_place;
+                let counts_all = interview.only_limits(&unit.field().name) && !interview.has_telling_place;
                 let doubtful =
                     offered.iter().copied().filter(|&it| !counts_all || tree.list(it) == tree.list(twin));
                 rivals.extend(self.elsewhere(unit, (customer, &mut sections), twin, &doubtful.collect()));
-                lists.push(
-                    offered
-                        .iter()
-                        .copied()
-                        .filter(|&it| tree.list(it) == tree.list(twin))
-                        .map(read)
-                        .collect(),
-                );
+                let listed = samples.offered(customer, &unit.field().name).filter_map(|offer| {
+                    let start = starts(tree, [offer].into_iter()).pop_first()?;
+                    (tree.list(start) == tree.list(twin)).then(|| (read(start), totals::amount(offer)))
+                });
+                lists.push(listed.collect());
                 labels.push((sections.last_texts(twin), read(twin)));
             } else {
                 rivals
@@ -183,7 +198,7 @@ impl Units {
             }
         }
         rivals.extend(self.under_other_labels(&labels));
-        rivals.extend(likely_total(&lists));
+        rivals.extend(totals::find(&lists));
         let name = &unit.field().name;
         let remedy = match unit.has_amount() {
             true => "hold a heading, an element around the row or a cell that tells them apart".to_owned(),

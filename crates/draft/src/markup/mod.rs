@@ -1,5 +1,6 @@
 //! Drafting the units of HTML and XML.
 
+mod around;
 mod exceptions;
 mod guards;
 mod labels;
@@ -59,14 +60,18 @@ pub fn draft<'p>(
     let (mut entries, skeletons): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
     place::add(interview, &units, &mut entries)?;
     for (unit, entry) in units.iter().zip(&mut entries).filter(|it| it.1.get("json").is_none()) {
-        guards::add_depth(interview, unit, entry, pages);
+        guards::add_depth(interview, unit, entry, pages)?;
         guards::add_once(interview, (&trees, &units), unit, entry)?;
     }
-    // A proof may have no room for them all.
+    // A proof may have no room for them all. A depth has a reader of its own, and so takes none from the others.
     let amounts =
         Vec::from_iter(units.iter().filter(|it| it.has_amount()).map(|it| interview.full_name(&it.name(""))));
     interview.defaults.sort_by_key(|(name, _)| {
-        (name.ends_with(".subheadings"), !amounts.iter().any(|it| name.starts_with(it)))
+        (
+            !name.ends_with(".depth"),
+            name.ends_with(".subheadings"),
+            !amounts.iter().any(|it| name.starts_with(it)),
+        )
     });
     let written = units.into_iter().zip(&entries).zip(skeletons);
     let units =
@@ -123,6 +128,7 @@ fn drafted(unit: Unit, entry: &Value, skeleton: Option<Skeleton>, trees: &[Tree]
         skips_total: entry.get("skip").is_some(),
         alike,
         held: unit.held.into_inner(),
+        named: unit.named.into_inner(),
         is_label: unit.is_label.get(),
         is_sole: entry.get("once").is_some(),
         other_amounts: Vec::new(),

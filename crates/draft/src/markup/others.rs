@@ -4,7 +4,7 @@ use blindnotary_shape::{Fault, Unmet};
 use serde_json::{Value, json};
 
 use super::{attribute, meant::Drafted, tree::Tree};
-use crate::{Result, interview::Interview, spelling::outline_of_amount};
+use crate::{Error, Result, interview::Interview, spelling::outline_of_amount};
 
 /// The most tags of an element that a question shows for an amount.
 const MAX_SHOWN: usize = 64;
@@ -55,18 +55,19 @@ pub fn add(
         // A shape with too many tags is no shape, which ends the loop.
         tags.push((tag, sharing));
     }
-    let is_held = interview.guards(&name);
-    interview.defaults.sort_by_key(|(other, _)| !other.ends_with(&name));
+    let mut is_possible = !read(&tried).is_empty();
     if !interview.is_freed(&name) {
-        let omitted = tags.iter().filter(|(tag, sharing)| !interview.may_write(tag, *sharing)).count();
-        if omitted > 0 || read(&tried).is_empty() {
-            let field = &unit.field().name;
-            interview.notes.push(format!(
-                "warning: a template can't list the tags of all other amounts, so {field} misses a debt in other markup."
-            ));
-        } else if is_held {
-            *keys = tried;
-        }
+        tags.iter().for_each(|(tag, sharing)| is_possible &= interview.may_write(tag, *sharing));
     }
+    let problem = format!("the limit on {} misses a debt in other markup", unit.field().name);
+    if interview.guards(&name, is_possible, &problem)? {
+        if !is_possible {
+            return Err(Error(format!(
+                "{name} can't be held, since a template can't list the tags of them all"
+            )));
+        }
+        *keys = tried;
+    }
+    interview.defaults.sort_by_key(|(other, _)| !other.ends_with(&name));
     Ok(found)
 }

@@ -99,7 +99,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
             ancestors.entry(element).or_insert(tag);
             attributes.insert((element, key), value.written());
         }
-        for (level, element, key, held) in telling_marks(unit) {
+        for (level, element, key, held, role) in telling_marks(unit, unit.is_confined(interview)) {
             let part = format!("{}.{key}", numbered("around", level));
             let value = |row: &Row| {
                 let marks = marks(row.tree, row.tree.lineage(row.start).nth(level + 1)?, key);
@@ -109,8 +109,8 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
                     marks.join(" ")
                 })
             };
-            if let Some(value) = decide_whole(interview, unit, (&part, Role::Near), value)? {
-                note(interview, &part, element, Aspect::Text(Some(key.clone())));
+            note(interview, &part, element, Aspect::Text(Some(key.clone())));
+            if let Some(value) = decide_whole(interview, unit, (&part, role), value)? {
                 attributes.insert((element, key), value);
             }
         }
@@ -135,10 +135,10 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
                     let listed = &row.tree.tag(ancestor(unit, row, level)?).attributes;
                     listed.iter().find(|it| it.0 == *key).map(|it| it.1.written())
                 };
+                note(interview, &part, element, Aspect::Text(Some(key.clone())));
                 if is_wanted(interview, &part)
                     && let Some(value) = decide_whole(interview, unit, (&part, role.of(element)), value)?
                 {
-                    note(interview, &part, element, Aspect::Text(Some(key.clone())));
                     attributes.insert((element, key), value);
                 }
             }
@@ -303,7 +303,8 @@ fn guarding_ancestor(interview: &mut Interview, unit: &Unit) -> Result<Option<(u
     let mut around = tree.lineage(start).skip(1).filter_map(|it| Some((it, tag_of(tree, it)?)));
     let Some((element, tag)) = around.find(is_shared) else { return Ok(None) };
     if has_attribute(unit, "class") {
-        let is_held = unit.alike.twins.len() > 1 && interview.guards(&unit.name("around"));
+        let problem = format!("{} may come from another part of the page", unit.fields[0].0.name);
+        let is_held = unit.alike.twins.len() > 1 && interview.guards(&unit.name("around"), true, &problem)?;
         return Ok((is_held && interview.may_write(&tag, unit.alike.twins.len())).then_some((element, tag)));
     }
     let name = unit.name("anywhere");
@@ -325,12 +326,15 @@ fn marks(tree: &Tree, element: usize, key: &str) -> Vec<String> {
     }
 }
 
-/// The classes and attributes around an amount's row in HTML that every customer has, and that some like row lacks.
-/// The nearest classes count even if none does, since no sample may have a loan. Each comes after its element's level,
-/// that element, and the attribute's name.
-fn telling_marks<'t>(unit: &Unit<'t, '_>) -> Vec<(usize, usize, &'t String, Vec<String>)> {
+/// The classes and attributes around an amount's row in HTML that every customer has. Those are near that some like row
+/// lacks, and so are the nearest classes, since no sample may have a loan. Each comes after its element's level, that
+/// element, and the attribute's name.
+fn telling_marks<'t>(
+    unit: &Unit<'t, '_>,
+    is_confined: bool,
+) -> Vec<(usize, usize, &'t String, Vec<String>, Role)> {
     let Row { tree, start, .. } = unit.alike.twins[0];
-    let mut telling = Vec::new();
+    let mut telling: Vec<(_, _, _, _, Role)> = Vec::new();
     let around = tree.lineage(start).skip(1).filter(|_| unit.has_amount() && tree.dialect == Dialect::Html);
     for (level, element) in around.enumerate() {
         for (key, _) in tree.tag(element).attributes.iter().filter(|it| it.0 != "id") {
@@ -341,13 +345,16 @@ fn telling_marks<'t>(unit: &Unit<'t, '_>) -> Vec<(usize, usize, &'t String, Vec<
             let mut shared = marks(tree, element, key);
             shared.retain(|mark| all_have(&unit.alike.twins, mark));
             let is_near = key == "class"
-                && telling.len() < MAX_CLASSES
+                && telling.iter().filter(|it| it.4 == Role::Near).count() < MAX_CLASSES
                 && tree.attribute(element, "id").is_none()
                 && !["html", "body"].contains(&&*tree.tag(element).name);
             let last = shared[shared.len().saturating_sub(MAX_CLASSES)..].to_vec();
             let mark = shared.into_iter().find(|mark| !all_have(&unit.alike.peers, mark));
-            let held = mark.map(|mark| vec![mark]).or(Some(last).filter(|last| is_near && !last.is_empty()));
-            telling.extend(held.map(|held| (level, element, key, held)));
+            let role = if mark.is_some() || is_near { Role::Near } else { Role::Far };
+            let others =
+                last.into_iter().filter(|it| mark.as_ref().is_none_or(|mark| is_confined && mark != it));
+            let held = Vec::from_iter(others.chain(mark.clone()));
+            telling.extend((!held.is_empty()).then_some((level, element, key, held, role)));
         }
     }
     telling
@@ -402,14 +409,14 @@ enum Role {
     Outer,
     /// It is only asked about, since it is around most of a page.
     Frame,
-    /// It is XML's root, around all of a page.
-    Root,
+    /// Only the last step asks about it, as about XML's root.
+    Far,
 }
 
 impl Role {
     fn of(self, element: usize) -> Self {
         match (self, element) {
-            (Self::Outer, 0) => Self::Root,
+            (Self::Outer, 0) => Self::Far,
             _ => self,
         }
     }

@@ -7,7 +7,8 @@ use blindnotary_shape::markup::Dialect;
 use super::{meant::Drafted, rows::Part, tree::Tree, unit::escape};
 use crate::check::{Change, Edits, SPOILED, Spoil};
 
-/// Something of the first customer's page that the author holds.
+/// Something of the first customer's page that the author holds, or could.
+#[derive(Clone)]
 pub struct Held {
     /// What an answer calls it.
     pub name: String,
@@ -16,6 +17,7 @@ pub struct Held {
 }
 
 /// What is held of a token.
+#[derive(Clone, PartialEq)]
 pub enum Aspect {
     /// This attribute, or else the text after the tag.
     Text(Option<String>),
@@ -30,7 +32,10 @@ pub enum Aspect {
 /// The spoiled copies of `page` that concern a unit. `rows` are those that it can take.
 pub fn all(tree: &Tree, page: &[u8], unit: &Drafted, rows: &[Range<usize>]) -> Vec<Spoil> {
     let spoil = |change: Change, edits: Edits| Spoil { field: unit.field().name.clone(), change, edits };
-    let held = unit.held.iter().map(|held| spoil(Change::Held(held.name.clone()), changed(tree, unit, held)));
+    let held = unit
+        .held
+        .iter()
+        .map(|held| spoil(Change::Held(held.name.clone()), changed(tree, unit, held.token, &held.aspect)));
     let mut spoils = Vec::from_iter(held);
     if unit.take == "all" {
         let bytes = |row: &Range<usize>| tree.tokens[row.start].offset..tree.tokens[row.end - 1].span.end;
@@ -44,7 +49,8 @@ pub fn all(tree: &Tree, page: &[u8], unit: &Drafted, rows: &[Range<usize>]) -> V
     spoils
 }
 
-fn changed(tree: &Tree, unit: &Drafted, &Held { token, ref aspect, .. }: &Held) -> Edits {
+/// What gives a `token` something else for this `aspect`.
+pub fn changed(tree: &Tree, unit: &Drafted, token: usize, aspect: &Aspect) -> Edits {
     let of_tag = |token: usize| tree.tokens[token].offset..tree.tokens[token].span.start;
     let with =
         |name: &str, value: &str| vec![(of_tag(token), with_attribute(tree, token, name, value).into())];

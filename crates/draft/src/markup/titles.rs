@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use blindnotary_shape::markup::Dialect;
 use serde_json::Value;
 
 use super::{
-    labels::{Label, is_legend, later_words},
+    labels::{Label, is_legend},
     place::{fits, numbered},
     rows::{Part, Row},
     sections::has_figure,
@@ -18,9 +17,6 @@ use crate::{
     interview::{Decision, Interview},
     wording::{ANY, holds_letter, loosened, shared, shared_title},
 };
-
-/// How many labels a page's shape may have.
-const MAX_HELD: usize = 4;
 
 /// The texts of one `part` of a unit's place, unless it is free. `of` gives a row's.
 pub fn decide(
@@ -85,11 +81,15 @@ pub fn labels(
             continue;
         }
         let is_asked = is_legend(tree, label.element) || !label.is_title && tells_rows_apart(unit, label);
-        if let Some(texts) =
-            decide(interview, unit, (&part, is_asked), |row| Some(vec![label.text(tree, row)?]))?
-        {
-            unit.note(interview, &unit.name(&part), label.element, Aspect::Words);
-            hold(label, texts);
+        unit.note(interview, &unit.name(&part), label.element, Aspect::Words);
+        let defaults = interview.defaults.len();
+        let texts = decide(interview, unit, (&part, is_asked), |row| Some(vec![label.text(tree, row)?]))?;
+        texts.into_iter().for_each(|texts| hold(label, texts));
+        // An outer `h1` with a customer's name is likely to be a greeting, so the last step asks about it.
+        let text = |row: &Row| label.text(tree, row).map(|text| loosened(&text));
+        let is_personal = unit.alike.twins.iter().any(|twin| text(twin) != text(&unit.alike.twins[0]));
+        if tree.starts(label.element, "h1") && is_personal {
+            interview.defaults.truncate(defaults);
         }
     }
     for other in units.iter().filter(|_| unit.has_amount() && entry["take"] != "all") {
@@ -98,29 +98,7 @@ pub fn labels(
             hold(&label, words);
         }
     }
-    doubt_unheld(interview, unit, units)?;
     Ok(written)
-}
-
-/// Asks about the words around an amount's row in XML that all customers share, and that no shape can hold.
-fn doubt_unheld(interview: &mut Interview, unit: &Unit, units: &[Unit]) -> Result<()> {
-    let (own, others) = (&unit.alike.twins[0], &unit.alike.twins[1..]);
-    let mut words = later_words(own, &Vec::from_iter(units.iter().map(|it| it.span.clone())));
-    for theirs in others.iter().map(|twin| later_words(twin, &[])) {
-        words.retain(|word| theirs.contains(word));
-    }
-    let shared = unit.labels.iter().filter_map(|label| {
-        label
-            .text(own.tree, own)
-            .filter(|text| others.iter().all(|it| label.text(own.tree, it).as_ref() == Some(text)))
-    });
-    words.extend(shared.skip(MAX_HELD).filter(|_| own.tree.dialect == Dialect::Xml));
-    if words.is_empty() || !unit.is_confined(interview) {
-        return Ok(());
-    }
-    let problem = format!("{} counts whatever these elements of its group say", unit.fields[0].0.name);
-    let rows = Beside::of_rows(unit.name("unheld"), own.tree.read_all(&unit.span), words);
-    interview.doubt(rows, &problem, "choose a row that has them")
 }
 
 /// Whether the customers share a label, and some like row of theirs has another.

@@ -171,6 +171,15 @@ impl Tree {
         self.links[index].heading
     }
 
+    /// The last heading before this tag, and each earlier one that has a higher rank than those after it.
+    pub fn headings_over(&self, index: usize) -> Vec<usize> {
+        let higher = |&lower: &usize| {
+            let mut earlier = std::iter::successors(self.heading(lower), |&it| self.heading(it));
+            earlier.find(|&it| self.tag(it).name < self.tag(lower).name)
+        };
+        std::iter::successors(self.heading(index), higher).collect()
+    }
+
     /// The tokens of `span` whose texts lie inside it.
     pub fn texts_of(&self, span: &Range<usize>) -> Range<usize> {
         let is_open = self

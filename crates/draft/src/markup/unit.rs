@@ -29,6 +29,8 @@ pub struct Unit<'t, 'p> {
     pub alike: Alike<'t>,
     /// What the author holds so far.
     pub held: RefCell<Vec<Held>>,
+    /// All that has a name, held or not.
+    pub named: RefCell<Vec<Held>>,
     pub labels: Vec<Label>,
     /// Whether an amount's row must follow its word, as a label.
     pub is_label: Cell<bool>,
@@ -73,6 +75,7 @@ impl<'t, 'p> Unit<'t, 'p> {
             fields,
             alike,
             held: RefCell::default(),
+            named: RefCell::default(),
             labels,
             is_label: Cell::default(),
         }
@@ -117,11 +120,11 @@ impl<'t, 'p> Unit<'t, 'p> {
         format!("{}.{part}", self.fields[0].0.name)
     }
 
-    /// Notes where the first customer's page has the value `name`, if the author holds that.
+    /// Notes where the first customer's page has the value `name`.
     pub fn note(&self, interview: &Interview, name: &str, token: usize, aspect: Aspect) {
-        if interview.is_held(name) {
-            self.held.borrow_mut().push(Held { name: interview.full_name(name), token, aspect });
-        }
+        let value = Held { name: interview.full_name(name), token, aspect };
+        self.held.borrow_mut().extend(interview.is_held(name).then(|| value.clone()));
+        self.named.borrow_mut().push(value);
     }
 
     /// Whether its row is likely to be one of several, such as an account's.

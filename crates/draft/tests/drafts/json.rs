@@ -156,9 +156,78 @@ fn a_key_of_later_pages_is_put_to_the_author() {
     let mut draft = Draft::new(crate::ONE_REQUEST, vec![holder], None).unwrap();
     let mut answers = Answers::default();
     draft.shape(0, &pages, &answers).unwrap();
-    let names = vec![[NewName { place: "/requests/0/json".into(), name: "prev".into() }].into(); 2];
-    assert_eq!(crate::Outcome::Asks(draft.add_keys(&names, &answers).unwrap()).asked(), ["prev"]);
+    let names: Vec<std::collections::BTreeSet<NewName>> =
+        vec![[NewName { place: "/requests/0/json".into(), name: "prev".into() }].into(); 2];
+    assert_eq!(
+        crate::Outcome::Asks(draft.add_keys((&names, &names[0]), &answers).unwrap()).asked(),
+        ["prev"]
+    );
     answers.free.insert("prev".into());
-    assert_eq!(draft.add_keys(&names, &answers).unwrap(), []);
+    assert_eq!(draft.add_keys((&names, &names[0]), &answers).unwrap(), []);
     crate::Outcome::Wrote(draft.finish(&answers).unwrap()).judge(&[r#"{"name":"Cy","prev":1}"#], &[]);
+}
+
+#[test]
+fn a_name_after_a_held_text_is_not_taken_for_a_part_of_it() {
+    let of = |sum: &str| format!(r#"{{"kind":"checking","unit":"USD","sum":"{sum}"}}"#);
+    let holding = |text: &str| {
+        let said = format!("amount funds=6000.50; set funds.at_least=5000; hold kind={text}; free rest");
+        draft(JSON, &[&of("6000.50"), &of("7.50")], &said)
+    };
+    holding("checking|savings,unit").fails("hold unit by itself");
+    holding("checking|savings, unit=USD").fails("hold unit by itself");
+    holding("checking|savings, joint").judge(&[&of("9000.00").replace("checking", "savings, joint")], &[]);
+}
+
+#[test]
+fn a_limit_on_debts_below_zero_takes_every_row_and_needs_no_id() {
+    let of = |name: &str, sums: &[&str]| {
+        let loans = Vec::from_iter(sums.iter().map(|sum| json!({"due": "2027-02-21", "sum": sum})));
+        json!({"name": name, "loans": loans}).to_string()
+    };
+    for test in
+        ["at_least=-1000", "sum_at_least=-1000", "sum_at_least=-1000; date due=2027-02-21; set due.show=true"]
+    {
+        let said = format!(
+            "name holder=Ann; amount debt=-300.50; set debt.end=fewer_than:9; free rest; set debt.{test}"
+        );
+        draft(JSON, &[&of("Ann", &["-300.50"]), &of("Bob", &["-7.50"])], &said)
+            .judge(&[&of("Cy", &["-1.00", "-2.00"]), &of("Cy", &[])], &[&of("Eve", &["-1.00", "-50000.00"])]);
+    }
+}
+
+#[test]
+fn a_total_takes_payments_from_several_groups() {
+    let of = |name: &str, ids: &[&str]| {
+        let day =
+            |id: &&str| json!({"note": "", "items": [{"id": id, "sum": format!("350{}.00", id.len())}]});
+        json!({"name": name, "days": Vec::from_iter(ids.iter().map(day))}).to_string()
+    };
+    let said = "name holder=Ann; id tx=t1; amount pay=3502.00; set pay.sum_at_least=9000; free rest";
+    draft(JSON, &[&of("Ann", &["t1", "t22"]), &of("Bob", &["t3"])], said).judge(
+        &[&of("Cy", &["t1", "t2", "t3"])],
+        &[&of("Eve", &["t1", "t2"]), &of("Eve", &["t1", "t2", "t1"])],
+    );
+}
+
+#[test]
+fn a_limit_can_be_drafted_at_a_bank_with_long_cursors() {
+    let cursor = "a1".repeat(80);
+    let of =
+        |id: &str, sum: &str| json!({"id": id, "next": cursor, "loans": [{"no": 1, "sum": sum}]}).to_string();
+    let pages = [of("10203", "300.50"), of("40506", "7.50")];
+    let said = format!(
+        "id owner=10203; link owner; set owner.pattern=[0-9]{{5}}; id next={cursor}; amount debt=300.50; \
+         set debt.sum_at_most=1000; set debt.end=cursor; free rest"
+    );
+    for mut paging in [json!({}), json!({"longest": 200})] {
+        paging["cursor"] = "next".into();
+        paging["most"] = 3.into();
+        paging["url"] = "https://bank.example/?after={{next}}".into();
+        let request = json!({"url": "https://bank.example/", "pages": paging, "no_uploads": true});
+        let file = json!({"version": 3, "requests": [request]}).to_string();
+        let last = of("70809", "9.00").replace(&cursor, "");
+        crate::draft_file(&file, JSON, &[&pages.each_ref().map(String::as_bytes)], &said)
+            .judge(&[&last], &[]);
+    }
 }

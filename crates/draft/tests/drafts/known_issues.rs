@@ -66,18 +66,6 @@ fn known_issue_two_sections_of_csv_cannot_have_a_limit_each() {
 
 #[test]
 #[should_panic(expected = "Ok([Pick")]
-fn known_issue_a_total_passes_for_an_account_with_that_nickname() {
-    let of = |sum: &str, total: &str| format!("Name;Sum\nMain;{sum}\nSpare;$3,000.00\nTotal;{total}\n");
-    draft(
-        "text/csv",
-        &[&of("$6,000.50", "$9,000.50"), &of("$1.25", "$3,001.25")],
-        &format!("{FUNDS}; free rest"),
-    )
-    .judge(&[], &[&of("$3,000.00", "$6,000.00")]);
-}
-
-#[test]
-#[should_panic(expected = "Ok([Pick")]
 fn known_issue_a_subheading_in_a_plain_cell_that_no_sample_has_is_passed_over() {
     let of = |before: &str, sum: &str| {
         format!("<table><tr><th>Sum</th></tr>{before}<tr><td>{sum}</td></tr></table>")

@@ -40,6 +40,9 @@ const FRAMES: [&str; 3] = [
     "<html><div id=app><div class=box>WHAT</div><div class=box>WHO</div></div></html>",
 ];
 
+/// The doubts about what no sample has, or about other kinds of account, that the author accepts.
+const ACCEPTED: [&str; 5] = [".unread", ".unheld", ".depth", ".around", ".other_amounts"];
+
 struct Layout([&'static str; 5]);
 
 impl Layout {
@@ -80,7 +83,7 @@ fn drafted(pages: &[&str], said: &str, words: [&str; 3]) -> Outcome {
                 format!("; set {name}={}", labelled.or(choices.first()).map_or("1", |it| &it.0))
             }
             Question::Beside(it) if it.held.as_deref().is_some_and(matters) => format!("; hold {}", it.name),
-            Question::Doubt { rows, .. } if !rows.name.ends_with(".unread") => {
+            Question::Doubt { rows, .. } if ACCEPTED.iter().all(|it| !rows.name.ends_with(it)) => {
                 format!("; hold {}", rows.name)
             }
             Question::Beside(it) | Question::Doubt { rows: it, .. } => format!("; free {}", it.name),

@@ -12,6 +12,7 @@ mod ordinary;
 mod picks;
 mod redrafts;
 mod repeated;
+mod shared;
 mod spellings;
 mod surroundings;
 mod unseen;

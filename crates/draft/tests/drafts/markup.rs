@@ -69,7 +69,8 @@ fn a_table_takes_other_customers_and_any_change_outside_its_rows() {
         HTML,
         &[&ann, &bob],
         &format!(
-            "{said}; hold funds.text1; hold funds.heading; hold funds.columns; free funds.depth; free rest"
+            "{said}; hold funds.text1; hold funds.heading; hold funds.columns; free funds.depth; \
+             free funds.unheld; free rest"
         ),
     )
     .judge(&cosmetic, &misleading);
@@ -181,7 +182,7 @@ fn with_free_tags_a_free_cell_may_have_a_badge_and_a_held_one_may_not() {
     draft(
         HTML,
         &[&of("Ann", "Main"), &of("Bobby", "Rent")],
-        &format!("{FUNDS}; hold funds.text1; free funds.tags; free rest"),
+        &format!("{FUNDS}; hold funds.text1; free funds.tags; free funds.unheld; free rest"),
     )
     .judge(
         &[&cy],
@@ -237,8 +238,12 @@ fn a_class_that_is_held_absent_stays_out_even_if_new_ones_are_free() {
 #[should_panic(expected = "Differs")]
 fn known_issue_a_badge_beside_a_held_text_is_refused() {
     let of = |name: &str| page(name, &[("Checking", "", "$6,000.50")]);
-    draft(HTML, &[&of("Ann"), &of("Bobby")], &format!("{FUNDS}; hold funds.text1; free rest"))
-        .judge(&[&of("Cy").replace("</a><td>", "</a><i>Joint</i><td>")], &[]);
+    draft(
+        HTML,
+        &[&of("Ann"), &of("Bobby")],
+        &format!("{FUNDS}; hold funds.text1; free funds.unheld; free rest"),
+    )
+    .judge(&[&of("Cy").replace("</a><td>", "</a><i>Joint</i><td>")], &[]);
 }
 
 #[test]
@@ -271,7 +276,7 @@ fn a_value_that_two_customers_share_is_no_link() {
     let linked = |ids: [&str; 2]| {
         let said = format!(
             "name holder=Ann; id owner={}; link owner; set owner.pattern=[0-9A-Z]{{12}}; free rest; \
-             set holder.row=1; set owner.row=1",
+             set holder.row=1; set owner.row=1; free owner.placeholder",
             ids[0]
         );
         draft(HTML, &[&of("Ann", ids[0]), &of("Bob", ids[1])], &said)

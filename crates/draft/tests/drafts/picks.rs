@@ -32,7 +32,7 @@ fn a_loan_that_anything_outside_its_row_marks_is_put_to_the_author() {
         let drafted = |said: &str| draft(HTML, &[ann, bob], &format!("{FUNDS}; free rest{said}"));
         drafted("").doubts("funds.place", "Loans");
         drafted("; hold funds.place").fails("could be taken from other places");
-        drafted("; free funds.place").judge(&[ann], &[bob]);
+        drafted("; free funds.place; free funds.unheld; free funds.depth").judge(&[ann], &[bob]);
     }
 }
 
@@ -75,12 +75,16 @@ fn rows_of_one_list_need_no_question() {
     };
     for (list, row, said) in [
         ("<table>#</table>", "<tr><td>KIND</td><td>SUM</td></tr>", ""),
-        ("<table>#<tr><th>Total</th></tr></table>", "<tbody><tr><td>KIND</td><td>SUM</td></tr></tbody>", ""),
+        (
+            "<table>#<tr><th>Total</th><th>9.99</th></tr></table>",
+            "<tbody><tr><td>KIND</td><td>SUM</td></tr></tbody>",
+            "",
+        ),
         ("<p>Accounts</p><ul>#</ul>", "<li><i>KIND</i><b>SUM</b></li>", "; set funds.row=1"),
         (
             "<h2>Accounts</h2>#",
             "<div class=card><p><i>KIND</i><b>SUM</b></p><a>More</a></div><hr>",
-            "; set funds.row=1",
+            "; set funds.row=1; free funds.unheld",
         ),
     ] {
         let [ann, bob] = &samples(&list.replace('#', &rows(row)));

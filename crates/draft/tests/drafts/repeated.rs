@@ -31,7 +31,7 @@ fn a_name_in_every_row_is_taken_from_the_row_of_the_amount() {
 fn values_that_each_stand_in_several_rows_mean_the_row_that_has_them_all() {
     let said = "name holder=Ann; id owner=ANN; link owner; set owner.pattern=[A-Z]{3}; date day=2026-10-23; \
                 word kind=SALARY; amount pay=5000; set pay.like=1234; set day.from=2026-10-01; \
-                set pay.sum_at_least=9000; free rest";
+                set pay.sum_at_least=9000; free owner.placeholder; free rest";
     draft(JSON, &[&list("Ann", &[FEE, SECOND, FIRST]), &list("Bob", &[FIRST, FEE])], said).judge(
         &[&list("Eve", &[FIRST, SECOND])],
         &[&list("Eve", &[FIRST, FIRST]), &list("Eve", &[FEE, FIRST])],

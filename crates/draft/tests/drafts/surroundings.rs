@@ -191,7 +191,7 @@ fn an_outer_id_is_held_though_one_customer_has_a_further_wrapper() {
     let wrapped = "<section id={kind}><div id=offer><table>{rows}</table></div></section>";
     let pages = [&*two_tables(plain, "6000.5", "20.5"), &two_tables(wrapped, "7.5", "30.5")];
     for layout in [plain, wrapped] {
-        draft(HTML, &pages, &format!("{FUNDS}; hold funds.inside; free rest"))
+        draft(HTML, &pages, &format!("{FUNDS}; hold funds.inside; free funds.depth; free rest"))
             .judge(&[&two_tables(layout, "9000", "0")], &[&two_tables(layout, "0", "9000")]);
     }
 }
@@ -241,8 +241,10 @@ fn a_later_requests_doubt_is_called_by_its_full_name_and_accepted_with_a_note() 
         let funds = Pointer { name: "funds".into(), kind: Kind::Amount, text: "6000.5".into() };
         let owner = Pointer { name: "owner".into(), kind: Kind::Id, text: "88120".into() };
         let set = [("funds.at_least", "1"), ("owner.pattern", "[0-9]{5}")];
-        let (free, set) =
-            ([name.into(), "rest".into()].into(), set.map(|(name, text)| (name.into(), text.into())).into());
+        let (free, set) = (
+            [name.into(), "2:funds.legend".into(), "rest".into()].into(),
+            set.map(|(name, text)| (name.into(), text.into())).into(),
+        );
         Draft::new(file, vec![funds, owner], Some("owner")).unwrap().shape(
             1,
             &pages,

@@ -22,7 +22,7 @@ fn no_other_section_counts_whatever_names_it() {
     for layout in [
         "<div><p>Savings</p><table>ROW</table></div>",
         "<h2>Savings</h2><table>ROW</table>",
-        "<h2>Accounts</h2><div class=head><b class=title>Savings</b><a>Add</a></div><table>ROW</table>",
+        "<h2>Accounts</h2><div class=head><b class=title>Savings</b><a>+</a></div><table>ROW</table>",
         "<section><div class=title>Savings</div><p>As of today</p><table>ROW</table></section>",
         "<table><caption>Savings</caption>ROW</table>",
         "<table><tr><th>Savings</th></tr>ROW</table>",
@@ -63,7 +63,7 @@ fn a_titles_numbers_and_dates_may_change_and_its_author_may_free_it() {
     judge(
         HTML,
         own,
-        "",
+        "free funds.unheld",
         &[&of("Savings (11) on Friday, 12 March 2027")],
         &[&own.replace("Savings", "Loans")],
     );
@@ -178,7 +178,7 @@ fn only_a_titles_digits_and_dates_may_vary() {
         ("Savings 0.50% p.a.", "Savings 1.25% p.a.", "Loans 4.25% p.a."),
         ("S01 at 10:32 AM", "S02 at 2:05 PM", "L01 at 10:32 AM"),
     ] {
-        judge(HTML, &of(own), "", &[&of(honest)], &[&of(misleading)]);
+        judge(HTML, &of(own), "free funds.unheld", &[&of(honest)], &[&of(misleading)]);
     }
 }
 
@@ -189,24 +189,18 @@ fn a_label_that_ends_in_a_full_stop_is_held() {
 }
 
 #[test]
-#[should_panic(expected = "another day is refused")]
-fn known_issue_a_title_holds_the_ending_of_an_ordinal() {
-    let own = "<h2>Savings on the 8th</h2><table><tr><td>@</td></tr></table>";
-    judge(HTML, own, "", &[&own.replace("8th", "9th")], &[]);
-    let judged = std::panic::catch_unwind(|| judge(HTML, own, "", &[&own.replace("8th", "21st")], &[]));
-    assert!(judged.is_ok(), "another day is refused");
-}
-
-#[test]
-#[should_panic(expected = "the kind is free")]
-fn known_issue_a_kind_after_its_rows_is_free_if_it_has_a_digit() {
-    let of =
-        |sum: &str| format!("<r><group><list><sum>{sum}</sum></list><kind>Savings 12</kind></group></r>");
-    let asked = std::panic::catch_unwind(|| {
-        draft(XML, &[&of("$6,000.50"), &of("$1.25")], &format!("{FUNDS}; set funds.row=1"))
-            .doubts("funds.unheld", "Savings");
-    });
-    assert!(asked.is_ok(), "the kind is free");
+fn the_letters_of_a_titles_date_or_time_may_vary() {
+    let of = |title: &str| format!("<h2>{title}</h2><table><tr><td>@</td></tr></table>");
+    for (own, later) in [
+        ("January 8th", "March 21st"),
+        ("8th January", "21st March"),
+        ("10:32am", "2:05pm"),
+        ("08JAN27", "08FEB27"),
+        ("08-Jan-2027", "08-Feb-2027"),
+    ] {
+        let [own, later] = &[own, later].map(|date| of(&format!("Savings EUR, {date}")));
+        judge(HTML, own, "", &[later], &[&own.replace("Savings", "Loans"), &own.replace("EUR", "HUF")]);
+    }
 }
 
 #[test]

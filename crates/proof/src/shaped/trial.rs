@@ -36,6 +36,9 @@ pub struct Trial {
     pub documents: Vec<(String, String)>,
     /// The names that the template doesn't know. With any, the verdict is `changed`.
     pub new_names: BTreeSet<NewName>,
+    /// The unknown names of all rows that could be picked. Under other bounds, a proof may need those rows.
+    #[serde(skip)]
+    pub names_of_rows: BTreeSet<NewName>,
     /// Why there would be no valid proof, even with an amendment.
     pub problems: Vec<String>,
     /// The first problem's reason. It is `unmet` if the pages have the shape, but fail a test.
@@ -102,7 +105,11 @@ impl Pages<'_> {
                 let fields = texts_of(&self.shape, &met.fields);
                 let documents =
                     self.documents().map(|(it, bytes)| (it.label.clone(), summary(it, bytes))).collect();
-                Trial { fields, documents, new_names: met.ignored, ..Trial::default() }
+                let offers = self.pages.iter().flat_map(|(&index, page)| {
+                    self.shape.offers(self.template.request(index).origin(), &super::pages::borrowed(page))
+                });
+                let names_of_rows = offers.flat_map(|offer| offer.new_names).collect();
+                Trial { fields, documents, names_of_rows, new_names: met.ignored, ..Trial::default() }
             }
             Err(error) => {
                 Trial { problems: vec![error.to_string()], reason: error.reason, near, ..Trial::default() }

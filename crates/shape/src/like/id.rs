@@ -23,6 +23,7 @@ pub struct Run {
 }
 
 impl IdPattern {
+    /// The pattern that `text` spells, if it is one.
     pub fn parse(mut text: &str) -> Option<Self> {
         text.bytes().all(|byte| matches!(byte, b' '..=b'~')).then_some(())?;
         let mut runs = Vec::new();
@@ -37,6 +38,7 @@ impl IdPattern {
         (counted <= MAX_COUNTED && !has_outer_space).then_some(Self { runs })
     }
 
+    /// Whether all of `text` fits.
     pub fn fits(&self, text: &str) -> bool {
         let mut ends = BTreeSet::from([0]);
         for run in &self.runs {
@@ -63,6 +65,7 @@ impl IdPattern {
         sets.len() != 1 || sets.iter().any(|set| tells_letters_apart(|c| set.contains(&c)))
     }
 
+    /// Whether an id may have this character.
     pub fn allows(&self, c: char) -> bool {
         self.runs.iter().any(|run| run.chars.contains(&c))
     }

@@ -135,7 +135,8 @@ pub fn may_skip_all(shape: &Shape, index: usize) -> bool {
 pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
     let list = &shape.lists[index];
     let count = |test: fn(&Kind) -> bool| shape.fields_of(index).filter(|(_, it)| test(&it.kind)).count();
-    let floors = count(|kind| kind.least_total().is_some());
+    // A limit takes each row once, as one above zero does.
+    let floors = count(|kind| kind.least_total().is_some() && !kind.caps_total());
     let skips = count(|kind| !kind.skip().is_empty());
     let picks_freely = list.take == Take::Some;
     let has_list = shape.lists.iter().any(|inner| inner.parent == Some(index));

@@ -1,9 +1,15 @@
 //! `blindnotary template amend`
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use blindnotary_draft::{check_amendment, without_bounds};
-use blindnotary_proof::{Amendment, Pages, Template, template::shape::NewName};
+use blindnotary_proof::{
+    Amendment, Pages, Template,
+    template::shape::{NewName, Offer},
+};
 use blindnotary_trust::SecretKey;
 use serde_json::json;
 
@@ -67,13 +73,14 @@ fn check_on_pages(
     let template = without_bounds(&template.to_json())?;
     let shape = template.shape().expect("the template has a shape");
     let mut pages = Pages::new(&template).expect("the template has a shape");
-    let mut seen = BTreeSet::new();
+    let mut offers: BTreeMap<usize, Vec<Offer>> = BTreeMap::new();
     for (index, (_, response)) in super::customers::read_saved(paths, &template)?.iter().enumerate() {
         pages.add_saved(index, response).map_err(|error| Failure::local("template", error))?;
         let (request, page) = (template.request(index).origin(), pages.get(index).expect("it was added"));
-        check_amendment(shape, (request, &page), names, accepted)?;
-        seen.extend(shape.offers(request, &page).into_iter().flat_map(|offer| offer.new_names));
+        offers.entry(request).or_default().extend(shape.offers(request, &page));
     }
+    offers.values().try_for_each(|offers| check_amendment(offers, names, accepted))?;
+    let mut seen = BTreeSet::from_iter(offers.into_values().flatten().flat_map(|offer| offer.new_names));
     let trial = pages.trial(None);
     seen.extend(trial.new_names.iter().cloned());
     let unseen = names.difference(&seen).map(|new| format!("the pages lack {:?} at {}", new.name, new.place));

@@ -127,12 +127,15 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     }
     let unbounded = draft.unbounded()?;
     let mut new_names = Vec::new();
+    let mut needed = std::collections::BTreeSet::new();
     for (number, (sample, fetched)) in (1..).zip(samples.iter().zip(&fetched)) {
         let trial = fetched.judge(&args.customers, &unbounded, sample);
-        let names = trial.and_then(|trial| check_fit(&unbounded, &trial).map(|()| trial.new_names));
-        new_names.push(names.map_err(|it| of_customer(number, it))?);
+        let trial = trial.and_then(|trial| check_fit(&unbounded, &trial).map(|()| trial));
+        let trial = trial.map_err(|it| of_customer(number, it))?;
+        new_names.push(&trial.new_names | &trial.names_of_rows);
+        needed.extend(trial.new_names);
     }
-    while let asked @ [_, ..] = &draft.add_keys(&new_names, &answers)?[..] {
+    while let asked @ [_, ..] = &draft.add_keys((&new_names, &needed), &answers)?[..] {
         interview(asked, &mut answers, output)?;
     }
     // Whatever else was typed at a terminal answered a question, though a later answer may have replaced that.

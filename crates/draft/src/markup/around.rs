@@ -1,0 +1,243 @@
+//! All that stands around a row, and could say what kind of account it is.
+//!
+//! That is each element around it, each heading above it, and each text beside those that isn't another section's. The
+//! page's frame is left out: its `head`, its menus, and its own `header`, `footer` and `aside`.
+
+use std::{collections::BTreeSet, iter::successors};
+
+use blindnotary_shape::markup::{Dialect, HEADINGS};
+
+use super::{
+    attribute,
+    meant::Drafted,
+    rows::Part,
+    spoil::{Aspect, Held, changed},
+    tree::Tree,
+    unit::escape,
+};
+use crate::{
+    check::SPOILED,
+    unheld::{Surroundings, Thing, is_shared},
+    wording::{codes, is_figure, pieces, with_other_codes, without_dates},
+};
+
+/// The most letters beside an amount: a currency's code, and `CR`.
+const MAX_LETTERS: usize = 5;
+
+/// Something around a row.
+struct Item {
+    token: usize,
+    aspect: Aspect,
+    /// Its element's name, and its attribute's.
+    kind: String,
+    text: String,
+}
+
+/// What all customers have around a `unit`'s row. `rows` has each customer's page and row, the author's first.
+pub fn of(unit: &Drafted, rows: &[(&Tree, usize)]) -> Surroundings {
+    let tree = rows[0].0;
+    let mut items = Vec::from_iter(rows.iter().map(|&(tree, row)| Page { tree, unit, row }.items()));
+    let things = items.remove(0).into_iter().filter_map(|Item { token, aspect, kind, text }| {
+        let others =
+            items.iter().map(|all| all.iter().filter(|it| it.kind == kind).map(|it| it.text.as_str()));
+        let name = unit.named.iter().find(|it| covers(tree, it, token, &aspect)).map(|it| it.name.clone());
+        if let Aspect::Text(None) = aspect {
+            let spoiled = [Some(SPOILED.to_owned()), with_other_codes(&text)].into_iter().flatten();
+            let spoils =
+                spoiled.map(|it| vec![(tree.tokens[token].span.clone(), escape(&it).into())]).collect();
+            return is_shared(&without_dates(&text), &codes(&text), others).then_some(Thing {
+                name,
+                shown: text,
+                spoils,
+            });
+        }
+        let mark = kind.split_once(' ').map(|(_, key)| attribute(key, &text)).unwrap_or_default();
+        let words = Vec::from_iter(pieces(&text).filter(|it| it.starts_with(char::is_alphanumeric)));
+        is_shared(&text, &words, others).then(|| Thing {
+            name,
+            shown: format!("<{}{mark}>", tree.tag(token).name),
+            spoils: vec![changed(tree, unit, token, &aspect)],
+        })
+    });
+    Surroundings {
+        field: unit.field().name.clone(),
+        row: tree.read_all(&unit.span),
+        things: things.collect(),
+    }
+}
+
+/// Whether a `named` value is, or has, this `aspect` of that `token`.
+fn covers(tree: &Tree, named: &Held, token: usize, aspect: &Aspect) -> bool {
+    match (&named.aspect, aspect) {
+        (Aspect::Words, Aspect::Text(None)) => tree.texts_of(&tree.span(named.token)).contains(&token),
+        _ if named.token != token => false,
+        (Aspect::Ancestor, Aspect::Text(Some(key))) => key == "id" && tree.dialect == Dialect::Html,
+        (Aspect::Text(Some(key)), Aspect::Class(_)) => key == "class",
+        (own, _) => own == aspect,
+    }
+}
+
+/// One customer's page.
+struct Page<'a> {
+    tree: &'a Tree,
+    unit: &'a Drafted,
+    /// The first token of their row.
+    row: usize,
+}
+
+impl Page<'_> {
+    /// The nearest first.
+    fn items(&self) -> Vec<Item> {
+        let tree = self.tree;
+        let headings = tree.headings_over(self.row);
+        let mut seen = BTreeSet::new();
+        let mut text = |token: usize| {
+            let kind = tree.holder(token).map(|it| tree.tag(it).name.clone()).unwrap_or_default();
+            let item = Item { token, aspect: Aspect::Text(None), kind, text: tree.text(token) };
+            (!item.text.is_empty() && seen.insert(token)).then_some(item)
+        };
+        let mut items = Vec::new();
+        for element in tree.lineage(self.row) {
+            if element != self.row {
+                items.extend(self.marks(element));
+            }
+            let beside = self.texts_beside(element).into_iter();
+            items.extend(beside.filter(|&it| !self.is_elsewhere(it, &headings)).filter_map(&mut text));
+        }
+        items.extend(headings.iter().flat_map(|&it| tree.texts_of(&tree.span(it))).filter_map(text));
+        items
+    }
+
+    /// The attributes of an `element` around the row, and in XML its name.
+    fn marks(&self, element: usize) -> Vec<Item> {
+        let (tree, tag) = (self.tree, self.tree.tag(element));
+        let item = |aspect: Aspect, kind: String, text: String| Item { token: element, aspect, kind, text };
+        let mut items = Vec::new();
+        if tree.dialect == Dialect::Xml {
+            items.push(item(Aspect::Ancestor, tag.name.clone(), tag.name.clone()));
+        }
+        // These say which language or which kind of control an element is of, and nothing of its content.
+        let is_formal = |key: &str| tag.name == "html" || key == "role" || key.starts_with("xmlns");
+        for (key, value) in tag.attributes.iter().filter(|it| !is_formal(&it.0)) {
+            let kind = format!("{} {key}", tag.name);
+            if key == "class" {
+                let classes = tree.classes(element).into_iter();
+                items.extend(classes.map(|class| item(Aspect::Class(class.clone()), kind.clone(), class)));
+            } else {
+                items.push(item(Aspect::Text(Some(key.clone())), kind, value.decoded()));
+            }
+        }
+        items
+    }
+
+    /// The tokens with a text beside `element`, unless other rows or sections stand nearer to that text.
+    fn texts_beside(&self, element: usize) -> Vec<usize> {
+        let tree = self.tree;
+        let (before, mut after) = self.gaps(element);
+        let kind = |&token: &usize| tree.holder(token).map(|it| (&tree.tag(it).name, tree.classes(it)));
+        let nearest = before.iter().rfind(|gap| !gap.is_empty()).cloned().unwrap_or_default();
+        // The first texts may be over all sections, unless the row's own section has their like.
+        let first = before[0].iter().filter(|&token| nearest.iter().all(|it| kind(it) != kind(token)));
+        let last = after.pop().filter(|_| after.iter().all(Vec::is_empty)).unwrap_or_default();
+        nearest.iter().rev().chain(first).copied().chain(last).collect()
+    }
+
+    /// The texts between those siblings of `element` that have rows: before it, and after it.
+    fn gaps(&self, element: usize) -> (Vec<Vec<usize>>, Vec<Vec<usize>>) {
+        let tree = self.tree;
+        let parent = tree.lineage(element).nth(1);
+        let own = tree.texts_of(&(self.row..tree.tokens.len().min(self.row + self.unit.span.len())));
+        let (mut before, mut after) = (vec![Vec::new()], vec![Vec::new()]);
+        let mut skipped = 0..0;
+        for token in parent.map_or(0..tree.tokens.len(), |it| tree.texts_of(&tree.span(it))) {
+            let gaps: &mut Vec<Vec<usize>> = if token < element { &mut before } else { &mut after };
+            let is_start = !tree.tag(token).is_end && Some(token) != parent && !skipped.contains(&token);
+            let is_sibling = is_start && token != element && tree.lineage(token).nth(1) == parent;
+            let has_row = is_sibling && self.has_row(token, element);
+            gaps.extend(has_row.then(Vec::new));
+            if has_row || token == element || is_start && self.is_frame(token) {
+                skipped = tree.texts_of(&tree.span(token));
+            }
+            if !skipped.contains(&token) && !own.contains(&token) && !tree.text(token).is_empty() {
+                gaps.last_mut().into_iter().for_each(|gap| gap.push(token));
+            }
+        }
+        (before, after)
+    }
+
+    /// Whether a `sibling` of `element` has a row like the unit's, is a row with other tags, or is their total.
+    fn has_row(&self, sibling: usize, element: usize) -> bool {
+        let (tree, span) = (self.tree, self.tree.span(sibling));
+        let is_amount = |text: &str| {
+            text.contains(|c: char| c.is_ascii_digit())
+                && text.matches(char::is_alphabetic).count() <= MAX_LETTERS
+        };
+        let (len, spot) = (self.unit.span.len(), &self.unit.fields[0].1);
+        let names =
+            |start: usize| tree.tokens[start..].iter().take(len).map(|it| (&it.tag.name, it.tag.is_end));
+        let value = |start: usize| {
+            let token = start + spot.token - self.unit.span.start;
+            match &spot.part {
+                Part::Text(Some(name), _) => tree.attribute(token, name).unwrap_or_default(),
+                _ => tree.text(token),
+            }
+        };
+        let is_alike = |start: usize| {
+            names(start).eq(names(self.row))
+                && (is_amount(&value(start)) || !is_amount(&value(self.row)) && is_figure(&value(start)))
+        };
+        let texts = Vec::from_iter(tree.texts_of(&span).map(|it| tree.text(it)).filter(|it| !it.is_empty()));
+        let name = &*tree.tag(element).name;
+        let class = tree.classes(element).into_iter().next();
+        let is_namesake = tree.starts(sibling, name)
+            && (tree.dialect == Dialect::Xml
+                || matches!(name, "tr" | "li" | "tbody")
+                || class.is_some() && tree.classes(sibling).first() == class.as_ref());
+        let is_total = tree.dialect == Dialect::Html && sibling > element && texts.len() <= 2;
+        span.clone().any(|it| is_alike(it) || self.is_like_list(it))
+            || (is_namesake || is_total) && texts.iter().any(|it| is_figure(it) && is_amount(it))
+    }
+
+    /// Whether an `element` has the titles of the row's table, or the class of its list, though perhaps no rows.
+    fn is_like_list(&self, element: usize) -> bool {
+        let tree = self.tree;
+        let Some(list) = tree.list(self.row).filter(|&it| tree.starts(element, &tree.tag(it).name)) else {
+            return false;
+        };
+        let titles = |table: usize| Some(tree.titles(tree.span(table).end - 1)?.1).filter(|it| it.len() > 1);
+        if tree.starts(list, "table") {
+            return titles(list).is_some() && titles(list) == titles(element);
+        }
+        let is_row = |&it: &usize| tree.list(it) == Some(list) && tree.starts(it, &tree.tag(self.row).name);
+        !tree.classes(list).is_empty()
+            && tree.classes(list) == tree.classes(element)
+            && tree.span(list).filter(is_row).nth(1).is_some()
+    }
+
+    fn is_frame(&self, element: usize) -> bool {
+        let tree = self.tree;
+        let is_outermost = || {
+            let parent = tree.lineage(element).nth(1);
+            parent.is_none_or(|it| {
+                tree.starts(it, "body") || tree.span(it).skip(1).any(|it| tree.starts(it, "main"))
+            })
+        };
+        match &*tree.tag(element).name {
+            _ if tree.dialect == Dialect::Xml => false,
+            "head" | "nav" => true,
+            "header" | "footer" | "aside" => is_outermost(),
+            _ => false,
+        }
+    }
+
+    /// Whether the text after `token` stands under another heading than the row's `headings`.
+    fn is_elsewhere(&self, token: usize, headings: &[usize]) -> bool {
+        let tree = self.tree;
+        let is_heading = !tree.tag(token).is_end && HEADINGS.contains(&&*tree.tag(token).name);
+        let last = if is_heading { Some(token) } else { tree.heading(token) };
+        let reaches =
+            |heading: usize| tree.lineage(heading).nth(1).is_none_or(|it| tree.span(it).contains(&token));
+        let over = successors(last, |&it| tree.heading(it)).find(|it| headings.contains(it) || reaches(*it));
+        over.is_some_and(|it| !headings.contains(&it))
+    }
+}

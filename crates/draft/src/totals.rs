@@ -1,0 +1,73 @@
+//! Finding the row with a list's total, among those that a prover could pick.
+
+use blindnotary_shape::{Offer, Value};
+
+use crate::wording::{is_figure, without_figures};
+
+/// A row in words, and its amount.
+pub type Row = (String, i128);
+
+/// The amount of an `offer`, or 0 if it has another kind of value.
+pub fn amount(offer: &Offer) -> i128 {
+    match offer.found.value {
+        Value::Amount(units) => units,
+        _ => 0,
+    }
+}
+
+/// A row that is likely to be a total, given each customer's rows.
+pub fn find(lists: &[Vec<Row>]) -> Option<String> {
+    by_sum(lists).or_else(|| by_figures(lists))
+}
+
+/// A row that has the sum of all others, or that under the same words has that of its neighbours in several lists.
+fn by_sum(lists: &[Vec<Row>]) -> Option<String> {
+    let sums = Vec::from_iter(lists.iter().map(|rows| sums(rows)));
+    let is_usual = |row: &str| {
+        let has_it =
+            |sums: &&Vec<(&str, usize)>| sums.iter().any(|it| without_figures(it.0) == without_figures(row));
+        sums.iter().filter(has_it).count() > 1
+    };
+    lists.iter().zip(&sums).find_map(|(rows, sums)| {
+        let is_total =
+            |&&(row, parts): &&(&str, usize)| parts > 1 && parts + 1 == rows.len() || is_usual(row);
+        sums.iter().find(is_total).map(|it| it.0.to_owned())
+    })
+}
+
+/// Each row whose amount is the sum of some just before or after it, which have other words, and how many those are.
+fn sums(rows: &[Row]) -> Vec<(&str, usize)> {
+    let words = Vec::from_iter(rows.iter().map(|row| without_figures(&row.0)));
+    let parts = |total: usize, neighbours: &mut dyn Iterator<Item = usize>| {
+        let mut sum: i128 = 0;
+        let position = neighbours.take_while(|&it| words[it] != words[total]).position(|it| {
+            sum = sum.saturating_add(rows[it].1);
+            sum == rows[total].1
+        });
+        position.map(|position| position + 1)
+    };
+    let totals = (0..rows.len()).filter(|&it| rows[it].1 != 0).filter_map(|it| {
+        let count = parts(it, &mut (0..it).rev()).max(parts(it, &mut (it + 1..rows.len())))?;
+        Some((rows[it].0.as_str(), count))
+    });
+    totals.collect()
+}
+
+/// The first customer's last row, if several customers' `lists` end with its words, and it lacks a figure that each other row has.
+fn by_figures(lists: &[Vec<Row>]) -> Option<String> {
+    let (total, _) = lists.first()?.last()?;
+    let figures = |row: &String| row.split_whitespace().filter(|word| is_figure(word)).count();
+    let label = |row: &str| {
+        row.split_whitespace().find(|word| word.chars().all(char::is_alphabetic)).map(str::to_owned)
+    };
+    let ends_so = |rows: &Vec<Row>| {
+        rows.split_last().is_some_and(|((last, _), others)| {
+            label(last) == label(total) && others.iter().all(|row| figures(&row.0) > figures(last))
+        })
+    };
+    (lists[0].len() > 1
+        && label(total).is_some()
+        && lists.iter().filter(|rows| ends_so(rows)).count() > 1
+        && ends_so(&lists[0]))
+    .then(|| total.clone())
+}
