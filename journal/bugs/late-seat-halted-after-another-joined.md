@@ -10,9 +10,10 @@
 
 **Wrong guesses.** That the file would do. The seat that joined has none, and if its log is the longest, nobody else can be elected. So every replica also counts founders' ids as the copy's, and the record's pledges as adoptions.
 
-**Cost, and what is left.** No released format changes. Two cases still need `declare-gone`, and lose nothing:
+**Two more cases.** That fix left two halts. In one, the joiner alone had the longest log, and the late seat had been rebuilt before the copy was taken, so its id was no founder's. In the other, an adopter whose pledge isn't in the record had since been rebuilt, so the late seat might have been that adopter.
 
-- The joiner alone has the longest log, and the late seat had been rebuilt before the copy was taken, so its id is no founder's. The adopters would have to send the joiner their ids, which takes a new message.
-- An adopter whose pledge isn't in the record has since been rebuilt, or is unknown to a joiner with the longest log. The record names folders and not seats, so the late seat might have been that adopter. This has no test.
+We guessed that these needed a new message. But each process's claim to its id already reaches every disk, and claims begin anew with an epoch. So a claim to one of the copy's ids shows an adopter for good, and adopters now pass the copy's ids on among the claims.
 
-**Tests.** `a_seat_that_never_voted_in_the_epoch_halts_nothing_once_another_has_joined` and `a_joiner_with_the_longest_log_does_not_wait_for_a_founder_that_never_voted_in_the_epoch`. The earlier fix's test is unchanged. `known_issue_a_joiner_with_the_longest_log_waits_for_a_rebuilt_seat_that_missed_the_restore` shows the first case that is left.
+**Cost.** No released format changes. In a restored log each message of Raft has 12 more bytes for each seat that had been rebuilt before the copy.
+
+**Tests.** `a_seat_that_never_voted_in_the_epoch_halts_nothing_once_another_has_joined`, `…_once_an_unpledged_adopter_is_rebuilt`, and the two tests `a_joiner_with_the_longest_log_does_not_wait_for_…`. The earlier fix's test is unchanged.

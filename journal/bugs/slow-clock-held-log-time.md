@@ -10,6 +10,6 @@
 
 **Wrong guesses.** Ignoring a clock that reads before the logged time misses a host that boots with the time at which it stopped. Refusing to go on when two clocks differ would let one fast clock halt the log.
 
-**Cost.** A log of two seats resumes with no word, so it has no third clock and is still held. A word that is signed offline is as old as its description.
+**Cost.** A log of two seats resumes with no word, so it has no third clock and [can still be held](slow-clock-held-two-seats-back.md). A word that is signed offline is as old as its description.
 
 **Test.** `one_slow_clock_of_two_does_not_hold_log_time_at_the_start_of_an_outage` in `crates/log/tests/cluster/peers.rs`.

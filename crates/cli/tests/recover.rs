@@ -223,6 +223,31 @@ async fn a_proof_by_a_key_that_was_retired_before_the_loss_is_refused() {
     assert!(stage.kinds(forged.session).is_empty());
 }
 
+#[tokio::test]
+async fn a_proof_whose_notary_retired_after_an_unnoticed_loss_is_taken_if_the_root_declares_its_time() {
+    let mut stage = backed_up().await;
+    prove(&stage, "page.proof").await;
+    lose_unnoticed(&mut stage, "backup").await;
+    run(&stage, "revoke --dir . --name notary-0 --retired").ok();
+    restore(&mut stage, "lost-0").await;
+    recover(&stage, "page.proof").refused(1, "revoked");
+    assert_eq!(counts(&recover(&stage, "page.proof --since 2001-01-01").ok()), [1, 1]);
+    log(&stage, "check page.proof").ok();
+}
+
+/// A link in a circle can't be listed by any user, whereas a folder without permissions can by root.
+#[tokio::test]
+async fn a_recovery_fails_if_a_folder_of_entries_that_were_set_aside_cannot_be_listed() {
+    let stage = backed_up().await;
+    recover(&stage, "backup-0").ok();
+    for name in ["forked", "lost", "damaged", "overwritten", "unchecked"] {
+        let folder = stage.cluster.path("backup-0").join(name);
+        std::os::unix::fs::symlink(name, &folder).unwrap();
+        recover(&stage, "backup-0").refused(1, name);
+        fs::remove_file(folder).unwrap();
+    }
+}
+
 /// The test writes what a deposed leader's folder may hold: the same attestation at another index, under a key that was
 /// then retired.
 #[tokio::test]

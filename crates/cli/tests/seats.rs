@@ -564,6 +564,18 @@ async fn revocations_during_a_change_reckon_with_the_roster_that_still_signs() {
         .refused(1, "--name replica-2");
 }
 
+#[tokio::test]
+async fn a_change_retires_the_key_of_a_host_that_is_down_though_the_folder_is_from_before_it() {
+    let mut stage = Stage::new(1, &[]);
+    let [certificates, backup] = ["certificates", "backup"].map(|name| stage.cluster.path(name));
+    testbed::copy_folder(&certificates, &backup).unwrap();
+    stage.cluster.add_replica("heir", 2).unwrap();
+    stage.cluster.kill("heir").unwrap();
+    testbed::copy_folder(&backup, &certificates).unwrap();
+    seats(&stage, "2 --offline").ok();
+    assert!(fs::read_to_string(stage.cluster.path("rosters/1/change.json")).unwrap().contains("heir"));
+}
+
 /// Each of the three that are left must restart for its new key, and is then a third seat down.
 #[tokio::test]
 #[should_panic(expected = "a restart for the new key halts the log")]

@@ -24,5 +24,8 @@ pub async fn observe(folder: PathBuf, after_ms: u64) -> String {
     fleet.seats.iter().for_each(Seat::start);
     wait_ms(30_000).await;
     let survey = Survey::take(&fleet.addresses, fleet.root.key(), Duration::from_secs(2)).await;
+    for seat in fleet.seats.iter().filter(|_| survey.missing().is_empty()) {
+        fleet.await_status(seat, |status| status.state.serves()).await.expect("it waits for no seat");
+    }
     format!("waits for {:?}", survey.missing())
 }

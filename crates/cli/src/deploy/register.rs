@@ -10,7 +10,7 @@
 use std::{fs, path::PathBuf};
 
 use blindnotary_net::{Credentials, FileError, FleetDir, disk};
-use blindnotary_trust::{Certificate, Trust};
+use blindnotary_trust::{Certificate, Roster, Trust};
 
 use super::authority::{Location, TRUST_FILE, merge_copy, recover_record};
 use crate::memory;
@@ -46,12 +46,27 @@ impl Register {
 
     /// Gives the operator's folder each certificate called `name` that it lacks.
     pub fn regain(&self, fleet: &FleetDir, name: &str) -> Result<(), FileError> {
-        let prefix = format!("{name}+");
+        self.regain_some(fleet, &format!("{name}+"), |_| true)
+    }
+
+    /// Gives the operator's folder each certificate of a replica that it lacks, in the rosters before `roster`.
+    pub fn regain_replicas(&self, fleet: &FleetDir, roster: Roster) -> Result<(), FileError> {
+        self.regain_some(fleet, "", |member| {
+            member.seat().is_some() && member.roster().number < roster.number
+        })
+    }
+
+    fn regain_some(
+        &self,
+        fleet: &FleetDir,
+        prefix: &str,
+        is_wanted: impl Fn(&Certificate) -> bool,
+    ) -> Result<(), FileError> {
         let files = self.places.iter().flat_map(fs::read_dir).flatten().flatten();
         files
-            .filter(|file| file.file_name().to_string_lossy().starts_with(&prefix))
+            .filter(|file| file.file_name().to_string_lossy().starts_with(prefix))
             .flat_map(|file| Credentials::read_certificate(&file.path()))
-            .filter(|member| member.verify_issuer(&fleet.root).is_ok())
+            .filter(|member| is_wanted(member) && member.verify_issuer(&fleet.root).is_ok())
             .try_for_each(|member| recover_record(fleet, &member))
     }
 

@@ -204,6 +204,8 @@ impl Peers {
     ) -> Self {
         let log = folder.raft_log.clone();
         let last_term = move || log.last().map_or(0, |last| last.leader_id.term);
+        let mut register = Register::new(folder.id, folder.starts.clone(), last_term);
+        register.note_copy(&folder.copy_ids);
         Self {
             own: folder.id,
             lineage: folder.lineage.clone(),
@@ -211,7 +213,7 @@ impl Peers {
             reach: Arc::new(OwnReach::new(epochs.clone())),
             epochs,
             is_superseded: folder.is_superseded,
-            register: Arc::new(Mutex::new(Register::new(folder.id, folder.starts.clone(), last_term))),
+            register: Arc::new(Mutex::new(register)),
             connector,
             configured,
             ledger: folder.ledger.clone(),

@@ -9,7 +9,7 @@
 //! *superseded* by the first message that does, answers none of them.
 //!
 //! The operator's word that a seat is gone travels in the same way, so every later leader knows of it, and shows it to that
-//! seat if it returns. So does the term at which the log last resumed after an outage.
+//! seat if it returns. So does the term at which the log last resumed after an outage, and which ids a restore's copy had.
 //!
 //! A disk that such a recovery didn't hear may have batches of later terms all the same, if the clocks were wrong. Terms
 //! then don't say which history is the log's, so it *contests* them, and every disk keeps its last batches.
@@ -170,6 +170,13 @@ impl Register {
     pub fn note_caught_up(&mut self) {
         self.is_blank = false;
         self.doubted = None;
+    }
+
+    /// Records the ids of the members in the copy that this disk adopted, so that replicas which join later learn them.
+    pub fn note_copy(&mut self, ids: &[RaftId]) {
+        for id in ids.iter().filter_map(|id| id.in_copy()) {
+            self.known.0.entry(id).or_insert(Claim { number: 0, token: 0 });
+        }
     }
 
     pub fn give_up(&mut self, GivenUp { seat, term, word }: GivenUp) {

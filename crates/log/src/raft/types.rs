@@ -66,6 +66,17 @@ impl RaftId {
         Self(1 << 63 | u64::from(seat))
     }
 
+    /// No replica's id. The claim to it records that this id was a member in the copy which began the epoch. A founder's id
+    /// needs none, and the next two would be taken for the claims above.
+    pub fn in_copy(self) -> Option<Self> {
+        (self.0 >> 8 > 2).then_some(Self(1 << 63 | self.0))
+    }
+
+    /// The id of which this is the [`in_copy`](Self::in_copy).
+    pub fn copied(self) -> Option<Self> {
+        Some(Self(self.0 & !(1 << 63))).filter(|id| id.in_copy() == Some(self))
+    }
+
     pub fn seat(self) -> u8 {
         self.0 as u8
     }

@@ -101,8 +101,6 @@ pub(super) struct Core {
     pub former_id: OnceLock<RaftId>,
     /// The record of the epoch that its folder is in, which is fixed while it runs. Epoch 0 has none.
     pub epoch: Option<Epoch>,
-    /// The Raft ids of the members in the copy that its folder adopted for that epoch, if it adopted one.
-    pub copy_ids: Vec<RaftId>,
     /// The seats whose pledges began that epoch. Others may have adopted the copy too.
     pub pledged_seats: Vec<u8>,
     /// Whether its folder still waits for an epoch that this host's replica has already been in.
@@ -162,7 +160,6 @@ impl Core {
             id: folder.id,
             former_id: OnceLock::new(),
             epoch: folder.epoch().cloned(),
-            copy_ids: folder.copy_ids.clone(),
             pledged_seats: folder.record.iter().flat_map(|record| record.seats()).collect(),
             missed_beginning: folder.missed_beginning,
             credentials,

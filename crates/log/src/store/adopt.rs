@@ -37,6 +37,9 @@ use crate::{
     },
 };
 
+/// Why a copy without voters can't be restored.
+pub(super) const NO_LOG: &str = "it holds no log: its replica never joined, or its backup never finished";
+
 /// How far a copy of a data folder goes. A restore from it gives up whatever the log confirmed later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -124,10 +127,8 @@ impl Checked {
     /// Opens the copy in the data folder, unless lenders may refuse whatever `replica` would sign after it.
     async fn open_own(config: &ReplicaConfig, replica: &Certificate) -> io::Result<Self> {
         let copy = Self::open(&config.data_dir, config, replica).await?;
-        if copy.members.voter_ids().next().is_none() {
-            return Err(io::Error::other(
-                "it holds no log: its replica never joined, or its backup never finished",
-            ));
+        if !copy.has_voters() {
+            return Err(io::Error::other(NO_LOG));
         }
         let (own, number) = (replica.roster(), copy.roster);
         let mut named = copy.folder.ledger.rosters()?;
@@ -201,6 +202,10 @@ impl Checked {
             checkpoint: head.checkpoint,
         };
         Ok(Self { folder, description, is_rolled_back, bad_end, saved, roster, members, applied, closing })
+    }
+
+    pub fn has_voters(&self) -> bool {
+        self.members.voter_ids().next().is_some()
     }
 
     fn check_fits(&self, epoch: &Epoch) -> Result<(), String> {

@@ -11,7 +11,7 @@ use std::{
 use blindnotary_trust::{Checkpoint, LossCause};
 
 use super::{
-    adopt::{Checked, Description},
+    adopt::{Checked, Description, NO_LOG},
     files::damage,
     folder,
     label::Label,
@@ -61,8 +61,10 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
         }
         let shadow = Shadow::of(path).map_err(|error| folder::refusal(path, error))?;
         match Checked::open(shadow.path(), config, credentials.certificate()).await {
+            Ok(checked) if !checked.has_voters() => damaged.push((path.clone(), NO_LOG.into())),
             Ok(checked) => {
-                damaged.extend(checked.bad_end.iter().map(|why| (path.clone(), shadow.explain(why))));
+                let harm = checked.bad_end.as_ref().or(shadow.harms.first());
+                damaged.extend(harm.map(|why| (path.clone(), shadow.explain(why))));
                 whole.push(Candidate { path, checked, _shadow: shadow });
             }
             Err(error) => {

@@ -90,6 +90,14 @@ pub(super) fn names(folder: &Path) -> io::Result<BTreeSet<String>> {
     entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
 
+/// Whether anything is at `path` but an empty folder. What can't be listed may hold anything.
+pub(super) fn may_hold_any(path: &Path) -> bool {
+    match fs::read_dir(path) {
+        Ok(mut all) => all.next().is_some(),
+        Err(_) => !path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound),
+    }
+}
+
 /// Removes a file or a folder, if it is there.
 pub(crate) fn remove(path: &Path) -> io::Result<()> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {

@@ -31,7 +31,7 @@ use crate::{
 };
 
 pub(super) const UNCHECKED: &str = "unchecked";
-const LOST: &str = "lost";
+pub(super) const LOST: &str = "lost";
 /// Ends the name of a file of batches that failed its checksum.
 const UNREAD: &str = ".damaged";
 
@@ -178,7 +178,7 @@ fn move_to_lost(from: &Path, to: &Path) -> io::Result<()> {
 
 /// The folders, inside the data folder, that may hold entries which the log has lost.
 pub(crate) fn kept(folder: &Path) -> Vec<String> {
-    let has_files = |name: &&str| fs::read_dir(folder.join(name)).is_ok_and(|mut all| all.next().is_some());
+    let has_files = |name: &&str| files::may_hold_any(&folder.join(name));
     [Flaw::Forked.name(), LOST].into_iter().filter(has_files).map(str::to_owned).collect()
 }
 

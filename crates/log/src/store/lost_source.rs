@@ -13,11 +13,12 @@ use blindnotary_trust::{
 
 use super::{
     archive::GROUP,
-    files::{damage, damaged, unless_damaged},
+    files::{self, damage, damaged, unless_damaged},
     folder::{self, ENTRIES, Flaw, Folder},
     ledger::Ledger,
-    lost, mending,
-    overwritten::{self, OVERWRITTEN},
+    lost::LOST,
+    mending,
+    overwritten::OVERWRITTEN,
     remains::Remains,
     shadow::Shadow,
 };
@@ -107,13 +108,11 @@ pub struct LostSource {
 impl LostSource {
     /// `path`, and each folder in it into which entries were set aside.
     pub fn layers(path: &Path) -> Vec<PathBuf> {
-        let others = [Flaw::Damaged.name(), folder::AGAIN]
-            .map(|name| path.join(name))
-            .into_iter()
-            .filter(|it| it.is_dir());
-        let has_lists = !overwritten::lists(path).is_ok_and(|lists| lists.is_empty());
-        let others = others.chain(has_lists.then(|| path.join(OVERWRITTEN)));
-        let inner = lost::kept(path).into_iter().map(|name| path.join(name)).chain(others);
+        // One that can't be listed fails to open, and so does the recovery.
+        let is_listed = files::names(path).is_ok();
+        let inner = [Flaw::Forked.name(), LOST, Flaw::Damaged.name(), folder::AGAIN, OVERWRITTEN];
+        let inner =
+            inner.map(|name| path.join(name)).into_iter().filter(|it| is_listed && files::may_hold_any(it));
         [path.to_owned()].into_iter().chain(inner.flat_map(|folder| Self::layers(&folder))).collect()
     }
 
@@ -154,6 +153,7 @@ impl LostSource {
         shares: impl AsyncFn(Checkpoint) -> Result<bool, LostSourceError>,
         fetch: impl AsyncFn(Range<u64>) -> Result<Vec<Entry>, LostSourceError>,
     ) -> Result<Self, LostSourceError> {
+        files::names(path)?;
         let shadow = Shadow::of(path)?;
         let explained = |error: io::Error| io::Error::new(error.kind(), shadow.explain(&error.to_string()));
         let Some(jobs) = Folder::lock_kept(shadow.path(), root).map_err(explained)? else {
@@ -175,6 +175,7 @@ impl LostSource {
         if source.lacks_keys || !source.remains.harms.is_empty() {
             source = read(mending::mend(&shadow.path().join(ENTRIES), &fetch).await?).await?;
         }
+        source.remains.harms.extend(shadow.harms.iter().cloned());
         Ok(Self { shadow: Some(shadow), ..source })
     }
 

@@ -430,3 +430,37 @@ async fn waits_for_the_last_copy(was_moved_before: bool) {
     cluster.boot(2);
     cluster.verify(&issued).await;
 }
+
+/// A leader is backed up with a commitment that no other replica ever got. The log resumes once before that backup returns.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "no confirmed entry is lost")]
+async fn known_issue_a_backup_with_an_entry_that_was_never_confirmed_raises_the_alarm() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let seat = until("a leader has written it before it notices the cut", async || {
+        cluster.heal();
+        notary.issue(1).await;
+        let (leader, session) = (cluster.await_leader().await, notary.session(0));
+        cluster.isolate(leader);
+        let soon = tokio::time::Instant::now() + std::time::Duration::from_millis(200);
+        notary.log.commit(session, [1; 32], soon).await.err()?;
+        let has_written = |seat: &usize| {
+            let journal = fs::read(cluster.nodes[*seat].config.data_dir.join("batches/0000000000")).unwrap();
+            journal.windows(32).any(|window| window == session.to_bytes())
+        };
+        (0..3).filter(has_written).eq([leader]).then_some(leader)
+    })
+    .await;
+    cluster.back_up(seat);
+    notary.issue(1).await;
+    power_cut(&mut cluster, |cluster| cluster.heal());
+    cluster.verify(&notary.issue(1).await).await;
+    cluster.crash(seat);
+    revert(&cluster, "backup", seat);
+    cluster.boot(seat);
+    cluster.await_leader().await;
+    let unchecked = cluster.nodes[seat].config.data_dir.join("unchecked");
+    let has_checked = async || (fs::read_dir(&unchecked).map_or(0, Iterator::count) == 0).then_some(());
+    until("it has checked its last batches", has_checked).await;
+    assert!(cluster.metric(seat, "keeps_lost_entries") == 0.0, "no confirmed entry is lost");
+}

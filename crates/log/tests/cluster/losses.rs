@@ -105,6 +105,17 @@ async fn the_word_is_refused_until_every_seat_that_goes_on_is_upgraded() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "release 0.4.0 can't note a loss")]
+async fn known_issue_no_seat_can_be_declared_gone_beside_release_0_4_0() {
+    let (mut cluster, _) = backed_up_log(5).await;
+    cluster.await_leader().await;
+    (0..5).for_each(|seat| cluster.crash(seat));
+    (0..3).for_each(|seat| cluster.boot(seat));
+    let _older = greet_as_0_4_0(&cluster, 3, 3).await;
+    cluster.declare_gone(&[4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nobody_appends_a_loss_or_a_recovered_entry_as_an_ordinary_one() {
     let cluster = Cluster::start(1).await;
     let notary = cluster.notary().await;

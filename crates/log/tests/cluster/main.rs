@@ -12,6 +12,7 @@ mod histories;
 mod leases;
 mod limits;
 mod losses;
+mod memory;
 mod monitor;
 mod open_epochs;
 mod origins;

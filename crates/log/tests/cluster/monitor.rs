@@ -87,6 +87,10 @@ async fn an_audit_outlasts_a_restart_and_the_next_reads_only_what_is_new() {
     };
     // More than two reads' worth.
     commit(9000).await;
+    for seat in 0..3 {
+        let has_all = async || cluster.reader(seat).heads().await.ok().filter(|(head, _)| head.size == 9001);
+        until("it has applied them all", has_all).await;
+    }
     cluster.verify(&[]).await;
     let (state, addresses, root) = (cluster.path("audit"), cluster.addresses.clone(), cluster.root.key());
     let seat = cluster.seats().await[1];

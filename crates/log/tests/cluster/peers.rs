@@ -162,15 +162,23 @@ async fn two_back_with_one_wrong_clock(skew_ms: i64) -> Cluster {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "log time is still that of the outage's start")]
-async fn known_issue_one_slow_clock_holds_back_the_time_of_a_log_of_two_seats() {
-    for (skew_ms, problem) in
-        [(0, "right clocks give a wrong time"), (-24 * HOUR, "log time is still that of the outage's start")]
-    {
-        let cluster = after_an_outage(2, skew_ms).await;
-        let time_ms = cluster.notary().await.log.now_ms().unwrap();
-        assert!(time_ms.abs_diff(cluster.nodes[0].clock().now_ms()) < HOUR as u64, "{problem}");
+async fn a_clock_from_before_the_outage_does_not_hold_back_the_time_of_a_log_of_two_seats() {
+    for skew_ms in [0, -24 * HOUR] {
+        assert_two_seats_know_the_time(skew_ms).await;
     }
+}
+
+/// To the replicas, this is an outage of one hour after which the other clock is two hours fast.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "log time is behind")]
+async fn known_issue_a_clock_that_lost_part_of_an_outage_holds_back_the_time_of_a_log_of_two_seats() {
+    assert_two_seats_know_the_time(-2 * HOUR).await;
+}
+
+async fn assert_two_seats_know_the_time(skew_ms: i64) {
+    let cluster = after_an_outage(2, skew_ms).await;
+    let time_ms = cluster.notary().await.log.now_ms().unwrap();
+    assert!(time_ms.abs_diff(cluster.nodes[0].clock().now_ms()) < HOUR as u64, "log time is behind");
 }
 
 /// What stands against a word that is dated on the host of `seat`.
@@ -424,12 +432,11 @@ async fn known_issue_the_leaders_margin_misses_a_cut_between_its_followers() {
     let [leader, first, second] = cluster.seats().await[..] else { unreachable!() };
     cluster.cut(first, second);
     cluster.cut(second, first);
-    // A follower that lags for a moment lowers the metric too, so this waits for a look without one.
-    let (metric, census) = until("the two to differ", async || {
-        let census = f64::from(notary.log.census(deadline()).await.ok()?.margin());
-        let metric = cluster.metric(leader, "margin");
-        (metric > 0.0 && census <= 0.0).then_some((metric, census))
-    })
-    .await;
-    assert!(metric <= census, "the metric misses the cut");
+    until("a census shows the cut", async || notary.log.census(deadline()).await.ok()?.cut_links().pop())
+        .await;
+    // A follower that lags for a moment lowers the metric too, so this takes many looks.
+    for _ in 0..50 {
+        cluster.verify(&notary.issue(1).await).await;
+        assert!(cluster.metric(leader, "margin") <= 0.0, "the metric misses the cut");
+    }
 }

@@ -207,3 +207,18 @@ async fn a_segment_with_other_damage_on_each_copy_is_pieced_together() {
     }
     verify_mended(&cluster, &issued).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_starts_without_its_newest_sealed_file_copies_only_that() {
+    let (mut cluster, _, issued) = sealed_log(3).await;
+    cluster.crash(0);
+    // The snapshot ends in its tail. A crash may have left a second, and segments beyond it.
+    for part in testbed::list_folder(&file(&cluster, 0, "entries")).unwrap() {
+        if let Some(number) = part.to_str().unwrap().strip_prefix("tail-") {
+            let newest = number.parse::<u64>().unwrap().saturating_sub(1);
+            fs::remove_file(file(&cluster, 0, &format!("entries/segments/{newest:06}"))).unwrap();
+        }
+    }
+    cluster.boot(0);
+    verify_mended(&cluster, &issued).await;
+}

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::{
     damage::issue_past_a_snapshot,
     forgotten::{revert, snapshot},
-    harness::{CLIENTS, Cluster, a_while, free_address, until},
+    harness::{CLIENTS, Cluster, free_address, until},
     histories::{assert_waits, await_halt},
 };
 
@@ -415,18 +415,53 @@ async fn a_joiner_with_the_longest_log_does_not_wait_for_a_founder_that_never_vo
     cluster.verify(&[kept, issued].concat()).await;
 }
 
-/// The joiner adopted no copy, so it can't tell that seat 4's id is older than the epoch.
+/// The joiner adopted no copy, so only the others can tell it that seat 4's id is older than the epoch.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it took the operator's word")]
-async fn known_issue_a_joiner_with_the_longest_log_waits_for_a_rebuilt_seat_that_missed_the_restore() {
+async fn a_joiner_with_the_longest_log_does_not_wait_for_a_rebuilt_seat_that_missed_the_restore() {
     let (mut cluster, kept) = restored_log_with_a_late_seat(&[4]).await;
-    let notary = cluster.notary().await;
     let issued = cut_with_the_joiner_ahead(&mut cluster).await;
-    let is_halted = notary.try_issue(a_while()).await.is_err();
-    if is_halted {
-        until("it waits for seat 4", async || (cluster.survey().await.missing() == [4]).then_some(())).await;
-        cluster.declare_gone(&[4]).await;
-    }
     cluster.verify(&[kept, issued].concat()).await;
-    assert!(!is_halted, "it took the operator's word");
+}
+
+/// Four seats adopt a copy, and the epoch begins without seat 3's pledge.
+async fn restored_log_with_an_unpledged_adopter() -> (Cluster, Vec<Attestation>) {
+    let (mut cluster, kept) = backed_up_log(5).await;
+    adopt(&mut cluster, 0, 0..4).await;
+    (0..3).for_each(|seat| cluster.boot(seat));
+    cluster.declare_gone(&[3, 4]).await;
+    cluster.await_leader().await;
+    cluster.boot(3);
+    cluster.verify(&kept).await;
+    (cluster, kept)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_seat_that_never_voted_in_the_epoch_halts_nothing_once_an_unpledged_adopter_is_rebuilt() {
+    let (mut cluster, kept) = restored_log_with_an_unpledged_adopter().await;
+    cluster.wipe(3);
+    cluster.boot(3);
+    cluster.await_leader().await;
+    let issued = [kept, cluster.notary().await.issue(1).await].concat();
+    cluster.verify(&issued).await;
+    power_cut(&mut cluster, |_| ());
+    cluster.verify(&issued).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_comparison_passes_no_backup_that_never_finished() {
+    let (mut cluster, _) = backed_up_log(3).await;
+    cluster.await_leader().await;
+    let (config, copies) =
+        (cluster.nodes[0].config.clone(), ["unfinished", "backup-0"].map(|it| cluster.path(it)));
+    // A replica that never joined leaves what a first backup does that is cut short.
+    cluster.wipe(1);
+    cluster.isolate(1);
+    cluster.boot(1);
+    until("it runs on an empty log", async || cluster.state(1).await).await;
+    cluster.crash(1);
+    copy_folder(&cluster.nodes[1].config.data_dir, &copies[0]).unwrap();
+    let refusal = blindnotary_log::compare(&config, &copies[..1]).await.unwrap_err();
+    assert!(refusal.to_string().contains("never finished"), "{refusal}");
+    let choice = blindnotary_log::compare(&config, &copies).await.unwrap();
+    assert_eq!([&choice.damaged[0].0, &choice.best], copies.each_ref());
 }

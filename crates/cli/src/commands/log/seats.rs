@@ -143,6 +143,8 @@ fn sign(Args { count, location, after, .. }: &Args) -> Result<Option<SignedChang
         }
     };
     let root = latest.for_roster(roster, *count).map_err(Failure::usage)?;
+    // The folder may be from a backup, and a host that is down has shown no certificate.
+    authority.register.regain_replicas(&authority.fleet, roster)?;
     SignedChange::sign(&authority.fleet, &root, &fleets_epochs(&fleet)).map(Some)
 }
 

@@ -7,6 +7,7 @@ pub(crate) mod losses;
 pub(crate) mod preview;
 pub(crate) mod queries;
 pub(super) mod snapshot;
+mod spare_keys;
 mod staging;
 mod tip;
 
@@ -97,6 +98,7 @@ impl Ledger {
                 tracing::error!(%error, "a sealed file was damaged, and has been made anew");
                 archive.active_keys(segments)
             }
+            Err(error) if damage(&error).is_some() => spare_keys::read(archive, segments).ok_or(error),
             outcome => outcome,
         })
     }
@@ -237,6 +239,7 @@ impl Ledger {
     pub fn save(&self, head: &Head, note: &impl Serialize) -> io::Result<()> {
         let saved = &mut *self.saved.lock();
         self.seal(saved)?;
+        spare_keys::keep(&self.archive, head.checkpoint.size >> self.height)?;
         let snapshot = Snapshot { height: self.height, head: head.clone(), note: canonical::encode(note) };
         saved.save(&snapshot, |range| self.leaves(range))
     }

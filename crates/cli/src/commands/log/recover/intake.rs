@@ -31,6 +31,8 @@ pub struct Intake<'a> {
     trust: Trust,
     /// The number of the roster that signed in the folder which is being taken in, if that is known.
     pub folders_roster: Option<u32>,
+    /// The time since which the root's holder has declared sessions lost.
+    pub declared_ms: Option<u64>,
     pub tally: Tally,
 }
 
@@ -52,6 +54,7 @@ impl<'a> Intake<'a> {
             size: status.size,
             trust,
             folders_roster: None,
+            declared_ms: None,
             tally,
         }
     }
@@ -152,9 +155,17 @@ impl<'a> Intake<'a> {
         // The lost history held these revocations too, so it took nothing from their members, even retired ones.
         let is_forged = earlier.iter().any(|it| {
             let is_signer = lost.rests_on(it.key) || replicas().any(|key| key == it.key);
-            is_signer && it.bars(it.key, index)
+            is_signer && it.bars(it.key, index) && !self.may_have_retired_later(it, lost)
         });
         (is_void || is_forged).then_some(Outcome::Revoked)
+    }
+
+    /// Whether `revocation` is a retirement that may have come after a loss which the log didn't note. Lenders must still
+    /// accept the session, or a declaration that reaches far back would admit a forger with any old key.
+    fn may_have_retired_later(&self, revocation: &Revocation, lost: &LostEntry) -> bool {
+        revocation.scope == Scope::Retired
+            && self.declared_ms.is_some_and(|since_ms| since_ms <= lost.session.time_ms())
+            && !self.trust.clone().allow_for(lost.session, |key| key == revocation.key)
     }
 
     /// The revocations that the log had before the first loss that `lost` may be from. `None` if there is no such loss.

@@ -74,6 +74,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     });
     let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
     let mut intake = Intake::new(&log, authority, intervals, status, trust);
+    intake.declared_ms = args.since;
     for (path, source) in sources {
         match source {
             Source::Proof(FleetAttestations { own, unchecked }) => {

@@ -129,7 +129,12 @@ impl Tally {
                 utc::spell(last)
             )
         });
-        let revoked = (self.revoked > 0).then(|| format!("{} have a signer that is revoked", self.revoked));
+        let revoked = (self.revoked > 0).then(|| {
+            format!(
+                "{} have a signer that is revoked (if it only retired after they were lost, give --since)",
+                self.revoked
+            )
+        });
         let invalid =
             (self.invalid > 0).then(|| format!("{} lack a valid signature or a commitment", self.invalid));
         let reasons = Vec::from_iter([revoked, invalid, outside].into_iter().flatten());
