@@ -26,7 +26,7 @@ Each case has a `known_issue_` test. The first group has no fix, by the argument
 
 ## Possible, and not done
 
-Only the designs were thought through. None was built.
+Only the designs were thought through. All but the second were built later: see [signed requests](signed-requests.md).
 
 - **A stolen replica key logs commitments in a notary's name.** Having the notary sign forwarded requests stops a follower, but a thief who leads writes batches directly. Each commitment and retirement would need the notary's signature in its batch, checked by every replica. That is a new format of batches, and one more signature a session.
 - **A stolen replica key halts the log.** Raft believes a leader. Ending that takes Byzantine agreement, which with five seats bears one fault instead of two.

@@ -23,10 +23,14 @@ Its old socket stayed in `FIN-WAIT-1` with 791 bytes unsent. The kernel delivere
 
 **Test.** `what_a_caller_left_unsent_never_arrives` in `crates/log/src/rpc.rs`.
 
-## Through a proxy (open)
+## Through a proxy
 
 A proxy, or a frozen replica that passes requests on, may hold the registration and deliver it later. The log then sees what it sees of a
-thief: another process with the same identity. Overlooking a key that signs nothing would weaken the alarm. A registration that names the
-count of keys before it could be refused when it is late. That needs a new request, which a leader of 0.3.0 doesn't know, and it wasn't built.
+thief: another process with the same identity. Overlooking a key that signs nothing would weaken the alarm.
 
-**Test,** expected to fail: `known_issue_a_registration_that_a_proxy_delivers_after_a_restart_passes_for_a_thiefs` in `crates/cli/tests/notary/keys.rs`.
+**Fix.** A registration names how many keys its notary has registered, and the leader refuses it if the log has more. A late one then finds its
+successor's key there. A live notary that is refused asks for the count and tries again, and still raises the alarm for keys that aren't its own.
+
+**Cost.** Two more requests when an enrolled notary starts.
+
+**Test.** `a_registration_that_a_proxy_delivers_after_a_restart_is_refused` in `crates/cli/tests/notary/keys.rs`.

@@ -3,23 +3,40 @@
 **Found by** models that reviewed the log and the keys.
 
 **What was fixed.** The leader verifies a forwarded certificate, a greeting must come from the seat that was dialled, and a revoked key is no longer heard.
-[The keys of replaced replicas](retired-keys-sign-any-date.md) no longer add up to a quorum.
+[The keys of replaced replicas](retired-keys-sign-any-date.md) no longer add up to a quorum. Notaries [sign their requests](replica-key-spoke-for-notaries.md), and
+[one replica's word](false-leader-was-believed.md) counts for less.
 
-## A replica's key can fail any session, until it is revoked
+## A replica's key can halt the log
 
-A commitment and a retirement bear no signature of their notary, so the leader takes a follower's word for who sent one. The thief can also claim to lead, and
-refuse or drop whatever it is sent, or unseat each leader with a higher term. It can't make a receipt, so the harm is a failed session and never a false proof.
+The thief can tell the other replicas that it leads, and then refuse or drop what it is sent, or unseat each leader with a higher term. It can't make a receipt,
+so the harm is a failed session and never a false proof.
 
-Signing forwarded requests would close only the first way, and the thief would take the second. That one has no fix in this design. Raft assumes that replicas
-fail only by stopping, and a client can't tell a leader that lies from one that is right. Consensus that bears f lying replicas and c stopped ones needs
-3f + 2c + 1 of them. So five that bore one liar would bear one fault in all, where today they bear two, and three could bear none.
+**Why no rule ends that at these numbers of seats.** Take seats A, B and T. The log must serve with one seat down, so B and T must be able to commit while A is
+silent, and then A and T while B is. In that second stretch only T can tell A what was committed. A can't tell an honest T from one that leaves something out,
+so either it believes T, and a thief splits the log, or it waits for B, and one crash halts it. In general any two quorums must share an honest seat that has
+kept its disk. Five seats would need quorums of four, and so bear one fault where today they bear two, and three would bear none.
 
-A thief can also leave a halt behind. [Claims and terms](stolen-claims-outlast-the-thief.md) no longer do that. In epoch 0 [a made-up restore](serving-hosts-ignored-an-unsigned-restore.md) does, until the operator
-[restores the log again](earlier-history-forgets-the-restore.md), and so can a batch with a false roster, until the log is restored from an earlier backup. The first
-has a test, and the second follows from the code. A replica must believe one peer's word of a later history, since that peer may be the only restored one that it can reach.
+**Halts that outlast the thief,** and take a restore:
 
-**Tests,** expected to fail: `known_issue_a_replicas_key_logs_a_commitment_for_any_notary` in `crates/log/tests/cluster/limits.rs`, and
-`known_issue_a_stolen_replica_key_that_claims_to_lead_refuses_a_notarys_requests` in `crates/cli/tests/revoke.rs`.
+- It commits members in which the honest replicas have no vote. An honest leader does the same, one seat at a time, when a cut-off replica's host is replaced.
+  Signed requests to join would tell the two apart. That is possible, and wasn't built.
+- It commits a false roster, or claims that a seat was declared gone. The root signs both, but the signature doesn't travel with the claim. This follows from the
+  code, has no test, and could be closed likewise.
+- It shows a replica another history, and that sets its folder aside. A replica must believe one peer here, since that may be the only one of the later history
+  that it can reach. In epoch 0 [a made-up restore](serving-hosts-ignored-an-unsigned-restore.md) does the same.
+
+Closing the first two would leave the thief the third, and the split above.
+
+**Test,** expected to fail: `known_issue_a_thief_that_leads_gives_the_honest_seats_votes_away` in `crates/log/tests/cluster/thieves.rs`.
+
+## Its snapshot is believed while too few seats can contradict it
+
+A snapshot's entries aren't judged, and may be commitments that no notary asked for. It is refused only if a majority of seats answer, have caught up, and lack
+them. A thief can also make replicas start anew, so this stops it only from doing so unseen. One disk's word must count, or an entry whose other holders were
+wiped would be lost. Only [signatures in the leaves](../signed-requests.md) would close this. A replica that is behind can likewise be sent a list of
+revocations that lacks the newest.
+
+**Test,** expected to fail: `known_issue_a_thiefs_snapshot_is_taken_while_too_few_seats_can_contradict_it`, in the same file.
 
 ## A thief who signs while the notary is down raises no alarm
 

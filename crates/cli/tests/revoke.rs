@@ -328,8 +328,7 @@ async fn a_revoked_replica_that_claims_to_lead_is_not_heard() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one stolen replica key fails no request")]
-async fn known_issue_a_stolen_replica_key_that_claims_to_lead_refuses_a_notarys_requests() {
+async fn a_stolen_replica_key_that_claims_to_lead_fails_no_request() {
     let mut stage = Stage::new(1, &[]);
     stage.until_ready(NOTARY).await;
     stage.cluster.kill("replica-0").unwrap();
@@ -342,6 +341,39 @@ async fn known_issue_a_stolen_replica_key_that_claims_to_lead_refuses_a_notarys_
         assert!(answer.is_ok(), "one stolen replica key fails no request");
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
+    stage.proved().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revoking_a_thief_that_leads_ends_its_halt_and_takes_back_its_time() {
+    let mut stage = Stage::new(1, &[]);
+    for node in ["replica-0", "replica-1", "replica-2", NOTARY] {
+        stage.until_ready(node).await;
+    }
+    stage.cluster.kill("replica-2").unwrap();
+    let stolen = load(&stage, "replica-2", Role::Replica);
+    let honest = stage.config.replicas[..2].to_vec();
+    let batches = Arc::new(AtomicUsize::new(0));
+    let taken = batches.clone();
+    let mut task = JoinSet::new();
+    // Each round unseats any leader, and commits an empty batch with the last time that there is.
+    task.spawn(async move {
+        loop {
+            let mut thief = testbed::Thief::new(&stolen);
+            let ends = [thief.take_over((0, &honest[0])).await, thief.take_over((1, &honest[1])).await];
+            let seat = usize::from(ends[1] > ends[0]);
+            if let Some(last) = ends[seat].filter(|_| !ends.contains(&None)) {
+                let batch = thief.commit((seat, &honest[seat]), last, (1u8, u64::MAX, 0u8)).await;
+                taken.fetch_add(batch.iter().count(), Relaxed);
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    });
+    until("the thief leads", async || batches.load(Relaxed) > 0).await;
+    let flags = "revoke --dir . --name replica-2 --compromised-since always";
+    until("it is revoked", async || blindnotary(stage.cluster.dir(), flags).code == 0).await;
+    stage.until_ready(NOTARY).await;
+    stage.proved().await;
 }
 
 fn load(stage: &Stage, name: &str, role: Role) -> Credentials {
@@ -492,7 +524,10 @@ async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {
     stage.cluster.kill(NOTARY).unwrap();
     restart(&mut stage, "old", "");
     stage.cluster.restart(NOTARY).unwrap();
-    until("it is held back", async || revoke(&stage, "--publish").stdout.contains("not_safe")).await;
+    // While a replica is still rejoining, both are held back.
+    let has_one = || stage.entries().iter().any(|entry| entry["kind"] == "revocation");
+    until("one is held back", async || revoke(&stage, "--publish").stdout.contains("not_safe") && has_one())
+        .await;
     let signs_on =
         |old| forge(&stage, &[old, load(&stage, "replica-2", Role::Replica)]).verify(&trust(&stage));
     // The log could spare the other, which has a new date.

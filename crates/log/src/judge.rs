@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use blindnotary_trust::{
-    Certificate, Entry, KeyCertificate, KeyId, LossCause, LostEntry, PublicKey, Revocation, RootKey, Roster,
-    Scope, SessionId,
+    Certificate, Entry, KeyCertificate, KeyId, LossCause, LostEntry, NodeId, PublicKey, RequestSignature,
+    Requester, Revocation, Role, RootKey, Roster, Scope, SessionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -114,6 +114,22 @@ pub(crate) trait History {
         Ok(self.find(Subject::Registration(id))?.and_then(|(_, entry)| registered(entry)))
     }
 
+    /// The identity key of the notary `node`, if the last signing key that it registered is a strict one.
+    fn strict_identity(&self, node: NodeId) -> Result<Option<PublicKey>, Self::Error>;
+
+    /// The identity key of the notary in whose name `entry` would stand, if a request for that must be signed.
+    fn required_signer(&self, entry: &Entry) -> Result<Option<PublicKey>, Self::Error> {
+        match entry {
+            Entry::Commitment { session, .. } => self.strict_identity(session.node()),
+            Entry::KeyRetired { key_id } => {
+                self.key(*key_id)?.map_or(Ok(None), |key| self.strict_identity(key.node().node_id()))
+            }
+            // It is signed already. But an earlier release would refuse it, and so must be unable to read its batch.
+            Entry::KeyRegistered(key) => Ok(key.strict_identity()),
+            _ => Ok(None),
+        }
+    }
+
     /// Whether the next entry is beyond what `node` may sign.
     fn is_revoked(&self, node: PublicKey) -> bool;
 
@@ -151,13 +167,34 @@ pub(crate) enum Verdict {
 #[derive(Clone, Copy)]
 pub(crate) struct Case<'a> {
     pub entry: &'a Entry,
-    /// Whether it is an attestation already found to be signed by the key that it names.
+    pub asked: Asked<'a>,
+    /// Whether an attestation's own signature, or that of any other entry's request, was already found to be valid.
     pub signature_holds: bool,
+}
+
+/// How an entry was asked for.
+#[derive(Clone, Copy)]
+pub(crate) enum Asked<'a> {
+    /// It is read back from a log, whose leaves don't keep requests.
+    Earlier,
+    Unsigned,
+    Signed(&'a RequestSignature),
+}
+
+/// The entries of a batch. Those beyond the end of `signatures` are unsigned.
+pub(crate) fn requested<'a>(
+    entries: &'a [Entry],
+    signatures: &'a [Option<RequestSignature>],
+) -> impl Iterator<Item = Case<'a>> {
+    entries.iter().enumerate().map(|(at, entry)| {
+        let asked = signatures.get(at).and_then(Option::as_ref).map_or(Asked::Unsigned, Asked::Signed);
+        Case { entry, asked, signature_holds: false }
+    })
 }
 
 impl<'a> From<&'a Entry> for Case<'a> {
     fn from(entry: &'a Entry) -> Self {
-        Self { entry, signature_holds: false }
+        Self { entry, asked: Asked::Earlier, signature_holds: false }
     }
 }
 
@@ -168,7 +205,7 @@ pub(crate) fn judge<'a, H: History>(
     time_ms: u64,
     case: impl Into<Case<'a>>,
 ) -> Result<Verdict, H::Error> {
-    let Case { entry, signature_holds } = case.into();
+    let case @ Case { entry, signature_holds, .. } = case.into();
     let refuse = |refusal| Ok(Verdict::Refuse(refusal));
     if let Some((index, logged)) = history.find(Subject::of(entry))? {
         return match (entry, &logged) {
@@ -179,6 +216,9 @@ pub(crate) fn judge<'a, H: History>(
             }
             _ => Ok(Verdict::Repeat(index)),
         };
+    }
+    if !is_authorized(root, history, case)? {
+        return refuse(Refusal::NotYours);
     }
     let signed = match entry {
         Entry::Commitment { session, .. } | Entry::Attestation { session, .. }
@@ -228,6 +268,25 @@ pub(crate) fn judge<'a, H: History>(
     if signed.is_ok() { Ok(Verdict::Append) } else { refuse(Refusal::BadSignature) }
 }
 
+/// Whether the entry needs no signed request, or has one from its notary. An operator may also retire a key.
+fn is_authorized<H: History>(root: &RootKey, history: &H, case: Case) -> Result<bool, H::Error> {
+    let request = match case.asked {
+        Asked::Earlier => return Ok(true),
+        Asked::Unsigned => return Ok(history.required_signer(case.entry)?.is_none()),
+        Asked::Signed(request) => request,
+    };
+    let Some(notary) = history.required_signer(case.entry)? else { return Ok(true) };
+    let may_ask = match &request.requester {
+        Requester::Notary(key) => *key == notary,
+        Requester::Member(member) => {
+            matches!(case.entry, Entry::KeyRetired { .. })
+                && member.verify(root, Role::Operator).is_ok()
+                && !history.shuts_out(member)
+        }
+    };
+    Ok(may_ask && (case.signature_holds || request.verify(case.entry).is_ok()))
+}
+
 /// Whether the log takes entries of `session` at log time `time_ms`.
 pub(crate) fn in_window(session: &SessionId, time_ms: u64) -> bool {
     let earliest = time_ms.saturating_sub(ID_LIFETIME.as_millis() as u64);
@@ -251,6 +310,11 @@ mod tests {
             Ok(entries.find(|(_, entry)| Subject::of(entry) == subject))
         }
 
+        fn strict_identity(&self, node: NodeId) -> Result<Option<PublicKey>, Self::Error> {
+            let mut keys = self.iter().filter_map(|&entry| registered(entry.clone()));
+            Ok(keys.rfind(|key| key.node().node_id() == node).and_then(|key| key.strict_identity()))
+        }
+
         fn is_revoked(&self, node: PublicKey) -> bool {
             self.iter()
                 .any(|entry| matches!(entry, Entry::Revocation(it) if it.bars(node, self.len() as u64)))
@@ -269,7 +333,7 @@ mod tests {
     fn verdict(fleet: &Fleet, history: &[&Entry], time_ms: u64, entry: &Entry) -> Verdict {
         let root = fleet.root.key();
         let Ok(verdict) = judge(&root, &history, time_ms, entry);
-        let checks = Checks::begin(vec![entry.clone()].into(), |id| history.key(id).unwrap());
+        let checks = Checks::begin(vec![entry.clone()].into(), None, |id| history.key(id).unwrap());
         assert_eq!(judge(&root, &history, time_ms, checks.cases().next().unwrap()), Ok(verdict));
         verdict
     }
@@ -369,6 +433,45 @@ mod tests {
         for (case, (history, entry, expected)) in cases.into_iter().enumerate() {
             assert_eq!(verdict(&fleet, history, NOW, entry), expected, "case {case}");
         }
+    }
+
+    #[test]
+    fn nothing_stands_in_a_strict_notarys_name_unless_it_or_an_operator_has_signed_for_that() {
+        let fleet = Fleet::new();
+        let root = fleet.root.key();
+        let (notary, key) = (&fleet.notary, SigningKey::generate_strict(&fleet.notary));
+        let [lax, strict] = &[&fleet.signing_key, &key].map(registration);
+        let session = fleet.session(NOW);
+        let [commitment, other] = &[1, 2].map(|byte| Entry::Commitment { session, digest: [byte; 32] });
+        let [retirement, earlier] =
+            &[&key, &fleet.signing_key].map(|it| Entry::KeyRetired { key_id: it.id() });
+        let stranger = &fleet.root.enroll("other", Role::Notary, None).unwrap();
+        let operator = &fleet.root.enroll("operator", Role::Operator, None).unwrap();
+        let foreign = &Fleet::new().root.enroll("operator", Role::Operator, None).unwrap();
+        let revoked = &Entry::Revocation(fleet.root.revoke(operator.certificate(), Scope::Retired).into());
+        let takes = |history: &[&Entry], entry: &Entry, signature: Option<RequestSignature>| {
+            let checks = Checks::begin(vec![entry.clone()].into(), Some(vec![signature].into()), |_| None);
+            let case = checks.cases().next().unwrap();
+            let Ok(verdict) = judge(&root, &history, NOW, case);
+            assert_eq!(judge(&root, &history, NOW, Case { signature_holds: false, ..case }), Ok(verdict));
+            assert!([Verdict::Append, Verdict::Refuse(Refusal::NotYours)].contains(&verdict), "{verdict:?}");
+            verdict == Verdict::Append
+        };
+        for entry in [commitment, retirement, earlier] {
+            assert!(takes(&[lax, strict], entry, Some(notary.sign_request(entry))));
+            assert!(!takes(&[lax, strict], entry, None));
+            assert!(takes(&[strict, lax], entry, None));
+            for signer in [notary, operator] {
+                assert!(!takes(&[lax, strict], entry, Some(signer.sign_request(other))));
+            }
+            for signer in [stranger, foreign, &fleet.replicas[0]] {
+                assert!(!takes(&[lax, strict], entry, Some(signer.sign_request(entry))));
+            }
+            assert_eq!(takes(&[lax, strict], entry, Some(operator.sign_request(entry))), entry != commitment);
+            assert!(!takes(&[lax, strict, revoked], entry, Some(operator.sign_request(entry))));
+        }
+        assert!(!takes(&[lax, strict, retirement], commitment, None));
+        assert!(takes(&[], strict, Some(notary.sign_request(strict))) && !takes(&[], strict, None));
     }
 
     #[test]

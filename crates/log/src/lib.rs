@@ -33,6 +33,7 @@ mod replica;
 mod revoked;
 mod round_trip;
 mod rpc;
+mod second_opinion;
 mod signatures;
 mod store;
 

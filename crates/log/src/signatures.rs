@@ -1,14 +1,14 @@
-//! Checks attestations' signatures ahead of the judge, on several threads.
+//! Checks the signatures of attestations and requests ahead of the judge, on several threads.
 //!
 //! Judging is serial, and a signature costs more than ten times all the rest. No verdict changes: a key id names one
 //! key for ever, and whatever fails here is left to the judge.
 
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use blindnotary_trust::{Entry, KeyCertificate, KeyId};
+use blindnotary_trust::{Entry, KeyCertificate, KeyId, RequestSignature};
 use futures::executor::ThreadPool;
 
-use crate::judge::Case;
+use crate::judge::{Asked, Case, requested};
 
 /// The entries that one thread takes at a time. Fewer than a quarter as many aren't worth waking it for.
 const SHARE: usize = 32;
@@ -19,10 +19,15 @@ static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     ThreadPool::builder().pool_size(threads).name_prefix("signatures-").create().ok()
 });
 
+/// For each entry of a batch, the signature of its request.
+pub(crate) type Requests = Arc<Vec<Option<RequestSignature>>>;
+
 /// Entries whose signatures are being checked. Dropping it cancels the rest.
 #[derive(Debug)]
 pub(crate) struct Checks {
     entries: Arc<Vec<Entry>>,
+    /// The signatures of their requests, unless they are read back from a log.
+    requests: Option<Requests>,
     /// The key that each entry names, if it is an attestation and the key is known.
     keys: Vec<Option<Box<KeyCertificate>>>,
     /// Which signatures hold. Whoever comes to a share first works it out, so nobody waits for a queue.
@@ -31,12 +36,16 @@ pub(crate) struct Checks {
 
 impl Checks {
     /// Returns at once. `key` may know only some of the registered keys.
-    pub fn begin(entries: Arc<Vec<Entry>>, key: impl Fn(KeyId) -> Option<Box<KeyCertificate>>) -> Arc<Self> {
+    pub fn begin(
+        entries: Arc<Vec<Entry>>,
+        requests: Option<Requests>,
+        key: impl Fn(KeyId) -> Option<Box<KeyCertificate>>,
+    ) -> Arc<Self> {
         let named =
             |entry: &Entry| if let Entry::Attestation { key_id, .. } = entry { key(*key_id) } else { None };
         let keys = entries.iter().map(named).collect();
         let shares = entries.chunks(SHARE).map(|_| OnceLock::new()).collect();
-        let checks = Arc::new(Self { entries, keys, shares });
+        let checks = Arc::new(Self { entries, requests, keys, shares });
         if let Some(pool) = (checks.entries.len() >= SHARE / 4).then(|| POOL.as_ref()).flatten() {
             for number in 0..checks.shares.len() {
                 let wanted = Arc::downgrade(&checks);
@@ -51,17 +60,23 @@ impl Checks {
     /// The entries in order, each as soon as it is checked.
     pub fn cases(&self) -> impl Iterator<Item = Case<'_>> {
         let holds = (0..self.shares.len()).flat_map(|number| self.share(number));
-        self.entries.iter().zip(holds).map(|(entry, &signature_holds)| Case { entry, signature_holds })
+        self.unchecked().zip(holds).map(|(case, &signature_holds)| Case { signature_holds, ..case })
+    }
+
+    fn unchecked(&self) -> impl Iterator<Item = Case<'_>> {
+        let cases = requested(&self.entries, self.requests.as_deref().map_or(&[], Vec::as_slice));
+        cases.map(|case| if self.requests.is_some() { case } else { case.entry.into() })
     }
 
     fn share(&self, number: usize) -> &[bool] {
-        let holds = |(entry, key): (&Entry, &Option<Box<KeyCertificate>>)| match (entry, key) {
+        let holds = |(case, key): (Case, &Option<Box<KeyCertificate>>)| match (case.entry, key) {
             (Entry::Attestation { session, digest, signature, .. }, Some(key)) => {
                 key.verify_attestation(session, digest, signature).is_ok()
             }
-            _ => false,
+            (Entry::Attestation { .. }, None) => false,
+            (entry, _) => matches!(case.asked, Asked::Signed(request) if request.verify(entry).is_ok()),
         };
-        let share = self.entries.iter().zip(&self.keys).skip(number * SHARE).take(SHARE);
+        let share = self.unchecked().zip(&self.keys).skip(number * SHARE).take(SHARE);
         self.shares[number].get_or_init(|| share.map(holds).collect())
     }
 }
@@ -71,6 +86,15 @@ mod tests {
     use blindnotary_trust::{SigningKey, testing::Fleet};
 
     use super::*;
+
+    #[test]
+    fn a_signed_request_does_not_stand_in_for_an_attestations_own_signature() {
+        let fleet = Fleet::new();
+        let entry = fleet.signing_key.attest(fleet.session(0), [1; 32]);
+        let requests = vec![Some(fleet.notary.sign_request(&entry))];
+        let checks = Checks::begin(vec![entry].into(), Some(requests.into()), |_| None);
+        assert!(!checks.cases().next().unwrap().signature_holds);
+    }
 
     #[test]
     fn only_true_signatures_of_known_keys_are_vouched_for() {
@@ -94,7 +118,7 @@ mod tests {
         };
         for count in [0, 4, SHARE, 6 * SHARE + 5] {
             let entries: Arc<Vec<_>> = Arc::new((0..count).map(entry).collect());
-            let checks = Checks::begin(entries.clone(), |id| {
+            let checks = Checks::begin(entries.clone(), None, |id| {
                 (id == known.id()).then(|| Box::new(known.certificate().clone()))
             });
             let found: Vec<_> = checks.cases().map(|case| (case.entry, case.signature_holds)).collect();

@@ -142,7 +142,7 @@ impl Keys {
             history.spent = active.into_iter().map(|id| (id, None)).collect();
             history.inherited = true;
         }
-        history.pending.get_or_insert_with(|| SigningKey::generate(&self.credentials.latest()));
+        history.pending.get_or_insert_with(|| SigningKey::generate_strict(&self.credentials.latest()));
         let key = history.register(&self.log, APPEND_TIME).await?.expect("a key was pending");
         let id = key.id();
 
@@ -236,8 +236,14 @@ impl History {
         patience: Duration,
     ) -> Result<Option<SigningKey>, LogError> {
         let Some(key) = &self.pending else { return Ok(None) };
-        log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), Instant::now() + patience)
-            .await?;
+        let deadline = Instant::now() + patience;
+        match log.register(key.certificate(), self.counted.unwrap_or(0), deadline).await {
+            // Another process has registered keys: an earlier one, or one that the next count will show.
+            Err(LogError::Refused(Refusal::Conflict)) => {
+                log.register(key.certificate(), log.keys_registered(deadline).await?, deadline).await?
+            }
+            outcome => outcome?,
+        }
         self.counted = self.counted.map(|count| count + 1);
         Ok(self.pending.take())
     }

@@ -8,6 +8,11 @@ use crate::{
     Signature, canonical,
 };
 
+/// The label of a key whose notary may send the log unsigned requests.
+const LAX: &str = "signing key v1";
+/// The label of a key whose notary signs them all.
+const STRICT: &str = "signing key v2";
+
 fixed_bytes!(
     /// The name of a signing key in the log: a hash of its public half.
     KeyId, 16, "key id"
@@ -25,7 +30,16 @@ impl KeyCertificate {
     /// Checks the chain from `root` through a notary to this key.
     pub fn verify(&self, root: &RootKey) -> Result<(), Error> {
         self.node.verify(root, Role::Notary)?;
-        self.node.key().verify("signing key", &key_message(&self.node, &self.key), &self.signature)
+        self.verify_as(STRICT).or_else(|_| self.verify_as(LAX))
+    }
+
+    fn verify_as(&self, label: &str) -> Result<(), Error> {
+        self.node.key().verify("signing key", &key_message(label, &self.node, &self.key), &self.signature)
+    }
+
+    /// The notary's identity key, if it made this a [strict key](SigningKey::generate_strict).
+    pub fn strict_identity(&self) -> Option<PublicKey> {
+        self.verify_as(STRICT).ok().map(|()| self.node.key())
     }
 
     /// Checks this key's signature on an attestation, and that its notary minted the session id while it was certified.
@@ -65,10 +79,20 @@ pub struct SigningKey {
 impl SigningKey {
     /// Makes a key and certifies it with the notary's identity.
     pub fn generate(notary: &Identity) -> Self {
+        Self::certified(notary, LAX)
+    }
+
+    /// Makes a *strict* key. While that is the notary's latest, the log takes nothing in its name without a
+    /// [`RequestSignature`](crate::RequestSignature). The mark is in what the notary signs, so nobody can add or remove it.
+    pub fn generate_strict(notary: &Identity) -> Self {
+        Self::certified(notary, STRICT)
+    }
+
+    fn certified(notary: &Identity, label: &str) -> Self {
         let secret = SecretKey::generate();
         let node = notary.certificate().clone();
         let key = secret.public();
-        let signature = notary.secret().sign(&key_message(&node, &key));
+        let signature = notary.secret().sign(&key_message(label, &node, &key));
         Self { secret, certificate: KeyCertificate { node, key, signature } }
     }
 
@@ -91,8 +115,8 @@ impl SigningKey {
     }
 }
 
-fn key_message(node: &Certificate, key: &PublicKey) -> Vec<u8> {
-    canonical::labelled("signing key v1", &(node, key))
+fn key_message(label: &str, node: &Certificate, key: &PublicKey) -> Vec<u8> {
+    canonical::labelled(label, &(node, key))
 }
 
 fn attestation_message(session: &SessionId, digest: &Digest, key_digest: Option<Digest>) -> Vec<u8> {

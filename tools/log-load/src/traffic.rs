@@ -40,7 +40,7 @@ impl Notary {
     pub async fn join(credentials: Credentials, replicas: &[String], session_ms: u64) -> Result<Arc<Self>> {
         let name = credentials.certificate().name().to_owned();
         let log = LogClient::connect(replicas, &credentials);
-        let key = SigningKey::generate(credentials.identity());
+        let key = SigningKey::generate_strict(credentials.identity());
         log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline()).await?;
         let reporter = log.clone();
         tokio::spawn(async move {

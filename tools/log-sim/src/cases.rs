@@ -197,7 +197,7 @@ async fn deposed_leader(run: &Run, seats: &[&Seat]) -> Option<()> {
 async fn attest_at(seats: &[&Seat], credentials: &Credentials) -> Option<(SessionId, KeyId)> {
     let addresses: Vec<_> = seats.iter().map(|seat| seat.address()).collect();
     let log = LogClient::connect(&addresses, credentials);
-    let key = SigningKey::generate(credentials.identity());
+    let key = SigningKey::generate_strict(credentials.identity());
     log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline()).await.ok()?;
     let session = SessionId::mint(log.now_ms()?, credentials.certificate().node_id());
     log.commit(session, [0; 32], deadline()).await.ok()?;

@@ -56,7 +56,7 @@ impl Notary {
     ) {
         let credentials = fleet.enroll_notary(&format!("notary-{number}"));
         let log = LogClient::connect(&fleet.addresses, &credentials);
-        let key = Arc::new(SigningKey::generate(credentials.identity()));
+        let key = Arc::new(SigningKey::generate_strict(credentials.identity()));
         let notary = Arc::new(Self { credentials, log, key: key.clone().into(), history, finished });
         notary.register(&key).await;
         tokio::spawn(notary.clone().report());
@@ -133,7 +133,7 @@ impl Notary {
     }
 
     async fn change_key(&self) {
-        let key = Arc::new(SigningKey::generate(self.credentials.identity()));
+        let key = Arc::new(SigningKey::generate_strict(self.credentials.identity()));
         self.register(&key).await;
         let key_id = std::mem::replace(&mut *self.key.lock(), key).id();
         self.append(&Entry::KeyRetired { key_id }, &[]).await;

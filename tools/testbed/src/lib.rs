@@ -11,6 +11,7 @@ mod ports;
 pub mod procfs;
 mod regions;
 mod route;
+mod thief;
 mod verifier;
 
 pub use cluster::{Cluster, Node, Options, binary};
@@ -21,4 +22,5 @@ pub use percentile::percentile;
 pub use ports::free_address;
 pub use regions::Regions;
 pub use route::{Call, Guard, Route};
+pub use thief::{BatchId, Thief};
 pub use verifier::{Verifier, VerifierConnection};

@@ -24,6 +24,8 @@ pub enum Call {
     Store,
     /// A seat.
     Join,
+    /// The hash of its tree.
+    Root,
     /// Anything else.
     Other,
 }
@@ -34,6 +36,7 @@ impl Call {
         let number_len = 1 + frame.iter().skip(1).take_while(|byte| **byte >= 0x80).count();
         let request = match frame.get(1 + number_len..) {
             Some([8, request @ ..]) => request,
+            Some([19, ..]) => return Self::Root,
             // The sender's claims come first, in a log that was never restored.
             Some([20, 0, rest @ ..]) => postcard::take_from_bytes::<Vec<(u64, u64, u64)>>(rest)
                 .map_or(&[][..], |(_, request)| request),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindnotary_log::{LogClient, LogError, Seat, Status};
 use blindnotary_net::FleetDir;
+use blindnotary_notary::status::CLOCK_TOLERANCE_MS;
 use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Role, Scope, Trust, registrar_in};
 use clap::ArgGroup;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -222,21 +223,36 @@ async fn recover_members(fleet: &FleetDir, log: &LogClient, name: &str) -> Resul
 ///
 /// `register` has the places in which a copy is kept. Lenders may be given the file even after a failure.
 pub(super) async fn publish_to(fleet: &FleetDir, register: &Register) -> Result<(), Failure> {
-    let outcome = exchange(fleet, mend_trust(fleet, register)?).await;
+    let outcome = exchange_past_thieves(fleet, mend_trust(fleet, register)?).await;
     register.keep_trust(&load_trust(&fleet.path().join(TRUST_FILE))?);
     outcome
 }
 
-async fn exchange(fleet: &FleetDir, mut trust: Trust) -> Result<(), Failure> {
+/// A stolen replica that leads, or claims to, mustn't keep its own revocation out. A lone one has no other to go through.
+async fn exchange_past_thieves(fleet: &FleetDir, trust: Trust) -> Result<(), Failure> {
+    let log = deploy::operator_log(fleet)?;
+    // A key that the folder doesn't know may be a replica's.
+    let others: HashSet<_> =
+        fleet.certificates(|it| it.seat().is_none()).iter().map(Certificate::key).collect();
+    let mut thefts = trust.revocations().to_vec();
+    thefts.retain(|it| it.scope != Scope::Retired && !others.contains(&it.key) && fleet.replicas.len() > 1);
+    log.shun(&thefts);
+    let outcome = exchange(fleet, &log, trust, &thefts).await;
+    if outcome.is_err() && log.have_shunned(&thefts).await {
+        return exchange(fleet, &log, read_trust(fleet)?, &thefts).await;
+    }
+    outcome
+}
+
+/// `thefts` are the revocations of stolen replica keys in `trust`.
+async fn exchange(
+    fleet: &FleetDir,
+    log: &LogClient,
+    mut trust: Trust,
+    thefts: &[Revocation],
+) -> Result<(), Failure> {
     let unpublished =
         |error| unfinished(error, &format!("{TRUST_FILE} has the revocations, but the log may not"));
-    let log = deploy::operator_log(fleet)?;
-    // A stolen replica that claims to lead mustn't keep its own revocation out. A lone one has no other to go through.
-    if fleet.replicas.len() > 1 {
-        log.shun(&Vec::from_iter(
-            trust.revocations().iter().filter(|it| it.scope != Scope::Retired).cloned(),
-        ));
-    }
     let Status { revocations: logged, size, .. } = log.status(deadline()).await.map_err(unpublished)?;
     unfinished::note_carried(fleet, &logged)?;
     let shut_out = barred(&logged, size);
@@ -247,12 +263,15 @@ async fn exchange(fleet: &FleetDir, mut trust: Trust) -> Result<(), Failure> {
     trust.add_revocations(logged).map_err(invalid)?;
     trust.retain_shut_out(&shut_out);
     write_trust(fleet, &trust)?;
-    let needed = needed_replicas(fleet, &log, &trust, leaving).await.map_err(unpublished)?;
+    let needed = needed_replicas(fleet, log, &trust, leaving).await.map_err(unpublished)?;
     let mut due = trust.revocations().to_vec();
     due.retain(|it| it.scope != Scope::Retired || !needed.contains(&it.key));
     // Asked first: a revoked process exits, and another may rightly start under its name.
-    let leased = list_leased(fleet, &log).await;
-    append_all(&log, &due).await.map_err(unpublished)?;
+    let leased = list_leased(fleet, log).await;
+    append_all(log, &due).await.map_err(unpublished)?;
+    if !thefts.is_empty() {
+        take_back_time(log).await.map_err(unpublished)?;
+    }
     let leased = leased.and_then(|listed| check_leased(fleet, &trust, listed));
     let Status { size, time_ms, .. } = log.status(deadline()).await.map_err(unpublished)?;
     let former = former_replicas(fleet, due, size);
@@ -284,7 +303,17 @@ async fn exchange(fleet: &FleetDir, mut trust: Trust) -> Result<(), Failure> {
         );
         return Err(Failure::local("revocation_ahead", message));
     }
-    check_names(fleet, &log, trust.revocations(), &barred).await
+    check_names(fleet, log, trust.revocations(), &barred).await
+}
+
+/// Resets log time, which a thief that led may have set ahead, if this machine's clock bears the replicas' out.
+async fn take_back_time(log: &LogClient) -> Result<(), LogError> {
+    let Status { time_ms, clock_ms, .. } = log.status(deadline()).await?;
+    let clocks_agree = clock_ms.abs_diff(crate::now().as_millis() as u64) <= CLOCK_TOLERANCE_MS;
+    if clocks_agree && time_ms.saturating_sub(clock_ms) > CLOCK_TOLERANCE_MS {
+        log.append(&Entry::TimeReset { from_ms: time_ms, to_ms: clock_ms }, deadline()).await?;
+    }
+    Ok(())
 }
 
 /// A leased name whose revocation is [unfinished](mod@unfinished), its scope, and the members that the log knows by it.

@@ -78,20 +78,26 @@ async fn a_registration_without_an_answer_is_sent_again_and_never_taken_for_a_th
 
 /// The test sends the first process's last registration as a proxy would that had held it up.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a notary's own key isn't called stolen")]
-async fn known_issue_a_registration_that_a_proxy_delivers_after_a_restart_passes_for_a_thiefs() {
+async fn a_registration_that_a_proxy_delivers_after_a_restart_is_refused() {
     let mut stage = Stage::new(1, &[]);
     let own = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
-    let held = Entry::KeyRegistered(Box::new(SigningKey::generate(own.identity()).certificate().clone()));
+    let held = SigningKey::generate_strict(own.identity());
+    stage.until_ready(NOTARY).await;
+    let log = as_notary(&stage);
+    let earlier = log.keys_registered(Instant::now() + PATIENCE).await.unwrap();
     stage.cluster.kill(NOTARY).unwrap();
     stage.cluster.restart(NOTARY).unwrap();
     // It counts its identity's keys before it replaces one that is lost.
     stage.until_ready(NOTARY).await;
-    let log = as_notary(&stage);
     until("one key", async || active_keys(&log).await.len() == 1).await;
     retire_its_key(&log).await;
     until("a new key", async || active_keys(&log).await.len() == 1).await;
-    log.append(&held, Instant::now() + PATIENCE).await.unwrap();
-    until("the alarm", async || stage.metric("foreign_keys_total") > 0.0).await;
+    let late = log.register(held.certificate(), earlier, Instant::now() + PATIENCE).await;
+    assert_eq!(late, Err(blindnotary_log::Refusal::Conflict.into()));
     assert_eq!(stage.metric("foreign_keys_total"), 0.0, "a notary's own key isn't called stolen");
+
+    // A thief names the present count. That raises the alarm, and doesn't keep the notary from its next key.
+    log.register(held.certificate(), u64::MAX, Instant::now() + PATIENCE).await.unwrap();
+    until("the alarm", async || stage.metric("foreign_keys_total") > 0.0).await;
+    until("a rotation", async || stage.run(&["keys", "rotate", "--dir", "."]).code == 0).await;
 }

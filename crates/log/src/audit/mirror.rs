@@ -179,7 +179,7 @@ fn first_violation(ledger: &Ledger, entries: Arc<Vec<Entry>>) -> io::Result<Opti
         .iter()
         .filter_map(|entry| if let Entry::KeyRegistered(key) = entry { Some(key) } else { None });
     let fresh: HashMap<_, _> = fresh.map(|key| (key.id(), key)).collect();
-    let checks = Checks::begin(entries.clone(), |id| {
+    let checks = Checks::begin(entries.clone(), None, |id| {
         fresh.get(&id).copied().cloned().or_else(|| ledger.key(id).ok()?)
     });
     for case in checks.cases() {

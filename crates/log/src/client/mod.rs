@@ -3,18 +3,19 @@
 pub(crate) mod gone;
 mod lost;
 pub(crate) mod reader;
+mod rivals;
 mod route;
 mod seats;
 mod tracker;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, io, sync::Arc, time::Duration};
 
-use blindnotary_net::{Connector, Credentials};
+use blindnotary_net::Credentials;
 use blindnotary_trust::{
-    Attestation, Certificate, Checkpoint, Cosignatures, Digest, Entry, KeyId, LoggedCommitment, Receipt,
-    ReceiptVerifier, Revocation, Role, SessionId,
+    Attestation, Certificate, Checkpoint, Cosignatures, Digest, Entry, KeyCertificate, KeyId,
+    LoggedCommitment, Receipt, ReceiptVerifier, Revocation, Role, SessionId,
 };
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reader::Reader;
 use route::Route;
@@ -56,6 +57,7 @@ struct Inner {
     tracker: Arc<Tracker>,
     tracking: AbortHandle,
     window: Semaphore,
+    credentials: Option<Credentials>,
     /// Tells this process's reports from those of another with the same key.
     process: u64,
     verifier: Mutex<ReceiptVerifier>,
@@ -79,23 +81,23 @@ impl LogClient {
 
     /// Like [`connect`](Self::connect), for a caller that remembers the log's epochs.
     pub fn connect_with(replicas: &[String], credentials: &Credentials, epochs: EpochMemory) -> Self {
-        Self::new(replicas, epochs, credentials.connector(Role::Replica))
+        Self::new(replicas, epochs, Some(credentials))
     }
 
     /// A client for a caller that only reads. `fleet` is a root key, or the epochs that were seen under it.
     pub fn anonymous(replicas: &[String], fleet: impl Into<EpochMemory>) -> Self {
-        let epochs = fleet.into();
-        let connector = anonymous(epochs.root());
-        Self::new(replicas, epochs, connector)
+        Self::new(replicas, fleet.into(), None)
     }
 
-    fn new(replicas: &[String], epochs: EpochMemory, connector: Connector) -> Self {
+    fn new(replicas: &[String], epochs: EpochMemory, credentials: Option<&Credentials>) -> Self {
         let root = epochs.root();
+        let connector = credentials.map_or_else(|| anonymous(root), |it| it.connector(Role::Replica));
         let tracker = Arc::new(Tracker::new(epochs));
         let tracking = tokio::spawn(tracker.clone().run(connector, replicas.to_vec())).abort_handle();
         Self(Arc::new(Inner {
             tracker,
             tracking,
+            credentials: credentials.cloned(),
             process: rand::random(),
             replicas: replicas.to_vec(),
             window: Semaphore::new(WINDOW),
@@ -106,11 +108,41 @@ impl LogClient {
 
     /// Appends `entry`, and returns its verified receipt. If it is logged already, the receipt is for that index.
     pub async fn append(&self, entry: &Entry, deadline: Instant) -> Result<Receipt, LogError> {
-        self.ask(Request::Append(entry.clone()), deadline, |reply| match reply {
+        self.ask(self.request_for(entry.clone()), deadline, |reply| match reply {
             Reply::Receipt(receipt) if self.covers(&receipt, entry) => Some(receipt),
             _ => None,
         })
         .await
+    }
+
+    /// Registers a strict key of the calling notary, which has registered `earlier` others. If the log knows of more, this
+    /// fails with [`Refusal::Conflict`]. So a request that outlives its process can't land after its successor's.
+    pub async fn register(
+        &self,
+        key: &KeyCertificate,
+        earlier: u64,
+        deadline: Instant,
+    ) -> Result<(), LogError> {
+        let entry = Entry::KeyRegistered(key.clone().into());
+        let signature = self.0.credentials.as_ref().ok_or(Refusal::NotYours)?.identity().sign_request(&entry);
+        self.ask(Request::RegisterAfter(earlier, key.clone().into(), signature.into()), deadline, |reply| {
+            matches!(reply, Reply::Receipt(receipt) if self.covers(&receipt, &entry)).then_some(())
+        })
+        .await
+    }
+
+    /// The request to append `entry`, which is signed unless the entry speaks for itself.
+    fn request_for(&self, entry: Entry) -> Request {
+        let needs_signature = match &entry {
+            Entry::Commitment { .. } | Entry::KeyRetired { .. } | Entry::TimeReset { .. } => true,
+            Entry::KeyRegistered(key) => key.strict_identity().is_some(),
+            _ => false,
+        };
+        let signer = self.0.credentials.as_ref().filter(|_| needs_signature);
+        match signer.map(|it| it.identity().sign_request(&entry)) {
+            Some(signature) => Request::AppendSigned(entry, signature.into()),
+            None => Request::Append(entry),
+        }
     }
 
     /// Appends a session's commitment.
@@ -120,7 +152,7 @@ impl LogClient {
         digest: Digest,
         deadline: Instant,
     ) -> Result<LoggedCommitment, LogError> {
-        self.ask(Request::Append(Entry::Commitment { session, digest }), deadline, |reply| match reply {
+        self.ask(self.request_for(Entry::Commitment { session, digest }), deadline, |reply| match reply {
             Reply::Receipt(receipt) if self.is_current(&receipt) => {
                 let logged = self.0.verifier.lock().commitment(session, digest, &receipt).ok();
                 logged.inspect(|_| self.0.tracker.confirmed.note(&receipt))
@@ -332,6 +364,23 @@ impl LogClient {
         self.0.tracker.learn(revocations, 0);
     }
 
+    /// Shows `revocations` of stolen keys to each replica, which stops hearing those keys without waiting for the log. Says
+    /// whether that was news to any.
+    pub async fn have_shunned(&self, revocations: &[Revocation]) -> bool {
+        let show = async |[direct, _]: &[Arc<Route>; 2]| {
+            let mut is_news = false;
+            for request in revocations.iter().map(|it| Request::Shun(it.clone().into())) {
+                if direct.last_level() < request.level() {
+                    break;
+                }
+                let Ok(reply) = direct.remote.call(&request, route::PATIENCE).await else { break };
+                is_news |= matches!(reply, Reply::Count(1));
+            }
+            is_news
+        };
+        join_all(self.0.tracker.ways().iter().map(show)).await.contains(&true)
+    }
+
     fn covers(&self, receipt: &Receipt, entry: &Entry) -> bool {
         let is_valid = self.is_current(receipt) && self.0.verifier.lock().verify(receipt, entry).is_ok();
         if is_valid {
@@ -359,6 +408,47 @@ impl LogClient {
         self.0.tracker.nearer_than(leader)?.call(&Request::AwaitReceipt(entry.clone()), PATIENCE).await.ok()
     }
 
+    /// The reply on `route`. One that no quorum has signed fails if the other seats contradict it.
+    async fn call(&self, route: &Arc<Route>, request: &Request, deadline: Instant) -> io::Result<Reply> {
+        let reply = route.call_at_level(request, PATIENCE).await?;
+        let is_report = matches!(request, Request::Report(..) | Request::ReportInPool(..));
+        // Seats that are silent mustn't cost the caller its answer.
+        let patience = || route::PATIENCE.min(deadline.saturating_duration_since(Instant::now()) / 2);
+        match reply {
+            Reply::Receipt(_) | Reply::Found(Some(_)) | Reply::Retry(_) => Ok(reply),
+            _ if is_report => Ok(reply),
+            Reply::Refused(refusal) if route.detour => {
+                Box::pin(self.ask_around(route, request, refusal)).await
+            }
+            _ => match timeout(patience(), Box::pin(self.0.tracker.is_outvoted(route))).await {
+                Ok(true) => Err(io::Error::other(rivals::OUTVOTED)),
+                _ => Ok(reply),
+            },
+        }
+    }
+
+    /// Sends `request` through the other seats, since the follower on `detour` may have made `refusal` up.
+    async fn ask_around(&self, detour: &Route, request: &Request, refusal: Refusal) -> io::Result<Reply> {
+        let tracker = &self.0.tracker;
+        let ask = |[_, other]: [Arc<Route>; 2]| async move {
+            tracker.ask(&other, false).await?;
+            other.call_at_level(request, PATIENCE).await
+        };
+        let mut replies = FuturesUnordered::from_iter(tracker.ways_beside(detour).into_iter().map(ask));
+        let mut outcome = Ok(Reply::Refused(refusal));
+        let mut refusals = HashSet::from([refusal]);
+        while let Some(reply) = replies.next().await {
+            outcome = match reply {
+                Ok(Reply::Refused(other)) if refusals.insert(other) => {
+                    Err(io::Error::other("two replicas disagree"))
+                }
+                Ok(Reply::Retry(_)) | Err(_) => reply,
+                Ok(_) => return reply,
+            };
+        }
+        outcome
+    }
+
     /// Sends `request` to each leader in turn, until `accept` takes a reply.
     async fn ask<T>(
         &self,
@@ -377,13 +467,9 @@ impl LogClient {
                     leaders.changed().await.ok();
                     continue;
                 };
-                if tracker.contact.lock().as_ref().is_some_and(|leader| leader.status.level < request.level())
-                {
-                    return Err(Refusal::Outdated.into());
-                }
                 let nearby = async { accept(self.receipt_from_nearby(&leader, &request).await?) };
                 let reply = tokio::select! {
-                    reply = leader.call(&request, PATIENCE) => reply,
+                    reply = self.call(&leader, &request, deadline) => reply,
                     Some(value) = nearby => return Ok(value),
                     _ = leaders.changed() => continue,
                 };

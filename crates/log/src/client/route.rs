@@ -1,8 +1,14 @@
 //! One way to the leader, the revocations that have come by it, and the checkpoint that is to go by it.
 
-use std::{borrow::Cow, io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    borrow::Cow,
+    io,
+    pin::pin,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
-use blindnotary_trust::{Receipt, Revocation, Signature, canonical};
+use blindnotary_trust::{Certificate, Receipt, Revocation, Signature, canonical};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -25,6 +31,8 @@ pub(super) struct Route {
     pub remote: Arc<Remote>,
     /// Whether the replica passes requests on.
     pub detour: bool,
+    /// Whether it was outvoted when the other seats were last asked.
+    pub is_doubted: AtomicBool,
     heard: Arc<Mutex<Heard>>,
     confirmed: Confirmed,
     showing: Mutex<Showing>,
@@ -68,8 +76,9 @@ struct Showing {
     /// That replica's term, if it can read the request and has ever led. Retries go to a former leader too.
     term: Option<u64>,
     shown_in: Option<u64>,
-    /// That replica's level.
+    /// That replica's level and seat.
     level: u8,
+    seat: u8,
 }
 
 /// What one address has told this client, on either route.
@@ -94,6 +103,7 @@ impl Route {
             Arc::new(Self {
                 remote: remote.clone(),
                 detour,
+                is_doubted: AtomicBool::new(false),
                 heard: heard.clone(),
                 confirmed: confirmed.clone(),
                 showing: Mutex::default(),
@@ -161,6 +171,34 @@ impl Route {
         if self.detour { self.showing.lock().level } else { self.heard.lock().level }
     }
 
+    /// The level in the last status that came this way.
+    pub fn last_level(&self) -> u8 {
+        self.showing.lock().level
+    }
+
+    /// The certificate of the replica that was last reached.
+    pub fn replica(&self) -> Option<Certificate> {
+        self.remote.reached().map(|(_, replica)| replica)
+    }
+
+    /// The seat in [that certificate](Self::replica).
+    pub fn seat(&self) -> Option<u8> {
+        self.replica()?.seat()
+    }
+
+    /// The seat that answers this way. Behind a detour, that is the follower's word.
+    pub fn leaders_seat(&self) -> Option<u8> {
+        if self.detour { Some(self.showing.lock().seat) } else { self.seat() }
+    }
+
+    /// [Calls](Self::call) with the form of `request` that the replica at the end can read.
+    pub async fn call_at_level(&self, request: &Request, patience: Duration) -> io::Result<Reply> {
+        match request.for_level(self.last_level()) {
+            Some(request) => self.call(&request, patience).await,
+            None => Ok(Reply::Refused(Refusal::Outdated)),
+        }
+    }
+
     fn routed<'a>(&self, request: &'a Request) -> Cow<'a, Request> {
         if self.detour {
             Cow::Owned(Request::Forward(canonical::encode(request)))
@@ -203,8 +241,9 @@ impl Route {
         match &reply {
             Ok(Reply::Status(status) | Reply::ShortStatus(status)) => {
                 let leads = status.taking_over || status.state == State::Leader;
-                let Showing { term, level, .. } = &mut *self.showing.lock();
+                let Showing { term, level, seat, .. } = &mut *self.showing.lock();
                 *level = status.level;
+                *seat = status.seat;
                 *term =
                     ((leads || term.is_some()) && status.level >= level::CONFIRMED).then_some(status.term);
             }
@@ -304,7 +343,7 @@ mod tests {
         });
         for route in Route::both(remote.into(), &confirmed) {
             route.heard.lock().level = level::CURRENT;
-            *route.showing.lock() = Showing { term: Some(1), shown_in: None, level: level::CURRENT };
+            *route.showing.lock() = Showing { term: Some(1), shown_in: None, level: level::CURRENT, seat: 0 };
             for busy in [true, true, false] {
                 is_busy.store(busy, Relaxed);
                 let reply = route.call(&Request::KeysRegistered, Duration::from_secs(90)).await.unwrap();

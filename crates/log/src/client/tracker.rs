@@ -22,7 +22,7 @@ use std::{
 };
 
 use blindnotary_net::Connector;
-use blindnotary_trust::{Certificate, Revocation};
+use blindnotary_trust::{Certificate, MAX_REPLICAS, Revocation};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -65,7 +65,7 @@ impl Contact {
 }
 
 /// A status, which the replica gave at some time between the two instants.
-struct Polled {
+pub(super) struct Polled {
     status: Status,
     asked: Instant,
     read: Instant,
@@ -104,6 +104,8 @@ pub(super) struct Tracker {
     /// Changes only when another replica takes over, or another way to it.
     pub leader: watch::Sender<Option<Arc<Route>>>,
     sightings: Mutex<BTreeMap<String, Sighting>>,
+    /// The direct way and the detour through each address, unless its last poll got no answer.
+    ways: Mutex<BTreeMap<String, [Arc<Route>; 2]>>,
     pub contact: Mutex<Option<Contact>>,
     /// The last thing that went wrong with each address, for error messages.
     troubles: Mutex<BTreeMap<String, String>>,
@@ -130,6 +132,7 @@ impl Tracker {
             heard,
             leader,
             sightings,
+            ways: Mutex::default(),
             contact,
             troubles,
             leader_known,
@@ -156,7 +159,7 @@ impl Tracker {
 
     /// Whether the replica at the end of `route` is revoked.
     pub fn is_shut(&self, route: &Route) -> bool {
-        route.remote.reached().is_some_and(|(_, replica)| self.is_revoked(&replica))
+        route.replica().is_some_and(|replica| self.is_revoked(&replica))
     }
 
     /// Polls the replicas until dropped.
@@ -176,6 +179,7 @@ impl Tracker {
                 self.suspect();
                 self.troubles.lock().remove(&address);
                 self.sightings.lock().remove(&address);
+                self.ways.lock().remove(&address);
             }
             for address in wanted {
                 // The tracker holds its remotes.
@@ -198,6 +202,21 @@ impl Tracker {
     /// Starts a search at once, because the leader has failed a request.
     pub fn suspect(&self) {
         self.leader_known.send_if_modified(|known| std::mem::replace(known, false));
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        !*self.leader_known.borrow()
+    }
+
+    /// The direct way to each replica that may answer, and the detour through it.
+    pub fn ways(&self) -> Vec<[Arc<Route>; 2]> {
+        self.ways.lock().values().cloned().collect()
+    }
+
+    /// The [ways](Self::ways) that aren't known to go to the same seat as `route`.
+    pub fn ways_beside(&self, route: &Route) -> Vec<[Arc<Route>; 2]> {
+        let seat = route.seat();
+        self.ways().into_iter().filter(|[direct, _]| direct.seat() != seat).collect()
     }
 
     pub fn troubles(&self) -> String {
@@ -229,15 +248,24 @@ impl Tracker {
         self.leader.borrow().as_ref().is_some_and(|leader| leader.detour)
     }
 
-    async fn poll(self: Arc<Self>, address: String, remote: Arc<Remote>) {
-        let [direct, detour] = Route::both(remote, &self.confirmed);
-        tokio::join!(self.poll_directly(&address, direct), self.poll_through(&address, detour));
+    /// Lists the ways through `address` at once, so that no other replica's answer comes before that.
+    fn poll(self: Arc<Self>, address: String, remote: Arc<Remote>) -> impl Future<Output = ()> {
+        let ways = Route::both(remote, &self.confirmed);
+        self.ways.lock().insert(address.clone(), ways.clone());
+        async move {
+            tokio::join!(self.poll_directly(&address, &ways), self.poll_through(&address, ways[1].clone()));
+        }
     }
 
-    async fn poll_directly(&self, address: &str, route: Arc<Route>) {
+    async fn poll_directly(&self, address: &str, ways: &[Arc<Route>; 2]) {
+        let route = ways[0].clone();
         let mut first = true;
         loop {
-            let polled = self.ask(&route).await;
+            let polled = self.ask(&route, self.is_in_doubt()).await;
+            match polled {
+                Ok(_) => self.ways.lock().insert(address.into(), ways.clone()),
+                Err(_) => self.ways.lock().remove(address),
+            };
             if polled.is_ok() && std::mem::take(&mut first) {
                 self.await_quorum(&route).await;
             }
@@ -255,8 +283,16 @@ impl Tracker {
                 }
                 Err(_) => self.sightings.lock().remove(address),
             };
+            let polled = self.vetted(&route, polled).await;
             let has_failed = polled.is_err();
-            match self.note_status(&route, polled) {
+            let outcome = self.note_status(&route, polled);
+            // Two seats claim to lead, and the one with the later term may have made that up.
+            if outcome.is_ok()
+                && let Some(rival) = self.rival_of(&route)
+            {
+                self.is_outvoted(&rival).await;
+            }
+            match outcome {
                 Ok(()) => self.troubles.lock().remove(address),
                 Err(why) => self.troubles.lock().insert(address.into(), why),
             };
@@ -270,7 +306,10 @@ impl Tracker {
     async fn poll_through(&self, address: &str, route: Arc<Route>) {
         loop {
             self.pause(if self.leads(&route) { POLL } else { KEEP_WARM }).await;
-            let ask = async { self.note_status(&route, self.ask(&route).await).ok() };
+            let ask = async {
+                let polled = self.ask(&route, self.is_in_doubt()).await;
+                self.note_status(&route, self.vetted(&route, polled).await).ok()
+            };
             if self.leads(&route) {
                 ask.await;
                 continue;
@@ -311,10 +350,14 @@ impl Tracker {
         timeout(longest, self.leader_known.subscribe().wait_for(|known| !known)).await.ok();
     }
 
-    /// The status at the end of `route`.
-    async fn ask(&self, route: &Arc<Route>) -> io::Result<Polled> {
+    async fn vetted(&self, route: &Arc<Route>, polled: io::Result<Polled>) -> io::Result<Polled> {
+        let polled = polled?;
+        self.vet(route, &polled.status).await.map(|()| polled)
+    }
+
+    /// The status at the end of `route`. If the caller `seeks` the leader, any other replica takes its time.
+    pub async fn ask(&self, route: &Arc<Route>, seeks: bool) -> io::Result<Polled> {
         let asked = Instant::now();
-        let seeks = !*self.leader_known.borrow();
         let mut call = std::pin::pin!(route.status(seeks));
         let status = match timeout(SLOW, &mut call).await {
             Ok(status) => status,
@@ -352,7 +395,8 @@ impl Tracker {
         // A follower's list counts only while there is no leader to ask: the leader may be at a new address.
         if status.state == State::Leader || status.state == State::Follower && in_doubt {
             // An added seat has no address until it has joined.
-            let located = status.members.iter().filter(|seat| !seat.address.is_empty());
+            let located =
+                status.members.iter().take(MAX_REPLICAS.into()).filter(|seat| !seat.address.is_empty());
             let addresses: Vec<_> = located.map(|seat| seat.address.clone()).collect();
             if *self.named.borrow() != addresses {
                 self.named.send_replace(addresses);
@@ -375,8 +419,8 @@ impl Tracker {
             State::Learner | State::Follower | State::Lagging => return Err("not the leader"),
         }
         // A deposed leader may not know it yet, and the present one may answer at two addresses.
-        let same = contact.as_ref().is_some_and(|last| status.term == last.status.term);
-        let shorter = same && prompt && !route.detour && self.is_on_detour();
+        // A detour's term is only its follower's word.
+        let shorter = prompt && !route.detour && self.is_on_detour();
         if self.leads(route) || in_doubt || newer || shorter {
             *contact = Some(polled.into_contact(contact.as_ref()));
             if !self.leads(route) {

@@ -30,9 +30,10 @@ use crate::{
     },
     raft::{
         plan::{self, Plan},
-        types::{Members, RaftId, Vote},
+        types::{LeaderId, Members, RaftId, Vote},
     },
     replica::clock::WallClock,
+    revoked::Revoked,
     rpc::{Remote, unexpected},
     store::{folder::Folder, ledger::Ledger},
 };
@@ -52,6 +53,8 @@ pub(crate) struct Peers {
     is_superseded: bool,
     pub register: Arc<Mutex<Register>>,
     pub reach: Arc<OwnReach>,
+    /// Stolen keys whose revocations the log may lack.
+    pub shunned: Arc<Mutex<Revoked>>,
     connector: Connector,
     /// The configuration file's address for each seat.
     configured: Vec<String>,
@@ -211,6 +214,7 @@ impl Peers {
             lineage: folder.lineage.clone(),
             epoch: folder.epoch().cloned(),
             reach: Arc::new(OwnReach::new(epochs.clone())),
+            shunned: Arc::new(Mutex::new(Revoked::new(epochs.root()))),
             epochs,
             is_superseded: folder.is_superseded,
             register: Arc::new(Mutex::new(register)),
@@ -261,9 +265,10 @@ impl Peers {
         let moved = known.moved.get(&id.seat()).cloned();
         let mut addresses: Vec<_> = configured.into_iter().chain(advertised).chain(moved).collect();
         addresses.dedup();
-        let ledger = self.ledger.clone();
+        let (ledger, shunned) = (self.ledger.clone(), self.shunned.clone());
+        let is_revoked = move |key| ledger.is_revoked(key) || shunned.lock().contains(key);
         let remote = Remote::new(self.connector.clone(), addresses).sharing(self.epochs.clone()).accepting(
-            move |certificate| certificate.seat() == Some(id.seat()) && !ledger.is_revoked(certificate.key()),
+            move |certificate| certificate.seat() == Some(id.seat()) && !is_revoked(certificate.key()),
         );
         self.peer(id, remote)
     }
@@ -305,19 +310,35 @@ impl Peers {
     }
 
     pub fn learn_members(&self, members: &Members) {
-        // A roster that went on after all its disks had forgotten its successor has the later terms.
-        let begun = self.epochs.seats().roster;
-        let rank = |members: &Members| (Plan::of(members).seats.roster.min(begun), *members.log_id());
+        self.settle_members(members, None);
+    }
+
+    /// Takes `members` if they are later. If they are from its own log, in which it sees `leader` commit, they also replace
+    /// any that claim to be that leader's or a later one's. Those may be made up, and nothing would ever outrank them.
+    pub fn settle_members(&self, members: &Members, leader: Option<LeaderId>) {
+        let rank = |members: &Members| (self.begun_roster(members), *members.log_id());
         let known = &mut *self.known.lock();
-        if rank(members) > rank(&known.members) {
+        let is_unproven = is_since(&known.members, leader) && rank(members).0 == rank(&known.members).0;
+        if rank(members) > rank(&known.members) || is_unproven && *members != known.members {
             known.links.retain(|id, _| members.get_node(id) == known.members.get_node(id));
             known.heard.retain(|id, heard| members.get_node(id).is_some() || heard.at.elapsed() < ALIVE);
             known.members = members.clone();
         }
     }
 
-    pub fn learn(&self, hello: &Hello) {
-        self.learn_members(&hello.members);
+    /// It ranks `members` ahead of their id. A roster that went on after all its disks had forgotten its successor has the
+    /// later terms.
+    fn begun_roster(&self, members: &Members) -> u32 {
+        Plan::of(members).seats.roster.min(self.epochs.seats().roster)
+    }
+
+    /// `leader` is the one under which this replica serves, if it does.
+    pub fn learn(&self, hello: &Hello, leader: Option<LeaderId>) {
+        if !is_since(&hello.members, leader)
+            || self.begun_roster(&hello.members) > self.begun_roster(&self.members())
+        {
+            self.learn_members(&hello.members);
+        }
         let heard = Heard {
             pass: hello.pass,
             clock_ms: hello.clock_ms,
@@ -469,4 +490,9 @@ impl Peers {
         let count = Some(count.into()).filter(|count| *count > 0);
         (0..count.unwrap_or(self.configured.len())).map(seat).collect()
     }
+}
+
+/// Whether `leader` or a later one is said to have logged `members`.
+fn is_since(members: &Members, leader: Option<LeaderId>) -> bool {
+    members.log_id().zip(leader).is_some_and(|(id, leader)| id.leader_id >= leader)
 }

@@ -41,7 +41,7 @@ async fn takes_a_receipt_of_epoch_0(number: u32, patience: Duration) -> bool {
     let log = LogClient::anonymous(&[listener.local_addr().unwrap().to_string()], fleet.root.key());
     let acceptor = Credentials::from(fleet.replicas.into_iter().next().unwrap()).acceptor(Clients::Anyone);
     let answer = move |request| match request {
-        Request::Append(_) => std::future::ready(Reply::Receipt(receipt.clone())),
+        Request::Append(_) | Request::AppendSigned(..) => std::future::ready(Reply::Receipt(receipt.clone())),
         _ => std::future::ready(Reply::Status(status.clone())),
     };
     tokio::spawn(async move {

@@ -116,6 +116,10 @@ impl History for View<'_> {
             .find(|(_, entry)| Subject::of(entry) == subject))
     }
 
+    fn strict_identity(&self, _: blindnotary_trust::NodeId) -> Result<Option<PublicKey>, Self::Error> {
+        Ok(None)
+    }
+
     fn is_revoked(&self, _: PublicKey) -> bool {
         false
     }

@@ -23,5 +23,9 @@ pub(crate) const HOLDERS: u8 = 6;
 pub(crate) const UNRETIRED_KEYS: u8 = 6;
 /// From this level on, a replica reads the age of a caller's checkpoint.
 pub(crate) const CONFIRMED_AGO: u8 = 6;
+/// From this level on, a replica reads signed requests and strict keys.
+pub(crate) const SIGNED_REQUESTS: u8 = 7;
+/// From this level on, a replica says whom it follows, and heeds a revocation that its log lacks.
+pub(crate) const RIVALS: u8 = 7;
 /// This release's level.
-pub(crate) const CURRENT: u8 = 6;
+pub(crate) const CURRENT: u8 = 7;

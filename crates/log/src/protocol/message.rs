@@ -1,10 +1,10 @@
 //! The requests that a replica answers, and its replies.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use blindnotary_trust::{
-    Certificate, Checkpoint, Digest, Entry, GoneWord, KeyCertificate, KeyId, Receipt, Reseat, SessionId,
-    Signature,
+    Certificate, Checkpoint, Digest, Entry, GoneWord, KeyCertificate, KeyId, Receipt, RequestSignature,
+    Reseat, Revocation, SessionId, Signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -112,12 +112,20 @@ pub(crate) enum Request {
     UnretiredKeys(u64),
     /// [`Self::Confirmed`], with the milliseconds since that receipt.
     ConfirmedAgo(Box<Signed>, u64),
+    /// [`Self::Append`], with its caller's signature.
+    AppendSigned(Entry, Box<RequestSignature>),
+    /// The seat that the replica takes for the leader's.
+    Leader,
+    /// Has the replica stop hearing a stolen key, which may be keeping this out of the log. The answer is 1 if that is news.
+    Shun(Box<Revocation>),
+    /// [`Self::AppendSigned`] for a registration, unless its notary has registered more than this many other keys.
+    RegisterAfter(u64, Box<KeyCertificate>, Box<RequestSignature>),
 }
 
 impl Request {
     /// The commitment or attestation that it appends, if any.
     pub fn session_entry(&self) -> Option<&Entry> {
-        let Self::Append(entry) = self else { return None };
+        let (Self::Append(entry) | Self::AppendSigned(entry, _)) = self else { return None };
         matches!(entry, Entry::Commitment { .. } | Entry::Attestation { .. }).then_some(entry)
     }
 
@@ -137,7 +145,19 @@ impl Request {
             Self::Reseated(..) | Self::Roster(_) | Self::Reseat(_) | Self::HasErased => level::ROSTERS,
             Self::Holder | Self::Holders => level::HOLDERS,
             Self::UnretiredKeys(_) => level::UNRETIRED_KEYS,
+            Self::AppendSigned(..) | Self::RegisterAfter(..) => level::SIGNED_REQUESTS,
+            Self::Leader | Self::Shun(_) => level::RIVALS,
             _ => level::OLDEST,
+        }
+    }
+
+    /// The form in which a replica of this `level` can take it, if there is one.
+    pub fn for_level(&self, level: u8) -> Option<Cow<'_, Self>> {
+        match self {
+            _ if level >= self.level() => Some(Cow::Borrowed(self)),
+            Self::AppendSigned(Entry::KeyRegistered(_), _) => None,
+            Self::AppendSigned(entry, _) => Some(Cow::Owned(Self::Append(entry.clone()))),
+            _ => None,
         }
     }
 }
@@ -176,6 +196,7 @@ pub(crate) enum Reply {
     Holders(#[serde(with = "status::wire")] Status, Vec<Option<Holder>>),
     /// The number of entries that were searched, and the keys. There are none only if all of those are retired.
     UnretiredKeys(u64, Vec<KeyId>),
+    Leader(Option<u8>),
 }
 
 /// Why a replica can't serve a request at the moment.

@@ -10,12 +10,13 @@ use super::{
 };
 use crate::{
     consensus::{
+        counters,
         lineage::{Lineage, Outsider},
         starts::Starts,
     },
     raft::{
         format,
-        types::{LogId, Members, RaftId, Types, Vote},
+        types::{LogId, Members, RaftEntry, RaftId, Types, Vote},
     },
     store::{leaves::Leaves, machine::Saved},
 };
@@ -55,13 +56,7 @@ impl PeerRequest {
     /// The term that it would have Raft take, or 0.
     pub fn term(&self) -> u64 {
         let Self::Raft { message, .. } = self else { return 0 };
-        let vote = match &**message {
-            RaftRequest::Append(request) => &request.vote,
-            RaftRequest::PreVote(request) | RaftRequest::Vote(request) => &request.vote,
-            RaftRequest::Install(vote, _) => vote,
-            RaftRequest::Transfer(request) => request.from_leader(),
-        };
-        vote.leader_id.term
+        message.vote().leader_id.term
     }
 
     /// Whether only a sender that has heard of every start may have it granted.
@@ -80,6 +75,44 @@ pub(crate) enum RaftRequest {
     Vote(#[serde(with = "format")] VoteRequest<Types>),
     Install(#[serde(with = "format")] Vote, Saved),
     Transfer(#[serde(with = "format")] TransferLeaderRequest<Types>),
+}
+
+impl RaftRequest {
+    /// The leader or candidate in whose name it is sent.
+    fn vote(&self) -> &Vote {
+        match self {
+            Self::Append(request) => &request.vote,
+            Self::PreVote(request) | Self::Vote(request) => &request.vote,
+            Self::Install(vote, _) => vote,
+            Self::Transfer(request) => request.from_leader(),
+        }
+    }
+
+    /// Whether an honest holder of `seat` can have sent it. Raft would store ids that are out of order, or later than their
+    /// sender's term, and no leader's batch could follow those.
+    pub fn is_plausible_from(&self, seat: u8, now_ms: u64) -> bool {
+        let Vote { leader_id: sender, committed } = *self.vote();
+        let fits = match self {
+            Self::Append(request) => {
+                let mut last = request.prev_log_id;
+                let follows = |entry: &RaftEntry| {
+                    let (id, before) = (entry.log_id, last.replace(entry.log_id));
+                    Some(id) > before && id.index.checked_sub(1) == before.map(|it| it.index)
+                };
+                committed
+                    && request.entries.iter().all(follows)
+                    && last.is_none_or(|id| id.leader_id <= sender)
+            }
+            Self::Install(_, Saved { applied, members, .. }) => {
+                // This lets the index grow by a million a second.
+                let fits =
+                    |id: LogId| id.leader_id <= sender && counters::check(id.index >> 10, now_ms).is_ok();
+                committed && applied.is_none_or(fits) && members.log_id() <= applied
+            }
+            Self::PreVote(_) | Self::Vote(_) | Self::Transfer(_) => true,
+        };
+        fits && sender.node_id.seat() == seat
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

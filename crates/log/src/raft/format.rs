@@ -2,7 +2,10 @@
 //!
 //! openraft is built without serde, so a new version of it can change no byte. Samples pin these forms.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use blindnotary_trust::canonical;
 use openraft::{
@@ -12,6 +15,7 @@ use openraft::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::types::{Batch, LeaderId, LogId, Member, Members, Membership, RaftEntry, RaftId, Types, Vote};
+use crate::signatures::Requests;
 
 /// A type of openraft's, with a form of ours. Use this module in `#[serde(with)]`, or wrap the value in [`Written`].
 pub(crate) trait Format: Sized {
@@ -119,6 +123,8 @@ pub(crate) enum Payload {
     Blank,
     Batch(Batch),
     Membership(Written<Membership>),
+    /// A batch with signed requests. A release that would judge it otherwise can't read it.
+    Signed(Batch, Requests),
 }
 
 impl Format for RaftEntry {
@@ -127,7 +133,8 @@ impl Format for RaftEntry {
     fn to_form(&self) -> Self::Form {
         let payload = match &self.payload {
             EntryPayload::Blank => Payload::Blank,
-            EntryPayload::Normal(batch) => Payload::Batch(batch.clone()),
+            EntryPayload::Normal(batch) if batch.requests.is_empty() => Payload::Batch(batch.clone()),
+            EntryPayload::Normal(batch) => Payload::Signed(batch.clone(), batch.requests.clone()),
             EntryPayload::Membership(membership) => Payload::Membership(Written(membership.clone())),
         };
         (Written(self.log_id), payload)
@@ -137,6 +144,9 @@ impl Format for RaftEntry {
         let payload = match payload {
             Payload::Blank => EntryPayload::Blank,
             Payload::Batch(batch) => EntryPayload::Normal(batch),
+            Payload::Signed(batch, requests) => {
+                EntryPayload::Normal(batch.signed(Arc::unwrap_or_clone(requests)))
+            }
             Payload::Membership(Written(membership)) => EntryPayload::Membership(membership),
         };
         Ok(Self { log_id, payload })

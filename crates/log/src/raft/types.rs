@@ -2,12 +2,15 @@
 
 use std::{fmt, sync::Arc};
 
-use blindnotary_trust::{Entry, KeyCertificate, KeyId};
+use blindnotary_trust::{Entry, KeyCertificate, KeyId, RequestSignature};
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
-use crate::{judge::Refusal, signatures::Checks};
+use crate::{
+    judge::{Case, Refusal, requested},
+    signatures::{Checks, Requests},
+};
 
 openraft::declare_raft_types!(
     pub(crate) Types: D = Batch, R = Vec<Result<u64, Refusal>>, NodeId = RaftId, Node = Member
@@ -139,6 +142,9 @@ impl From<MemberForm> for Member {
 pub(crate) struct Batch {
     pub time_ms: u64,
     entries: Arc<Vec<Entry>>,
+    /// Empty if no request is signed. They are written [after the batch](super::format::Payload::Signed).
+    #[serde(skip)]
+    pub(super) requests: Requests,
     /// This replica's own work, which is neither sent nor stored.
     #[serde(skip)]
     checks: Option<Arc<Checks>>,
@@ -146,7 +152,17 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn new(time_ms: u64, entries: Vec<Entry>) -> Self {
-        Self { time_ms, entries: Arc::new(entries), checks: None }
+        Self { time_ms, entries: Arc::new(entries), requests: Arc::default(), checks: None }
+    }
+
+    /// Adds the signature of each entry's request.
+    pub fn signed(self, requests: Vec<Option<RequestSignature>>) -> Self {
+        if requests.iter().any(Option::is_some) { Self { requests: requests.into(), ..self } } else { self }
+    }
+
+    /// Its entries as the judge takes them, with no signature checked.
+    pub fn cases(&self) -> impl Iterator<Item = Case<'_>> {
+        requested(&self.entries, &self.requests)
     }
 
     pub fn entries(&self) -> &[Entry] {
@@ -159,7 +175,8 @@ impl Batch {
 
     /// Starts checking its signatures, unless that has begun. On arrival, that overlaps the wait for its commit.
     pub fn check(&mut self, key: impl Fn(KeyId) -> Option<Box<KeyCertificate>>) -> Arc<Checks> {
-        self.checks.get_or_insert_with(|| Checks::begin(self.entries.clone(), key)).clone()
+        let begin = || Checks::begin(self.entries.clone(), Some(self.requests.clone()), key);
+        self.checks.get_or_insert_with(begin).clone()
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
         peer::Hello,
         status::{Holder, Seat, Status},
     },
-    raft::plan,
+    raft::{plan, types::LeaderId},
     revoked::Revoked,
 };
 
@@ -51,7 +51,7 @@ pub(super) async fn run(core: Arc<Core>, claims: Claims) {
         tokio::select! {
             _ = ticks.tick() => if !platform::gossip_stalls() {
                 if let Some(members) = core.inspect(|raft| raft.membership_config.clone()) {
-                    core.peers.learn_members(&members);
+                    core.peers.settle_members(&members, served_leader(&core));
                 }
                 for peer in core.peers.others().into_iter().filter(|peer| waiting.insert(peer.id)) {
                     let core = &core;
@@ -85,8 +85,13 @@ async fn greet(core: &Core, peer: &Peer) -> Option<Hello> {
     None
 }
 
+/// The leader under which this replica serves, if it does.
+fn served_leader(core: &Core) -> Option<LeaderId> {
+    core.inspect(|raft| raft.vote.leader_id).filter(|_| core.state().serves())
+}
+
 fn hear(core: &Core, claims: &Claims, hello: Hello) {
-    core.peers.learn(&hello);
+    core.peers.learn(&hello, served_leader(core));
     // A replica that sees no commits may have been left over from before the log was restored.
     // And a quorum may have signed what one from before an outage shows, though the log has lost that.
     let applied = hello.health.applied;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_trust::Entry;
+use blindnotary_trust::{Entry, RequestSignature};
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinSet,
@@ -41,6 +41,7 @@ type Outcome = (LogId, Option<Result<u64, Refusal>>);
 /// An entry for the next batch, or none if the caller only wants to see a batch committed.
 pub(super) struct Submission {
     entry: Option<Entry>,
+    signature: Option<RequestSignature>,
     outcome: oneshot::Sender<Outcome>,
 }
 
@@ -59,6 +60,15 @@ impl Issuer {
 
     /// Commits `entry` in a batch that is begun after this call.
     pub async fn submit(&self, entry: Option<Entry>) -> Result<Outcome, Obstacle> {
+        self.submit_signed(entry, None).await
+    }
+
+    /// Like [`submit`](Self::submit), with the `signature` of the entry's request.
+    pub async fn submit_signed(
+        &self,
+        entry: Option<Entry>,
+        signature: Option<RequestSignature>,
+    ) -> Result<Outcome, Obstacle> {
         if !self.core.raft()?.is_leader() && !self.core.is_taking_over() {
             return Err(Obstacle::NotLeader);
         }
@@ -66,7 +76,7 @@ impl Issuer {
             return Err(Obstacle::NoQuorum);
         }
         let (outcome, committed) = oneshot::channel();
-        self.queue.try_send(Submission { entry, outcome }).map_err(|_| Obstacle::Busy)?;
+        self.queue.try_send(Submission { entry, signature, outcome }).map_err(|_| Obstacle::Busy)?;
         committed.await.map_err(|_| Obstacle::NoQuorum)
     }
 
@@ -124,7 +134,9 @@ pub(super) async fn run(core: Arc<Core>, mut queue: mpsc::Receiver<Submission>) 
             && let Some(time_ms) = core.batch_time()
         {
             let entries = submissions.iter().filter_map(|submission| submission.entry.clone()).collect();
-            let mut batch = Batch::new(time_ms, entries);
+            let asking = submissions.iter_mut().filter(|submission| submission.entry.is_some());
+            let requests = asking.map(|submission| submission.signature.take()).collect();
+            let mut batch = Batch::new(time_ms, entries).signed(requests);
             batch.check(|id| core.ledger.recent_key(id));
             let (written, response) = oneshot::channel();
             writes.spawn(timeout(SLOWEST_COMMIT, write(core.clone(), raft.clone(), batch, written)));
@@ -165,7 +177,7 @@ async fn write(core: Arc<Core>, raft: Raft, batch: Batch, written: oneshot::Send
 async fn answer(response: oneshot::Receiver<Written>, submissions: Vec<Submission>) {
     let Ok((id, verdicts)) = response.await else { return };
     let mut verdicts = verdicts.into_iter();
-    for Submission { entry, outcome } in submissions {
+    for Submission { entry, outcome, .. } in submissions {
         outcome.send((id, entry.and_then(|_| verdicts.next()))).ok();
     }
 }

@@ -29,6 +29,7 @@ mod rosters;
 mod salvage;
 mod scrub;
 mod seats;
+mod snapshots;
 mod space;
 mod tiles;
 mod twin;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::{
     core::Core, cosigning::Signer, gossip, issuer::Issuer, rosters, salvage::Salvage, seats::Seating,
-    twin::Keeper, word,
+    snapshots, twin::Keeper, word,
 };
 use crate::{
     consensus::{counters, lineage::Lineage, reach::Reach, starts::Starts},
@@ -62,6 +62,11 @@ impl PeerDesk {
         let seat = caller.seat().ok_or("the caller is no replica")?;
         let mut counts = starts.iter().map(Starts::highest_number).chain([request.term()]);
         counts.try_for_each(|count| counters::check(count, self.core.clock.now_ms()))?;
+        if let PeerRequest::Raft { message, .. } = &request
+            && !message.is_plausible_from(seat, self.core.clock.now_ms())
+        {
+            return Err("no honest holder of that seat sends this".into());
+        }
         if let PeerRequest::Join { id, address } = &request {
             self.seating.locate(seat, *id, address)?;
         }
@@ -235,6 +240,7 @@ impl PeerDesk {
                 if !self.core.read(move |ledger| ledger.check_staged(&head)).await.map_err(text)? {
                     return Err("its entries don't give the snapshot's hash".into());
                 }
+                snapshots::check(&self.core, leader.leader_id.node_id, &saved.head).await?;
                 let response = raft.install_full_snapshot(leader, saved.into()).await.map_err(text)?;
                 admit(leader)?;
                 Ok(PeerReply::OwnVote(response.vote))

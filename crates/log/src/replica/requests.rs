@@ -2,7 +2,9 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use blindnotary_trust::{Certificate, Entry, Role, RootKey, SessionId, Signature, canonical};
+use blindnotary_trust::{
+    Certificate, Entry, RequestSignature, Requester, Role, RootKey, Scope, SessionId, Signature, canonical,
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -91,6 +93,11 @@ impl Desk {
     fn member<'a>(&self, caller: Option<&'a Certificate>) -> Result<&'a Certificate, Refusal> {
         match caller {
             Some(caller) if self.core.ledger.shuts_out(caller) => Err(Refusal::Revoked),
+            Some(caller)
+                if caller.seat().is_some() && self.core.peers.shunned.lock().contains(caller.key()) =>
+            {
+                Err(Refusal::Revoked)
+            }
             caller => caller.ok_or(Refusal::NotYours),
         }
     }
@@ -156,7 +163,11 @@ impl Desk {
                 {
                     return Err(Refusal::NotYours.into());
                 }
-                self.answer(origin.as_deref(), unpack(&bytes)?).await
+                match unpack(&bytes)? {
+                    // A follower's word doesn't show that an operator has asked.
+                    Request::Append(Entry::TimeReset { .. }) => Err(Refusal::NotYours.into()),
+                    request => self.answer(origin.as_deref(), request).await,
+                }
             }
             request => self.answer(caller, request).await,
         }
@@ -210,6 +221,15 @@ impl Desk {
             }
             Request::HasErased => Ok(Reply::Count(Box::pin(rosters::has_erased(core)).await.into())),
             Request::Holder => Ok(Reply::Holder(Box::pin(gossip::holder(core)).await.into())),
+            // A retirement waits until the log can spare that seat.
+            Request::Shun(revocation) if revocation.scope == Scope::Retired || caller.is_none() => {
+                Err(Refusal::NotYours.into())
+            }
+            Request::Shun(revocation) => {
+                let is_logged = core.ledger.is_revoked(revocation.key);
+                let size = core.ledger.size();
+                Ok(Reply::Count((!is_logged && core.peers.shunned.lock().learn(&[*revocation], size)).into()))
+            }
             Request::Gone(word) => Ok(Reply::Taken(word::hear(core, *word))),
             // A new leader's snapshot may be all that tells a follower that its own tree differs.
             Request::Root(size)
@@ -220,6 +240,7 @@ impl Desk {
                 Ok(Reply::Root(Some(core.root_at(size).await?)))
             }
             _ if core.caught_up.get().is_none() => Err(Obstacle::Recovering.into()),
+            Request::Leader => Ok(Reply::Leader(core.leader().map(|id| id.seat()))),
             Request::Bookmark => {
                 let committed = core.progress.borrow().applied;
                 Ok(Reply::Bookmark(Bookmark { lineage: core.peers.lineage.clone(), committed }))
@@ -248,15 +269,19 @@ impl Desk {
             }
             Request::AwaitReceipt(entry) => self.await_receipt(caller, entry).await,
             _ if !self.serves(&request) => Err(Obstacle::NotLeader.into()),
-            Request::Append(entry) => {
-                let begun = Instant::now();
-                let reply = self.append(caller, entry).await;
-                match &reply {
-                    Ok(_) => core.metrics.receipts.observe(begun.elapsed().as_secs_f64()),
-                    Err(No::Refused(refusal)) => core.metrics.failures.count(refusal),
-                    Err(No::Retry(obstacle)) => core.metrics.failures.count(obstacle),
+            Request::Append(entry) => self.count_append(caller, entry, None).await,
+            Request::AppendSigned(entry, signature) => {
+                self.count_append(caller, entry, Some(*signature)).await
+            }
+            Request::RegisterAfter(earlier, key, signature) => {
+                let (node, id) = (self.in_role(caller, &[Role::Notary])?.node_id(), key.id());
+                let is_late = move |ledger: &Ledger| {
+                    Ok(ledger.keys_registered(node)? > earlier && ledger.key(id)?.is_none())
+                };
+                if core.read(is_late).await? {
+                    return Err(Refusal::Conflict.into());
                 }
-                reply
+                self.count_append(caller, Entry::KeyRegistered(key), Some(*signature)).await
             }
             Request::Lookup(session) => Box::pin(self.look_up(session, false)).await,
             Request::Lost(request) => Ok(Reply::Lost(
@@ -377,25 +402,67 @@ impl Desk {
 
     /// Fails while a live replica couldn't read a key digest. A notary asks this before its first key.
     fn check_key_digests(&self) -> Result<(), Refusal> {
-        if self.outdated_seats() == 0 { Ok(()) } else { Err(Refusal::Outdated) }
+        if self.outdated_seats(level::KEY_DIGESTS) == 0 { Ok(()) } else { Err(Refusal::Outdated) }
     }
 
-    /// How many live replicas couldn't read a key digest.
-    fn outdated_seats(&self) -> usize {
+    /// How many live replicas are below `level`.
+    fn outdated_seats(&self, level: u8) -> usize {
         let peers = &self.core.peers;
         let live = peers.others().into_iter().filter_map(|peer| peers.health(peer.id));
-        live.filter(|health| health.level < level::KEY_DIGESTS).count()
+        live.filter(|health| health.level < level).count()
     }
 
-    /// Fails if the log would stall without the replicas that couldn't read a key digest. A session that gets here has
+    /// Fails if the log would stall without the replicas that are below `level`. A session that gets here has
     /// had its page, so one that returns with an older release refuses none, and stays behind until it is upgraded.
-    fn check_outdated_are_spare(&self) -> Result<(), Refusal> {
-        let (outdated, core) = (self.outdated_seats(), &self.core);
+    fn check_outdated_are_spare(&self, level: u8) -> Result<(), Refusal> {
+        let (outdated, core) = (self.outdated_seats(level), &self.core);
         let is_spare = outdated == 0 || core.peers.others().len() + 1 >= core.quorum() + outdated;
         if is_spare { Ok(()) } else { Err(Refusal::Outdated) }
     }
 
-    async fn append(&self, caller: Option<&Certificate>, entry: Entry) -> Result<Reply, No> {
+    /// Whether the signature of a request for `entry` goes into the batch, which no earlier release can then read.
+    async fn keeps_signature(&self, entry: &Entry) -> Result<bool, No> {
+        let (core, peers) = (&self.core, &self.core.peers);
+        if peers.others().iter().all(|peer| peers.level(peer.id) >= level::SIGNED_REQUESTS) {
+            return Ok(true);
+        }
+        if let Entry::KeyRegistered(key) = entry {
+            let node = key.node().node_id();
+            let mut healths = peers.others().into_iter().filter_map(|peer| peers.health(peer.id));
+            let would_stall =
+                healths.any(|it| it.level < level::SIGNED_REQUESTS && it.state != State::Recovering);
+            if would_stall && core.read(move |ledger| ledger.strict_identity(node)).await?.is_none() {
+                return Err(Refusal::Outdated.into());
+            }
+            self.check_outdated_are_spare(level::SIGNED_REQUESTS)?;
+        }
+        let entry = entry.clone();
+        Ok(core.read(move |ledger| ledger.required_signer(&entry)).await?.is_some())
+    }
+
+    async fn count_append(
+        &self,
+        caller: Option<&Certificate>,
+        entry: Entry,
+        signature: Option<RequestSignature>,
+    ) -> Result<Reply, No> {
+        let metrics = &self.core.metrics;
+        let begun = Instant::now();
+        let reply = self.append(caller, entry, signature).await;
+        match &reply {
+            Ok(_) => metrics.receipts.observe(begun.elapsed().as_secs_f64()),
+            Err(No::Refused(refusal)) => metrics.failures.count(refusal),
+            Err(No::Retry(obstacle)) => metrics.failures.count(obstacle),
+        }
+        reply
+    }
+
+    async fn append(
+        &self,
+        caller: Option<&Certificate>,
+        entry: Entry,
+        signature: Option<RequestSignature>,
+    ) -> Result<Reply, No> {
         let core = &self.core;
         let member = self.member(caller);
         let allowed = match &entry {
@@ -413,11 +480,17 @@ impl Desk {
             }
             // The root's signature is the authority, so even an operator who has just been revoked may bring one.
             Entry::Revocation(_) => caller.is_some(),
-            Entry::TimeReset { .. } => member?.role() == Role::Operator,
+            Entry::TimeReset { .. } => {
+                member?.role() == Role::Operator
+                    && signature.as_ref().is_none_or(|it| it.verify(&entry).is_ok())
+            }
             // No caller appends these as ordinary entries.
             Entry::Loss(_) | Entry::Recovered(_) | Entry::Reseat(_) => false,
         };
-        if !allowed {
+        // This bounds what a batch holds, since the caller's certificate has been verified.
+        let is_callers =
+            |it: &RequestSignature| caller.is_some_and(|caller| it.requester == Requester::of(caller));
+        if !allowed || !signature.as_ref().is_none_or(is_callers) {
             return Err(Refusal::NotYours.into());
         }
         check_form(&entry, &core.credentials.root())?;
@@ -426,11 +499,17 @@ impl Desk {
         if is_leased
             || matches!(entry, Entry::Attestation { signature, .. } if signature.key_digest.is_some())
         {
-            self.check_outdated_are_spare()?;
+            self.check_outdated_are_spare(level::KEY_DIGESTS)?;
         }
         losses::await_date(core, &entry).await;
         let commits = matches!(entry, Entry::Commitment { .. });
-        let (_, verdict) = self.issuer.submit(Some(entry)).await?;
+        let drops_signature = signature.is_some() && !self.keeps_signature(&entry).await?;
+        let (_, verdict) =
+            self.issuer.submit_signed(Some(entry), signature.filter(|_| !drops_signature)).await?;
+        // Its notary's first strict key was ahead of it, and not yet applied.
+        if drops_signature && verdict == Some(Err(Refusal::NotYours)) {
+            return Err(Obstacle::NewLeader.into());
+        }
         // Its revocation may have been ahead of it, and not yet applied.
         if commits {
             self.member(caller)?;

@@ -248,10 +248,8 @@ fn accepted(ledger: &Ledger, batches: &[RaftEntry]) -> io::Result<Vec<Unchecked>
     let mut accepted = Vec::new();
     for entry in batches {
         if let EntryPayload::Normal(batch) = &entry.payload {
-            accepted.push(Unchecked {
-                id: entry.log_id,
-                entries: preview.apply(batch.time_ms, batch.entries())?,
-            });
+            accepted
+                .push(Unchecked { id: entry.log_id, entries: preview.apply(batch.time_ms, batch.cases())? });
         }
     }
     accepted.retain(|batch| !batch.entries.is_empty());

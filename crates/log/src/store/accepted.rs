@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
-    io, slice,
+    io,
 };
 
 use blindnotary_trust::{Entry, NodeId, SessionId};
@@ -14,7 +14,7 @@ use openraft::EntryPayload;
 
 use super::{files::unless_damaged, ledger::preview::Preview, raft_log::Salvaged};
 use crate::{
-    judge::{ID_LEAD, Subject, in_window},
+    judge::{Case, ID_LEAD, Subject, in_window},
     raft::types::{Batch, RaftEntry},
 };
 
@@ -35,13 +35,13 @@ pub(super) fn accepted(
     for (&index, record) in &journal.batches {
         has_gap |= next.replace(index + 1).is_none_or(|next| (next..index).any(|it| !legible.contains(&it)));
         let Some(batch) = batch_of(record) else { continue };
-        preview.apply(batch.time_ms, &[])?;
+        preview.apply(batch.time_ms, None::<Case>)?;
         if std::mem::take(&mut has_gap) {
             hidden_until_ms =
                 hidden_until_ms.max(Some(preview.time_ms().saturating_add(ID_LEAD.as_millis() as u64)));
         }
         let is_unrefused = journal.unrefused.is_some_and(|run| run.contains(record.log_id));
-        for entry in batch.entries() {
+        for case @ Case { entry, .. } in batch.cases() {
             let verdict = match *entry {
                 Entry::Commitment { session, digest } | Entry::Attestation { session, digest, .. }
                     if !is_unrefused
@@ -56,7 +56,7 @@ pub(super) fn accepted(
                 {
                     preview.apply_with(&Entry::Commitment { session, digest }, entry)
                 }
-                _ => preview.apply(batch.time_ms, slice::from_ref(entry)),
+                _ => preview.apply(batch.time_ms, [case]),
             };
             accepted.extend(unless_damaged(verdict, harms)?.unwrap_or_default());
         }

@@ -61,7 +61,7 @@ async fn callers_append_only_what_is_theirs() {
     let other = cluster.notary().await;
     let anyone = LogClient::anonymous(&cluster.addresses, cluster.root.key());
     let (_, operator) = cluster.node("operator", Role::Operator);
-    let next = SigningKey::generate(notary.credentials.identity());
+    let next = SigningKey::generate_strict(notary.credentials.identity());
     let commitment = Entry::Commitment { session: notary.session(0), digest: [1; 32] };
     let registration = Entry::KeyRegistered(Box::new(next.certificate().clone()));
     let retirement = Entry::KeyRetired { key_id: notary.key.id() };

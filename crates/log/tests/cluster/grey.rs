@@ -230,7 +230,7 @@ async fn the_log_tells_of_keys_twins_and_relays() {
     let cluster = Cluster::start(1).await;
     let notary = cluster.notary().await;
     let (_, relay) = cluster.node("relay", Role::Relay);
-    let successor = blindnotary_trust::SigningKey::generate(notary.credentials.identity());
+    let successor = blindnotary_trust::SigningKey::generate_strict(notary.credentials.identity());
     let thief = LogClient::connect(&cluster.addresses, &notary.credentials);
     thief.append(&Entry::KeyRegistered(Box::new(successor.certificate().clone())), deadline()).await.unwrap();
     assert_eq!(notary.log.keys_registered(deadline()).await, Ok(2));

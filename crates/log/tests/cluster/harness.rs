@@ -360,7 +360,7 @@ impl Cluster {
     /// A notary with a registered key.
     pub async fn notary(&self) -> Notary {
         let (credentials, log) = self.node("notary", Role::Notary);
-        let key = Arc::new(SigningKey::generate(credentials.identity()));
+        let key = Arc::new(SigningKey::generate_strict(credentials.identity()));
         log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline()).await.unwrap();
         // A replica that is taking over gives receipts before the client has heard the time from it.
         until("the notary knows log time", async || log.now_ms()).await;

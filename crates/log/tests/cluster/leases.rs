@@ -43,7 +43,7 @@ impl Pool {
 }
 
 async fn register(log: LogClient, credentials: Credentials) -> Result<Notary, LogError> {
-    let key = Arc::new(SigningKey::generate(&credentials.latest()));
+    let key = Arc::new(SigningKey::generate_strict(&credentials.latest()));
     log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline()).await?;
     until("the notary knows log time", async || log.now_ms()).await;
     Ok(Notary { credentials, log, key })

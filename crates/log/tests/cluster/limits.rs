@@ -1,30 +1,9 @@
 //! Promises that the log is known to break. Each test fails on the line that states its promise.
 
 use blindnotary_log::LogClient;
-use blindnotary_trust::{Entry, Role, canonical};
+use blindnotary_trust::Role;
 
-use crate::harness::{Cluster, a_while, ask_raw, deadline, until};
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "only a notary commits its sessions")]
-async fn known_issue_a_replicas_key_logs_a_commitment_for_any_notary() {
-    let cluster = Cluster::start(3).await;
-    let notary = cluster.notary().await;
-    let session = notary.session(0);
-    let append = canonical::encode(&(1u8, Entry::Commitment { session, digest: [1; 32] }));
-    // As if a follower were passing the notary's request on.
-    let forwarded = (10u8, Some(notary.credentials.certificate()), append);
-    until("the leader answers", async || {
-        let [leader, follower, _] = cluster.seats().await[..] else { unreachable!() };
-        let reply =
-            ask_raw(&cluster.addresses[leader], &cluster.nodes[follower].credentials, &forwarded).await;
-        // Anything but the advice to retry.
-        reply.is_none_or(|reply| reply[0] != 1).then_some(())
-    })
-    .await;
-    let own = notary.log.commit(session, [2; 32], deadline()).await;
-    assert!(own.is_ok(), "only a notary commits its sessions");
-}
+use crate::harness::{Cluster, a_while, deadline};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a majority of the replicas is enough")]

@@ -428,16 +428,23 @@ impl Archive {
         segments: u64,
         prefix: &[u8],
     ) -> impl Iterator<Item = io::Result<(KeyTerm, u64)>> {
-        let within = move |index| {
-            let mut rows = self.key_rows(index, prefix)?;
-            let mut found = Vec::new();
-            while let Some(row) = rows.next_row()?.filter(|row| row.starts_with(prefix)) {
-                found.push(Ok(key_index::split(row)));
-            }
-            Ok(found)
-        };
+        let within = move |index| Ok(Vec::from_iter(self.prefixed(index, prefix)?.into_iter().map(Ok)));
         let cover = self.catalog.read().cover(segments);
         cover.into_iter().rev().flat_map(move |index| within(index).unwrap_or_else(|error| vec![Err(error)]))
+    }
+
+    /// The values of the terms that begin with `prefix`, in one segment's index of keys.
+    pub fn key_values_in(&self, number: u64, prefix: &[u8]) -> io::Result<Vec<u64>> {
+        Ok(self.prefixed(Index { level: 0, number }, prefix)?.into_iter().map(|(_, value)| value).collect())
+    }
+
+    fn prefixed(&self, index: Index, prefix: &[u8]) -> io::Result<Vec<(KeyTerm, u64)>> {
+        let mut rows = self.key_rows(index, prefix)?;
+        let mut found = Vec::new();
+        while let Some(row) = rows.next_row()?.filter(|row| row.starts_with(prefix)) {
+            found.push(key_index::split(row));
+        }
+        Ok(found)
     }
 
     fn key_rows(&self, index: Index, first: &[u8]) -> io::Result<KeyRows> {

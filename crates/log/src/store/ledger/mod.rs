@@ -9,6 +9,7 @@ pub(crate) mod queries;
 pub(super) mod snapshot;
 mod spare_keys;
 mod staging;
+mod strict;
 mod tip;
 
 use std::{collections::HashMap, fs, io, ops::Range, path::Path, sync::Arc};
@@ -383,6 +384,10 @@ impl History for Ledger {
         Ok(Some((index, entry)))
     }
 
+    fn strict_identity(&self, node: NodeId) -> io::Result<Option<PublicKey>> {
+        self.find_strict_identity(node)
+    }
+
     fn is_revoked(&self, node: PublicKey) -> bool {
         self.tip.read().is_revoked(node)
     }
@@ -407,6 +412,14 @@ impl History for Applying<'_> {
         let answer = self.0.find(subject)?;
         if subject.session_key().is_none() && !self.0.tip.read().key_answers.contains_key(&subject) {
             self.0.tip.write().remember(subject, || answer.clone());
+        }
+        Ok(answer)
+    }
+
+    fn strict_identity(&self, node: NodeId) -> io::Result<Option<PublicKey>> {
+        let answer = self.0.strict_identity(node)?;
+        if !self.0.tip.read().strict.contains_key(&node) {
+            self.0.tip.write().remember_strict(node, answer);
         }
         Ok(answer)
     }

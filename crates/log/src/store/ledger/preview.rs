@@ -1,16 +1,20 @@
 //! Judges batches that the ledger has not applied, and changes nothing.
 
-use std::{collections::HashMap, io, slice};
+use std::{cell::RefCell, collections::HashMap, io, slice};
 
-use blindnotary_trust::{Entry, LostEntry, PublicKey, Revocation};
+use blindnotary_trust::{Entry, LostEntry, NodeId, PublicKey, Revocation};
 
 use super::Ledger;
-use crate::judge::{History, Subject, Verdict, bars, judge};
+use crate::{
+    judge::{Case, History, Subject, Verdict, bars, judge},
+    store::files::damage,
+};
 
 /// The ledger as it would be after some more batches.
 pub(crate) struct Preview<'a> {
     ledger: &'a Ledger,
     added: HashMap<Subject, (u64, Entry)>,
+    strict: RefCell<HashMap<NodeId, Option<PublicKey>>>,
     revocations: Vec<Revocation>,
     size: u64,
     time_ms: u64,
@@ -22,6 +26,7 @@ impl<'a> Preview<'a> {
         Ok(Self {
             ledger,
             added: HashMap::new(),
+            strict: RefCell::default(),
             revocations: Vec::new(),
             size: ledger.size(),
             time_ms: ledger.time_ms(),
@@ -30,11 +35,15 @@ impl<'a> Preview<'a> {
     }
 
     /// Takes the next batch, whose time is `clock_ms`, and gives the entries that it would add to the log.
-    pub fn apply(&mut self, clock_ms: u64, entries: &[Entry]) -> io::Result<Vec<Entry>> {
+    pub fn apply<'e>(
+        &mut self,
+        clock_ms: u64,
+        entries: impl IntoIterator<Item: Into<Case<'e>>>,
+    ) -> io::Result<Vec<Entry>> {
         self.time_ms = self.time_ms.max(clock_ms);
         let mut accepted = Vec::new();
-        for entry in entries {
-            if judge(&self.ledger.root, self, self.time_ms, entry)? == Verdict::Append {
+        for case @ Case { entry, .. } in entries.into_iter().map(Into::into) {
+            if judge(&self.ledger.root, self, self.time_ms, case)? == Verdict::Append {
                 self.push(clock_ms, entry);
                 accepted.push(entry.clone());
             }
@@ -72,6 +81,9 @@ impl<'a> Preview<'a> {
         self.added.insert(Subject::of(entry), (self.size, entry.clone()));
         self.size += 1;
         match entry {
+            Entry::KeyRegistered(key) => {
+                _ = self.strict.get_mut().insert(key.node().node_id(), key.strict_identity())
+            }
             Entry::Revocation(revocation) => self.revocations.push(Revocation::clone(revocation)),
             Entry::TimeReset { to_ms, .. } => {
                 self.time_ms = self.time_ms.min(clock_ms.max(*to_ms));
@@ -88,6 +100,19 @@ impl History for Preview<'_> {
 
     fn find(&self, subject: Subject) -> io::Result<Option<(u64, Entry)>> {
         self.added.get(&subject).map_or_else(|| self.ledger.find(subject), |found| Ok(Some(found.clone())))
+    }
+
+    /// A notary whose key is lost to damage counts as lax, so that its commitments aren't lost with that.
+    fn strict_identity(&self, node: NodeId) -> io::Result<Option<PublicKey>> {
+        if let Some(known) = self.strict.borrow().get(&node) {
+            return Ok(*known);
+        }
+        let identity = match self.ledger.strict_identity(node) {
+            Err(error) if damage(&error).is_some() => None,
+            outcome => outcome?,
+        };
+        self.strict.borrow_mut().insert(node, identity);
+        Ok(identity)
     }
 
     fn is_revoked(&self, node: PublicKey) -> bool {

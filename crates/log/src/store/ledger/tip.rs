@@ -41,6 +41,8 @@ pub(super) struct Tip {
     revoked: BTreeMap<NodeId, Vec<Revocation>>,
     pub active: ActiveKeys,
     pub key_answers: HashMap<Subject, Found>,
+    /// Each notary's [strict identity](crate::judge::History::strict_identity), once it has been looked up.
+    pub strict: HashMap<NodeId, Option<PublicKey>>,
     /// The log's [floor](crate::judge::History::floor_ms), once it has been looked up.
     pub floor_ms: Option<u64>,
     /// The indexes of the losses from before this tip was made, once they have been looked up.
@@ -66,6 +68,7 @@ impl Tip {
             revocations: head.revocations.clone(),
             revoked: BTreeMap::new(),
             key_answers: HashMap::new(),
+            strict: HashMap::new(),
             floor_ms: None,
             earlier_losses: Arc::default(),
             later_losses: Vec::new(),
@@ -102,6 +105,7 @@ impl Tip {
         self.active.apply(index, entry);
         self.remember(Subject::of(entry), || Some((index, entry.clone())));
         match entry {
+            Entry::KeyRegistered(key) => _ = self.strict.remove(&key.node().node_id()),
             Entry::Revocation(revocation) => {
                 Arc::make_mut(&mut self.revocations).push(Revocation::clone(revocation));
                 self.revoked.entry(revocation.key.node_id()).or_default().push(Revocation::clone(revocation));
@@ -127,6 +131,14 @@ impl Tip {
             }
             self.key_answers.insert(subject, answer());
         }
+    }
+
+    /// Keeps a notary's strict identity, which must still be true.
+    pub fn remember_strict(&mut self, node: NodeId, identity: Option<PublicKey>) {
+        if self.strict.len() == KEY_ANSWERS {
+            self.strict.clear();
+        }
+        self.strict.insert(node, identity);
     }
 
     /// The segments in memory, newest first.

@@ -485,3 +485,27 @@ fn a_notarys_certificate_is_found_in_a_segment_of_any_age() {
         assert_eq!(ledger.notaries_called(&name).unwrap(), expected);
     }
 }
+
+#[test]
+fn a_notarys_latest_key_says_whether_it_is_strict_in_a_segment_of_any_age() {
+    let fleet = Fleet::new();
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = open(&fleet, dir.path(), 4);
+    let notaries = [(); 24].map(|()| fleet.root.enroll("n", Role::Notary, None).unwrap());
+    let mut expected = [None; 24];
+    for turn in 0..200 {
+        // Ever fewer of them still register keys.
+        let number = turn * 7 % (notaries.len() - turn / 9);
+        let (notary, is_strict) = (&notaries[number], turn % 3 != 0);
+        let generate = if is_strict { SigningKey::generate_strict } else { SigningKey::generate };
+        apply_all(&ledger, &[registered(&generate(notary))]);
+        apply_all(&ledger, &commitments(&fleet, turn % 5));
+        expected[number] = is_strict.then(|| notary.certificate().key());
+        if turn % 20 == 19 {
+            save(&ledger);
+            let found =
+                notaries.each_ref().map(|it| ledger.strict_identity(it.certificate().node_id()).unwrap());
+            assert_eq!(found, expected, "turn {turn}");
+        }
+    }
+}
