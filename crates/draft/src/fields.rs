@@ -39,10 +39,9 @@ pub fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) -
             return Err(Error(format!("{name}.{UNDECIDED} must be `done`")));
         }
     }
-    for key in BOUNDS
-        .into_iter()
-        .chain(["like", "negative", "label", "show", "longest", "pattern", "take", "skip", "months"])
-    {
+    for key in BOUNDS.into_iter().chain([
+        "like", "negative", "label", "show", "longest", "pattern", "unique", "take", "skip", "months",
+    ]) {
         let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
         interview.fields[name][key] = match key {
             "take" | "skip" | "months" => text.split('|').collect(),

@@ -34,6 +34,8 @@ pub struct Declared {
     pub ties: String,
     /// Whether its type is `id`.
     pub is_id: bool,
+    /// Whether it is the `link`.
+    pub is_link: bool,
     /// For an amount, the decimals in whose last a [`Value::Amount`](crate::Value::Amount) counts.
     pub decimals: u8,
     /// Its tests by their keys, such as `at_least` or `take`, each with its bound or its words.
@@ -85,6 +87,7 @@ impl Shape {
                 is_picked_by_test: field.is_picked || self.fields.iter().enumerate().any(tests_row),
                 ties,
                 is_id: matches!(field.kind, Kind::Id),
+                is_link: field.is_link,
                 decimals,
                 tests: tests.into_iter().map(|(key, values, _)| (key, values)).collect(),
             }

@@ -139,6 +139,11 @@ pub enum Fault {
          it to `other_amounts`"
     )]
     OtherAmount,
+    #[error(
+        "the row stands in a further element than the last of `inside`, and may be of another kind. If not, give its \
+         unit \"depth\": {depth}"
+    )]
+    Deeper { depth: u8 },
     #[error("the row is hidden or struck out. If a script shows it, name the hidden element in `inside`")]
     Hidden,
     #[error(

@@ -60,6 +60,13 @@ impl Shape {
         (0..self.fields.len()).filter(|&index| self.fields[index].is_link)
     }
 
+    /// Whether the link needs a digit other than 0, since a word such as `unknown` could fit its pattern. One request's
+    /// pages have one login, so only several requests can be two people's.
+    pub(crate) fn link_needs_digit(&self) -> bool {
+        let may_be_word = |it: &Field| !it.is_unique && !it.pattern.as_ref().is_some_and(IdPattern::is_code);
+        self.requests.len() > 1 && self.links().any(|link| may_be_word(&self.fields[link]))
+    }
+
     /// The fields that each taken row of a list gives, with their indices.
     pub(crate) fn fields_of(&self, list: usize) -> impl Iterator<Item = (usize, &Field)> {
         self.fields.iter().enumerate().filter(move |(_, field)| field.home == Home::List(list))
@@ -279,6 +286,8 @@ pub struct Field {
     pub pattern: Option<IdPattern>,
     /// Whether it names the customer, and so has one value even in rows.
     pub is_link: bool,
+    /// The author's word that the bank gives no two customers one value, even if that has no digit.
+    pub is_unique: bool,
     /// Whether the borrower chooses the rows that give it.
     pub is_picked: bool,
     /// Whether the interpreter applies its bounds or words to each value.

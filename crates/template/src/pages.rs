@@ -1,10 +1,11 @@
 //! What a template of version 3 says of its pages: their shape, and the requests for a list's later pages.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use blindnotary_shape::{Compiled, Edition, Shape, ShapeError};
 
-use crate::{mistakes::Mistakes, request::Request, template::Template};
+use crate::{hole::Secret, mistakes::Mistakes, request::Request, template::Template};
 
 /// A template's shape, with its readers once somebody has needed them.
 pub(crate) struct Pages {
@@ -14,7 +15,7 @@ pub(crate) struct Pages {
     compiled: OnceLock<Result<Compiled, ShapeError>>,
     /// What the shape was parsed from.
     text: String,
-    /// Why no new proof can have it. `shape` is then that of format 5.
+    /// Why no new proof can have it. `shape` may then be that of format 5.
     fault: Option<ShapeError>,
     /// The same in format 5, once somebody has needed that.
     older: OnceLock<Option<Arc<Self>>>,
@@ -78,7 +79,37 @@ impl Template {
         let mut mistakes = self.check_shape().err().unwrap_or_default();
         let doubts = self.in_format_5().and_then(|older| older.shape().map(Shape::doubts));
         doubts.iter().flatten().for_each(|doubt| mistakes.add_of_shape(doubt));
+        mistakes.unless(
+            doubts.is_none() || self.has_one_login(),
+            "link",
+            "the requests have different logins, so a placeholder may have linked two people",
+        );
         if mistakes.0.is_empty() { Ok(()) } else { Err(mistakes) }
+    }
+
+    /// Tells the shape of a new template what its link must keep apart.
+    pub(crate) fn settle_link(&mut self) {
+        let has_one_login = self.pages.is_some() && self.has_one_login();
+        let Some(pages) = self.pages.as_mut().and_then(Arc::get_mut) else { return };
+        if has_one_login {
+            pages.shape.assume_one_login();
+        }
+        pages.fault = pages.fault.take().or_else(|| pages.shape.check_link().err());
+    }
+
+    /// Whether all requests send the same secrets of the borrower's. Their pages are then one customer's without any link.
+    fn has_one_login(&self) -> bool {
+        let may_be_login = |name: &&str| {
+            let hole = self.hole(name);
+            !hole.shown
+                && hole.secret != Some(Secret::Public)
+                && !self.requests.iter().any(|it| it.answers(name))
+        };
+        let logins = self
+            .requests
+            .iter()
+            .map(|it| BTreeSet::from_iter(it.holes().map(|it| it.0).filter(may_be_login)));
+        BTreeSet::from_iter(logins).len() == 1
     }
 
     /// The readers of its shape. They are built at the first call, and clones of the template share them.

@@ -198,3 +198,34 @@ fn the_borrower_cannot_choose_the_only_page_of_a_list_of_all() {
         parse(&whole(pages, "1"));
     }
 }
+
+#[test]
+fn the_borrower_cannot_pick_the_row_whose_page_has_a_list_of_all() {
+    let with_cards = |lists: Value| {
+        let cards = json!({"url": "https://bank.example/cards", "content_type": "application/json",
+            "json": {"customer": "{owner}", "cards": [{"id": "{card}"}]}, "lists": lists});
+        let plans = json!({"url": "https://bank.example/cards/{{card}}", "no_uploads": true,
+            "content_type": "application/json", "json": {"customer": "{owner}", "plans": ["{debt}"]},
+            "lists": {"/plans": {"take": "all", "most": 4, "end": {"fewer_than": 20}}}});
+        parse(&json!({"version": 3, "link": "owner", "requests": [cards, plans], "fields": {
+            "owner": {"type": "id", "pattern": "c-[0-9]{10}"}, "card": {"type": "id"},
+            "debt": {"type": "amount", "like": "1234.56", "sum_at_most": "1000"}}}))
+    };
+    let mistakes = with_cards(json!({"/cards": {"take": "one"}})).check_shape().unwrap_err().to_string();
+    assert!(mistakes.contains("picks the row that fills {{card}}"), "{mistakes}");
+    with_cards(json!({})).check_rules().unwrap();
+}
+
+#[test]
+fn only_requests_with_different_logins_need_a_link_with_digits() {
+    let linked = |second: &str| {
+        let requests = ["{{token}}", second].map(|login| {
+            json!({"url": "https://bank.example/", "headers": {"Authorization": login},
+                "content_type": "application/json", "json": ["{owner}"]})
+        });
+        let fields = json!({"owner": {"type": "id", "pattern": "[a-z]+"}});
+        parse(&json!({"version": 3, "link": "owner", "requests": requests, "fields": fields})).check_shape()
+    };
+    linked("{{token}}").unwrap();
+    assert!(linked("{{other}}").unwrap_err().to_string().contains("a link without digits"));
+}

@@ -31,6 +31,14 @@ pub fn add_depth(interview: &mut Interview, unit: &Unit, entry: &mut Value, page
     Ok(())
 }
 
+/// Lifts the language's own defaults from the `entry` of a unit, since the draft settles those guards by itself.
+pub fn lift_defaults(unit: &Unit, entry: &mut Value) {
+    let key = if entry["take"] == "all" { "other_amounts" } else { "depth" };
+    if unit.has_amount() && entry.get(key).is_none() && (key != "depth" || entry.get("inside").is_some()) {
+        entry[key] = "any".into();
+    }
+}
+
 /// Adds `once` to the `entry` of a unit that describes another's amount, so that it can't be a second account's.
 pub fn add_once(
     interview: &mut Interview,

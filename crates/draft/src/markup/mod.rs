@@ -62,6 +62,7 @@ pub fn draft<'p>(
     for (unit, entry) in units.iter().zip(&mut entries).filter(|it| it.1.get("json").is_none()) {
         guards::add_depth(interview, unit, entry, pages)?;
         guards::add_once(interview, (&trees, &units), unit, entry)?;
+        guards::lift_defaults(unit, entry);
     }
     // A proof may have no room for them all. A depth has a reader of its own, and so takes none from the others.
     let amounts =

@@ -9,6 +9,9 @@ use crate::{Error, Result, interview::Interview, spelling::outline_of_amount};
 /// The most tags of an element that a question shows for an amount.
 const MAX_SHOWN: usize = 64;
 
+/// The most bytes of a text that are held. Each costs a reader some states.
+const MAX_HELD: usize = 64;
+
 /// A tag as `other_amounts` has it.
 fn written(tree: &Tree, token: usize) -> String {
     let (tag, classes) = (tree.tag(token), tree.classes(token).join(" "));
@@ -19,6 +22,10 @@ fn written(tree: &Tree, token: usize) -> String {
 /// The amount after `token`, with the words around it.
 pub fn context(tree: &Tree, token: usize) -> String {
     let amount = tree.text(token);
+    if amount.is_empty() {
+        let values = tree.tag(token).attributes.iter().map(|(name, value)| attribute(name, &value.decoded()));
+        return format!("<{}{}>", tree.tag(token).name, String::from_iter(values));
+    }
     let spans = tree.holder(token).into_iter().flat_map(|it| tree.lineage(it)).map(|it| tree.span(it));
     let mut texts = spans.take_while(|span| span.len() <= MAX_SHOWN).map(|span| tree.read(&span));
     texts.find(|text| *text != amount).unwrap_or(amount)
@@ -33,28 +40,12 @@ pub fn add(
     read: &dyn Fn(&Value) -> Vec<Option<Unmet>>,
 ) -> Result<Vec<Vec<usize>>> {
     let name = format!("{}.other_amounts", unit.field().name);
-    let mut found = vec![Vec::new(); trees.len()];
-    let mut tags: Vec<(String, usize)> = Vec::new();
     let mut tried = keys.clone();
-    loop {
-        tried["markup"][index]["other_amounts"] = tags.iter().map(|it| json!(it.0)).collect();
-        let first = read(&tried).into_iter().zip(trees).find_map(|(unmet, tree)| match unmet? {
-            Unmet::At { fault: Fault::OtherAmount, spot: Some(spot), .. } => {
-                Some((tree, tree.tokens.binary_search_by_key(&spot.offset, |it| it.offset).ok()?))
-            }
-            _ => None,
-        });
-        let Some((tree, token)) = first else { break };
-        let (tag, outline) = (written(tree, token), outline_of_amount(&tree.text(token)));
-        let mut sharing = 0;
-        for (tree, found) in trees.iter().zip(&mut found) {
-            let alike = Vec::from_iter((0..tree.tokens.len()).filter(|&it| written(tree, it) == tag));
-            sharing += usize::from(!alike.is_empty());
-            found.extend(alike.into_iter().filter(|&it| outline_of_amount(&tree.text(it)) == outline));
-        }
-        // A shape with too many tags is no shape, which ends the loop.
-        tags.push((tag, sharing));
+    let mut listed = list(trees, (&mut tried, index), read, true);
+    if read(&tried).is_empty() {
+        listed = list(trees, (&mut tried, index), read, false);
     }
+    let Listed { tags, found } = listed;
     let mut is_possible = !read(&tried).is_empty();
     if !interview.is_freed(&name) {
         tags.iter().for_each(|(tag, sharing)| is_possible &= interview.may_write(tag, *sharing));
@@ -70,4 +61,60 @@ pub fn add(
     }
     interview.defaults.sort_by_key(|(other, _)| !other.ends_with(&name));
     Ok(found)
+}
+
+struct Listed {
+    /// Each entry, with the number of samples that have it.
+    tags: Vec<(String, usize)>,
+    /// Each customer's tokens before amounts that an entry lets vary.
+    found: Vec<Vec<usize>>,
+}
+
+/// Adds entries to the `other_amounts` of the unit with this `index` in `keys`, until all samples pass or it has too many.
+fn list(
+    trees: &[Tree],
+    (keys, index): (&mut Value, usize),
+    read: &dyn Fn(&Value) -> Vec<Option<Unmet>>,
+    holds_words: bool,
+) -> Listed {
+    let mut listed = Listed { tags: Vec::new(), found: vec![Vec::new(); trees.len()] };
+    loop {
+        keys["markup"][index]["other_amounts"] = listed.tags.iter().map(|it| json!(it.0)).collect();
+        let first = read(keys).into_iter().zip(trees).find_map(|(unmet, tree)| match unmet? {
+            Unmet::At { fault: Fault::OtherAmount, spot: Some(spot), .. } => {
+                Some((tree, tree.tokens.binary_search_by_key(&spot.offset, |it| it.offset).ok()?))
+            }
+            _ => None,
+        });
+        let Some((tree, token)) = first else { return listed };
+        let (tag, text) = (written(tree, token), tree.text(token));
+        let alike = |tree: &Tree, start: &str| {
+            let tokens = 0..tree.tokens.len();
+            Vec::from_iter(tokens.filter(|&it| written(tree, it) == tag && tree.text(it).starts_with(start)))
+        };
+        let sharing = |start: &str| trees.iter().filter(|tree| !alike(tree, start).is_empty()).count();
+        let mut entries =
+            starts(&text).filter(|it| holds_words && sharing(it.0) > 1).map(|it| (it.0, tag.clone() + &it.1));
+        let is_new = |(_, entry): &(&str, String)| listed.tags.iter().all(|it| it.0 != *entry);
+        let (start, entry) = entries.find(is_new).unwrap_or(("", tag.clone()));
+        let outline = outline_of_amount(&text);
+        for (other, found) in
+            trees.iter().zip(&mut listed.found).filter(|_| start.is_empty() || start != text)
+        {
+            let has_amount = |&it: &usize| outline_of_amount(&other.text(it)) == outline;
+            found.extend(alike(other, start).into_iter().filter(has_amount));
+        }
+        listed.tags.push((entry, sharing(start)));
+    }
+}
+
+/// The starts by which a `text` with words can be told from others after its tag, the longest first: all of it, and the
+/// words before its first number. Each comes with the text that a shape holds for it.
+fn starts(text: &str) -> impl Iterator<Item = (&str, String)> {
+    let short = &text[..text.floor_char_boundary(MAX_HELD)];
+    let plain = short.split(['{', '}', '<', '&']).next().unwrap_or_default();
+    let words = plain.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
+    let words = words.trim_end_matches(|c: char| !c.is_alphabetic());
+    let whole = (plain == text).then(|| (text, text.to_owned()));
+    whole.into_iter().chain([(words, format!("{words}{{any}}"))]).filter(|_| !words.is_empty())
 }

@@ -71,7 +71,7 @@ pub fn linked<const N: usize>(requests: [Value; N]) -> Value {
         }
         request
     });
-    let fields = json!({ "person": { "type": "id", "pattern": "[A-Za-z]+" } });
+    let fields = json!({ "person": { "type": "id", "pattern": "[A-Za-z]+", "unique": true } });
     with(template(json!({})), json!({ "link": "person", "requests": requests[..], "fields": fields }))
 }
 

@@ -36,6 +36,7 @@ pub(super) fn shortfall(template: &Template, unmet: &Unmet) -> Error {
         | Fault::Section
         | Fault::Quotes
         | Fault::Hidden
+        | Fault::Deeper { .. }
         | Fault::Elsewhere
         | Fault::OtherAmount
         | Fault::TooManyRows

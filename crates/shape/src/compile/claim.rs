@@ -8,7 +8,7 @@ use super::layout::{Per, Rereading};
 use super::machine::Out;
 use super::{Compiled, json, lone, slot, spelling};
 use crate::head::public_values;
-use crate::language::{End, Field, Home, Kind, Take};
+use crate::language::{Body, End, Field, Home, Kind, Take};
 use crate::like::DateLike;
 use crate::{Edition, Escapes, Fields, Found, Header, Page, Pages, Pick};
 
@@ -172,6 +172,11 @@ impl Compiled {
         let pairs = self.layout.copies.iter().flat_map(|copy| &copy.pairs);
         let twins = BTreeSet::from_iter(pairs.map(|(_, twin)| usize::from(twin.0)));
         let picks: usize = twins.into_iter().map(|twin| reading.fields[twin].values.end()).sum();
+        let vouched = self.shape.requests.iter().map(|request| match &request.body {
+            Body::Markup(markup) => markup.judged(&self.shape).most,
+            _ => 0,
+        });
+        let picks = picks + vouched.sum::<usize>();
         reading.most_picks += picks.min(MAX_COUNT.saturating_sub(reading.most_picks));
     }
 
@@ -226,7 +231,8 @@ impl Compiled {
             links.windows(2).filter_map(<[_]>::as_array).map(|&[one, other]| Check::Same(one, other)),
         );
         if shape.edition > Edition::V5 {
-            reading.checks.extend(links.first().copied().map(Check::Unmasked));
+            let needs_digit = shape.link_needs_digit();
+            reading.checks.extend(links.first().map(|&field| Check::Unmasked { field, needs_digit }));
         }
         reading.fields.extend(self.layout.rooms(shape, counts));
         for (request, count) in shape.requests.iter().zip(counts) {

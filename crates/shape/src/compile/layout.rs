@@ -71,14 +71,25 @@ pub struct Layout {
     pub cursors: Vec<Option<Cursors>>,
     /// The fields whose values a browser must show, each after its request's index.
     pub watched: Vec<(usize, Field)>,
+    /// After a request's index, the field that marks the hidden elements which its shape names, and that field's twin.
+    pub excuses: Vec<(usize, (Field, Field))>,
     pub copies: Vec<Rereading>,
 }
 
 impl Layout {
     pub fn of(shape: &Shape) -> Self {
-        let (rooms, checks, tallies, counts, cursors, watched, copies) = Default::default();
-        let mut layout =
-            Self { first: shape.fields.len(), rooms, checks, tallies, counts, cursors, watched, copies };
+        let (rooms, checks, tallies, counts, cursors, watched, excuses, copies) = Default::default();
+        let mut layout = Self {
+            first: shape.fields.len(),
+            rooms,
+            checks,
+            tallies,
+            counts,
+            cursors,
+            watched,
+            excuses,
+            copies,
+        };
         for list in &shape.lists {
             let values = if list.needs_any_row { Values::OneTo } else { Values::UpTo };
             let tally = list.most_tallied().map(|most| layout.add(0, values(most)));
@@ -135,6 +146,7 @@ impl Layout {
                     (Some(&Home::List(list)), _) | (_, Some(Values::One(Per::Row(list)))) => {
                         shape.lists[list].most
                     }
+                    (_, Some(Values::UpTo(most))) => most,
                     _ => counts[copy.request],
                 };
             }
@@ -145,6 +157,21 @@ impl Layout {
     /// A new field for up to this many empty values.
     pub fn marks(&mut self, most: usize) -> Field {
         self.add(0, Values::UpTo(most))
+    }
+
+    /// A new field for up to this many empty values, and a twin that can have a value nowhere else.
+    pub fn exact_twins(&mut self, most: usize) -> (Field, Field) {
+        let [field, twin] = [(); 2].map(|()| self.marks(most));
+        // Each value has its twin, and this leaves no room for another.
+        self.checks.push(Check::Starts(twin, field));
+        (field, twin)
+    }
+
+    /// A new field for the [`Layout::excuses`] of a request.
+    pub fn excuse(&mut self, request: usize, most: usize) -> Field {
+        let pair = self.exact_twins(most);
+        self.excuses.push((request, pair));
+        pair.0
     }
 
     /// Requires one value of `field` after each of `lead`, and before the next.

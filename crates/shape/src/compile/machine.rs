@@ -210,6 +210,11 @@ impl Machine {
         Some((target, out))
     }
 
+    /// The bytes with which a text may go on from `state`.
+    pub fn next(&self, state: u16) -> impl Iterator<Item = u8> {
+        self.states[usize::from(state)].edges.iter().map(|edge| edge.0)
+    }
+
     /// The index of the pattern that a text fits if it ends in `state`.
     pub fn accepts(&self, state: u16) -> Option<usize> {
         self.states[usize::from(state)].accepts

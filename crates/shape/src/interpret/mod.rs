@@ -44,12 +44,25 @@ pub struct Matched {
     pub unread: Option<Unmet>,
     /// The offsets that must be picked to read it, besides a row's own.
     pub picks: Vec<usize>,
+    /// Those of an offered row that other rows may need too.
+    pub shared_picks: Vec<usize>,
 }
 
 impl Matched {
     pub fn absorb(&mut self, other: Self) {
-        let Self { values, rows, ones, counts, flags, cursor, new_names, picks, failed_test: _, unread: _ } =
-            other;
+        let Self {
+            values,
+            rows,
+            ones,
+            counts,
+            flags,
+            cursor,
+            new_names,
+            picks,
+            shared_picks,
+            failed_test: _,
+            unread: _,
+        } = other;
         self.values.extend(values);
         self.rows.extend(rows);
         self.ones.extend(ones);
@@ -58,6 +71,7 @@ impl Matched {
         self.cursor = self.cursor.take().or(cursor);
         self.new_names.extend(new_names);
         self.picks.extend(picks);
+        self.shared_picks.extend(shared_picks);
     }
 }
 
@@ -176,8 +190,7 @@ impl Shape {
         {
             return Err(Unmet::at(&self.fields[link].place, Fault::Varies));
         }
-        let is_shared =
-            |owner: &&Found| matches!(&owner.value, Value::Text(id) if !is_unmasked(id.as_bytes()));
+        let is_shared = |owner: &&Found| matches!(&owner.value, Value::Text(id) if !is_unmasked(id.as_bytes(), self.link_needs_digit()));
         if let Some(link) =
             self.links().next().filter(|_| self.edition > Edition::V5 && owners.iter().any(is_shared))
         {

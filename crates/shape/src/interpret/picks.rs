@@ -146,6 +146,7 @@ impl Shape {
         let mut picks = best.unwrap_or_else(|| self.select(None, &[&all], "")).picks;
         picks.extend(all.picks);
         picks.sort_unstable();
+        picks.dedup();
         picks
     }
 
@@ -268,7 +269,9 @@ impl<'a> Chooser<'a> {
         let fails =
             !self.with_new_names && !matched.new_names.is_empty() || matched.values.iter().any(is_other_id);
         let mut choice = Choice { values: matched.values.iter().collect(), fails, ..Choice::default() };
-        choice.picks.extend(matched.picks.iter().map(|&offset| Pick { page: self.page, offset }));
+        choice.picks.extend(
+            matched.picks.iter().chain(&matched.shared_picks).map(|&offset| Pick { page: self.page, offset }),
+        );
         for row in &matched.rows {
             match (self.shape.lists[row.list].take, &row.skipped) {
                 (Take::All(_), Some(Ok(skipped))) if self.must_skip(row) => {

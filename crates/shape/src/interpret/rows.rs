@@ -39,6 +39,9 @@ impl Taken {
         if !matched.picks.iter().all(|&offset| self.unused.remove(&Pick { page, offset })) {
             return Err(Unmet::Picks);
         }
+        for &offset in &matched.shared_picks {
+            self.unused.remove(&Pick { page, offset });
+        }
         for row in &matched.rows {
             let pick = Pick { page, offset: row.offset };
             let is_taken = !shape.lists[row.list].has_picks() || self.unused.remove(&pick);

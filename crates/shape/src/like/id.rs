@@ -6,6 +6,9 @@ use std::ops::RangeInclusive;
 /// The most characters that a pattern may count, since each costs a reader some states.
 const MAX_COUNTED: usize = 64;
 
+/// No placeholder is likely to be a word of just a pattern's length, if that is this or more.
+const SHORTEST_CODE: usize = 14;
+
 /// A pattern such as `c-[0-9]{10}`.
 #[derive(Clone, Debug)]
 pub struct IdPattern {
@@ -63,6 +66,12 @@ impl IdPattern {
         let label = literal.position(|run| letters(run).is_empty()).unwrap_or(0);
         let sets = BTreeSet::from_iter(self.runs[label..].iter().map(letters).filter(|set| !set.is_empty()));
         sets.len() != 1 || sets.iter().any(|set| tells_letters_apart(|c| set.contains(&c)))
+    }
+
+    /// Whether all its values have one length, and too many characters that vary for a word.
+    pub fn is_code(&self) -> bool {
+        let varying: usize = self.runs.iter().filter(|run| run.chars.len() > 1).map(|run| run.fewest).sum();
+        varying >= SHORTEST_CODE && self.runs.iter().all(|run| run.most == Some(run.fewest))
     }
 
     /// Whether an id may have this character.

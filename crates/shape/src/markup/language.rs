@@ -1,5 +1,8 @@
 //! A valid shape of a page of markup.
 
+use std::sync::Arc;
+
+use super::money::Money;
 use super::parse::text::{is_free, kind_of};
 use super::{Dialect, Grammar, HEADINGS};
 use crate::language::{Kind, Node, Shape};
@@ -35,6 +38,8 @@ pub struct Markup {
     pub place: String,
     pub dialect: Dialect,
     pub edition: Edition,
+    /// That of its request.
+    pub most_pages: usize,
     pub units: Vec<Unit>,
     /// One tree for all units. A parent comes before its children.
     pub ancestors: Vec<Ancestor>,
@@ -169,6 +174,8 @@ pub struct Unit {
     pub other_amounts: Option<OtherAmounts>,
     /// See [`depths`](super::depths).
     pub depth: Option<u8>,
+    /// Whether its row must stand [directly](super::parent) in its innermost ancestor.
+    pub is_direct: bool,
     /// Tells it from the other units whose rows start with the same two letters.
     pub rank: usize,
     /// The classes that its tags may have besides their own, and the attributes, each with a final `=`.
@@ -206,12 +213,11 @@ impl Unit {
 /// The amounts that a page may have where a list of all expects no row. Any other could be a row in other markup.
 #[derive(Clone, Debug)]
 pub struct OtherAmounts {
-    /// The texts that count as an amount.
+    pub money: Arc<Money>,
+    /// If the list's amounts have neither a currency nor decimals, the further texts that count as one.
     pub texts: Vec<Text>,
-    /// If the amounts have no currency, their decimal mark, which tells them from years and counts.
-    pub mark: Option<u8>,
-    /// The tags after which such a text may stand. Each is a row of one part.
-    pub tags: Vec<Row>,
+    /// The tags in or after which an amount may stand, each as a row of one part. The text that must follow may be held.
+    pub tags: Vec<(Row, Option<Text>)>,
 }
 
 /// A place in a page. Its members are like a [`Unit`]'s.

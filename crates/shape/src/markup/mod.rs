@@ -6,10 +6,13 @@ pub(crate) mod compile;
 pub(crate) mod csv;
 mod depth;
 pub(crate) mod language;
+mod money;
+mod parent;
 pub(crate) mod parse;
 pub(crate) mod read;
 pub(crate) mod references;
 pub(crate) mod sight;
+mod titles;
 mod tokens;
 
 pub use self::depth::depths;

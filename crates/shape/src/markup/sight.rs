@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use super::compile::lexer::ends_name;
 use super::compile::names::Prefix;
-use super::language::{Content, Held, Markup, Part, Row, Text, Unit};
+use super::language::{Ancestor, Content, Held, Markup, Part, Row, Text, Unit};
 use super::{Dialect, HEADINGS, RAW, Token, VOID};
 use crate::Edition;
 use crate::language::{Home, Kind, Shape};
@@ -46,6 +46,9 @@ const STYLES: [&str; 8] = [
 
 /// The starts of [`STYLES`] that a value follows.
 const PROPERTIES: [&str; 2] = ["display", "visibility"];
+
+/// How often a page may open the hidden ancestors that its shape names.
+const MAX_EXCUSES: usize = 32;
 
 /// Elements that end alike. A browser ignores a spare end tag, so each name that often has one is a family of its own.
 struct Family {
@@ -183,6 +186,11 @@ impl Sight {
         if let Self::Hidden { family, .. } = self { family.into() } else { FAMILIES.len() }
     }
 
+    /// Whether the last text counts as hidden, if it `was_hidden`. Deep in a hidden element it always does, to save states.
+    pub fn follows_hidden_text(self, was_hidden: bool) -> bool {
+        was_hidden || !matches!(self, Self::Shown | Self::Hidden { depth: 0, walls: 0, .. })
+    }
+
     /// Takes a tag's name, which starts with `/` in an end tag.
     pub fn named(self, tag: &str) -> (Self, Pending) {
         let name = tag.strip_prefix('/').unwrap_or(tag);
@@ -282,23 +290,33 @@ fn hides(attribute: &str, value: &[u8]) -> bool {
 }
 
 /// The hidden parts of a page with these `tokens`, in order. Each starts after a tag's name.
-pub fn hidden_parts(page: &[u8], tokens: &[Token]) -> Vec<Range<usize>> {
+///
+/// The tags at the `excused` offsets hide nothing. The byte after an end tag's name stands for the element's last text.
+pub fn hidden_parts(page: &[u8], tokens: &[Token], excused: &[usize]) -> Vec<Range<usize>> {
     let mut parts: Vec<Range<usize>> = Vec::new();
     let mut sight = Sight::Shown;
-    for Token { tag, offset, span, .. } in tokens {
+    let mut is_text_hidden = false;
+    for Token { tag, offset, span, text } in tokens {
+        is_text_hidden = sight.follows_hidden_text(is_text_hidden) && tag.is_end;
         let (named, mut pending) = sight.named(&format!("{}{}", if tag.is_end { "/" } else { "" }, tag.name));
         let after_name = offset + 2 + page[offset + 2..].iter().take_while(|&&byte| !ends_name(byte)).count();
         if let Some(last) = parts.last_mut().filter(|_| sight != Sight::Shown && named == Sight::Shown) {
             last.end = after_name;
         }
+        parts.extend((is_text_hidden && named == Sight::Shown).then_some(after_name..after_name + 1));
         if let Pending::Starts(family) = pending
             && tag.attributes.iter().any(|(name, value)| hides(name, &value.bytes))
         {
             pending = Pending::Hides(family);
         }
-        sight = named.closed(pending, tag.is_empty);
+        let is_excused = named == Sight::Shown && excused.binary_search(offset).is_ok();
+        sight = if is_excused { named } else { named.closed(pending, tag.is_empty) };
         if let Pending::Hides(_) = pending {
             parts.push(after_name..if sight == Sight::Shown { span.start - 1 } else { usize::MAX });
+        }
+        let is_raw = RAW.contains(&&*tag.name) && !tag.is_end && !tag.is_empty;
+        if !text.bytes.is_empty() && !is_raw {
+            is_text_hidden = sight != Sight::Shown;
         }
     }
     parts
@@ -314,9 +332,9 @@ pub enum Watched {
 }
 
 impl Markup {
-    /// There is nothing to watch if a hidden row can't help the borrower, or if the unit names a hidden place.
+    /// There is nothing to watch if a hidden row can't help the borrower, or if the row is meant to be hidden.
     pub fn watched(&self, shape: &Shape, unit: &Unit) -> Vec<Watched> {
-        if self.dialect == Dialect::Xml || self.edition == Edition::V5 || self.names_hidden_place(unit) {
+        if self.dialect == Dialect::Xml || self.edition == Edition::V5 || unit.row.is_never_shown() {
             return Vec::new();
         }
         let kind = |field: usize| &shape.fields[field].kind;
@@ -348,17 +366,33 @@ impl Markup {
         if watched.is_empty() { vec![Watched::Row] } else { watched }
     }
 
-    fn names_hidden_place(&self, unit: &Unit) -> bool {
-        let mut ancestors = self.chain(unit.inside).map(|index| &self.ancestors[index]);
+    /// The ancestors that are named as hidden. A script shows them, so they hide none of their units' rows.
+    pub fn excused(&self, shape: &Shape) -> Vec<usize> {
+        let watched = self.units.iter().filter(|unit| !self.watched(shape, unit).is_empty());
+        watched
+            .flat_map(|unit| self.chain(unit.inside))
+            .filter(|&it| self.ancestors[it].is_hiding())
+            .collect()
+    }
 
-        ancestors.any(|it| {
-            HIDING.contains(&&*it.name) || it.marks.iter().any(|(name, value)| hides(name, value.as_bytes()))
-        }) || unit.row.parts.iter().any(|part| matches!(part.content, Content::Script(_)))
-            || is_hiding(&unit.row.parts[0])
+    /// How often such an ancestor may open in a request's pages.
+    pub fn most_excuses(&self) -> usize {
+        MAX_EXCUSES.max(2 * self.most_pages)
+    }
+}
+
+impl Ancestor {
+    pub fn is_hiding(&self) -> bool {
+        let has_hiding_mark = self.marks.iter().any(|(name, value)| hides(name, value.as_bytes()));
+        HIDING.contains(&&*self.name) || has_hiding_mark && family_of(&self.name).is_some()
     }
 }
 
 impl Row {
+    fn is_never_shown(&self) -> bool {
+        self.parts.iter().any(|part| matches!(part.content, Content::Script(_))) || is_hiding(&self.parts[0])
+    }
+
     /// Its fields, each with the indices of the parts around it that a page is free to hide. A field that the row itself
     /// hides is where its author wants it, and is left out.
     fn fields_in_sight(&self) -> Vec<(usize, Vec<usize>)> {

@@ -96,6 +96,11 @@ impl Spelled {
         self.span(start..start + part.len())
     }
 
+    /// Whether a comment stands right before the byte with this index.
+    pub(super) fn follows_comment(&self, index: usize) -> bool {
+        self.origins[index].follows_comment
+    }
+
     /// Whether a comment splits a word, a reference or a character within `range`.
     pub(super) fn is_split(&self, range: Range<usize>) -> bool {
         range.skip(1).any(|index| {

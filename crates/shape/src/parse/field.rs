@@ -45,6 +45,8 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
     let longest = object.optional("longest", |it| it.number(1..=widest))?;
     let [longest, longest_escaped] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
     let pattern = if let Kind::Id = kind { object.optional("pattern", pattern)? } else { None };
+    let may_be_unique = matches!(kind, Kind::Id) && edition > Edition::V5;
+    let is_unique = may_be_unique && object.optional("unique", Source::flag)?.unwrap_or(false);
     object.finish()?;
     let home = Home::Requests(Vec::new());
     Ok(Field {
@@ -57,6 +59,7 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
         longest_escaped,
         pattern,
         is_link: false,
+        is_unique,
         is_in_string: false,
         has_tests: true,
         is_picked: false,

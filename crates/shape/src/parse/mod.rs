@@ -89,6 +89,25 @@ impl Shape {
         Ok(shape)
     }
 
+    /// Says that all its requests have one login. Their pages are then one customer's, whatever the link.
+    pub fn assume_one_login(&mut self) {
+        self.fields.iter_mut().for_each(|field| field.is_unique |= field.is_link);
+    }
+
+    /// Fails if its link needs a digit, and its pattern allows none.
+    pub fn check_link(&self) -> Result<(), ShapeError> {
+        let lacks_digits =
+            |it: &&Field| it.pattern.as_ref().is_some_and(|it| !('1'..='9').any(|digit| it.allows(digit)));
+        let mut links = self.links().map(|link| &self.fields[link]).filter(|_| self.link_needs_digit());
+        links.find(lacks_digits).map_or(Ok(()), |link| {
+            Err(ShapeError::new(
+                &link.place,
+                "a link without digits can't be told from a placeholder such as `unknown`. Link by a number, or add \
+                 \"unique\": true if the bank never gives two customers one value",
+            ))
+        })
+    }
+
     fn add_request(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
         let most_pages = object.optional("pages", |it| it.number(1..=MAX_PAGES))?.unwrap_or(1);
@@ -271,6 +290,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         is_in_string: false,
         pattern: None,
         is_link: false,
+        is_unique: false,
         has_tests: true,
         is_picked: false,
         escapes: Escapes::Json,

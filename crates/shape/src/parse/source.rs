@@ -41,6 +41,11 @@ impl<'a> Source<'a> {
             .ok_or_else(|| self.error(format!("expected a number from {} to {}", range.start(), range.end())))
     }
 
+    /// Whether it is the word with which an author lifts a default.
+    pub fn is_any(&self) -> bool {
+        self.text().is_ok_and(|text| text == "any")
+    }
+
     pub fn flag(&self) -> Result<bool, ShapeError> {
         self.json.raw.parse().map_err(|_| self.error("expected true or false"))
     }

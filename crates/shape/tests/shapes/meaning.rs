@@ -232,23 +232,44 @@ fn a_link_is_no_mask_and_no_repeated_digit() {
     {
         rig.refuses(&format!("[{shared}]"), "/fields/it", Fault::Masked);
     }
-    for own in ["99999998", "111", r#""c-0000000000""#, r#""Maxx-xx1""#] {
+    for own in ["99999998", "111", r#""Maxx-xx1""#, r#""ann""#] {
         rig.accepts(&format!("[{own}]"));
     }
 }
 
-#[test]
-#[should_panic(expected = "a word linked two people")]
-fn known_issue_a_placeholder_that_is_a_word_fits_a_links_pattern() {
-    let rig = Rig::new(json!({"link": "it", "fields": {"it": {"type": "id", "pattern": "[0-9a-z]+"}},
-        "requests": [{"json": ["{it}"]}]}));
-    assert!(rig.verdict(r#"["unknown"]"#).is_err(), "a word linked two people");
+/// Whether two requests are linked by `id`, after checking that the readers agree with the interpreter.
+fn links(field: serde_json::Value, id: &str) -> bool {
+    let rig = Rig::new(json!({"link": "it", "fields": {"it": field},
+        "requests": [{"json": ["{it}"]}, {"json": ["{it}"]}]}));
+    let page = json!([id]).to_string();
+    let pages = vec![plain(&[page.as_bytes()]); 2];
+    let claim = rig.claim(&pages, &Default::default()).unwrap();
+    let is_read = rig.shape.read(&pages, &[]).is_ok();
+    assert_eq!(claim.reading.interpret(&rig.compiled.texts(pages), &[]).is_ok(), is_read, "{id}");
+    is_read
 }
 
 #[test]
-#[should_panic(expected = "a placeholder linked two people")]
-fn known_issue_a_placeholder_with_a_prefix_fits_a_links_pattern() {
-    let rig = Rig::new(json!({"link": "it", "fields": {"it": {"type": "id", "pattern": "c-[0-9]{10}"}},
-        "requests": [{"json": ["{it}"]}]}));
-    assert!(rig.verdict(r#"["c-0000000000"]"#).is_err(), "a placeholder linked two people");
+fn no_word_and_no_placeholder_with_a_prefix_links_two_requests() {
+    let loose = json!({"type": "id", "pattern": "[0-9A-Za-z#/_-]+"});
+    for shared in
+        ["unknown", "N/A", "null", "0", "c-000", "c-0000000000", "c-9999999999", "XXX-XX-1234", "####1234"]
+    {
+        assert!(!links(loose.clone(), shared), "{shared}");
+    }
+    for own in ["c-0000000001", "c-9999999998", "7", "carla77", "#1234"] {
+        assert!(links(loose.clone(), own), "{own}");
+    }
+}
+
+#[test]
+fn a_link_needs_no_digit_if_it_is_a_code_or_is_declared_unique() {
+    let code = json!({"type": "id", "pattern": "cus_[0-9A-Za-z]{14}"});
+    assert!(links(code.clone(), "cus_NffrFeUfNVqHib"));
+    assert!(!links(code, "cus_00000000000000"));
+    assert!(links(json!({"type": "id", "pattern": "[a-z]+", "unique": true}), "ann"));
+
+    let words = json!({"link": "it", "fields": {"it": {"type": "id", "pattern": "[a-z]+"}},
+        "requests": vec![json!({"content_type": "application/json", "json": ["{it}"]}); 2]});
+    assert!(Shape::parse(&words.to_string()).unwrap().check_link().unwrap_err().cause.contains("unique"));
 }

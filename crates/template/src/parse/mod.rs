@@ -136,7 +136,7 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
     // Where a request couldn't be read, what is said of its holes would only mislead.
     let requests_are_whole = mistakes.0.len() == mistakes_before;
     let mut lenders_logins = Vec::new();
-    let template = Template {
+    let mut template = Template {
         members: top.members.iter().filter(|(key, _)| key != "signature").cloned().collect(),
         signature: top.get("signature").and_then(|json| {
             let signature = Object::with_keys(json, top.at("signature"), &["key", "value"], mistakes)?;
@@ -168,6 +168,7 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
         pages: pages.map(Arc::new),
     };
     if requests_are_whole {
+        template.settle_link();
         match template.shape() {
             Some(shape) => holes::check_against_fields(&template, shape, mistakes),
             None => (selecting?.check_link)(&template, mistakes),

@@ -169,6 +169,18 @@ fn check_paging(requests: &[Request], at: &str, mistakes: &mut Mistakes) {
 
 /// Refuses a list of all on a page that the borrower chooses. In a request of one page, [`PAGE`] is a hole like any other.
 fn check_whole_lists(requests: &[Request], shape: &Shape) -> Result<(), ShapeError> {
+    let picked = Vec::from_iter(shape.fields().filter(|field| field.is_picked && !field.is_link));
+    for request in requests.iter().filter(|request| shape.takes_all(request.origin)) {
+        if let Some((hole, _)) = request.holes().find(|(hole, _)| picked.iter().any(|it| it.name == *hole)) {
+            return Err(ShapeError {
+                place: format!("/requests/{}", request.origin),
+                cause: format!(
+                    "the borrower picks the row that fills {{{{{hole}}}}}, so a list of `all` would leave out the other rows' \
+                     pages. Use a page that lists them all, or take `{hole}` from JSON that has exactly one"
+                ),
+            });
+        }
+    }
     let is_given = shape.fields().any(|field| field.name == "page");
     let is_chosen = |request: &&Request| {
         !is_given && shape.takes_all(request.origin) && request.holes().any(|(hole, _)| hole == "page")

@@ -182,7 +182,7 @@ fn write(
         holes,
         requests: [entry],
         stand_in: (stage == Stage::Check)
-            .then(|| json!({"link": "_", "fields": {"_": {"type": "id", "pattern": "_"}}})),
+            .then(|| json!({"link": "_", "fields": {"_": {"type": "id", "pattern": "1"}}})),
     };
     Ok(serde_json::to_string_pretty(&file).expect("every key is a string") + "\n")
 }

@@ -126,6 +126,31 @@ fn a_proof_of_format_5_that_shows_a_reference_of_xml_is_only_genuine() {
     assert!(verdict("<![CDATA[A  and B]]>").unwrap().is_valid());
 }
 
+#[test]
+fn a_proof_of_format_5_that_links_two_logins_is_only_genuine() {
+    let verdict = |second_login: &str| {
+        let mut requests = [
+            request("/me", json!({"id": "{owner}", "name": "{holder}"})),
+            request("/funds", json!({"id": "{owner}", "balance": "{funds}"})),
+        ];
+        requests[1]["headers"]["Authorization"] = second_login.into();
+        let mut template = funds();
+        template["link"] = "owner".into();
+        template["requests"] = requests.into();
+        template["fields"]["owner"]["pattern"] = "[0-9]{5,}".into();
+        let mut loan = Loan::new(&template);
+        loan.template = loan.template.in_format_5().unwrap();
+        loan.values.set("other", "Hs7dK2mQ9xW4vB6nT3pZ");
+        for (index, rest) in [r#""name":"Eve""#, r#""balance":90000"#].into_iter().enumerate() {
+            let body = format!(r#"{{"id":"99999999",{rest}}}"#);
+            loan.fetch_with(&[index], &page(&body), |recording| as_older(&mut recording.statement));
+        }
+        loan.submit(&loan.plan())
+    };
+    refused(verdict("Bearer {{other}}"), Kind::Policy, "a placeholder may have linked two people");
+    assert!(verdict("Bearer {{token}}").unwrap().is_valid());
+}
+
 fn as_older(statement: &mut Statement) {
     let Statement::V6(timed) = statement.clone() else { panic!("another version") };
     *statement = Statement::V4(timed);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_zk::relation::reading::{Check, Field, Label, ReadingError};
+use blindnotary_zk::relation::reading::{Field, Label, ReadingError};
 
 use super::Target;
 use super::kinds::{Inner, Kinds, explore, split_letters};
@@ -69,9 +69,7 @@ pub fn add(target: &mut Target, markup: &Markup) -> Result<Option<Field>, Readin
     if sought.is_empty() {
         return Ok(None);
     }
-    let [edge, twin] = [(); 2].map(|()| target.layout.marks(2 * MAX_STRETCHES));
-    // Each edge has its twin, and this leaves no room for another.
-    target.layout.checks.push(Check::Starts(twin, edge));
+    let (edge, twin) = target.layout.exact_twins(2 * MAX_STRETCHES);
     let document =
         markup.balances_documents().into_iter().flat_map(|name| [name.to_owned(), format!("/{name}")]);
     let lookout = Lookout { grammar, sought, finders, document: document.collect() };
@@ -143,8 +141,7 @@ impl State {
             (documents <= MAX_DOCUMENTS).then_some(())
         })?;
         let searches = finders.iter().zip(&self.searches);
-        let searches =
-            searches.map(|(finder, search)| finder.step(search, (self.lexer, *grammar), byte, expects_rows));
+        let searches = searches.map(|(finder, search)| finder.step(search, self.lexer, byte, expects_rows));
         let searches = searches.collect::<Option<_>>()?;
         let new = (0..sought.len()).filter(|_| lexer == Lexer::Open).map(|index| (index, Attempt::Row(0)));
         let mut attempts = BTreeSet::new();

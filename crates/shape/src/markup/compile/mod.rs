@@ -7,6 +7,7 @@ pub(super) mod lexer;
 mod lookout;
 pub(super) mod names;
 mod others;
+mod parent;
 mod row;
 mod script;
 pub(crate) mod sight;
@@ -22,6 +23,7 @@ use self::row::RowMachine;
 use super::language::{MAX_KINDS_OF_ROW, Markup, Row, Unit};
 use super::references::pass_no_digit;
 use super::sight::Watched;
+use super::titles::Judged;
 use crate::compile::layout::{Layout, Per};
 use crate::compile::slot;
 use crate::language::Shape;
@@ -57,14 +59,16 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
     let mut rows = Vec::new();
     let mut needed = 0;
     let mut depths = Vec::new();
+    let mut direct = Vec::new();
     for (index, unit) in markup.units.iter().enumerate() {
         needed |= u8::from(unit.takes_all) << index;
         let tally = target.tally(unit.list, lead);
         let watched = markup.watched(target.shape, unit);
         // A list's tally counts its skipped rows too, so other readers need a mark of the taken ones.
-        let is_judged = unit.depth.is_some() || matches!(watched[..], [Watched::Row]);
+        let is_judged = unit.depth.is_some() || unit.is_direct || matches!(watched[..], [Watched::Row]);
         let mark = unit.list.filter(|_| is_judged).map(|list| target.layout.mark(Per::Row(list)));
         depths.extend(unit.depth.zip(mark.or(tally)));
+        direct.extend(mark.or(tally).filter(|_| unit.is_direct));
         let watched = watched.into_iter().filter_map(|watched| match watched {
             Watched::Field(field) => Some(slot(field)),
             Watched::Row => mark.or(tally),
@@ -87,8 +91,14 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
             });
         }
     }
-    let page = Page { markup, follower, rows, needed, lead };
+    let judged = markup.judged(target.shape);
+    let vouched = (judged.titles != 0).then(|| target.layout.marks(judged.most));
+    target.layout.watched.extend(vouched.map(|field| (target.request, field)));
+    let excused = markup.excused(target.shape);
+    let excuse = (!excused.is_empty()).then(|| target.layout.excuse(target.request, markup.most_excuses()));
+    let page = Page { markup, follower, rows, needed, lead, judged, vouched, excused, excuse };
     depth::add(&mut target, markup.grammar(), &depths)?;
+    parent::add(&mut target, markup, &direct)?;
     let edge = lookout::add(&mut target, markup)?;
     // Beside the state stands whether the last edge has told the lookout to expect rows.
     explore(
@@ -112,6 +122,13 @@ struct Page<'a> {
     /// What [`Context::seen`] must be in the end.
     needed: u8,
     lead: Option<Field>,
+    judged: Judged,
+    /// Gets an empty value wherever the prover vouches for a title.
+    vouched: Option<Field>,
+    /// See [`Markup::excused`].
+    excused: Vec<usize>,
+    /// Gets an empty value wherever one of those opens.
+    excuse: Option<Field>,
 }
 
 struct RowReader<'a> {
@@ -199,7 +216,11 @@ impl Page<'_> {
         };
         match state {
             State::Start => Lexer::Text.split(kinds),
-            State::Outside { .. } if is_picked => kinds.keep(ByteSet::of(b"<")),
+            State::Outside { outside, .. }
+                if is_picked && !(self.vouched.is_some() && matches!(outside.lexer, Lexer::Name(_))) =>
+            {
+                kinds.keep(ByteSet::of(b"<"))
+            }
             State::Outside { outside, rows, .. } => {
                 self.follower.split(outside, kinds);
                 split_rows(rows, kinds);
@@ -234,7 +255,11 @@ impl Page<'_> {
                 Some((self.step(&start, byte, is_picked)?.0, self.lead.map_or(Label::None, Label::End)))
             }
             State::Outside { outside, .. }
-                if is_picked && !matches!((outside.lexer, byte), (Lexer::Text | Lexer::Open, b'<')) =>
+                if is_picked
+                    && !matches!(
+                        (outside.lexer, byte),
+                        (Lexer::Text | Lexer::Open, b'<') | (Lexer::Name(_), _)
+                    ) =>
             {
                 None
             }
@@ -275,13 +300,15 @@ impl Page<'_> {
             !name.starts_with('/') && list.is_some_and(|unit| self.markup.must_be_row(unit, name))
         };
         let was_open = outside.lexer == Lexer::Open;
-        let (outside, named) = self.follower.step(outside, byte, must_be_row)?;
+        let earlier = outside.context;
+        let (mut outside, named) = self.follower.step(outside, byte, must_be_row)?;
         let closers = unclosed.map(|index| self.rows[usize::from(index)].row.closers);
         let closes = |name: &str| closers.is_none_or(|closers| closers.contains(&name));
         if outside.lexer == Lexer::Open {
             (!was_open || unclosed.is_none()).then_some(())?;
             return self.open(outside, unclosed, closes, is_picked);
         }
+        let mark = self.mark(&earlier, &mut outside.context, is_picked)?;
         let (rows, label) = self.step_rows(rows, byte, false);
         if let Some(named) = named {
             closes(named.name).then_some(())?;
@@ -301,7 +328,23 @@ impl Page<'_> {
         }
         let may_be_tag = matches!(outside.lexer, Lexer::EndOpen | Lexer::Name(_));
         (unclosed.is_none() || may_be_tag)
-            .then_some((State::Outside { outside, rows, unclosed, longer: NO_ROWS }, Label::None))
+            .then_some((State::Outside { outside, rows, unclosed, longer: NO_ROWS }, mark))
+    }
+
+    /// What a byte that leads from an `earlier` context to this one tells the reader of hidden parts.
+    fn mark(&self, earlier: &Context, context: &mut Context, is_picked: bool) -> Option<Label> {
+        let ended = context.titles() & !earlier.titles() & self.judged.titles;
+        if is_picked {
+            return self.vouched.filter(|_| ended != 0).map(Label::End);
+        }
+        context.doubted |= ended;
+        let opened = self
+            .follower
+            .open(context)
+            .next()
+            .filter(|&it| self.follower.open(earlier).all(|open| open != it));
+        let excuse = self.excuse.filter(|_| opened.is_some_and(|it| self.excused.contains(&it)));
+        (ended & self.judged.needed == 0).then_some(excuse.map_or(Label::None, Label::End))
     }
 
     /// Starts the readers of the rows that a `<` may start: taken ones if it is picked, or else skipped ones.

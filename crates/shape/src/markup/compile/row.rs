@@ -286,7 +286,8 @@ impl<'a> RowMachine<'a> {
             ContentMachine::Inline(_) => At::Inline,
             ContentMachine::Script(script) => At::Script(script.start()),
         };
-        if !is_empty || part.is_end || self.grammar.dialect.is_void(&part.name) {
+        let is_lone_tag = state.at == At::End && self.grammar.is_strict();
+        if !is_empty || is_lone_tag || part.is_end || self.grammar.dialect.is_void(&part.name) {
             return Some(());
         }
         // `<a/>` is `<a></a>`.

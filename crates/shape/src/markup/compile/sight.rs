@@ -2,9 +2,11 @@
 //!
 //! As a part of the first, its states would be copied for each ancestor's depth and each letter of a title.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
 
-use super::kinds::{Kinds, SPACES, explore, split_letters};
+use super::kinds::{Kinds, SPACES, explore, split_each, split_letters};
 use super::lexer::{Event, Lexer};
 use super::names::Prefix;
 use crate::Edition;
@@ -22,6 +24,8 @@ struct State {
     sight: Sight,
     pending: Pending,
     at: At,
+    /// Whether the last text since a start tag was hidden.
+    is_text_hidden: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -32,8 +36,13 @@ enum At {
     Style(Style),
 }
 
-const START: State =
-    State { lexer: Lexer::Text, sight: Sight::Shown, pending: Pending::Nothing, at: At::Elsewhere };
+const START: State = State {
+    lexer: Lexer::Text,
+    sight: Sight::Shown,
+    pending: Pending::Nothing,
+    at: At::Elsewhere,
+    is_text_hidden: false,
+};
 
 const LOST: State = State { sight: Sight::Lost, ..START };
 
@@ -43,23 +52,40 @@ pub fn add(layout: &mut Layout) -> Result<(), ReadingError> {
         return Ok(());
     }
     let twin = layout.twin();
-    let reader = reader(twin)?;
+    let mut readers = BTreeMap::new();
     for watched in layout.watched.chunk_by(|one, other| one.0 == other.0) {
-        let pairs = watched.iter().map(|&(_, field)| (field, twin)).collect();
-        layout.copies.push(Rereading { request: watched[0].0, reader: reader.clone(), pairs });
+        let request = watched[0].0;
+        let excuse = layout.excuses.iter().find(|it| it.0 == request).map(|it| it.1);
+        let reader = match readers.entry(excuse) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(reader(twin, excuse.map(|it| it.1))?),
+        };
+        let pairs = watched.iter().map(|&(_, field)| (field, twin)).chain(excuse).collect();
+        layout.copies.push(Rereading { request, reader: reader.clone(), pairs });
     }
     Ok(())
 }
 
-/// Accepts any page, and gives `twin` an empty value at each pick.
-fn reader(twin: Field) -> Result<Reader, ReadingError> {
+/// Accepts any page, and gives `twin` an empty value at each pick on a shown byte. One on a hidden `>` is for `excuse`,
+/// and keeps that tag from hiding anything.
+fn reader(twin: Field, excuse: Option<Field>) -> Result<Reader, ReadingError> {
     let names = Sight::names();
     explore(
-        |state: &State, _, kinds| state.split(&names[state.sight.index()], kinds),
+        |state: &State, is_picked, kinds| {
+            split_each(kinds, (is_picked && excuse.is_some()).then_some(b'>'));
+            state.split(&names[state.sight.index()], kinds)
+        },
         START,
         |state, byte, is_picked| {
             let next = state.step(&names[state.sight.index()], byte)?;
-            if is_picked { Some((next.picked()?, Label::End(twin))) } else { Some((next, Label::None)) }
+            if !is_picked {
+                return Some((next, Label::None));
+            }
+            let excused =
+                || Some((state.excused(&names[state.sight.index()], next, byte)?, Label::End(excuse?)));
+            let ends_hidden_text =
+                state.is_text_hidden && matches!(state.at, At::TagName { is_end: true, .. });
+            next.picked().filter(|_| !ends_hidden_text).map(|next| (next, Label::End(twin))).or_else(excused)
         },
         |_| Some(Label::None),
     )
@@ -70,6 +96,7 @@ impl State {
         self.lexer.split(kinds);
         let start = Prefix::default();
         match (self.at, self.lexer) {
+            (_, Lexer::Text) => kinds.split(SPACES),
             (_, Lexer::Open) => split_letters(kinds, start.next(names)),
             (_, Lexer::EndOpen) => split_letters(kinds, start.step(names, b'/').next(names)),
             _ if self.lexer.is_after_attribute() => split_letters(kinds, start.next(&ATTRIBUTES)),
@@ -93,10 +120,29 @@ impl State {
         }
     }
 
+    /// Takes a pick on a tag's `>`, which leads to `next` without one.
+    fn excused(mut self, names: &[String], next: Self, byte: u8) -> Option<Self> {
+        (byte == b'>').then_some(())?;
+        if let At::TagName { .. } = self.at {
+            self.on(names, Event::TagNamed)?;
+        }
+        Some(if self.sight == Sight::Shown { Self { sight: Sight::Shown, ..next } } else { next })
+    }
+
     /// There is no next state if a tag with a pick turns out to be hidden.
     fn step(mut self, names: &[String], byte: u8) -> Option<Self> {
         let mut hides_pick = false;
         let lexer = self.lexer.step(GRAMMAR, byte, &mut |event| {
+            let is_text_hidden = match event {
+                Event::Open { is_end: false } => false,
+                Event::Text(byte) | Event::Late(byte)
+                    if !byte.is_ascii_whitespace() && !matches!(self.lexer, Lexer::Tag(..)) =>
+                {
+                    self.sight != Sight::Shown
+                }
+                _ => self.is_text_hidden,
+            };
+            self.is_text_hidden = self.sight.follows_hidden_text(is_text_hidden);
             hides_pick |= self.on(names, event).is_none();
             Some(())
         });

@@ -44,6 +44,7 @@ pub fn parse(
         place,
         dialect,
         edition,
+        most_pages: paging.most_pages,
         units,
         ancestors,
         headings,
@@ -87,6 +88,7 @@ pub fn parse(
     for unit in &markup.units {
         unit.rows().try_for_each(|row| check_in_context(&markup, unit, row))?;
         check_captions(shape, &markup, unit)?;
+        markup.check_direct(unit)?;
     }
     if !markup.labels.is_empty() {
         labels::find_in_rows(shape, &mut markup, &sources)?;
@@ -154,14 +156,17 @@ impl Parser<'_> {
         let likeness = (takes_all && is_current).then(|| row::likeness(self.shape, &row));
         let exceptions = if likeness.is_some() { self.exceptions(&mut object)? } else { Vec::new() };
         let other_amounts = match &likeness {
-            Some(row) => {
-                object.optional("other_amounts", |it| others::parse(self.shape, &self.markup, row, it))?
-            }
+            Some(row) => others::parse(self.shape, &mut self.markup, row, &mut object)?,
             None => None,
         };
         let has_depth = is_current && !takes_all;
+        let depth = if has_depth { object.members.remove("depth") } else { None };
+        let is_direct = has_depth
+            && depth.is_none()
+            && inside.is_some_and(|it| !self.markup.holds_whole_page(it))
+            && row.fields().any(|field| matches!(self.shape.fields[field].kind, Kind::Amount { .. }));
         let depth =
-            if has_depth { object.optional("depth", |it| Ok(it.number(0..=255)? as u8))? } else { None };
+            depth.filter(|it| !it.is_any()).map(|it| it.number(0..=255)).transpose()?.map(|it| it as u8);
         self.markup.units.push(Unit {
             place,
             inside,
@@ -176,6 +181,7 @@ impl Parser<'_> {
             exceptions,
             other_amounts,
             depth,
+            is_direct,
             rank: 0,
             ignored,
         });

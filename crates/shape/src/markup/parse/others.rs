@@ -3,19 +3,24 @@
 use super::row;
 use crate::language::{Kind, Shape};
 use crate::markup::language::{Content, Hole, Markup, OtherAmounts, Row, Text};
-use crate::parse::source::Source;
+use crate::markup::money::Money;
+use crate::parse::source::{Object, Source};
 use crate::{ShapeError, json::Inside};
 
 /// The most tags that may precede another amount.
 const MAX_TAGS: usize = 16;
 
-/// `likeness` is that of the unit's row.
+/// Takes the key from a unit's `object`. Without it, a list with an amount allows no other. `likeness` is that of its row.
 pub fn parse(
     shape: &Shape,
-    markup: &Markup,
+    markup: &mut Markup,
     likeness: &Row,
-    source: &Source,
-) -> Result<OtherAmounts, ShapeError> {
+    object: &mut Object,
+) -> Result<Option<OtherAmounts>, ShapeError> {
+    let source = object.members.remove("other_amounts");
+    if source.as_ref().is_some_and(Source::is_any) {
+        return Ok(None);
+    }
     let amount = |(hole, _): &(Hole, String)| {
         let Hole::Like(field) = *hole else { return None };
         let Kind::Amount { like, each, total } = &shape.fields[field].kind else { return None };
@@ -23,7 +28,9 @@ pub fn parse(
     };
     let holes = likeness.parts.iter().flat_map(|part| part.texts()).flat_map(|text| &text.holes);
     let capped = holes.filter_map(amount).max_by_key(|(is_capped, ..)| *is_capped);
-    let (_, field, like) = capped.ok_or_else(|| source.error("the unit's row has no amount"))?;
+    let Some((_, field, like)) = capped else {
+        return source.map_or(Ok(None), |source| Err(source.error("the unit's row has no amount")));
+    };
 
     let alone = (Hole::Like(field), " ".to_owned());
     let labelled = vec![(Hole::Any, ": ".to_owned()), alone.clone()];
@@ -36,9 +43,14 @@ pub fn parse(
             texts.push(text.clone());
         }
     }
-    let mark = like.mark.filter(|_| like.signs[0].outline() == "0").map(|mark| mark as u8);
-    let is_empty = matches!(&source.json.inside, Inside::Items(items) if items.is_empty());
-    let tags = if is_empty { Vec::new() } else { source.items(MAX_TAGS)? };
-    let tags = tags.iter().map(|source| row::tag(source, markup.grammar())).collect::<Result<_, _>>()?;
-    Ok(OtherAmounts { texts, mark, tags })
+    texts.retain(|_| like.mark.is_none() && like.signs[0].outline() == "0");
+    let listed = source.filter(|it| !matches!(&it.json.inside, Inside::Items(items) if items.is_empty()));
+    let mut tags = Vec::new();
+    for source in listed.map_or(Ok(Vec::new()), |it| it.items(MAX_TAGS))? {
+        let (tag, text) = row::tag(&source, markup.grammar())?;
+        markup.constants.extend(text.is_some().then(|| (source.place, source.json.raw.to_owned())));
+        tags.push((tag, text));
+    }
+    let money = Money::of(like).map_err(|error| ShapeError::new(&likeness.place, error))?.into();
+    Ok(Some(OtherAmounts { money, texts, tags }))
 }

@@ -35,12 +35,14 @@ pub fn parse(
     Ok(Row { place: source.place.clone(), parts, closers, labels: [0; 2] })
 }
 
-/// Parses a lone start tag or end tag, whose style is free.
-pub fn tag(source: &Source, grammar: Grammar) -> Result<Row, ShapeError> {
+/// Parses a lone start tag or end tag, whose style is free, and any text after it.
+pub fn tag(source: &Source, grammar: Grammar) -> Result<(Row, Option<Text>), ShapeError> {
     let written = source.text()?;
     let tokens = tokens_so_far(written.as_bytes(), grammar).whole().unwrap_or_default();
-    let is_alone = matches!(&tokens[..], [token] if token.offset == 0 && token.span.is_empty());
-    source.require(is_alone, "expected one tag")?;
+    let is_alone = matches!(&tokens[..], [token] if token.offset == 0);
+    source.require(is_alone, "expected one tag, and perhaps a text")?;
+    let text =
+        text::parse(&tokens[0].text, Escapes::Markup, &mut text::no_field).map_err(|it| source.error(it))?;
     let Tag { name, is_end, .. } = tokens[0].tag.clone();
     source.require(name.len() <= MAX_NAME, "a tag's name may have 128 bytes")?;
     let mut attributes =
@@ -48,7 +50,9 @@ pub fn tag(source: &Source, grammar: Grammar) -> Result<Row, ShapeError> {
     attributes.retain(|(_, held)| !is_end && matches!(held, Held::Value(_) | Held::Classes(_)));
     let part =
         Part { name, is_end, attributes, free_attributes: None, content: Content::Text(Text::default()) };
-    Ok(Row { place: source.place.clone(), parts: vec![part], closers: &[], labels: Default::default() })
+    let row =
+        Row { place: source.place.clone(), parts: vec![part], closers: &[], labels: Default::default() };
+    Ok((row, (text != Text::default()).then_some(text)))
 }
 
 fn parts(

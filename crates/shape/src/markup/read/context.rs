@@ -6,9 +6,9 @@ use super::labels::Labeller;
 use super::text;
 use crate::language::Shape;
 use crate::markup::language::{Ancestor, MAX_COLUMNS, Markup, Row, Text, Unit};
+use crate::markup::titles::titles;
 use crate::markup::{Dialect, HEADINGS, Spelled, Tag, Token};
-use crate::veil::Veil;
-use crate::{Escapes, Fault};
+use crate::{Edition, Escapes, Fault};
 
 #[derive(Clone)]
 pub struct Context<'a> {
@@ -21,6 +21,8 @@ pub struct Context<'a> {
     /// The shape's headings that the last heading fits.
     headings: Vec<usize>,
     labels: Labeller,
+    /// The [`titles`] among those for which the prover could have vouched, and hasn't.
+    pub doubted: u8,
     /// The shape's tables whose titles the open table has.
     tables: Vec<usize>,
     /// Whether another table is open inside that one.
@@ -42,19 +44,32 @@ enum Caption {
 impl<'a> Context<'a> {
     pub fn new(shape: &'a Shape, markup: &'a Markup) -> Self {
         let (open, covered, headings, labels, tables, caption, guess) = Default::default();
-        Self { shape, markup, open, covered, headings, labels, tables, is_nested: false, caption, guess }
+        Self {
+            shape,
+            markup,
+            open,
+            covered,
+            headings,
+            labels,
+            doubted: 0,
+            tables,
+            is_nested: false,
+            caption,
+            guess,
+        }
     }
 
     /// The first of a unit's `inside`, `heading`, `labels` and `columns` that doesn't hold here, counted from 0.
     ///
     /// Only a list of all rows reaches into an ancestor or a table that another unit names and it doesn't.
     pub fn lacks(&self, unit: &Unit) -> Option<usize> {
+        let found = self.titles() & if unit.takes_all { u8::MAX } else { !self.doubted };
         let holds = [
-            unit.inside == self.open.last().map(|open| open.0)
+            unit.inside == self.inside()
                 || unit.takes_all
                     && unit.inside.is_none_or(|index| self.open.iter().any(|open| open.0 == index)),
-            unit.heading.is_none_or(|index| self.headings.contains(&index)),
-            self.has_labels(unit.labels),
+            unit.heading.is_none_or(|index| found >> index & 1 == 1),
+            self.markup.has_titles(unit.position(), found),
             unit.table.map_or(unit.takes_all || self.tables.is_empty(), |index| {
                 self.tables.contains(&index) && !self.is_nested
             }),
@@ -63,11 +78,11 @@ impl<'a> Context<'a> {
     }
 
     fn labels_here(&self) -> u8 {
-        self.markup.labels_in(self.open.last().map(|open| open.0))
+        self.markup.labels_in(self.inside())
     }
 
-    fn has_labels(&self, wanted: u8) -> bool {
-        self.markup.has_labels(wanted, self.labels.holding)
+    pub fn titles(&self) -> u8 {
+        titles(self.headings.iter().map(|index| 1 << index).sum(), self.labels.holding)
     }
 
     /// Whether a list of all may have its place here, unseen because of another unit's ancestor or table.
@@ -76,8 +91,7 @@ impl<'a> Context<'a> {
             && self.markup.units.iter().enumerate().any(|(index, unit)| {
                 unit.takes_all
                     && self.lacks(unit).is_some()
-                    && unit.heading.is_none_or(|it| self.headings.contains(&it))
-                    && self.has_labels(unit.labels)
+                    && self.markup.has_titles(unit.position(), self.titles())
                     && unit.table.is_none_or(|it| self.tables.contains(&it) || self.is_nested)
                     && (unit.inside.is_none_or(|it| self.open.iter().any(|open| open.0 == it))
                         || self.covered.iter().any(|covered| covered.1 == index))
@@ -89,10 +103,20 @@ impl<'a> Context<'a> {
         self.list_of_all().is_some()
             || self.markup.exceptions().any(|place| {
                 place.inside.is_none_or(|it| self.open.iter().any(|open| open.0 == it))
-                    && place.heading.is_none_or(|it| self.headings.contains(&it))
-                    && self.has_labels(place.labels)
+                    && self.markup.has_titles(place, self.titles() & !self.doubted)
                     && place.table.is_none_or(|it| self.tables.contains(&it) && !self.is_nested)
             })
+    }
+
+    /// Whether rows are expected among the attributes of the next `tag`, once its name has had its effect.
+    pub fn expects_rows_within(&self, tag: &Tag) -> bool {
+        let mut within = self.clone();
+        within.follow_captions(tag).is_ok() && within.expects_rows()
+    }
+
+    /// The innermost open ancestor.
+    pub fn inside(&self) -> Option<usize> {
+        self.open.last().map(|open| open.0)
     }
 
     /// The unit that takes all rows here.
@@ -141,6 +165,7 @@ impl<'a> Context<'a> {
         if row.has_heading() {
             self.headings.clear();
         }
+        self.doubted &= self.titles() & !titles(0, row.labels[0]);
     }
 
     /// Whether `unit`, by taking these `tokens` as its row, may keep a row out of a list of all.
@@ -161,6 +186,7 @@ impl<'a> Context<'a> {
 
     /// Passes a tag outside rows, and the text after it.
     pub fn pass(&mut self, tag: &Tag, text: &Spelled) -> Result<(), Fault> {
+        let earlier_titles = self.titles();
         self.follow_captions(tag)?;
         let mut labels = std::mem::take(&mut self.labels);
         let earlier = labels.holding;
@@ -170,6 +196,7 @@ impl<'a> Context<'a> {
         let sole = met & self.markup.sole_labels();
         labels.holding |= sole;
         self.labels = labels;
+        self.doubted &= earlier_titles & self.titles();
         if sole & earlier != 0 {
             return Err(Fault::Repeated);
         }
@@ -244,9 +271,9 @@ impl<'a> Context<'a> {
     }
 
     fn enter(&mut self, tag: &Tag) -> Result<(), Fault> {
-        let parent = self.open.last().map(|open| open.0);
+        let parent = self.inside();
         let ancestors = &self.markup.ancestors;
-        let fits = |ancestor| is_named(ancestor, tag, &self.shape.veil);
+        let fits = |ancestor| is_named(ancestor, tag, self.shape);
         let child = ancestors.iter().position(|it| it.parent == parent && fits(it));
         if let Some(index) = child {
             self.open.push((index, 0));
@@ -277,9 +304,11 @@ impl<'a> Context<'a> {
     }
 }
 
-pub fn is_named(ancestor: &Ancestor, tag: &Tag, veil: &Veil) -> bool {
+pub fn is_named(ancestor: &Ancestor, tag: &Tag, Shape { veil, edition, .. }: &Shape) -> bool {
+    // A browser ignores an attribute that is repeated.
+    let counted = if *edition == Edition::V5 { usize::MAX } else { 1 };
     let has = |(attribute, expected): &(String, String)| {
-        let mut values = tag.attributes.iter().filter(|(name, _)| name == attribute);
+        let mut values = tag.attributes.iter().filter(|(name, _)| name == attribute).take(counted);
         values.any(|(_, value)| {
             let is_expected =
                 |text: &[u8]| text == expected.as_bytes() && veil.within(value.span_of(text)).is_none();

@@ -26,7 +26,7 @@ impl Labeller {
         fits: impl Fn(&Text, &Spelled) -> bool,
     ) -> u8 {
         let named = || markup.labels.iter().enumerate().filter(|it| it.1.tag.name == tag.name);
-        let starting = named().filter(|it| !tag.is_end && is_named(&it.1.tag, tag, &shape.veil));
+        let starting = named().filter(|it| !tag.is_end && is_named(&it.1.tag, tag, shape));
         let ended: u8 = starting.map(|(index, _)| 1 << index).sum();
         if ended != 0 {
             self.holding &= !ended;

@@ -2,7 +2,9 @@
 
 mod context;
 mod labels;
+mod parent;
 mod row;
+mod sight;
 pub(super) mod text;
 
 use std::ops::Range;
@@ -11,8 +13,9 @@ use self::context::Context;
 pub(super) use self::labels::labels_of;
 use self::row::{Fit, Fitter};
 use super::depth::{DEPTHS, depths};
-use super::language::{MAX_DOCUMENTS, MAX_STRETCHES, Markup, Row, Unit};
-use super::sight::{self, Watched};
+use super::language::{MAX_DOCUMENTS, MAX_STRETCHES, Markup, Row, Text, Unit};
+use super::sight::hidden_parts;
+use super::titles::Judged;
 use super::tokens::{Tokenized, tokens_so_far};
 use super::{Dialect, Token, references};
 use crate::interpret::{self, Matched};
@@ -26,8 +29,13 @@ const KEYS: [&str; 5] = ["inside", "heading", "labels", "columns", "row"];
 /// offers every row of the lists.
 pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>) -> Result<Matched, Unmet> {
     let tokenized = tokens_so_far(page, markup.grammar());
-    let hidden = &sight::hidden_parts(page, &tokenized.tokens);
+    let excused = sight::excused_tokens(shape, markup, &tokenized.tokens);
+    if excused.len() > markup.most_excuses() {
+        return Err(Unmet::at(&markup.place, Fault::TooManyRows));
+    }
+    let hidden = &hidden_parts(page, &tokenized.tokens, &excused);
     let depths = &depths(&tokenized.tokens, markup.dialect);
+    let direct = &parent::direct_tokens(shape, markup, &tokenized.tokens);
     let walk = |progress: &mut [Progress]| {
         let context = Context::new(shape, markup);
         Walk {
@@ -39,8 +47,12 @@ pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>
             progress,
             hidden,
             depths,
+            direct,
             likenesses: Vec::new(),
             edges: 0,
+            judged: markup.judged(shape),
+            vouched: 0,
+            title_ends: Default::default(),
             matched: Matched::default(),
         }
         .run(&tokenized)
@@ -76,10 +88,17 @@ struct Walk<'a> {
     hidden: &'a [Range<usize>],
     /// For each token.
     depths: &'a [u8],
+    /// The offsets of the tokens that stand directly in their ancestor.
+    direct: &'a [usize],
     /// What looks like a row of a list of all: its unit, its offset, and that of its last token.
     likenesses: Vec<(&'a Unit, usize, usize)>,
     /// How often rows of such a list have started or ceased to be expected.
     edges: usize,
+    judged: Judged,
+    /// How many titles have had their pick.
+    vouched: usize,
+    /// For each title, where a pick would vouch for its last occurrence.
+    title_ends: [Option<usize>; 8],
     matched: Matched,
 }
 
@@ -121,7 +140,13 @@ impl<'a> Walk<'a> {
             if in_row == 0 {
                 self.check_tag(token)?;
             }
-            self.context.pass(tag, text).and_then(|()| self.settle()).map_err(unmet)?;
+            self.check_attributes(tokens)?;
+            let titles = self.context.titles();
+            self.context.pass(tag, text).map_err(unmet)?;
+            if in_row == 0 {
+                self.vouch(token, titles).map_err(unmet)?;
+            }
+            self.settle().map_err(unmet)?;
             self.context.after(tag).map_err(unmet)?;
             self.look_out(tokens, false)?;
             let is_last = in_row == 0 && tag.is_end && markup.last_tag.as_ref() == Some(&tag.name);
@@ -163,11 +188,19 @@ impl<'a> Walk<'a> {
                 return Err(Unmet::at(&unit.place, Fault::Elsewhere).near(start));
             }
         }
-        if !is_after_end && self.context.expects_rows() {
+        if is_after_end {
+            self.check_attributes(tokens)?;
+        } else if self.context.expects_rows() {
             return Ok(());
         }
         self.markup.units.iter().try_for_each(|unit| {
-            self.check_amount(unit, tokens).map_err(|fault| Unmet::at(&unit.place, fault).near(offset))
+            self.check_amount(unit, tokens).map_err(|fault| match self.likenesses.first() {
+                // That says more than the amount in it.
+                Some((unit, start, _)) if fault == Fault::OtherAmount => {
+                    Unmet::at(&unit.place, Fault::Elsewhere).near(*start)
+                }
+                _ => Unmet::at(&unit.place, fault).near(offset),
+            })
         })
     }
 
@@ -177,18 +210,42 @@ impl<'a> Walk<'a> {
             return Ok(());
         };
         let found = &tokens[0].text;
-        let allows =
-            |tag: &'a Row| self.fitter(unit).fit(tag, tokens).is_ok_and(|it| it.matched.new_names.is_empty());
-        if others.mark.is_some_and(|mark| !found.bytes.contains(&mark)) || others.tags.iter().any(allows) {
+        let fits = |expected: &Text| match text::fit(self.shape, expected, found, Escapes::Markup) {
+            Err(fault @ Fault::Secret { .. }) => Err(fault),
+            fit => Ok(fit.is_ok()),
+        };
+        for (_, held) in
+            others.tags.iter().filter(|(tag, _)| self.fitter(unit).is_tag(&tag.parts[0], &tokens[0].tag))
+        {
+            if held.as_ref().map_or(Ok(true), fits)? {
+                return Ok(());
+            }
+        }
+        others.money.check(found, &self.shape.veil)?;
+        others
+            .texts
+            .iter()
+            .try_for_each(|amount| if fits(amount)? { Err(Fault::OtherAmount) } else { Ok(()) })
+    }
+
+    /// Refuses an amount in an attribute of the first of `tokens`, where XML may keep it as well as in a text.
+    fn check_attributes(&self, tokens: &[Token]) -> Result<(), Unmet> {
+        let Token { tag, offset, .. } = &tokens[0];
+        if self.markup.dialect == Dialect::Html || tag.is_end {
             return Ok(());
         }
-        others.texts.iter().try_for_each(|amount| {
-            match text::fit(self.shape, amount, found, Escapes::Markup) {
-                Ok(_) => Err(Fault::OtherAmount),
-                Err(fault @ Fault::Secret { .. }) => Err(fault),
-                Err(_) => Ok(()),
+        for unit in &self.markup.units {
+            let Some(others) = &unit.other_amounts else { continue };
+            let checked =
+                tag.attributes.iter().try_for_each(|it| others.money.check(&it.1, &self.shape.veil));
+            if let Err(fault) = checked
+                && !self.context.expects_rows_within(tag)
+                && !others.tags.iter().any(|(tag, _)| self.fitter(unit).is_tag(&tag.parts[0], &tokens[0].tag))
+            {
+                return Err(Unmet::at(&unit.place, fault).near(*offset));
             }
-        })
+        }
+        Ok(())
     }
 
     fn is_raw(&self, Token { tag, .. }: &Token) -> bool {
@@ -209,27 +266,6 @@ impl<'a> Walk<'a> {
         self.context.list_of_all().is_some()
             && self.markup.is_loose(self.shape, unit)
             && with_text.iter().any(|token| !self.is_raw(token) && has_digit(token))
-    }
-
-    /// Whether a browser hides a byte by which a proof judges the row that starts with `first`.
-    fn is_hidden(&self, unit: &Unit, first: &Token, row: &Matched) -> bool {
-        let mut offsets =
-            self.markup.watched(self.shape, unit).into_iter().filter_map(|watched| match watched {
-                Watched::Row => Some(first.offset + 1 + first.tag.name.len()),
-                Watched::Field(field) => {
-                    let ((_, found), last) =
-                        row.values.iter().zip(&row.picks).find(|(value, _)| value.0 == field)?;
-                    Some(
-                        last + 1
-                            - if self.shape.fields[field].is_copied() { found.spelling.len() } else { 0 },
-                    )
-                }
-            });
-        offsets.any(|offset| {
-            self.hidden
-                .get(self.hidden.partition_point(|part| part.end <= offset))
-                .is_some_and(|part| part.start <= offset)
-        })
     }
 
     /// Refuses an element that is in no row where a list takes all rows, since it might be one.
@@ -294,13 +330,15 @@ impl<'a> Walk<'a> {
 
     /// Fits a unit's own row, with the picks that take it.
     fn take(&self, unit: &'a Unit, tokens: &[Token]) -> Result<Fit<'a>, Unmet> {
-        if unit
-            .depth
-            .is_some_and(|depth| depth % DEPTHS != self.depths[self.depths.len() - tokens.len()] % DEPTHS)
-        {
+        let own_depth = self.depths[self.depths.len() - tokens.len()];
+        if unit.depth.is_some_and(|depth| depth % DEPTHS != own_depth % DEPTHS) {
             return Err(Unmet::at(&format!("{}/depth", unit.place), Fault::Differs).near(tokens[0].offset));
         }
         let mut fit = self.fitter(unit).fit(&unit.row, tokens)?;
+        if unit.is_direct && self.direct.binary_search(&tokens[0].offset).is_err() {
+            let fault = Fault::Deeper { depth: own_depth };
+            return Err(Unmet::at(&unit.row.place, fault).near(tokens[fit.len - 1].span.start));
+        }
         if self.may_be_odd_row(unit, &tokens[..fit.len]) {
             return Err(Unmet::at(&unit.row.place, Fault::Stray).near(tokens[0].offset));
         }
@@ -311,6 +349,7 @@ impl<'a> Walk<'a> {
         if self.is_hidden(unit, &tokens[0], &fit.matched) {
             return Err(Unmet::at(&unit.row.place, Fault::Hidden).near(tokens[fit.len - 1].span.start));
         }
+        fit.matched.shared_picks.extend(self.title_picks(unit));
         // A list's row has its first pick as its offset.
         let opening = unit.opening_picks().skip(unit.list.is_some().into());
         fit.matched.picks.extend(opening.map(|offset| tokens[0].offset + offset));

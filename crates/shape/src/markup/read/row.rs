@@ -81,6 +81,14 @@ impl<'a> Fitter<'a> {
         if is_closed && !is_half_read { Ok(fit) } else { Err(unmet(fit.len, Fault::Differs)) }
     }
 
+    /// Whether a `tag` fits a lone `part` whose other attributes are free, even if it is empty.
+    pub fn is_tag(&self, part: &Part, tag: &Tag) -> bool {
+        let mut matched = Matched::default();
+        (&tag.name, tag.is_end) == (&part.name, part.is_end)
+            && self.attributes(part, tag, &mut matched).is_ok()
+            && matched.new_names.is_empty()
+    }
+
     fn text(&self, expected: &Text, found: &Spelled, matched: &mut Matched) -> Result<(), Fault> {
         text::fit(self.shape, expected, found, Escapes::Markup).map(|found| matched.absorb(found))
     }

@@ -50,3 +50,43 @@ fn the_reader_finds_the_depths_that_the_interpreter_does() {
         assert!((0..1000).filter(|_| is_accepted()).count() > 100);
     }
 }
+
+#[test]
+fn without_a_depth_an_amount_of_xml_must_stand_directly_in_its_ancestor() {
+    let mut unit = json!({"inside": ["<r>", "<accounts>"], "row": "<sum>{funds}</sum>"});
+    let rig = |unit: &serde_json::Value| Rig::new(json!({"content_type": "text/xml", "markup": [unit]}));
+    let page = |own: &str| {
+        format!("<r><a><accounts/><accounts><loans><b/><sum>$90,000</sum></loans>{own}</accounts></a></r>")
+    };
+    rig(&unit).newly_refuses(&page("<sum>$5</sum>"));
+    assert_eq!(rig(&unit).accepts(&page("<sum>$6,000</sum>")), "funds=600000");
+    unit["depth"] = "any".into();
+    rig(&unit).accepts(&page(""));
+}
+
+#[test]
+fn without_a_depth_an_amount_of_html_may_stand_only_in_its_ancestors_own_list() {
+    let rig = |ancestor: &str| Rig::new(json!({"markup": [{"inside": [ancestor], "row": "<b>{funds}</b>"}]}));
+    let page = |wrapper: &str| wrapper.replace('#', "<b>$9,000</b>") + "</html>";
+    let accounts = rig("<div id='a'>");
+    for own in [
+        "<div id=a>#</div>",
+        "<div><div id=a><div><ul><li>a</li></ul></div><p>#</p></div></div>",
+        "<div id=a><table><tr><td>a</td><td>#</table></div>",
+        "<div id=a><div></div></div><div id=a>#</div>",
+    ] {
+        accounts.accepts(&page(own));
+    }
+    for other in [
+        "<div id=a><div class=loans>#</div></div>",
+        "<div id=a><section><table><tr><td>#</table></section></div>",
+        "<div id=a><ul><li>Loans<ul><li>#</ul></ul></div>",
+        "<section><div id=a></section>#</div>",
+        "<table><tr><td><div id=a></td><td>#</div></table>",
+    ] {
+        accounts.newly_refuses(&page(other));
+    }
+    rig("<ul id='a'>").newly_refuses(&page("<ul id=a><li>Loans<ul><li>#</ul></ul>"));
+    rig("<ul id='a'>").accepts(&page("<ul id=a><li>Loans<ul></ul></li><li>#</li></ul>"));
+    rig("<main>").accepts(&page("<main><div><div>#</div></div></main>"));
+}

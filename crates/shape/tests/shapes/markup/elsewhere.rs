@@ -20,8 +20,9 @@ fn is_elsewhere(rig: &Rig, page: &str) {
 
 #[test]
 fn a_debt_in_another_list_or_after_the_last_tag_refuses_the_page() {
-    let rig =
-        debts(json!({"inside": ["<ul id='loans'>"], "row": "<li class='debt'>Owed <b>{debt}</b></li>"}));
+    let rig = debts(
+        json!({"inside": ["<ul id='loans'>"], "row": "<li class='debt'>Owed <b>{debt}</b></li>", "other_amounts": "any"}),
+    );
     let loans = "<ul id=loans><li class=debt>Owed <b>$20</b></li></ul>";
     let card = "<li class='debt late'>Owed <b>$250,000</b></li>";
     for page in [
@@ -55,7 +56,7 @@ fn a_table_with_other_titles_is_passed_only_if_the_author_names_it() {
 
 #[test]
 fn no_picks_in_the_copy_stretch_the_place() {
-    let rig = debts(json!({"inside": ["<ul>"], "row": "<b>{debt}</b>"}));
+    let rig = debts(json!({"inside": ["<ul>"], "row": "<b>{debt}</b>", "other_amounts": "any"}));
     let [honest, indebted] =
         ["i", "b"].map(|it| format!("<ul><b>$2</b></ul><{it}>$250,000</{it}></html>").into_bytes());
     let picks = rig.compiled.picks(&rig.pages(&[&honest]), &rig.shape.pick(&rig.pages(&[&honest])).unwrap());
@@ -117,7 +118,7 @@ fn an_amount_in_other_markup_refuses_the_page_unless_its_tag_is_named() {
     for other in [
         "<b class=total style='color:red'>$20</b><i>Limit</i> $5,000",
         "<aside><span>$900,000</span></aside>",
-        "<p>Borrow $900,000 today</p><p>2027</p><script>$5</script><!--$5-->",
+        "<p>2027</p><script>$5</script><!--$5-->",
     ] {
         assert_eq!(rig.accepts(&page(other)), "debt=2000");
     }
@@ -136,10 +137,10 @@ fn without_a_currency_only_a_number_with_decimals_is_another_amount() {
 #[test]
 fn the_reader_finds_the_other_amounts_that_the_interpreter_does() {
     let pieces = "$5|$5|$|5|a|: |:| |<b>|<b class=t>|<b class=t/>|</b>|<i>|<i/>|</i>|<!---->|<|<aside>|</aside>|<ul></ul>|\
-        <title>|</title>|<![CDATA[$5]]>";
+        <title>|</title>|<![CDATA[$5]]>|.00|,000|%|&nbsp;|€|<u>|<u>a|<u a=5.00>|<i a='$5'>|<aside a=$5>|<ul a=$5></ul>";
     let pieces = Vec::from_iter(pieces.split('|'));
     let unit = all(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>", "except": [{"inside": ["<aside>"]}],
-        "other_amounts": ["<b class='t'>", "<i>", "</b>"]}));
+        "other_amounts": ["<b class='t'>", "<i>", "</b>", "<u>a{any}"]}));
     let rng = &mut Rng::new(0);
     for kind in ["text/html", "text/xml"] {
         let rig = Rig::new(json!({"content_type": kind, "last_tag": null, "markup": [unit]}));
@@ -148,23 +149,48 @@ fn the_reader_finds_the_other_amounts_that_the_interpreter_does() {
             rig.verdict(page.as_bytes()).is_err_and(|unmet| unmet.kind() == "other_amount")
         };
         let found = (0..2000).filter(|_| is_found()).count();
-        assert!((50..1000).contains(&found), "{found}");
+        assert!((50..1500).contains(&found), "{found}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a debt went unseen")]
-fn known_issue_a_debt_in_a_sentence_outside_the_list_is_unseen() {
+fn an_amount_is_found_whatever_stands_around_it() {
     let rig = debts(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>", "other_amounts": []}));
-    assert!(
-        rig.verdict(b"<ul></ul><p>You owe $900,000 on your card</p></html>").is_err(),
-        "a debt went unseen"
-    );
+    let page = |text: &str| format!("<ul><li>$20</li></ul><p>{text}</p></html>");
+    let amounts = "You owe $900,000 on your card|($900)|&nbsp;$900|$900*|$900 DR|€900|900&nbsp;&euro;|£ -900|\
+        <span>$</span>900|Owed $<b>900</b>|<b>900</b> € due|900<sup>.00</sup>|You owe 90,000.|900.00DR|CHF 90'000.5|\
+        9,00,000 in all|90.000,00|&#8377;900|Owed:900,00 kr";
+    amounts.split('|').for_each(|text| rig.refuses(&page(text), "markup/0", Fault::OtherAmount));
+    let others = "© 2027|Call 1-800-555-0199|As of 31.12.2026|31.12.26|12/31/26 23:59:59.123|4.25% APR|4,25&nbsp;%|\
+        Balance ($)|Amounts in €|Version 3.10.2|From 10.20.30.40|Page 1, 20 rows|&#160;&#8364 x";
+    others.split('|').for_each(|text| drop(rig.accepts(&page(text))));
 }
 
 #[test]
-#[should_panic(expected = "a debt went unseen")]
-fn known_issue_a_debt_in_brackets_outside_the_list_is_unseen() {
-    let rig = debts(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>", "other_amounts": []}));
-    assert!(rig.verdict(b"<ul></ul><p>($900,000)</p></html>").is_err(), "a debt went unseen");
+fn other_amounts_refuse_the_page_by_default() {
+    let mut unit = json!({"inside": ["<ul>"], "row": "<li>{debt}</li>"});
+    let page = "<ul><li>$20</li></ul><div>Visa <b>$900,000</b></div></html>";
+    assert_eq!(debts(unit.clone()).newly_refuses(page), at("/requests/0/markup/0", Fault::OtherAmount));
+    debts(unit.clone()).accepts("<ul><li>$20</li></ul><div>Visa</div></html>");
+    unit["other_amounts"] = "any".into();
+    debts(unit).accepts(page);
+}
+
+#[test]
+fn a_named_sentence_excuses_no_other_after_its_tag() {
+    let rig = debts(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>",
+        "other_amounts": ["<p>Insured up to $250,000.", "<p>Total{any}"]}));
+    let page = |text: &str| format!("<ul></ul><p>Insured up to\n $250,000.</p><p>{text}</p></html>");
+    rig.accepts(&page("Total: $20"));
+    rig.refuses(&page("You owe $900,000."), "markup/0", Fault::OtherAmount);
+    rig.refuses(&page("Insured up to $250,000. You owe $9"), "markup/0", Fault::OtherAmount);
+}
+
+#[test]
+fn in_xml_an_attribute_may_have_another_amount() {
+    let unit = all(json!({"inside": ["<loans>"], "row": "<loan>{debt}</loan>", "other_amounts": ["<sum>"]}));
+    let rig = Rig::new(json!({"content_type": "text/xml", "markup": [unit]}));
+    let page = |rest: &str| format!("<r v='1.0'><loans><loan fee='1.00'>$5</loan></loans>{rest}</r>");
+    rig.accepts(&page("<sum of='5.00'/><card id='4711'/>"));
+    rig.refuses(&page("<card id='4711' owed='90000.00'/>"), "markup/0", Fault::OtherAmount);
 }

@@ -52,7 +52,7 @@ fn holder(rng: &mut Rng) -> Sample {
 fn accounts(index: usize) -> Sample {
     let samples = [
         (
-            json!({"inside": ["<div id='accounts'>"], "nesting": 3, "heading": "Checking & savings",
+            json!({"inside": ["<div id='accounts'>"], "depth": "any", "nesting": 3, "heading": "Checking & savings",
                    "columns": ["Account", "Balance{any}"], "take": "some", "most": 1,
                    "row": "<tr class='account'><td>{any}</td><td class='sum end'>{funds}</td></tr>"}),
             "<div id='accounts'@>~<div><h2@>^Checking &amp; <i>savings</i></h2></div>~<table@>^<thead><tr><th@>Account</th>\
@@ -76,7 +76,7 @@ fn accounts(index: usize) -> Sample {
             "<li data-id='z' class='a b c d'>Oct 2, 2026, SALARY: <b>9,000</b><br></li>",
         ),
         (
-            json!({"inside": ["<div class='loans'>"], "nesting": 3, "heading": "Loans", "take": "all", "most": 2,
+            json!({"inside": ["<div class='loans'>"], "nesting": 3, "heading": "Loans", "other_amounts": "any", "take": "all", "most": 2,
                    "end": {"fewer_than": 9}, "row": "<article><svg class='{any}'><title>{any}</title><path/></svg>{debt}</article>"}),
             "<h3>Loans</h3>~<div class='loans card'@>^<article@><svg class='x y'><title><b></title><path d='M0'@/></svg>\
              ^$9,000^</article>^</div>~<h3>Offers</h3><div class='loans'>~<article>$50,000</article></div>",

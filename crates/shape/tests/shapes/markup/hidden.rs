@@ -1,6 +1,6 @@
 //! Rows that a browser hides or strikes out.
 
-use blindnotary_shape::Fault;
+use blindnotary_shape::{Fault, Pick};
 use serde_json::json;
 
 use super::Rig;
@@ -261,18 +261,78 @@ fn a_tested_word_must_be_shown_too() {
 }
 
 #[test]
-#[should_panic(expected = "the row is struck out")]
-fn known_issue_no_row_in_a_named_hidden_place_is_judged() {
+fn a_named_hidden_place_excuses_no_other_hidden_element() {
     let rig =
         Rig::new(json!({"markup": [{"inside": ["<div hidden>"], "row": "<b class='sum'>{funds}</b>"}]}));
-    let page = format!("<div hidden><del>{ROW}</del></div></html>");
-    assert!(rig.verdict(page.as_bytes()).is_err(), "the row is struck out");
+    let page = |wrapper: &str| wrapper.replace('#', ROW) + "</html>";
+    for wrapper in [
+        "<div hidden><del>#</del></div>",
+        "<div hidden><p style='display:none'>#</p></div>",
+        "<template><div hidden>#</div></template>",
+    ] {
+        rig.newly_refuses(&page(wrapper));
+        rig.accepts(&page(&format!("{wrapper}<div hidden><del>a</del>#</div>")));
+    }
+    no_moved_pick_proves(&rig, ["ins", "del"].map(|it| page(&format!("<div hidden><{it}>#</{it}></div>"))));
+}
+
+/// Checks that the first page has a proof, and that the second has none if one pick is moved or added.
+fn no_moved_pick_proves(rig: &Rig, [honest, other]: [String; 2]) {
+    let [honest, other] = [&honest, &other].map(|page| rig.pages(&[page.as_bytes()]));
+    let picks = rig.compiled.picks(&honest, &rig.shape.pick(&honest).unwrap());
+    let claim = || rig.claim(1, &Default::default()).unwrap();
+    let relation = relation(claim(), &rig.compiled.texts(honest));
+    relation.verify(&CONTEXT, &prove(&relation, &picks).unwrap()).unwrap();
+    let (reading, texts) = (claim().reading, rig.compiled.texts(other));
+    for (page, text) in texts.iter().enumerate() {
+        for (offset, dropped) in (0..text.len()).flat_map(|at| (0..picks.len() + 2).map(move |it| (at, it))) {
+            let all = picks.iter().copied().chain([Pick { page, offset }]).enumerate();
+            let picks = Vec::from_iter(all.filter(|it| it.0 != dropped).map(|it| it.1));
+            assert!(reading.interpret(&texts, &picks).is_err(), "{picks:?}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "the heading is hidden")]
-fn known_issue_a_hidden_heading_names_the_rows_after_it() {
-    let rig = Rig::new(json!({"markup": [{"heading": "Savings", "row": "<b class='sum'>{funds}</b>"}]}));
-    let page = format!("<h2>Loans</h2><h2 hidden>Savings</h2>{ROW}</html>");
-    assert!(rig.verdict(page.as_bytes()).is_err(), "the heading is hidden");
+fn a_hidden_heading_or_label_names_no_rows() {
+    for (key, title, name) in
+        [("heading", json!("Savings"), "h2"), ("labels", json!(["<p>Savings</p>"]), "p")]
+    {
+        let rig = Rig::new(json!({"markup": [{key: title, "row": "<b class='sum'>{funds}</b>"}]}));
+        let page = |titles: &str| format!("{}{ROW}</html>", titles.replace('T', name));
+        for hidden in ["<T hidden>Savings</T>", "<dialog><T>Savings</T ></dialog>"] {
+            assert!(rig.verdict(page(&format!("<T>Loans</T>{hidden}")).as_bytes()).is_err(), "{hidden}");
+            rig.accepts(&page(&format!("{hidden}<T>Savings</T>")));
+        }
+        no_moved_pick_proves(&rig, ["normal", "hidden"].map(|it| page(&format!("<T {it}>Savings</T>"))));
+    }
+}
+
+#[test]
+fn a_heading_may_recur_often_and_name_several_taken_rows() {
+    let rig =
+        Rig::new(json!({"markup": [{"heading": "Day {any}", "take": "some", "most": 3, "distinct": "tx",
+        "row": "<p id='{tx}'>{pay}</p>"}]}));
+    let days = "<h3>Day 1</h3><p id=a>1</p>".repeat(300);
+    let page = days + "<h3>Day 2</h3><p id=b>300</p><p id=c>300</p><h3>Day 3</h3><p id=d>300</p></html>";
+    let picks = rig.shape.pick(&rig.pages(&[page.as_bytes()])).unwrap();
+    assert_eq!(rig.compare(&[page.as_bytes()], &picks).unwrap()["pay"].len(), 3);
+    assert_eq!(rig.shape.peek(0, &rig.pages(&[page.as_bytes()])[0][0]).unwrap().fields["pay"].len(), 3);
+}
+
+#[test]
+fn under_all_a_hidden_heading_adds_no_income_and_excepts_no_debt() {
+    let rig = |row: &str| {
+        Rig::new(json!({"markup": [{"inside": ["<ul>"], "heading": "Own", "except": [{"heading": "Other"}],
+            "row": row, "take": "all", "least": 0, "most": 2, "distinct": "tx", "end": {"fewer_than": 9}}]}))
+    };
+    let (income, cap) = (rig("<li id='{tx}'>{pay}</li>"), rig("<li id='{tx}'>{debt}</li>"));
+    for (rig, page) in [
+        (&income, "<h2 #>Own</h2><ul><li id=a>950</li></ul></html>"),
+        (&cap, "<h2>Own</h2><ul></ul><h2 #>Other</h2>$<ul><li id=a>$90,000</li></ul></html>"),
+    ] {
+        rig.accepts(&page.replace('#', "normal"));
+        assert!(rig.verdict(page.replace('#', "hidden").as_bytes()).is_err(), "{page}");
+    }
+    cap.accepts("<div hidden><h2>Own</h2><ul><li id=a>$9</li></ul></div></html>");
 }

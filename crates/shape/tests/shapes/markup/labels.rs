@@ -9,17 +9,16 @@ use crate::support::Rng;
 
 const SAVINGS: &str = "<p class='title'>Savings</p>";
 const LOANS: &str = "<p class='title'>Loans</p>";
-const PICKED: &str = "^<li>$6,00^0</li>";
 
 #[test]
 fn a_label_holds_until_the_next_of_its_kind_or_the_end_of_its_ancestor() {
     let labels = [SAVINGS, "<p class='title'>Checking ({any})</p>"].map(|it| format!("<section>{it}"));
     let rig =
         Rig::new(json!({"markup": [{"inside": ["<section>"], "labels": labels, "row": "<li>{funds}</li>"}]}));
-    let page = |before: &str| format!("<section>{before}{PICKED}</section></html>");
+    let page = |before: &str| format!("<section>{before}<li>$6,000</li></section></html>");
     for before in [&format!("{LOANS}{SAVINGS}<p>Loans</p>"), "<P class='big title'> Checking <b>(2)</b></p>"]
     {
-        assert!(rig.proves(&page(before)), "{before}");
+        rig.accepts(&page(before));
     }
     for before in [
         &format!("{SAVINGS}{LOANS}"),
@@ -29,9 +28,9 @@ fn a_label_holds_until_the_next_of_its_kind_or_the_end_of_its_ancestor() {
         "<p>Savings</p>",
         "<p class=title>Savings <b>loans</b></p>",
     ] {
-        assert!(!rig.proves(&page(before)), "{before}");
+        assert!(rig.verdict(page(before).as_bytes()).is_err(), "{before}");
     }
-    rig.refuses(&page(LOANS).replace('^', ""), "markup/0/labels", Fault::Missing);
+    rig.refuses(&page(LOANS), "markup/0/labels", Fault::Missing);
 }
 
 #[test]

@@ -57,6 +57,13 @@ fn shape_of(mut request: serde_json::Value) -> String {
     shape.to_string()
 }
 
+/// A shape as format 5 reads it, without the later keys that ask for that format's behaviour.
+fn in_format_5(text: &str) -> Shape {
+    let keys = [r#""quotes":true,"#, r#""depth":"any","#, r#""other_amounts":"any","#];
+    let text = keys.iter().fold(text.to_owned(), |text, key| text.replace(key, ""));
+    Shape::parse_as(&text, Edition::V5).unwrap()
+}
+
 struct Rig {
     text: String,
     head: Vec<u8>,
@@ -149,8 +156,7 @@ impl Rig {
     /// Checks that `body` is refused, though the readers of format 5 accept it.
     #[track_caller]
     fn newly_refuses(&self, body: &str) -> Unmet {
-        Self::of(self.text.clone(), self.head.clone(), Shape::parse_as(&self.text, Edition::V5).unwrap())
-            .accepts(body);
+        Self::of(self.text.clone(), self.head.clone(), in_format_5(&self.text)).accepts(body);
         self.verdict(body.as_bytes()).expect_err(body)
     }
 

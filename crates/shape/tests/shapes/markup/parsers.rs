@@ -54,11 +54,12 @@ fn html_proves_only_what_html5ever_shows() {
 #[test]
 fn a_row_is_inside_its_ancestor_only_if_html5ever_puts_it_there() {
     const WRAPPERS: &str = "#|<div id=a>#</div>|<div id=a>#</div>|<DIV class=x ID='a'>#</DIV>|<div id=a />#</div>|\
+        <div id=b id=a>#</div>|<div id id=a>#</div>|<div id=a ID=b>#</div>|\
         <div>#</div>|<div/>#</div>|<section>#</section>|<ul><li>#</ul>|<table><tr><td>#</table>|<p>#|<i><u>#</i></u>";
     const NOISE: &str = "|</a>|</p>|<!--<div id=a>-->|<script><div id=a></script>|<textarea></div></textarea>|<i title='</div>'></i>|\
         <table><div id=a>a</div></table>|<svg><g/></svg>|<noscript><div></div></noscript>";
     let rig = Rig::new(
-        json!({"last_tag": null, "markup": [{"inside": ["<div id='a'>"], "row": "<b>{funds}</b>"}]}),
+        json!({"last_tag": null, "markup": [{"inside": ["<div id='a'>"], "depth": "any", "row": "<b>{funds}</b>"}]}),
     );
     let rows = Selector::parse("div#a b").unwrap();
     let rng = &mut Rng::new(0);

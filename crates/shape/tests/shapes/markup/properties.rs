@@ -1,10 +1,9 @@
 //! Truth, tolerance and privacy, on seeded shapes and pages.
 
-use blindnotary_shape::{Edition, Shape};
 use serde_json::json;
 
 use super::generate::Case;
-use super::{Rig, listed};
+use super::{Rig, in_format_5, listed};
 use crate::support::{CONTEXT, Rng, prove, relation};
 
 const SHAPES: usize = 12;
@@ -79,7 +78,7 @@ fn pages_with_one_length_and_one_shown_name_give_one_statement() {
 fn the_readings_of_format_5_stay_the_same() {
     let pinned = |seed: usize| {
         let Rig { text, head, .. } = Rig::new(Case::new(seed).request);
-        let shape = Shape::parse_as(&text.replace(r#""quotes":true,"#, ""), Edition::V5).unwrap();
+        let shape = in_format_5(&text);
         let reading = Rig::of(text, head, shape).claim(1, &Default::default()).unwrap().reading;
         let widths = Vec::from_iter(reading.fields.iter().map(|room| room.width));
         format!("{} {} {widths:?}", hex::encode(&reading.readers[0].digest()[..8]), reading.most_picks)

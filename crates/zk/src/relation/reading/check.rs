@@ -118,7 +118,12 @@ pub enum Check {
         total: RangeInclusive<i128>,
     },
     /// The field's first value [is no mask and no placeholder](is_unmasked).
-    Unmasked(Field),
+    Unmasked {
+        /// The field.
+        field: Field,
+        /// Whether a value with no digit but 0 is a placeholder.
+        needs_digit: bool,
+    },
     /// Every value is a date within bounds. The reader writes its digits with [`DatePart::digit`].
     ///
     /// Each part is the number that its last digits spell: four for the year, two for the day, one for the
@@ -200,7 +205,7 @@ impl Check {
             | Self::Amounts { field, .. }
             | Self::CutAmounts { field, .. }
             | Self::ScaledAmounts { field, .. }
-            | Self::Unmasked(field)
+            | Self::Unmasked { field, .. }
             | Self::Spell { field, .. }
             | Self::Dates { field, .. } => vec![field],
         }
@@ -220,7 +225,7 @@ impl Check {
             | Self::Starts(..)
             | Self::Follows { .. }
             | Self::Twinned { .. }
-            | Self::Unmasked(_) => Ok(()),
+            | Self::Unmasked { .. } => Ok(()),
             Self::Counted { count, .. } => limit("bytes in a count", rooms[count.index()].width, MAX_DIGITS),
             Self::Distinct(field) => compared(field),
             Self::Amounts { field, decimals, .. }
@@ -273,7 +278,9 @@ impl Check {
                     |value: &[u8]| scaled::in_the_clear(value, *width).map(|it| (it.0, it.1 && *is_cut));
                 are_within(of(field), *decimals, [each, total], digits)
             }
-            Self::Unmasked(field) => of(field).first().is_none_or(|value| is_unmasked(value)),
+            Self::Unmasked { field, needs_digit } => {
+                of(field).first().map_or(!needs_digit, |value| is_unmasked(value, *needs_digit))
+            }
             Self::Follows { lead, field, but_last } => {
                 let [leads, partners] = [lead, field].map(|field| &starts[field.index()]);
                 (partners.len()..=partners.len() + usize::from(*but_last)).contains(&leads.len())
@@ -315,7 +322,7 @@ impl Check {
             Self::Counted { field, count } => out.extend([7, field.0, count.0]),
             Self::Same(left, right) => out.extend([2, left.0, right.0]),
             Self::Starts(left, right) => out.extend([3, left.0, right.0]),
-            Self::Unmasked(field) => out.extend([12, field.0]),
+            Self::Unmasked { field, needs_digit } => out.extend([12, field.0, (*needs_digit).into()]),
             Self::Distinct(field) => out.extend([4, field.0]),
             Self::Twinned { field, twin, pages: [first, copy] } => {
                 out.extend([10, field.0, twin.0, *first, *copy])

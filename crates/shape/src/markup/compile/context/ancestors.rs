@@ -41,7 +41,7 @@ impl Follower<'_> {
     }
 
     /// An ancestor needs its own end tag. Without one, its next sibling would seem to be inside it.
-    pub(super) fn leave(&self, context: &mut Context, name: &str) -> Option<()> {
+    pub fn leave(&self, context: &mut Context, name: &str) -> Option<()> {
         let Some((index, level)) = self.innermost(context, name) else { return Some(()) };
         if context.depths[level] > 0 {
             context.depths[level] -= 1;
@@ -61,7 +61,7 @@ impl Follower<'_> {
         &self,
         context: &Context,
         like: u8,
-        met: u32,
+        [met, missed]: [u32; 2],
         at: InMark,
         event: Event,
     ) -> (u32, InMark) {
@@ -75,7 +75,13 @@ impl Follower<'_> {
                 let name = &self.elements[usize::from(like)].name;
                 let labels = || self.labels_named(name).map(|it| self.markup.ancestors.len() + it);
                 let matters = |index| self.watched(context, name).chain(labels()).any(|it| it == index);
-                (met, start(self.marks_where(|mark| Some(mark.1) == attribute && matters(mark.0)) & !met))
+                (
+                    met,
+                    start(
+                        self.marks_where(|mark| Some(mark.1) == attribute && matters(mark.0))
+                            & !(met | missed),
+                    ),
+                )
             }
             (InMark::Value { marks, all, len, is_spaced }, _) => {
                 let whole = || met | marks & self.marks_where(|mark| mark.2.len() == usize::from(len));

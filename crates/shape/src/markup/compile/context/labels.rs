@@ -5,7 +5,9 @@ use super::{Context, Follower, Kinds, Outside, TextMachine, TextState};
 impl Follower<'_> {
     /// Ends some labels, and then starts some. Each has a bit.
     pub fn change_labels(&self, context: &mut Context, [ended, started]: [u8; 2]) {
-        context.labels = context.labels & !ended | started & self.labels_here(context);
+        context.labels &= !ended;
+        context.doubted &= context.titles();
+        context.labels |= started & self.labels_here(context);
     }
 
     fn labels_here(&self, context: &Context) -> u8 {

@@ -13,6 +13,7 @@ use super::text::{Effect, TextMachine, TextState};
 use crate::Escapes;
 use crate::language::Shape;
 use crate::markup::language::{Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, Markup, Position, Text, Unit};
+use crate::markup::titles::titles;
 use crate::markup::{Dialect, HEADINGS};
 
 /// Where the page has got to, as far as units can tell.
@@ -28,6 +29,8 @@ pub struct Context {
     headings: u8,
     /// A bit for each of the shape's labels that holds.
     labels: u8,
+    /// The [`titles`] among those for which the prover could have vouched, and hasn't.
+    pub doubted: u8,
     /// A bit for each of the shape's tables whose titles the open table has.
     tables: u8,
     /// Whether another table is open inside that one.
@@ -39,6 +42,11 @@ pub struct Context {
 impl Context {
     pub fn forget_heading(&mut self) {
         self.headings = 0;
+        self.doubted &= self.titles();
+    }
+
+    pub fn titles(&self) -> u8 {
+        titles(self.headings, self.labels)
     }
 }
 
@@ -72,6 +80,8 @@ enum InTag {
     Ancestor {
         like: u8,
         met: u32,
+        /// A bit for each mark that an attribute has missed. A browser ignores a second of its name.
+        missed: u32,
         at: InMark,
     },
 }
@@ -213,14 +223,13 @@ impl<'a> Follower<'a> {
 
     /// Whether a unit's rows may stand here.
     pub fn holds(&self, context: &Context, unit: &Unit) -> bool {
-        self.is_in(context, unit.position())
+        self.is_in(context, unit.position(), if unit.takes_all { 0 } else { context.doubted })
             && (unit.takes_all
                 || unit.inside == self.open(context).next() && unit.table.is_some() == (context.tables != 0))
     }
 
-    fn is_in(&self, context: &Context, place: Position) -> bool {
-        place.heading.is_none_or(|index| context.headings >> index & 1 == 1)
-            && self.markup.has_labels(place.labels, context.labels)
+    fn is_in(&self, context: &Context, place: Position, doubted: u8) -> bool {
+        self.markup.has_titles(place, context.titles() & !doubted)
             && place.table.is_none_or(|index| context.tables >> index & 1 == 1 && !context.is_nested)
             && place.inside.is_none_or(|index| self.open(context).any(|it| it == index))
     }
@@ -228,7 +237,7 @@ impl<'a> Follower<'a> {
     /// Whether this is the place of a list of all, or one that it excepts.
     pub fn expects_rows(&self, context: &Context) -> bool {
         self.list_of_all(context).is_some()
-            || self.markup.exceptions().any(|place| self.is_in(context, place))
+            || self.markup.exceptions().any(|place| self.is_in(context, place, context.doubted))
     }
 
     /// The unit that takes all rows here.
@@ -281,10 +290,12 @@ impl<'a> Follower<'a> {
                 }
                 _ => self.on(&mut state, event),
             })?;
+        state.context.doubted &= state.context.titles();
         Some((state, named))
     }
 
-    fn open(&self, context: &Context) -> impl Iterator<Item = usize> {
+    /// The open ancestors, the innermost first.
+    pub fn open(&self, context: &Context) -> impl Iterator<Item = usize> {
         self.markup.chain(context.inside.map(usize::from))
     }
 
@@ -329,9 +340,14 @@ impl<'a> Follower<'a> {
                 }
             }
             (_, Event::Close { .. }) => state.tag = InTag::No,
-            (InTag::Ancestor { like, met, at }, _) => {
-                let (met, at) = self.read_marks(&state.context, like, met, at, event);
-                state.tag = InTag::Ancestor { like, met, at };
+            (InTag::Ancestor { like, met, mut missed, at: before }, _) => {
+                let (met, at) = self.read_marks(&state.context, like, [met, missed], before, event);
+                if let (InMark::Name(_), InMark::Value { all, .. }) = (before, at)
+                    && self.markup.grammar().is_strict()
+                {
+                    missed |= all;
+                }
+                state.tag = InTag::Ancestor { like, met, missed: missed & !met, at };
             }
             _ => {}
         }
@@ -385,7 +401,8 @@ impl<'a> Follower<'a> {
             if self.markup.dialect == Dialect::Html && !matters {
                 return self.enter(context, name, 0);
             }
-            state.tag = InTag::Ancestor { like: like as u8, met: 0, at: InMark::Name(Prefix::default()) };
+            state.tag =
+                InTag::Ancestor { like: like as u8, met: 0, missed: 0, at: InMark::Name(Prefix::default()) };
             return Some(());
         }
         self.settle(context)
