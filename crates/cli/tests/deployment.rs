@@ -10,7 +10,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use blindnotary_trust::{Scope, Ticket, Trust};
+use blindnotary_trust::{Role, Scope, Ticket, Trust};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use testbed::Node;
@@ -79,14 +79,54 @@ fn keys_are_private_and_never_overwritten() {
 }
 
 #[test]
-#[should_panic(expected = "never overwritten")]
-fn known_issue_an_interrupted_init_cannot_be_repeated() {
+fn an_init_or_enroll_that_failed_at_any_file_can_be_repeated() {
+    let enroll = "enroll --dir fleet --role notary --name n1 --addr n1.test:7001";
+    for (line, file) in [
+        (INIT, "certificates"),
+        (INIT, "operator"),
+        (INIT, "issuer"),
+        (INIT, ".published.json/"),
+        (enroll, "nodes"),
+        (enroll, "nodes/n1/identity.cert/"),
+        (enroll, "nodes/n1/node.toml/"),
+    ] {
+        let temporary = tempfile::tempdir().unwrap();
+        let (dir, fleet) = (temporary.path(), temporary.path().join("fleet"));
+        fs::create_dir(&fleet).unwrap();
+        (line != INIT).then(|| succeed(dir, INIT));
+        // No file can be written where a folder is, and no folder where a link leads nowhere.
+        let obstacle = fleet.join(file);
+        match file.ends_with('/') {
+            true => fs::create_dir_all(&obstacle).unwrap(),
+            false => std::os::unix::fs::symlink("nowhere", &obstacle).unwrap(),
+        }
+        assert_eq!(blindnotary(dir, line).code, 1, "{file}");
+        fs::remove_dir_all(obstacle).unwrap();
+        let root = fs::read(fleet.join("root.key")).unwrap();
+        refuse(dir, &format!("{INIT} --name other"), 1, "never overwritten");
+        refuse(dir, &INIT.replace("fleet", "other --root-key fleet/root.key"), 1, "never overwritten");
+        succeed(dir, line);
+        (line == INIT).then(|| succeed(dir, enroll));
+        refuse(dir, enroll, 1, "already enrolled");
+        for (folder, role) in
+            [("operator", Role::Operator), ("issuer", Role::TicketIssuer), ("nodes/n1", Role::Notary)]
+        {
+            let credentials = blindnotary_net::Credentials::load(&fleet.join(folder), role).unwrap();
+            assert_eq!(credentials.root(), trust(&fleet).root());
+        }
+        fs::remove_file(fleet.join("fleet.toml")).unwrap();
+        refuse(dir, INIT, 1, "never overwritten");
+        assert_eq!(fs::read(fleet.join("root.key")).unwrap(), root);
+    }
+}
+
+#[test]
+fn an_init_that_lacks_only_its_last_file_can_be_repeated() {
     let temporary = tempfile::tempdir().unwrap();
     let dir = temporary.path();
-    succeed(dir, INIT);
-    // This is the last file that it writes.
+    let root = succeed(dir, INIT)["root"].take();
     fs::remove_file(dir.join("fleet/fleet.toml")).unwrap();
-    succeed(dir, INIT);
+    assert_eq!(succeed(dir, INIT)["root"], root);
 }
 
 #[test]

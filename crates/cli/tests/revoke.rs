@@ -160,6 +160,11 @@ fn enroll_again(stage: &Stage, name: &str, flags: &str) {
 #[tokio::test]
 async fn a_name_that_a_restored_folder_gave_out_twice_is_revoked_for_both_keys() {
     let mut stage = Stage::with_relays(3, &[], 1);
+    // On another machine, so that only the log knows the first key.
+    let enroll_again = |stage: &Stage, name: &str, flags: &str| {
+        enroll_again(stage, name, flags);
+        fs::remove_dir_all(stage.cluster.path("blindnotary/signed")).unwrap();
+    };
     let notary = "--role notary --addr 127.0.0.1:1";
     enroll_again(&stage, "relay-0", "--role relay --addr ws://127.0.0.1:1 --allow a.test:1");
     // The log knows a relay only while its reports come in time.
@@ -427,6 +432,60 @@ async fn keys_of_replaced_replicas_sign_for_no_later_session() {
         revoke(&stage, "--publish").ok();
         assert_eq!(dated(), first);
     }
+}
+
+/// A rolled-back log lets a retired replica sign again, and may get the retirement back without this folder seeing it.
+#[tokio::test]
+async fn publishing_moves_a_date_past_the_proofs_that_were_logged_before_the_retirement() {
+    let stage = Stage::new(1, &[]);
+    let proved = stage.proved().await;
+    fs::write(stage.cluster.path("page.proof"), &proved.proof).unwrap();
+    let signer = &proved.capture.attestation.receipt.cosignatures[0].replica;
+    until("it is retired", async || revoke(&stage, &format!("--name {} --retired", signer.name())).code == 0)
+        .await;
+    let file = || serde_json::from_str::<serde_json::Value>(&trust(&stage).to_json()).unwrap();
+    let (mut earlier, key) = (file(), signer.key().to_string());
+    let session = std::mem::replace(&mut earlier["latest_session"], "2026-01-01T00:00:00Z".into());
+    earlier["shut_out"][&key] = earlier["latest_session"].clone();
+    stage.write("trust.json", &earlier.to_string());
+    stage.write(".published.json", &earlier.to_string());
+    fs::remove_dir_all(stage.cluster.path("blindnotary/signed")).unwrap();
+    stage.verify(&[]).refused(1, "had been revoked");
+    // A later proof moves it no further.
+    stage.proved().await;
+    until("it is published", async || revoke(&stage, "--publish").code == 0).await;
+    stage.verify(&[]).ok();
+    assert_eq!(file()["shut_out"][&key], session);
+}
+
+#[test]
+fn a_folder_from_before_a_change_of_seats_misses_no_key_of_a_stolen_host() {
+    let stage = Stage::new(1, &[]);
+    testbed::copy_folder(&stage.cluster.path("certificates"), &stage.cluster.path("earlier")).unwrap();
+    stage.run(&["log", "seats", "5", "--dir", ".", "--offline"]).ok();
+    let key =
+        Credentials::read_certificate(&stage.cluster.path("certificates/seat-1-roster-1.cert")).unwrap();
+    let mut published = trust(&stage);
+    published.note_roster(key.roster(), WallClock::default().now_ms());
+    stage.write("trust.json", &published.to_json());
+    for words in ["run revoke --name seat-1-roster-1 too. Then", "whose certificate this folder lacks"] {
+        fs::remove_dir_all(stage.cluster.path("certificates")).unwrap();
+        testbed::copy_folder(&stage.cluster.path("earlier"), &stage.cluster.path("certificates")).unwrap();
+        revoke(&stage, "--name replica-1 --compromised-since always --offline").refused(1, words);
+        // The next try is on another machine.
+        fs::remove_dir_all(stage.cluster.path("blindnotary/signed")).unwrap();
+    }
+}
+
+#[test]
+fn an_issuer_that_an_earlier_release_enrolled_is_revoked_with_its_namesake() {
+    let stage = Stage::new(1, &[]);
+    stage.run(&["enroll", "--dir", ".", "--role", "ticket-issuer", "--name", "acme"]).ok();
+    fs::remove_dir_all(stage.cluster.path("blindnotary/signed")).unwrap();
+    revoke(&stage, "--publish");
+    enroll_again(&stage, "acme", "--role ticket-issuer");
+    revoke(&stage, "--name acme --retired --offline").ok();
+    assert_eq!(trust(&stage).revocations().len(), 2);
 }
 
 #[tokio::test]

@@ -5,13 +5,12 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use blindnotary_net::Credentials;
 use blindnotary_net::web::{IpRange, WebSettings};
 use blindnotary_trust::Role;
 use serde_json::json;
 
 use crate::deploy::AllowArgs;
-use crate::deploy::authority::{Authority, Location, Member, Placement, endpoint, record, region};
+use crate::deploy::authority::{Authority, Location, Member, Placement, endpoint, region};
 use crate::{failure::Failure, output::Output};
 
 /// Certify a new member of the fleet, and write its credentials and configuration to DIR/nodes/NAME
@@ -135,9 +134,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         }
     };
     let folder = authority.enroll(&args.name, member)?;
-    authority
-        .register
-        .keep_certificate(&Credentials::read_certificate(&record(&authority.fleet, &args.name))?);
+    authority.register.keep_certificates(&authority.fleet);
     output.result(
         &json!({ "name": args.name, "role": args.role, "folder": folder.to_string_lossy() }),
         format_args!(

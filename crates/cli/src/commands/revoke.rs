@@ -1,6 +1,8 @@
 //! `blindnotary revoke`
 
-use std::collections::{BTreeSet, HashSet};
+mod history;
+
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use blindnotary_log::{LogClient, LogError, Seat, Status};
@@ -115,6 +117,14 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 
 /// Fails if a change of seats has left the host of `member` with another key that isn't revoked.
 fn check_other_keys(fleet: &FleetDir, trust: &Trust, member: &Certificate) -> Result<(), Failure> {
+    if let Some(name) = rosters::unknown_key_beside(fleet, trust, member) {
+        let message = format!(
+            "{} is revoked, but its seat may still sign as {name}, whose certificate this folder lacks. Copy that into \
+             DIR/certificates from a later folder or from the seat's host, and run revoke --name {name} too",
+            member.name()
+        );
+        return Err(Failure::local("name_shared", message));
+    }
     let is_live = |other: &Certificate| trust.revocations().iter().all(|it| it.key != other.key());
     let Some(live) = rosters::keys_beside(fleet, member).into_iter().find(is_live) else { return Ok(()) };
     let message = format!(
@@ -224,6 +234,7 @@ async fn recover_members(fleet: &FleetDir, log: &LogClient, name: &str) -> Resul
 /// `register` has the places in which a copy is kept. Lenders may be given the file even after a failure.
 pub(super) async fn publish_to(fleet: &FleetDir, register: &Register) -> Result<(), Failure> {
     let outcome = exchange_past_thieves(fleet, mend_trust(fleet, register)?).await;
+    register.keep_certificates(fleet);
     register.keep_trust(&load_trust(&fleet.path().join(TRUST_FILE))?);
     outcome
 }
@@ -268,7 +279,7 @@ async fn exchange(
     due.retain(|it| it.scope != Scope::Retired || !needed.contains(&it.key));
     // Asked first: a revoked process exits, and another may rightly start under its name.
     let leased = list_leased(fleet, log).await;
-    append_all(log, &due).await.map_err(unpublished)?;
+    let indexes = append_all(log, &due).await.map_err(unpublished)?;
     if !thefts.is_empty() {
         take_back_time(log).await.map_err(unpublished)?;
     }
@@ -281,12 +292,19 @@ async fn exchange(
         };
         if let Some(latest) = log.latest_session(deadline()).await.map_err(undated)? {
             trust.note_session(latest);
+            if trust.clone().allow_for(latest, |key| former.contains(&key)) {
+                let shut_out = first_indexes(&indexes, &former);
+                history::move_dates(fleet, log, &mut trust, shut_out).await.map_err(undated)?;
+            }
         }
         // A session's time follows the log's, but that is one replica's word.
         trust.date_shut_out(&former, time_ms.max(crate::now().as_millis() as u64));
         write_trust(fleet, &trust)?;
     }
     leased?;
+    if reopen_missed(fleet, log, &trust, &indexes).await? {
+        check_leased(fleet, &trust, list_leased(fleet, log).await?)?;
+    }
     let outcome = "so the log hasn't retired it, though it holds every other revocation";
     if let Some(held_back) = trust.revocations().iter().find(|it| needed.contains(&it.key)) {
         return Err(not_safe(&held_back.name, outcome));
@@ -327,6 +345,37 @@ async fn list_leased(fleet: &FleetDir, log: &LogClient) -> Result<Vec<Listed>, F
     stream::iter(unfinished::read(fleet)?.into_iter().map(list)).buffered(LOOKUPS).try_collect().await
 }
 
+/// Makes a leased name unfinished if another folder or an earlier release has logged its theft, and missed a key that the log
+/// knew by then. Says whether there is such a name.
+async fn reopen_missed(
+    fleet: &FleetDir,
+    log: &LogClient,
+    trust: &Trust,
+    indexes: &Indexes,
+) -> Result<bool, Failure> {
+    let mut unrevoked = Vec::new();
+    let thefts = unfinished::unexamined(fleet, trust.revocations())?;
+    for theft in &thefts {
+        let index = indexes.get(&(theft.key, theft.scope)).copied().unwrap_or_default();
+        for member in recover_members(fleet, log, &theft.name).await? {
+            if !indexes.contains_key(&(member.key(), theft.scope)) {
+                unrevoked.push((member.key(), index, (theft.name.clone(), theft.scope)));
+            }
+        }
+    }
+    if let Some(end) = unrevoked.iter().map(|(_, index, _)| *index).max() {
+        let keys = unrevoked.iter().map(|(key, ..)| *key).collect();
+        let firsts = history::first_registrations(fleet, &keys, end)
+            .await
+            .map_err(|error| unfinished(error, "the log can't say which keys a stolen name had"))?;
+        unrevoked.retain(|(key, index, _)| firsts.get(key).is_some_and(|first| first < index));
+    }
+    let is_any_missed = !unrevoked.is_empty();
+    unfinished::note(fleet, unrevoked.into_iter().map(|(.., missed)| missed))?;
+    unfinished::note_examined(fleet, thefts)?;
+    Ok(is_any_missed)
+}
+
 /// Finishes each name whose keys are all revoked in its scope, and fails if another is left.
 fn check_leased(fleet: &FleetDir, trust: &Trust, listed: Vec<Listed>) -> Result<(), Failure> {
     let mut outcome = Ok(());
@@ -335,6 +384,8 @@ fn check_leased(fleet: &FleetDir, trust: &Trust, listed: Vec<Listed>) -> Result<
         let is_revoked =
             |key| named().any(|it| it.key == key && (it.scope == scope || scope == Scope::Retired));
         if members.iter().map(Certificate::key).chain(named().map(|it| it.key)).all(is_revoked) {
+            let register = Register::of_user(fleet);
+            named().filter(|it| it.scope == scope).for_each(|it| register.keep_finished(it));
             unfinished::finish(fleet, &name)?;
         } else {
             let message = format!(
@@ -364,26 +415,39 @@ fn former_replicas(fleet: &FleetDir, mut logged: Vec<Revocation>, size: u64) -> 
     former
 }
 
+/// Where the log has the revocation of each key in each scope.
+type Indexes = HashMap<(PublicKey, Scope), u64>;
+
+/// The index from which the log has refused each of `keys`.
+fn first_indexes(indexes: &Indexes, keys: &HashSet<PublicKey>) -> HashMap<PublicKey, u64> {
+    let mut firsts = HashMap::new();
+    for (&(key, scope), &logged) in indexes.iter().filter(|((key, _), _)| keys.contains(key)) {
+        let index = if let Scope::FromIndex(from) = scope { from.max(logged) } else { logged };
+        firsts.entry(key).and_modify(|first| *first = index.min(*first)).or_insert(index);
+    }
+    firsts
+}
+
 /// Sends every one, since only a receipt shows that the log has it. The newest, which are the urgent ones, go first.
-async fn append_all(log: &LogClient, revocations: &[Revocation]) -> Result<(), LogError> {
+async fn append_all(log: &LogClient, revocations: &[Revocation]) -> Result<Indexes, LogError> {
     let append = async |revocation: &Revocation| {
         let subject = (revocation.key, revocation.scope);
         match log.append(&Entry::Revocation(Box::new(revocation.clone())), deadline()).await {
             Err(error @ LogError::Unavailable(_)) => Err(error),
             // One that is refused mustn't keep another out.
-            outcome => Ok((subject, outcome.err())),
+            outcome => Ok((subject, outcome)),
         }
     };
     let appends = stream::iter(revocations.iter().rev().map(append)).buffer_unordered(APPENDS);
     let outcomes: Vec<_> = appends.try_collect().await?;
     // The log takes one revocation for each key and scope, under whichever name comes first.
-    let logged: HashSet<_> =
-        outcomes.iter().filter(|(_, error)| error.is_none()).map(|(it, _)| *it).collect();
-    outcomes
+    let logged: Indexes =
+        outcomes.iter().filter_map(|(it, outcome)| Some((*it, outcome.as_ref().ok()?.index))).collect();
+    let refusal = outcomes
         .into_iter()
-        .filter(|(it, _)| !logged.contains(it))
-        .find_map(|(_, error)| error)
-        .map_or(Ok(()), Err)
+        .filter(|(it, _)| !logged.contains_key(it))
+        .find_map(|(_, outcome)| outcome.err());
+    refusal.map_or(Ok(logged), Err)
 }
 
 /// Regains the certificates of the notaries that run, so that the folder gives none of their names out again.

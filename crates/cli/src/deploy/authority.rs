@@ -6,6 +6,8 @@
 //! .published.json         trust.json as it was last written here
 //! unfinished.json         revoked names whose keys the log has yet to list
 //! .carried.json           leased names' revocations from elsewhere, until the log is asked about them
+//! .examined.json          leased names' thefts that were held against the log
+//! .founder  .enrolling/   what lets an interrupted `init` or `enroll` be repeated
 //! operator/  issuer/      credentials
 //! certificates/NAME.cert  every certificate issued; a second key of that name is NAME+ID.cert
 //! epochs/NUMBER.toml      every restore of the log that was signed
@@ -29,7 +31,12 @@ use blindnotary_trust::{
     Certificate, Identity, Revocation, Role, Root, Scope, SecretKey, Trust, registrar_in,
 };
 
-use super::{AllowArgs, register::Register, unfinished};
+use super::{
+    AllowArgs,
+    interrupted::{self, Enrolment},
+    register::Register,
+    unfinished,
+};
 use crate::{failure::Failure, files};
 
 pub const TRUST_FILE: &str = "trust.json";
@@ -118,17 +125,30 @@ impl Authority {
         }
         let secret = SecretKey::generate();
         let pem = secret.to_pem();
-        let root = Root::new(secret, name, replicas.len().try_into().unwrap_or(0)).map_err(Failure::usage)?;
+        let fresh =
+            Root::new(secret, name, replicas.len().try_into().unwrap_or(0)).map_err(Failure::usage)?;
 
         disk::create_folder(dir).map_err(FileError::at(dir))?;
         let _lock = location.lock()?;
-        location.check_new()?;
-        disk::write_key(&key_path, &SecretKey::from_pem(&pem).map_err(FileError::at(&key_path))?)?;
+        let root = match interrupted::founder(location, fresh.cluster()) {
+            Some(root) => root,
+            None => {
+                location.check_new()?;
+                interrupted::begin_founding(location, fresh.cluster())?;
+                disk::write_key(&key_path, &SecretKey::from_pem(&pem).map_err(FileError::at(&key_path))?)?;
+                fresh
+            }
+        };
         let fleet = FleetDir::new(dir, name.to_owned(), root.key(), replicas);
         let authority = Self { register: Register::open(location, &fleet), fleet, root, _lock };
-        authority.issue(FleetDir::OPERATOR, Role::Operator, None, &dir.join(FleetDir::OPERATOR))?;
-        authority.issue(FleetDir::ISSUER, Role::TicketIssuer, None, &dir.join(FleetDir::ISSUER))?;
-        write_trust(&authority.fleet, &Trust::new(authority.root.key()))?;
+        for (name, role) in [(FleetDir::OPERATOR, Role::Operator), (FleetDir::ISSUER, Role::TicketIssuer)] {
+            if Enrolment::is_free(&authority.fleet, name) {
+                authority.issue(name, role, None, &dir.join(name))?.finish()?;
+            }
+        }
+        if !dir.join(TRUST_FILE).exists() {
+            write_trust(&authority.fleet, &Trust::new(authority.root.key()))?;
+        }
         authority.fleet.save()?;
         Ok(authority)
     }
@@ -156,7 +176,9 @@ impl Authority {
             let reason = "the fleet's name can't change after init, and only `log seats` changes its number of replicas";
             return Err(FileError::at(&location.dir.join(FleetDir::FILE))(reason).into());
         };
-        Ok(Self { register: Register::open(location, &fleet), fleet, root, _lock })
+        let register = Register::open(location, &fleet);
+        register.keep_certificates(&fleet);
+        Ok(Self { register, fleet, root, _lock })
     }
 
     pub fn root(&self) -> &Root {
@@ -244,17 +266,18 @@ impl Authority {
             return Err(name_taken(name));
         }
         let out = node_dir(fleet.path(), name);
-        match registrar {
+        let enrolment = match registrar {
             Some(registrar) => {
                 self.keep(self.root.enroll_workload(name, role, &registrar).map_err(Failure::usage)?, &out)?
             }
             None => self.issue(name, role, seat, &out)?,
-        }
+        };
         fleet.save()?;
         self.fleet = fleet;
         if let Some(config) = config {
             disk::write_text(&out.join(NODE_FILE), &config)?;
         }
+        enrolment.finish()?;
         Ok(out)
     }
 
@@ -263,6 +286,11 @@ impl Authority {
         self.register.regain(&self.fleet, name)?;
         let mut trust = self.trust()?;
         let members = self.fleet.certificates(|member| member.name() == name);
+        for seat in members.iter().filter_map(Certificate::seat) {
+            for roster in 1..=trust.roster().number {
+                self.register.regain(&self.fleet, &super::rosters::key_name(roster, seat))?;
+            }
+        }
         // A key that was retired may turn out to be stolen, and the log no longer lists its certificate.
         let revoked = trust.revocations().iter().filter(|it| it.name == name).map(|it| it.key);
         let keys = Vec::from_iter(members.iter().map(Certificate::key).chain(revoked));
@@ -296,19 +324,20 @@ impl Authority {
         Ok((certificate, addr.clone()))
     }
 
-    fn issue(&self, name: &str, role: Role, seat: Option<u8>, out: &Path) -> Result<(), Failure> {
+    fn issue(&self, name: &str, role: Role, seat: Option<u8>, out: &Path) -> Result<Enrolment, Failure> {
         self.keep(self.root.enroll(name, role, seat).map_err(Failure::usage)?, out)
     }
 
     /// The record comes first, so that a crash never leaves a certificate that can't be revoked.
-    fn keep(&self, identity: Identity, out: &Path) -> Result<(), Failure> {
+    fn keep(&self, identity: Identity, out: &Path) -> Result<Enrolment, Failure> {
         let name = identity.certificate().name();
-        let record = record(&self.fleet, name);
-        if record.exists() {
+        if !Enrolment::is_free(&self.fleet, name) {
             return Err(name_taken(name));
         }
-        Credentials::write_certificate(&record, identity.certificate())?;
-        Ok(Credentials::from(identity).save(out)?)
+        let enrolment = Enrolment::begin(&self.fleet, name, out)?;
+        Credentials::write_certificate(&record(&self.fleet, name), identity.certificate())?;
+        Credentials::from(identity).save(out)?;
+        Ok(enrolment)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Making a fleet's keys and files, for real hosts and for a local cluster.
 
 pub mod authority;
+mod interrupted;
 pub mod local;
 pub mod register;
 pub mod rosters;

@@ -3,14 +3,15 @@
 //! They lie beside the root key and in the user's state folder. All are public.
 //!
 //! ```text
-//! signed/ROOT_KEY/NAME+ID.cert   each certificate that `enroll` issued
+//! signed/ROOT_KEY/NAME+ID.cert   each certificate that the root issued
+//! signed/ROOT_KEY/finished/      an empty file for each finished revocation of a leased name
 //! signed/ROOT_KEY/trust.json     the file that was last published
 //! ```
 
 use std::{fs, path::PathBuf};
 
 use blindnotary_net::{Credentials, FileError, FleetDir, disk};
-use blindnotary_trust::{Certificate, Roster, Trust};
+use blindnotary_trust::{Certificate, Revocation, Roster, Trust};
 
 use super::authority::{Location, TRUST_FILE, merge_copy, recover_record};
 use crate::memory;
@@ -37,11 +38,28 @@ impl Register {
         Self { places: folders.into_iter().map(|it| it.join(format!("signed/{}", fleet.root))).collect() }
     }
 
-    pub fn keep_certificate(&self, member: &Certificate) {
+    /// Adds each certificate of the root's in the operator's folder, whichever release or machine issued it.
+    pub fn keep_certificates(&self, fleet: &FleetDir) {
         for place in &self.places {
-            let path = place.join(format!("{}+{}.cert", member.name(), member.node_id()));
-            Credentials::write_certificate(&path, member).ok();
+            let path =
+                |member: &Certificate| place.join(format!("{}+{}.cert", member.name(), member.node_id()));
+            for member in fleet.certificates(|member| member.lease().is_none() && !path(member).exists()) {
+                Credentials::write_certificate(&path(&member), &member).ok();
+            }
         }
+    }
+
+    /// Notes that the log has listed the keys of the leased name in `revocation`, and that all were revoked.
+    pub fn keep_finished(&self, revocation: &Revocation) {
+        self.finished_files(revocation).for_each(|path| _ = disk::write_text(&path, ""));
+    }
+
+    pub fn is_finished(&self, revocation: &Revocation) -> bool {
+        self.finished_files(revocation).any(|path| path.exists())
+    }
+
+    fn finished_files(&self, revocation: &Revocation) -> impl Iterator<Item = PathBuf> {
+        self.places.iter().map(|place| place.join(format!("finished/{}", revocation.signature)))
     }
 
     /// Gives the operator's folder each certificate called `name` that it lacks.

@@ -9,7 +9,7 @@ use std::{fs, io, path::PathBuf, time::Duration};
 
 use blindnotary_log::{EpochMemory, Reader, roster_key_file};
 use blindnotary_net::{Credentials, FileError, FleetDir, disk};
-use blindnotary_trust::{Certificate, Epoch, EpochId, Reseat, Revocation, Role, Root, Roster, Scope};
+use blindnotary_trust::{Certificate, Epoch, EpochId, Reseat, Revocation, Role, Root, Roster, Scope, Trust};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -64,13 +64,28 @@ pub async fn learn_holders(fleet: &FleetDir) -> Result<Vec<String>, Failure> {
 pub fn keys_beside(fleet: &FleetDir, member: &Certificate) -> Vec<Certificate> {
     let Some(seat) = member.seat() else { return Vec::new() };
     let follows = |later: &Certificate, earlier: &Certificate| {
-        later.roster().number > earlier.roster().number && later.name() == key_name(later.roster(), seat)
+        later.roster().number > earlier.roster().number
+            && later.name() == key_name(later.roster().number, seat)
     };
     fleet.certificates(|it| it.seat() == Some(seat) && (follows(it, member) || follows(member, it)))
 }
 
-fn key_name(roster: Roster, seat: u8) -> String {
-    format!("seat-{seat}-roster-{}", roster.number)
+/// The name of the key that the latest change of seats has put beside that of `member`, if the folder knows of the change and
+/// not of the key.
+pub fn unknown_key_beside(fleet: &FleetDir, trust: &Trust, member: &Certificate) -> Option<String> {
+    let (seat, number) = (member.seat()?, trust.roster().max(latest(fleet).0).number);
+    let name = key_name(number, seat);
+    let accounts_for_seat = |it: &Certificate| {
+        it.roster().number == number && (it.seat() == Some(seat) || it.cluster().replicas <= seat)
+    };
+    let is_known = !fleet.certificates(accounts_for_seat).is_empty()
+        || trust.revocations().iter().any(|it| it.name == name);
+    (!is_known).then_some(name)
+}
+
+/// The name of the key that the change to the roster of this `number` gives to `seat`.
+pub(super) fn key_name(number: u32, seat: u8) -> String {
+    format!("seat-{seat}-roster-{number}")
 }
 
 /// The folder with all that was made for `roster`.
@@ -135,7 +150,7 @@ impl SignedChange {
 /// The key is written first and its certificate last. A crash before the record between them leaves a key that nobody can
 /// use, and one after it leaves a certificate that the next run copies.
 fn give_key(fleet: &FleetDir, root: &Root, seat: u8, certified: &[Certificate]) -> Result<(), Failure> {
-    let (name, path) = (key_name(root.roster(), seat), key_file(fleet, root.roster(), seat));
+    let (name, path) = (key_name(root.roster().number, seat), key_file(fleet, root.roster(), seat));
     let certificate = match certified.iter().find(|replica| replica.name() == name) {
         Some(certificate) if path.exists() => certificate.clone(),
         _ if certified.iter().any(|replica| replica.seat() == Some(seat)) => return Ok(()),

@@ -3,17 +3,20 @@
 //! A leased node draws a new key at each start, which only the log learns. So the root may have revoked only the name's
 //! earlier keys. Once the log has been asked, the name is free for the process that starts in the revoked one's place.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use blindnotary_net::{FleetDir, disk};
 use blindnotary_trust::{Revocation, Scope, registrar_in};
 use serde::{Serialize, de::DeserializeOwned};
 
+use super::register::Register;
 use crate::{failure::Failure, files};
 
 pub const FILE: &str = "unfinished.json";
 /// Holds the revocations that came from another folder, which may have finished them long ago.
 const CARRIED_FILE: &str = ".carried.json";
+/// Holds the thefts that were checked for keys which the log knew before them.
+const EXAMINED_FILE: &str = ".examined.json";
 /// How a machine without a network gets to know a leased node.
 pub const FETCH_KEYS: &str = "Only the log knows a leased node's keys. Where that is reachable, this command without \
     --offline puts them into DIR/certificates, even without the root key";
@@ -34,7 +37,7 @@ pub fn carry(fleet: &FleetDir, revocations: impl Iterator<Item = Revocation>) ->
     write(fleet, CARRIED_FILE, &carried)
 }
 
-/// Adds the carried revocations that aren't `logged`. The folder that logged the others has its own note of them.
+/// Adds the carried revocations that aren't `logged`, unless this machine has seen them finished.
 ///
 /// Call it before the log is given any. After a crash it can be repeated.
 pub fn note_carried(fleet: &FleetDir, logged: &[Revocation]) -> Result<(), Failure> {
@@ -43,8 +46,27 @@ pub fn note_carried(fleet: &FleetDir, logged: &[Revocation]) -> Result<(), Failu
         return Ok(());
     }
     let is_new = |it: &Revocation| !logged.iter().any(|old| old.key == it.key && old.scope == it.scope);
-    note(fleet, carried.into_iter().filter(is_new).map(|it| (it.name, it.scope)))?;
+    let register = Register::of_user(fleet);
+    let new = carried.into_iter().filter(|it| is_new(it) && !register.is_finished(it));
+    note(fleet, new.map(|it| (it.name, it.scope)))?;
     write(fleet, CARRIED_FILE, &Vec::<Revocation>::new())
+}
+
+/// The thefts of leased names among `revocations` that this folder has yet to hold against the log.
+pub fn unexamined(fleet: &FleetDir, revocations: &[Revocation]) -> Result<Vec<Revocation>, Failure> {
+    let examined: HashSet<Revocation> = load(fleet, EXAMINED_FILE)?;
+    let thefts =
+        revocations.iter().filter(|it| it.scope != Scope::Retired && registrar_in(&it.name).is_some());
+    Ok(thefts.filter(|it| !examined.contains(it)).cloned().collect())
+}
+
+/// Call it once the names of any `thefts` that have missed a key are [noted](note).
+pub fn note_examined(fleet: &FleetDir, mut thefts: Vec<Revocation>) -> Result<(), Failure> {
+    if thefts.is_empty() {
+        return Ok(());
+    }
+    thefts.append(&mut load(fleet, EXAMINED_FILE)?);
+    write(fleet, EXAMINED_FILE, &thefts)
 }
 
 /// Adds the leased ones among `revoked`. A retirement takes the place of no theft.

@@ -286,8 +286,7 @@ async fn a_leased_notary_replaces_a_key_that_a_restore_has_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "another key has that name too")]
-async fn known_issue_publishing_after_both_restores_accuses_an_honest_pod() {
+async fn publishing_after_both_restores_accuses_no_honest_pod() {
     let mut stage = Stage::new(1, &[]);
     let _registrar = stage.registrar(stage.enroll_pool());
     let stolen = stage.pods(0..1).remove(0);
@@ -452,14 +451,56 @@ async fn a_registrar_gives_no_lease_to_a_revoked_credential() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a registrar's name lists its notaries' proofs")]
-async fn known_issue_the_log_lists_no_proofs_by_their_registrar() {
+async fn the_log_lists_proofs_by_their_registrar() {
     let stage = Stage::new(1, &[]);
     let _registrar = stage.registrar(stage.enroll_pool());
-    let _pod = stage.pod_at("notary", "pod", free_address());
-    let list = |name: &str| stage.line(&format!("log list --config client.toml --notary {name}")).code;
-    until("the notary is known", async || list("pod@east") == 0).await;
-    assert_eq!(list("east"), 0, "a registrar's name lists its notaries' proofs");
+    stage.proved().await;
+    for pod in stage.pods(0..2) {
+        pod.until_it_says("ready").await;
+        stage.assert_proves("/api/accounts", &["--notary", &pod.addr.to_string()]);
+    }
+    let list = |flags: &str| {
+        let ran = stage.line(&format!("log list --config client.toml --notary {flags}"));
+        (ran.code, ran.stdout)
+    };
+    let both = list("pod-0@east").1 + &list("pod-1@east").1;
+    assert!(both.contains("attestation"));
+    assert_eq!(list("east"), (0, both));
+    assert_eq!(list("east --until 2020-01-01"), (0, String::new()));
+    assert_eq!(list("west").0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_publish_names_a_key_that_an_earlier_release_missed_and_no_successor() {
+    let stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    for numbers in [0..2, 1..2] {
+        for pod in stage.pods(numbers) {
+            pod.until_it_says("ready").await;
+        }
+    }
+    // Only the first key of each name is revoked, and no note is kept.
+    let root = blindnotary_net::disk::read_key(&stage.cluster.path("root.key")).unwrap();
+    let root = blindnotary_trust::Root::new(root, "local-cluster", 3).unwrap();
+    let operator = blindnotary_net::FleetDir::load(stage.cluster.dir()).unwrap().operator().unwrap();
+    let log = blindnotary_log::LogClient::connect(&stage.config.replicas, &operator);
+    let mut trust = stage.trust.clone();
+    for name in ["pod-0@east", "pod-1@east"] {
+        let first = stage.entries().into_iter().find(|entry| entry["notary"] == name).unwrap();
+        let key = first["identity"].as_str().unwrap().parse().unwrap();
+        let revocation = root.revoke_key(name, key, blindnotary_trust::Scope::CompromisedSince(0));
+        trust.add_revocation(revocation.clone()).unwrap();
+        let entry = blindnotary_trust::Entry::Revocation(revocation.into());
+        log.append(&entry, tokio::time::Instant::now() + crate::rig::PATIENCE).await.unwrap();
+    }
+    stage.write("trust.json", &trust.to_json());
+    let successor = stage.pods(0..1).remove(0);
+    successor.until_it_says("ready").await;
+    let mut published = None;
+    until("an answer", async || published.insert(stage.line("revoke --dir . --publish")).code != 75).await;
+    published.unwrap().refused(1, "revoke --name pod-1@east again");
+    let revoke = async || stage.line("revoke --dir . --name pod-1@east --compromised-since always").code == 0;
+    until("the revocation", revoke).await;
 }
 
 #[test]

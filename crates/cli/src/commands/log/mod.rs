@@ -3,20 +3,20 @@
 mod backup;
 mod check;
 mod gone;
+mod list;
 mod operate;
 mod recover;
 mod seats;
 
 use std::{
     io::IsTerminal,
-    ops::Range,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use blindnotary_client::Config;
 use blindnotary_log::{AuditError, EpochMemory, Located, LogClient, LogError, Reader, Signed};
-use blindnotary_trust::{Entry, RootKey, SessionId, Trust};
+use blindnotary_trust::{Entry, RootKey, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -86,7 +86,7 @@ enum Command {
         /// The fleet's client.toml
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// The notary's name
+        /// The notary's name. A registrar's gives all of its notaries, in the log's order, and reads the whole log
         #[arg(long, value_name = "NAME")]
         notary: String,
         /// The first UTC date or time to include [default: the log's beginning]
@@ -146,7 +146,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
                 return Err(Failure::usage("--until is before --since"));
             }
             crate::block_on(async {
-                list(&open_reader(&config, replica, output).await?.0, &notary, period_ms, output).await
+                list::run(open_reader(&config, replica, output).await?, &notary, period_ms, output).await
             })
         }
         Command::SafeToStop { config, seat } => crate::block_on(async {
@@ -215,22 +215,6 @@ async fn open_reader(
         output.note("This replica doesn't serve, and may lack the newest entries.");
     }
     Ok((reader, head.size))
-}
-
-async fn list(reader: &Reader, notary: &str, period_ms: Range<u64>, output: &Output) -> Result<(), Failure> {
-    let mut next = Some(SessionId::earliest(period_ms.start));
-    while let Some(first) = next {
-        let (found, rest) = reader.attested(notary, first, period_ms.end).await.map_err(log_failure)?;
-        for (index, entry) in &found {
-            let mut line = describe(*index, entry);
-            if let Entry::Attestation { session, .. } = *entry.original() {
-                line["admitted"] = utc::spell(session.time_ms()).into();
-            }
-            output.json_line(&line)?;
-        }
-        next = rest;
-    }
-    Ok(())
 }
 
 async fn dump((reader, end): (Reader, u64), mut next: u64, output: &Output) -> Result<(), Failure> {
