@@ -32,6 +32,8 @@ const FULL_IN_FLIGHT: usize = 16;
 const TICK: Duration = Duration::from_millis(200);
 /// How long a commit is timed at most.
 const SLOWEST_COMMIT: Duration = Duration::from_secs(40);
+/// How often a wait for a commit checks that this process is running.
+const LOOK: Duration = Duration::from_secs(1);
 /// With slower syncs, empty batches alone would take up most places, and an entry would wait a whole commit for one.
 const SLOW_SYNC: Duration = Duration::from_millis(200);
 
@@ -168,9 +170,26 @@ type Written = (LogId, Vec<Result<u64, Refusal>>);
 /// Outlasts the clients' patience, so that a commit which was too slow for them stretches it for the next.
 async fn write(core: Arc<Core>, raft: Raft, batch: Batch, written: oneshot::Sender<Written>) {
     let begun = Instant::now();
-    let Ok(response) = raft.client_write(batch).await else { return };
-    core.tempo.note_commit(begun.elapsed().saturating_sub(core.far_quorum().unwrap_or_default()));
+    let (Ok(response), stood_still) = watch_for_pause(raft.client_write(batch)).await else { return };
+    // One pause would count once for each batch on its way, and so pass for slow disks.
+    if !stood_still {
+        core.tempo.note_commit(begun.elapsed().saturating_sub(core.far_quorum().unwrap_or_default()));
+    }
     written.send((response.log_id, response.data)).ok();
+}
+
+/// The outcome of `work`, and whether this process stood still meanwhile.
+async fn watch_for_pause<T>(work: impl Future<Output = T>) -> (T, bool) {
+    let mut work = std::pin::pin!(work);
+    let mut stood_still = false;
+    loop {
+        let looked = Instant::now();
+        let outcome = timeout(LOOK, &mut work).await;
+        stood_still |= looked.elapsed() > 2 * LOOK;
+        if let Ok(outcome) = outcome {
+            return (outcome, stood_still);
+        }
+    }
 }
 
 /// If the batch's fate is unknown its submissions are dropped, and their clients try again.
@@ -180,4 +199,12 @@ async fn answer(response: oneshot::Receiver<Written>, submissions: Vec<Submissio
     for Submission { entry, outcome, .. } in submissions {
         outcome.send((id, entry.and_then(|_| verdicts.next()))).ok();
     }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_pause_of_the_process_is_told_from_a_slow_commit() {
+    let commit = || watch_for_pause(sleep(12 * LOOK));
+    assert_eq!(commit().await, ((), false));
+    assert_eq!(tokio::join!(commit(), tokio::time::advance(11 * LOOK)).0, ((), true));
 }
