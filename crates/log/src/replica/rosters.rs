@@ -223,9 +223,9 @@ mod tests {
         let member = Member { address: None, plan: Plan { seats: THREE, begun: THREE.roster } };
         let nodes = BTreeMap::from_iter((0..voters[0]).map(|seat| (RaftId::founder(seat), member.clone())));
         let sets = voters.iter().map(|count| (0..*count).map(RaftId::founder).collect()).collect();
-        let vote = Vote::new(1, RaftId::founder(0));
+        let vote = Vote::new_committed(1, RaftId::founder(0));
         let entries = vec![RaftEntry {
-            log_id: LogId::new(vote.leader_id, 1),
+            log_id: LogId::new(vote.leader_id, 0),
             payload: EntryPayload::Membership(Membership::new(sets, nodes).unwrap()),
         }];
         RaftRequest::Append(AppendEntriesRequest { vote, prev_log_id: None, entries, leader_commit: None })
