@@ -44,8 +44,10 @@ impl Activity {
         is_quiet && !self.is_sending.load(Ordering::Relaxed)
     }
 
-    fn note_write<T>(&self, write: Poll<T>) -> Poll<T> {
+    fn note_write<T>(&self, write: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        // Once the bytes have left, the client may use another connection before this thread runs again.
         self.idle_since.lock().iter_mut().for_each(|since| *since = Instant::now());
+        let write = write();
         self.is_sending.store(write.is_pending(), Ordering::Relaxed);
         write
     }
@@ -75,7 +77,7 @@ impl AsyncWrite for Watched {
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let Self(socket, activity) = self.get_mut();
-        activity.note_write(Pin::new(socket).poll_write_vectored(cx, bufs))
+        activity.note_write(|| Pin::new(socket).poll_write_vectored(cx, bufs))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -116,5 +118,22 @@ impl Activities {
             *longest.idle_since.lock() = None;
             longest.dismissal.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_is_held_up_after_its_write_makes_no_connection_look_newer() {
+        let mut activities = Activities::default();
+        let [first, second] = [(); 2].map(|()| activities.add());
+        _ = first.note_write(|| {
+            let written = second.note_write(|| Poll::Ready(()));
+            std::thread::sleep(Duration::from_millis(1));
+            written
+        });
+        assert!(*first.idle_since.lock() <= *second.idle_since.lock());
     }
 }
