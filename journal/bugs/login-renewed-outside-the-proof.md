@@ -13,6 +13,10 @@ does for redirects, so `disclose` refuses the same.
 **Wrong guess.** I first meant to collect them where a run drops a session. There are five such places, and three more
 inside a session.
 
+**Its tester** found two faults, both mended. A lookup that was cut short gave no cookies. And each session added the whole
+list again, which a quadratic search for duplicates then went through: twelve pages that each renew 2 KB took 264 s of CPU,
+against 15 before, and missed their minute. With 1 KB, 27 s have become 11, against 7 with no such list.
+
 **What has no fix.** The keys of a session that a notary fails never come, so a cookie that was set only there stays unknown.
 
 **Cost.** Such a capture has a new tag, which earlier releases refuse.

@@ -8,6 +8,9 @@ both relays were full for a moment, or the log paused. The command waits for not
 **Fix.** After a refusal, the search for a route is repeated for `retrySeconds`. That goes on if the relay then stops, since
 one that drains does just that.
 
+**Its tester** saw that a server's first survey had a limit of its own around that wait, and then blamed the bank. That
+limit now starts once the connection is made.
+
 **Cost.** The session keeps its place at the notary meanwhile. Relays that are all down still fail a call at once: nothing
 tells that from a network which blocks them, and the borrower should hear of it soon.
 

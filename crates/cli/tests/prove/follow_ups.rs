@@ -9,6 +9,8 @@ use crate::{
 
 const RENEWED: &str = "4b227777d4dd1fc61c6f884f48641d02";
 const RENEWAL: &str = "Set-Cookie: S=4b227777d4dd1fc61c6f884f48641d02\r\n";
+/// It ends the head, and the body that it announces never ends.
+const CUT_RENEWAL: &str = "Set-Cookie: S=4b227777d4dd1fc61c6f884f48641d02\r\nContent-Length: 999\r\n\r\n";
 
 /// Proves the page of a checking account, whose id is in a list with these pages of `rows`.
 fn prove_account(scene: &Scene, rows: Value, flags: &[&str]) -> Ran {
@@ -74,10 +76,14 @@ fn a_login_that_is_renewed_outside_the_proved_sessions_is_not_shown() {
     ]);
     let fetched_again = json!([scene.request("/list?p={{page}}", json!({"json": skeleton, "pages": 2}))]);
     let with_account = with(memo.clone(), json!({"account": {"type": "id"}}));
-    for (requests, fields) in [(after_a_lookup, with_account), (fetched_again, memo)] {
+    for (requests, fields, renewal) in [
+        (after_a_lookup.clone(), with_account.clone(), RENEWAL),
+        (after_a_lookup, with_account, CUT_RENEWAL),
+        (fetched_again, memo, RENEWAL),
+    ] {
         scene.write(requests, fields, json!({}));
         let prove = |memo: &'static str| {
-            let (headers, mut renewal) = (scene.site.headers.clone(), RENEWAL);
+            let (headers, mut renewal) = (scene.site.headers.clone(), renewal);
             scene.site.serve(move |visit| {
                 *headers.lock().unwrap() = std::mem::take(&mut renewal);
                 Some(match visit.line.as_str() {

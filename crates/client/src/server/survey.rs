@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::{
     error::{Error, Kind},
     platform::{Platform, random, within},
-    server::{Server, Target, habits::Remembered},
+    server::{GREETING, Server, Target, habits::Remembered},
     watched::Watched,
 };
 
@@ -198,9 +198,11 @@ impl Surveys {
     ) -> Result<Terms, Error> {
         let mut inquiries = survey.inquiries(random);
         let began = platform.now();
-        target.in_time(platform, ask(platform, target, &mut inquiries[0])).await?;
-        let limit = patience.max(4 * (platform.now() - began));
-        let spacing = SPACING + (platform.now() - began).min(INQUIRY);
+        let server = Server::new(platform, target.connect(platform).await?);
+        target.in_time(platform, ask(server, &mut inquiries[0])).await?;
+        // Any longer went on waiting for a relay.
+        let took = (platform.now() - began).min(GREETING);
+        let (limit, spacing) = (patience.max(4 * took), SPACING + took.min(INQUIRY));
         let mut mishap = None;
         let terms = loop {
             if let Some(terms) = survey.conclude(&inquiries) {
@@ -213,7 +215,9 @@ impl Surveys {
                 if number > 0 && patience == LAST_INQUIRY {
                     platform.sleep(spacing * number).await;
                 }
-                within(platform, limit, ask(platform, target, inquiry)).await
+                let asking =
+                    async { ask(Server::new(platform, target.connect(platform).await?), inquiry).await };
+                within(platform, limit, asking).await
             });
             let outcomes = join_all(asked).await;
             mishap = mishap.or(outcomes.into_iter().flatten().find_map(Result::err));
@@ -223,8 +227,7 @@ impl Surveys {
     }
 }
 
-async fn ask(platform: &impl Platform, target: Target<'_>, inquiry: &mut Inquiry) -> Result<(), Error> {
-    let mut server = Server::new(platform, target.connect(platform).await?);
+async fn ask(mut server: Server<'_, impl Platform>, inquiry: &mut Inquiry) -> Result<(), Error> {
     let hello = inquiry.hello().to_vec();
     server.converse(hello, |bytes, _| Ok(bytes.is_empty() || inquiry.read(bytes))).await.map(drop)
 }

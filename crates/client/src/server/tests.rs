@@ -15,7 +15,7 @@ use blindnotary_wire::HEARTBEAT;
 use futures::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
-use super::{Server, Target};
+use super::{Server, Target, survey::Surveys};
 use crate::{Error, Kind, LastMessage, Party, Platform, Pump, Relays, choice::Memory};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -179,6 +179,14 @@ async fn a_relay_that_refuses_is_asked_for_a_minute_and_one_that_is_down_only_on
         assert_eq!(platform.fetch().await.unwrap_err().kind(), kind);
         assert!(seconds.contains(&platform.now().as_secs()), "{:?}", platform.now());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_that_waits_for_a_relay_does_not_blame_the_bank() {
+    let (name, roots) = ("bank.test".parse().unwrap(), Roots::default());
+    let target = Target { name: &name, port: 443, roots: &roots, intermediates: &[], only_tls13: false };
+    let error = Surveys::default().terms(&Relayed::new(&["full"]), target).await.unwrap_err();
+    assert_eq!((error.kind(), error.party()), ("busy", Party::Relay));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use blindnotary_proof::{Choices, Template, Values, learn, template::Request};
+use blindnotary_proof::{Choices, Pipeline, Template, Values, learn, template::Request};
 use blindnotary_tls::{Details, Plaintext};
 use futures::future::join_all;
 
@@ -79,10 +79,18 @@ pub async fn look_up<'a, P: Platform>(
         let request = &template.requests()[index];
         let Ok(bytes) = template.fill(index, &foreseen.values) else { continue };
         let was_held = held.contains_key(&index);
-        let mut fetched = fetch(context, held.remove(&index).or(fresh.remove(&index)), request, &bytes).await;
+        let mut fetched = fetch(
+            context,
+            held.remove(&index).or(fresh.remove(&index)),
+            request,
+            &bytes,
+            &foreseen.set_cookies,
+        )
+        .await;
         // The server may have tired of a connection that waited.
         if fetched.is_none() && was_held {
-            fetched = fetch(context, connect(context, request).await, request, &bytes).await;
+            fetched =
+                fetch(context, connect(context, request).await, request, &bytes, &foreseen.set_cookies).await;
         }
         let Some((answer, plaintext)) = fetched else { continue };
         let unknown =
@@ -95,7 +103,6 @@ pub async fn look_up<'a, P: Platform>(
             (&foreseen.set_cookies.outside(&[]), choices),
         )
         .map_err(|error| explain(request, answer, error))?;
-        foreseen.set_cookies.note(None, &plaintext.data);
         foreseen.sources.extend(unknown.into_iter().map(|name| (name.to_owned(), index)));
     }
     Ok(foreseen)
@@ -132,9 +139,15 @@ pub async fn fetch<P: Platform>(
     direct: Option<Direct<'_, P>>,
     request: &Request,
     bytes: &[u8],
+    set_cookies: &SetCookies,
 ) -> Option<(ResponseSummary, Plaintext)> {
-    let plaintext =
-        within(&*context.platform, PATIENCE, direct?.fetch(request.method(), bytes)).await?.ok()?;
+    let mut answering = direct?.send(bytes).await.ok()?;
+    let read =
+        within(&*context.platform, PATIENCE, answering.read_all(&Pipeline::single(request.method()))).await;
+    // A response that is cut short or late may have set its cookies too.
+    let plaintext = answering.plaintext().ok()?;
+    set_cookies.note(None, &plaintext.data);
+    read?.ok()?;
     let mut answer = ResponseSummary::of(&plaintext, request.method())?;
     let name = request.host().parse().ok()?;
     target_of(context, &name, request)

@@ -151,10 +151,10 @@ async fn look_ahead<P: Platform>(
         }
         let sent = template.fill(index, values)?;
         let connection = lookup::connect(context, request).await;
-        let Some((answer, response)) = lookup::fetch(context, connection, request, &sent).await else {
+        let Some((answer, response)) = lookup::fetch(context, connection, request, &sent, set_cookies).await
+        else {
             break;
         };
-        set_cookies.note(None, &response.data);
         let mut more = pages.clone();
         match more.add_unattested(index, &sent, &response).and_then(|()| more.learn(&[index], values)) {
             Ok(()) => {

@@ -3,7 +3,7 @@
 //! No name is taken to say anything. A value is a *secret* by its place and its length, and a proof then neither shows
 //! nor tests it. Any other value may be a password or a setting that the page has by chance, so the borrower is asked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_template::{Filling, Located, Place, Secret, Template, Values};
@@ -219,14 +219,17 @@ impl SentValues {
     /// The values that are [kept](Self::kept), as a shape must treat them. A secret is then whatever has a cover.
     fn for_shape(&self, no_secrets: &[String]) -> Vec<Sent> {
         let login = self.likeliest_login();
-        let mut values = Vec::new();
+        let mut values: Vec<Sent> = Vec::new();
+        let mut places: BTreeMap<&[u8], Vec<usize>> = BTreeMap::new();
         for sent in self.kept(no_secrets) {
+            let alike = places.entry(&sent.value).or_default();
             let cover = if sent.is_like(login) { Cover::All } else { sent.cover };
             let may_be_setting = sent.may_be_setting && !sent.is_like(login);
             let sent = Sent { cover, may_be_setting, is_secret: cover != Cover::Nothing, ..sent.clone() };
-            if values.contains(&sent) {
+            if alike.iter().any(|&at| values[at] == sent) {
                 continue;
             }
+            alike.push(values.len());
             values.push(sent.clone());
             if sent.is_secret && !sent.is_piece && !codes::has_code(&decoded(&sent.value)) {
                 // A page may repeat only the token in `ann@example.com|Zq7Hx2Lm9v`.

@@ -40,8 +40,10 @@ pub struct Pages<'t> {
     /// The template's, with a veil over what `locator` finds.
     pub(super) shape: Shape,
     /// What the requests sent, and the cookies that the pages set.
-    pub(super) secrets: SentValues,
-    /// The names of those that the borrower has called no secrets.
+    pub(crate) secrets: SentValues,
+    /// The responses outside the proof whose cookies are among them.
+    earlier: Vec<Redirected>,
+    /// The names of the values that the borrower has called no secrets.
     no_secrets: Vec<String>,
     pub(super) locator: Arc<Locator>,
     /// The name and value of each hole that a proof shows.
@@ -82,6 +84,7 @@ impl<'t> Pages<'t> {
             template,
             shape: template.shape()?.clone(),
             secrets: SentValues::default(),
+            earlier: Vec::new(),
             no_secrets: Vec::new(),
             locator: Arc::default(),
             shown_holes: Vec::new(),
@@ -115,8 +118,10 @@ impl<'t> Pages<'t> {
 
     /// Veils the cookies that were set by responses which are in no proof.
     pub fn add_earlier(&mut self, earlier: &[Redirected]) {
-        if !earlier.is_empty() {
-            self.secrets.add_set_cookies(earlier);
+        let new = Vec::from_iter(earlier.iter().filter(|it| !self.earlier.contains(it)).cloned());
+        if !new.is_empty() {
+            self.secrets.add_set_cookies(&new);
+            self.earlier.extend(new);
             self.veil_secrets();
         }
     }

@@ -412,3 +412,15 @@ fn a_token_in_a_cookie_of_encoded_json_is_veiled() {
     }
     assert_proved(&with_cookie(&format!("eyJhbGciOiJIUzI1NiJ9.{in_base64}.{TRACKER}"), UUID));
 }
+
+#[test]
+fn a_cookie_from_outside_the_proof_is_searched_for_only_once() {
+    let template = Loan::new(&funds()).template;
+    let mut pages = Pages::new(&template).unwrap();
+    let earlier = crate::Redirected::of_responses(format!("Set-Cookie: s={TOKEN}\r\n").as_bytes());
+    let [once, twice] = [(); 2].map(|()| {
+        pages.add_earlier(&earlier);
+        pages.secrets.kept(&[]).len()
+    });
+    assert!(once > 0 && once == twice, "{once}, then {twice}");
+}
