@@ -38,6 +38,11 @@ pub trait Meant {
         Ok(())
     }
 
+    /// Adds to a body's `keys` what keeps out other rows than those that the `samples` offer under them.
+    fn confine(&self, _: &mut Interview, _keys: &mut Value, _samples: &Samples) -> Result<()> {
+        Ok(())
+    }
+
     /// Puts to the author each pick that the samples offer, and that isn't plainly meant.
     fn review(&self, interview: &mut Interview, samples: &Samples) -> Result<()>;
 
@@ -85,7 +90,14 @@ pub struct Samples<'a> {
     offers: Vec<Vec<Offer>>,
 }
 
-impl Samples<'_> {
+impl<'a> Samples<'a> {
+    pub fn new(shape: &'a Shape, pages: &'a [Page<&'a [u8]>], interview: &Interview) -> Self {
+        let samples = Self { shape, pages, omitted: interview.omitted.clone(), offers: Vec::new() };
+        let offers =
+            (0..pages.len()).map(|customer| samples.offers_of(customer, pages[customer].body)).collect();
+        Self { offers, ..samples }
+    }
+
     /// What a customer's page offers for `field`.
     pub fn offered<'s>(&'s self, customer: usize, field: &'s str) -> impl Iterator<Item = &'s Offer> {
         self.offers[customer].iter().filter(move |offer| offer.field == field)
@@ -183,10 +195,7 @@ pub fn run(
         return Err(Error(problem.to_owned()));
     }
 
-    let mut samples =
-        Samples { shape: &shape, pages, omitted: interview.omitted.clone(), offers: Vec::new() };
-    samples.offers =
-        (0..pages.len()).map(|customer| samples.offers_of(customer, pages[customer].body)).collect();
+    let samples = Samples::new(&shape, pages, interview);
     body.meant.review(interview, &samples)?;
     body.placed
         .iter()
@@ -216,7 +225,7 @@ pub fn run(
     Ok(Checked { readings, has_new_names, picked, picks: samples.offers.into_iter().map(rows).collect() })
 }
 
-fn unbounded(mut shape: Value) -> Result<Shape> {
+pub fn unbounded(mut shape: Value) -> Result<Shape> {
     file::remove_bounds(&mut shape);
     Shape::parse(&shape.to_string()).map_err(|error| Error(format!("no template can say this: {error}")))
 }

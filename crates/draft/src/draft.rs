@@ -8,7 +8,7 @@ use serde_json::{Map, Value, json};
 
 use crate::{
     Answers, Beside, Error, Kind, Pointer, Question, Result,
-    check::{self, Meant},
+    check::{self, Meant, Samples},
     csv,
     defaults::{self, Attempt},
     fields::{declared, settle, settle_link},
@@ -245,6 +245,11 @@ impl Draft {
             let fields = interview.fields.clone();
             let read = |keys: &Value| check::unmet(self.alone(request, (keys, placed), &fields), pages);
             meant.complete(&mut interview, keys, &read)?;
+            // The check says what is wrong with any other shape.
+            if let Ok(shape) = check::unbounded(self.alone(request, (keys, placed), &fields)) {
+                let samples = Samples::new(&shape, pages, &interview);
+                meant.confine(&mut interview, keys, &samples)?;
+            }
         }
         Ok((interview, body))
     }

@@ -202,8 +202,11 @@ fn dates(values: &[String]) -> Vec<String> {
     let mut likes = Vec::from(["1798675200", "1798675200000", "20261231"].map(str::to_owned));
     likes.retain(|like| like.len() == values[0].len());
     // OFX runs the time on after the day.
-    if values[0].bytes().take_while(u8::is_ascii_digit).count() == "20261231235959".len() {
-        likes.push("20261231*".to_owned());
+    // Ten digits may be seconds since 1970, or a date and a time. If both read, the author is asked.
+    match values[0].bytes().take_while(u8::is_ascii_digit).count() {
+        10 | 12 => likes.extend(["261231*", "20261231*"].map(str::to_owned)),
+        14 => likes.push("20261231*".to_owned()),
+        _ => {}
     }
     for month in ["12", "Dec", "December", "DEC", "Dec."] {
         for year in ["2026", "26"] {

@@ -63,7 +63,11 @@ impl<'f> Outline<'f> {
 
     /// Whether titles follow some name after the first titles.
     pub fn repeats_titles(&self) -> bool {
-        let is_titles = |line: &Line| !is_lone(line) && !line.iter().any(|cell| is_figure(cell));
+        let is_value = |cell: &String| {
+            is_figure(cell)
+                || cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
+        };
+        let is_titles = |line: &Line| !is_lone(line) && !line.iter().any(is_value);
         self.names.iter().any(|&it| it > self.titles && self.lines.get(it + 1).is_some_and(is_titles))
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use serde_json::{Deserializer, Value};
 
-use super::tree::Node;
+use super::{tree::Node, unread::Search};
 use crate::{
     Beside, Kind, Pointer, Result,
     check::{Change, Meant, SPOILED, Samples, Spoil},
@@ -19,6 +19,8 @@ use crate::{
 pub struct Skeleton {
     /// The first customer's JSON, and where their page has it.
     pub root: (Node, Range<usize>),
+    /// The other customers' JSON.
+    pub others: Vec<Node>,
     /// Each field, with the steps that lead to it.
     pub fields: Vec<(Pointer, Vec<usize>)>,
     /// A list comes after those inside it.
@@ -114,6 +116,22 @@ impl Skeleton {
         Ok(())
     }
 
+    /// Asks about the amounts that are like a limited one, and stand outside the rows of all limits.
+    fn review_unread(&self, interview: &mut Interview) -> Result<()> {
+        let capped = Vec::from_iter(self.fields.iter().filter(|it| interview.is_capped(&it.0.name)));
+        let ways = Vec::from_iter(capped.iter().map(|(_, path)| (&self.root.0, &path[..])));
+        for (field, path) in capped {
+            let mut search = Search::new(self, path);
+            [&self.root.0]
+                .into_iter()
+                .chain(&self.others)
+                .for_each(|root| search.add(("page", root), &ways, 0));
+            let remedy = "point at one of them with a second amount, and give that a limit too";
+            interview.doubt_unread(&field.name, field.text.clone(), search.found, remedy)?;
+        }
+        Ok(())
+    }
+
     fn spoil(&self, path: &[usize], change: Change, edit: impl FnOnce(&mut Node)) -> Spoil {
         let (mut root, span) = self.root.clone();
         edit(root.at_mut(path));
@@ -139,6 +157,7 @@ impl Meant for Skeleton {
             }
         }
         self.review_totals(interview, samples)?;
+        self.review_unread(interview)?;
         self.review_ties(interview)
     }
 

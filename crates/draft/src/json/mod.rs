@@ -2,6 +2,7 @@
 
 pub mod meant;
 pub mod tree;
+mod unread;
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
@@ -71,7 +72,13 @@ pub fn skeleton(
     if fields.is_empty() {
         return Err(Error("point at a value of the JSON that has the cursor".to_owned()));
     }
-    let meant = Skeleton { root: (roots[0].clone(), span), fields, lists: Vec::new(), held: Vec::new() };
+    let meant = Skeleton {
+        root: (roots[0].clone(), span),
+        others: roots[1..].iter().copied().cloned().collect(),
+        fields,
+        lists: Vec::new(),
+        held: Vec::new(),
+    };
     let mut drafter = Drafter { interview, lists: Map::new(), loose: Vec::new(), meant };
     let mut keys = json!({"json": drafter.value(&Place { nodes, ..Place::default() }, marks)?});
     if !drafter.lists.is_empty() {
@@ -381,6 +388,9 @@ impl Drafter<'_, '_> {
         let last =
             flag.filter(|_| self.interview.cursor.is_some()).map(|flag| Node::Bare((!flag).to_string()));
         let own = last.as_ref().or(twins[0]);
+        // Only the flag that the question about a list's end suggests has a known meaning.
+        let is_ended =
+            last.is_some() || flag == Some(false) && key.replace('_', "").eq_ignore_ascii_case("hasmore");
         let name = self.interview.full_name(&place.name);
         if self.interview.is_held(&place.name) {
             let missing = own.is_none().then(|| key.to_owned());
@@ -398,10 +408,10 @@ impl Drafter<'_, '_> {
         let parsed = |text: &str| serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
         Ok(match self.interview.decide(beside)? {
             Decision::Free => Some(ANY.into()),
-            Decision::Shared if flag == Some(true) && last.is_none() => {
+            Decision::Shared if is_flag && !is_ended && own.is_some() => {
                 return Err(Error(format!(
-                    "{name} is true, so this list may go on. Say what a whole list has: --hold {name}=false or \
-                     --hold {name}=true"
+                    "nothing shows that the samples' lists are whole, so this list may go on. Say what a whole list has, \
+                     as in --hold {name}=false or --hold {name}=true"
                 )));
             }
             Decision::Shared => own.map(|own| parsed(&own.to_string())),

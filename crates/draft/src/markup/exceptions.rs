@@ -21,7 +21,7 @@ type Written = BTreeMap<String, (Value, BTreeSet<usize>)>;
 /// Adds `except` to a unit's `entry`, given the start tags of all units' named `ancestors`.
 pub fn add(
     interview: &mut Interview,
-    unit: &Unit,
+    (unit, units): (&Unit, &[Unit]),
     entry: &mut Value,
     ancestors: &BTreeMap<usize, String>,
 ) -> Result<()> {
@@ -35,9 +35,20 @@ pub fn add(
         text.contains(|c: char| c.is_ascii_digit())
     };
     let mut places = Written::new();
+    let caption = |row: &Row| row.tree.caption(row.start).map(|it| it.1);
+    let limits = units
+        .iter()
+        .filter(|it| interview.is_capped(&it.fields[0].0.name) && interview.is_held(&it.name("caption")));
+    // Rows are expected under those captions anyway, and a page may name only a few tables.
+    let taken = Vec::from_iter(limits.filter_map(|it| caption(&it.alike.twins[0])));
     for row in unit.alike.all.iter().filter(has_amount) {
         let twin = unit.alike.twins.iter().find(|twin| twin.customer == row.customer);
         let by_text = twin.and_then(|twin| by_text(row, twin, entry));
+        if by_text.as_ref().is_some_and(|(_, place)| place.get("caption").is_some())
+            && caption(row).is_some_and(|it| taken.contains(&it))
+        {
+            continue;
+        }
         if let Some((text, place)) = by_text
             .or_else(|| by_label(unit, row, entry, ancestors))
             .or_else(|| by_ancestor(row, &unit.alike.twins[0], entry, ancestors))

@@ -17,10 +17,7 @@ pub fn add_depth(interview: &mut Interview, unit: &Unit, entry: &mut Value, page
         return Ok(());
     }
     let name = unit.name("depth");
-    let declared = &interview.old.0["pages"];
-    let count = declared.get("most").unwrap_or(declared).as_u64().unwrap_or(1) as usize;
-    // A proof scans the pages once more for it, and so holds fewer bytes of them.
-    let has_room = pages.iter().all(|page| page.len().saturating_mul(count) <= MAX_TEXT / 2);
+    let has_room = can_scan_again(interview, pages);
     let problem = format!("{} may come from a further element that no sample has", unit.fields[0].0.name);
     if interview.guards(&name, has_room, &problem)? {
         // The tree has end tags that the page lacks.
@@ -37,6 +34,13 @@ pub fn lift_defaults(unit: &Unit, entry: &mut Value) {
     if unit.has_amount() && entry.get(key).is_none() && (key != "depth" || entry.get("inside").is_some()) {
         entry[key] = "any".into();
     }
+}
+
+/// Whether a proof can scan the `pages` once more. It then holds fewer bytes of them.
+pub fn can_scan_again(interview: &Interview, pages: &[&[u8]]) -> bool {
+    let declared = &interview.old.0["pages"];
+    let count = declared.get("most").unwrap_or(declared).as_u64().unwrap_or(1) as usize;
+    pages.iter().all(|page| page.len().saturating_mul(count) <= MAX_TEXT / 2)
 }
 
 /// Adds `once` to the `entry` of a unit that describes another's amount, so that it can't be a second account's.

@@ -6,7 +6,7 @@ use blindnotary_shape::{Offer, Unmet};
 use serde_json::Value;
 
 use super::{
-    around, others,
+    around, guards, lead, others,
     rows::{Part, Spot},
     sections::{Sections, has_figure},
     spoil::{self, Aspect, Held},
@@ -92,6 +92,35 @@ impl Meant for Units {
         for (index, unit) in self.units.iter_mut().enumerate() {
             if unit.has_amount() && interview.is_capped(&unit.field().name) {
                 unit.other_amounts = others::add(interview, (&self.trees, unit), (keys, index), read)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn confine(&self, interview: &mut Interview, keys: &mut Value, samples: &Samples) -> Result<()> {
+        for (index, unit) in
+            self.units.iter().enumerate().filter(|it| it.1.has_amount() && it.1.take != "all")
+        {
+            let offering = self.trees.iter().enumerate().filter_map(|(customer, tree)| {
+                let rows = Some(self.offered(samples, unit, customer)).filter(|rows| !rows.is_empty())?;
+                Some(lead::Sample { tree, page: samples.pages[customer].body, rows })
+            });
+            let offering = Vec::from_iter(offering);
+            // Nothing can stand before a page's first tag. The review refuses a shape that misses the author's row.
+            if unit.span.start == 0 || !self.offered(samples, unit, 0).contains(&unit.span.start) {
+                continue;
+            }
+            let field = &unit.field().name;
+            let has_room =
+                guards::can_scan_again(interview, &Vec::from_iter(offering.iter().map(|it| it.page)));
+            let problem =
+                format!("{field} may come from under a title, or from a marked element, that no sample has");
+            if interview.guards(&format!("{field}.lead"), has_room, &problem)? {
+                keys["markup"][index]["lead"] = lead::find(interview, unit, &offering).ok_or_else(|| {
+                    Error(format!(
+                        "{field}.lead can't be held, since the samples have further texts between their rows"
+                    ))
+                })?;
             }
         }
         Ok(())

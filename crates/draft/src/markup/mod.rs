@@ -4,6 +4,7 @@ mod around;
 mod exceptions;
 mod guards;
 mod labels;
+mod lead;
 mod meant;
 mod others;
 mod place;

@@ -186,7 +186,7 @@ pub fn add(interview: &mut Interview, units: &[Unit], entries: &mut [Value]) -> 
             entry["columns"] = json!(titles);
         }
         if entry["take"] == "all" {
-            super::exceptions::add(interview, unit, entry, &ancestors)?;
+            super::exceptions::add(interview, (unit, units), entry, &ancestors)?;
         }
     }
     Ok(())

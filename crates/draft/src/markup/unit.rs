@@ -195,7 +195,17 @@ impl<'t, 'p> Unit<'t, 'p> {
         if !is_asked && !interview.is_held(&name) && !interview.is_freed(&name) {
             // Past free tags, nothing tells a row from one to skip.
             let skips_rows = interview.answers.set.contains_key(&self.name("skip_rows"));
-            return Ok(is_harmless && !(skips_rows && other_rows.is_empty()));
+            let has_badge = self.alike.twins.iter().any(|twin| {
+                let is_followed = |start: usize| {
+                    let mut rows = self.alike.all.iter().filter(|it| it.customer == twin.customer);
+                    rows.any(|it| it.start > start && twin.tree.list(it.start) == twin.tree.list(start))
+                };
+                // A total ends its list, and has fewer tags than a row with a badge.
+                self.unlike(twin)
+                    .into_iter()
+                    .any(|it| twin.tree.span(it).len() > self.span.len() || is_followed(it))
+            });
+            return Ok(is_harmless && (!skips_rows || has_badge));
         }
         let values = self.alike.twins.iter().map(|twin| Some(read(twin, twin.start))).collect();
         Ok(!interview.holds(Beside { name, values, other_rows, held: Some("no further tags".to_owned()) })?)

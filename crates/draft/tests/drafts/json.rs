@@ -114,7 +114,7 @@ fn a_limit_on_debts_takes_every_row_of_a_whole_list() {
     let pages = [&*statement(&[(1, "LOAN", "400.00")]), &statement(&[(4, "CARD", "1.00")])];
     let said = "amount debt=400.00; set debt.sum_at_most=500; free rest";
     assert_eq!(draft(JSON, &pages, said).asked(), ["debt.end"]);
-    draft(JSON, &pages, &format!("{said}; set debt.end=flag:/more; hold more")).judge(
+    draft(JSON, &pages, &format!("{said}; set debt.end=flag:/more; hold more=false")).judge(
         &[pages[1]],
         &[
             &statement(&[]),
@@ -230,4 +230,51 @@ fn a_limit_can_be_drafted_at_a_bank_with_long_cursors() {
         crate::draft_file(&file, JSON, &[&pages.each_ref().map(String::as_bytes)], &said)
             .judge(&[&last], &[]);
     }
+}
+
+const DEBT: &str = "name holder=Ann; amount debt=300.50; set debt.sum_at_most=1000; free rest";
+
+#[test]
+fn amounts_that_a_limit_leaves_out_are_put_to_the_author() {
+    let drafted = |rest: &str, said: &str| {
+        let pages = ["Ann", "Bob"]
+            .map(|name| format!(r#"{{"name":"{name}","loans":[{{"sum":"300.50","most":"9.00"}}]{rest}}}"#));
+        draft(JSON, &[&pages[0], &pages[1]], &format!("{DEBT}; set debt.end=fewer_than:9; {said}"))
+    };
+    let cards = r#","cards":[{"no":1,"sum":"450.00"}]"#;
+    for rest in [cards, r#","cards":{"7":{"owed":"450.00"}}"#, r#","mortgage":"450.00""#] {
+        drafted(rest, "").doubts("debt.unread", "450.00");
+    }
+    let both = "amount card=450.00; set card.sum_at_most=1000; set card.end=fewer_than:9";
+    for (rest, said) in [(r#","visits":7"#, ""), (cards, "free debt.unread"), (cards, both)] {
+        drafted(rest, said).judge(&[&format!(r#"{{"name":"Cy","loans":[]{rest}}}"#)], &[]);
+    }
+}
+
+#[test]
+fn the_author_says_what_flag_a_whole_list_has() {
+    for (key, unfinished, whole) in
+        [("last", "false", "true"), ("has_more", "1", "0"), ("more", r#""Y""#, r#""N""#)]
+    {
+        let of = |name: &str, flag: &str| {
+            format!(r#"{{"name":"{name}","{key}":{flag},"loans":[{{"no":1,"sum":"300.50"}}]}}"#)
+        };
+        let holding = |flag: &str, text: &str| {
+            let said = format!("{DEBT}; set debt.end=flag:/{key}; hold {key}{text}");
+            draft(JSON, &[&of("Ann", flag), &of("Bob", flag)], &said)
+        };
+        holding(unfinished, "").fails("Say what a whole list has");
+        holding(whole, &format!("={}", whole.trim_matches('"')))
+            .judge(&[&of("Cy", whole)], &[&of("Eve", unfinished)]);
+    }
+}
+
+#[test]
+fn ten_digits_are_not_taken_for_seconds_if_they_may_be_a_date_and_a_time() {
+    let drafted = |day: &str| {
+        let pages = ["Ann", "Bob"].map(|name| json!({"name": name, "day": day}).to_string());
+        draft(JSON, &[&pages[0], &pages[1]], &format!("date day={day}; set day.from=2026-10-01; free rest"))
+    };
+    assert_eq!(drafted("2612191030").asked(), ["day.like"]);
+    drafted("1797676200").judge(&[r#"{"day":"1797676201"}"#], &[r#"{"day":"1697676201"}"#]);
 }

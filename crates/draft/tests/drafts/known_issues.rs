@@ -65,19 +65,35 @@ fn known_issue_two_sections_of_csv_cannot_have_a_limit_each() {
 }
 
 #[test]
-#[should_panic(expected = "Ok([Pick")]
-fn known_issue_a_subheading_in_a_plain_cell_that_no_sample_has_is_passed_over() {
-    let of = |before: &str, sum: &str| {
-        format!("<table><tr><th>Sum</th></tr>{before}<tr><td>{sum}</td></tr></table>")
-    };
-    draft(HTML, &[&of("", "$6,000.50"), &of("", "$1.25")], &format!("{FUNDS}; free rest"))
-        .judge(&[], &[&of("<tr><td colspan=2>Loans</td></tr>", "$9,000.00")]);
-}
-
-#[test]
 #[should_panic(expected = "<h1>Good evening")]
 fn known_issue_a_greeting_above_the_rows_is_held_as_their_title() {
     let of = |time: &str, sum: &str| format!("<h1>Good {time}</h1><table><tr><td>{sum}</td></tr></table>");
     draft(HTML, &[&of("morning", "$6,000.50"), &of("morning", "$1.25")], &format!("{FUNDS}; free rest"))
         .judge(&[&of("evening", "$9,000.00")], &[]);
+}
+
+/// Drafts from a table under a heading, and judges a rich customer's page in which `new` replaces `old`.
+fn judge_changed(old: &str, new: &str, is_honest: bool) {
+    let of = |sum: &str| format!("<h2>Personal</h2><table><tr><td>Main</td><td>{sum}</td></tr></table>");
+    let changed = [&*of("$9,000.00").replace(old, new)];
+    let (honest, misleading) = changed.split_at(is_honest.into());
+    draft(HTML, &[&of("$6,000.50"), &of("$1.25")], &format!("{FUNDS}; free rest")).judge(honest, misleading);
+}
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_a_new_title_above_the_held_one_is_passed_over() {
+    judge_changed("<h2>", "<h1>Loans</h1><h2>", false);
+}
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_a_new_subheading_with_a_figure_in_another_cell_is_passed_over() {
+    judge_changed("<tr>", "<tr><td>Loans</td><td>4.25%</td></tr><tr>", false);
+}
+
+#[test]
+#[should_panic(expected = "/lead")]
+fn known_issue_a_new_notice_above_the_rows_is_taken_for_a_title() {
+    judge_changed("<table>", "<p>Your card is on its way.</p><table>", true);
 }

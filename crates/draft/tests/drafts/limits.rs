@@ -104,3 +104,52 @@ fn an_excepted_title_fits_no_other_words() {
             .judge(&pages, &[&pages[0].replace(savings, loan)]);
     }
 }
+
+/// A page with a table for each caption and sum.
+fn captioned(name: &str, tables: &[(&str, &str)]) -> String {
+    let table = |(caption, row): &(&str, &str)| {
+        let cells = row.replace(' ', "</td><td>");
+        format!(
+            "<table><caption>{caption}</caption><tr><th>Name</th><th>Sum</th></tr><tr><td>{cells}</td></tr></table>"
+        )
+    };
+    format!("<p id=name>{name}</p>{}", String::from_iter(tables.iter().map(table)))
+}
+
+#[test]
+fn two_limits_fit_on_a_page_with_four_tables() {
+    let of = |name: &str, loan: &str, card: &str| {
+        captioned(name, &[("Checking", "a 7.00"), ("Savings", "b 8.00"), ("Loans", loan), ("Cards", card)])
+    };
+    let said = format!("{DEBT}; hold debt.caption; hold debt.columns; free debt.unread");
+    let second = said.replace("name holder=Ann; ", "").replace("debt", "card").replace("300.50", "75.00");
+    draft(
+        HTML,
+        &[&of("Ann", "c 300.50", "d 75.00"), &of("Bob", "c 1.25", "d 2.50")],
+        &format!("{said}; {second}"),
+    )
+    .judge(
+        &[&of("Cy", "c 900.00", "d 900.00")],
+        &[&of("Cy", "c 1.00", "d 1001.00"), &of("Cy", "c 1001.00", "d 1.00")],
+    );
+}
+
+#[test]
+fn a_deposit_with_a_loans_nickname_does_not_stop_a_limit() {
+    let of = |name: &str, saved: &str, owed: &str| captioned(name, &[("Savings", saved), ("Loans", owed)]);
+    let said = format!("{DEBT}; hold debt.caption=Loans; hold debt.columns; free debt.unread; keep rest");
+    draft(HTML, &[&of("Ann", "Kids 7.00", "Roof 300.50"), &of("Bob", "Roof 8.00", "Car 1.25")], &said)
+        .judge(&[&of("Cy", "a 9000.00", "b 900.00")], &[&of("Cy", "a 1.00", "b 1001.00")]);
+}
+
+#[test]
+fn a_total_that_lacks_its_rows_links_can_be_skipped() {
+    let of = |name: &str, sum: &str| {
+        format!(
+            "<p id=name>{name}</p><table><tr><td><a>12345</a></td><td>{sum}</td></tr><tr><td>Total</td><td>9.99</td></tr></table>"
+        )
+    };
+    let said = format!("{DEBT}; set debt.skip_rows=<tr><td>Total</td><td>{{any}}</td></tr>");
+    draft(HTML, &[&of("Ann", "300.50"), &of("Bob", "1.25")], &said)
+        .judge(&[&of("Cy", "999.00")], &[&of("Cy", "1001.00")]);
+}

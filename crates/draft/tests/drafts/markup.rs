@@ -70,7 +70,7 @@ fn a_table_takes_other_customers_and_any_change_outside_its_rows() {
         &[&ann, &bob],
         &format!(
             "{said}; hold funds.text1; hold funds.heading; hold funds.columns; free funds.depth; \
-             free funds.unheld; free rest"
+             free funds.lead; free funds.unheld; free rest"
         ),
     )
     .judge(&cosmetic, &misleading);

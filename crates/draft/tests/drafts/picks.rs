@@ -32,7 +32,8 @@ fn a_loan_that_anything_outside_its_row_marks_is_put_to_the_author() {
         let drafted = |said: &str| draft(HTML, &[ann, bob], &format!("{FUNDS}; free rest{said}"));
         drafted("").doubts("funds.place", "Loans");
         drafted("; hold funds.place").fails("could be taken from other places");
-        drafted("; free funds.place; free funds.unheld; free funds.depth").judge(&[ann], &[bob]);
+        drafted("; free funds.place; free funds.unheld; free funds.depth; free funds.lead")
+            .judge(&[ann], &[bob]);
     }
 }
 

@@ -27,7 +27,7 @@ fn a_shared_word_or_code_that_stays_free_is_put_to_the_author() {
         (HTML, "<div>TABLE<dl><dt>Kind<dd>Savings<dt>Number<dd>1234</dl></div>", "Savings"),
         (HTML, "<div id=tab1>LIST</div>", "tab1"),
         (HTML, "<div class=kind1>LIST</div>", "kind1"),
-        (HTML, "<div class='savings wide pale'>LIST</div>", "savings"),
+        (HTML, "<div class='box savings wide pale'>LIST</div>", "savings"),
         (HTML, "<div data-kind=savings>TABLE</div>", "savings"),
         (HTML, "<div id=savings><div id=list>TABLE</div></div>", "savings"),
         (HTML, "<h2>Plan 529</h2>TABLE", "529"),

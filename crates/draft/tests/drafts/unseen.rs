@@ -113,7 +113,7 @@ fn a_row_in_a_further_element_does_not_count() {
     let own = "<h2>Accounts</h2><table><tr><td>@</td></tr></table>";
     let folded = &(own.replace("<table>", "<details><summary>Closed</summary><table>") + "</details>");
     judge(HTML, own, "", &[], &[folded]);
-    judge(HTML, own, "free funds.depth", &[folded], &[]);
+    judge(HTML, own, "free funds.depth; free funds.lead", &[folded], &[]);
 }
 
 #[test]
@@ -230,4 +230,50 @@ fn sections_of_csv_that_only_numbers_tell_apart_are_put_to_the_author() {
     let pages = [&*of("$6,000.50"), &of("$1.25")];
     draft(CSV, &pages, FUNDS).doubts("funds.place", "Last 365 days");
     draft(CSV, &pages, &format!("{FUNDS}; hold funds.section=Last 30 days")).judge(&pages[..1], &pages[1..]);
+}
+
+#[test]
+fn a_title_or_a_mark_that_no_sample_has_keeps_the_rows_after_it_out() {
+    let table = "<section><h2>All</h2><table><tbody><tr><th>No<th>Sum<tr><td>1<td>$3.00^<tr><td>2<td>@</table></section>";
+    let list = "<div><ul><li><i>1</i><b>$3.00</b></li>^<li><i>2</i><b>@</b></li></ul></div>";
+    let cards = "<main><div class=card><div>1</div><b>$3.00</b></div>^<div class=card><div>2</div><b>@</b></div></main>";
+    let groups = "<r><g><unit>USD</unit><list><a no='1' sum='$3.00'/>^<a no='2' sum='@'/></list></g></r>";
+    for (layout, old, new) in [
+        (table, "^", "<tr><td colspan=2>Loans (1)"),
+        (table, "<tr><td>1", "<tr><td>Loans<td>Owed<tr><td>1"),
+        (table, "^", "</table><p>Loans</p><table><tbody><tr><th>No<th>Sum"),
+        (table, "<tbody>", "<caption>Loans</caption><tbody>"),
+        (table, "<tbody>", "<tbody class=loans>"),
+        (table, "<section>", "<section data-closed>"),
+        (list, "^", "<li>Loans</li>"),
+        (list, "<ul>", "<h3>Loans</h3><ul>"),
+        (cards, "^", "<div>Loans</div>"),
+        (groups, "<g>", "<g closed='true'>"),
+        (groups, "<g>", "<g><kind>Loans</kind>"),
+        (groups, "^", "<closed/>"),
+    ] {
+        let (content_type, said) = match layout {
+            _ if layout == groups => (XML, "set funds.row=1"),
+            _ if layout == table => (HTML, ""),
+            _ => (HTML, "set funds.row=1"),
+        };
+        let [own, other] = &[layout, &layout.replace(old, new)].map(|it| it.replace('^', ""));
+        let beside = other.replace('@', "$1.00") + own;
+        judge(content_type, own, said, &[&beside.replace("</r><r>", "")], &[other]);
+    }
+    let own = &table.replace('^', "");
+    judge(HTML, own, "free funds.lead", &[&own.replace("<table>", "<p>A notice</p><table>")], &[]);
+}
+
+#[test]
+fn another_lists_rows_are_not_counted_as_titles() {
+    let paid = "<li><i>Paid</i><b>12.00</b></li>";
+    let own = &format!("<h2>Savings</h2><ul>{paid}{paid}</ul><table><tr><td>@</td></tr></table>");
+    judge(HTML, own, "free funds.unheld; free funds.label", &[&own.replace(paid, &paid.repeat(2))], &[]);
+}
+
+#[test]
+fn the_total_of_an_empty_section_of_csv_is_no_line_of_titles() {
+    let own = "No;Sum\nSavings\n1;@\nLoans\nTotal;$0\n";
+    judge(CSV, own, "", &[], &[&own.replace("Savings", "Cards")]);
 }

@@ -6,6 +6,7 @@ pub(crate) mod compile;
 pub(crate) mod csv;
 mod depth;
 pub(crate) mod language;
+mod lead;
 mod money;
 mod parent;
 pub(crate) mod parse;
@@ -17,6 +18,7 @@ mod tokens;
 
 pub use self::depth::depths;
 pub use self::language::MAX_ANCESTORS;
+pub use self::lead::{Lead, MAX_TITLES, Opening};
 pub use self::tokens::{Spelled, Tag, Token, tokens};
 use crate::Edition;
 

@@ -3,6 +3,7 @@
 mod context;
 mod depth;
 pub(super) mod kinds;
+mod lead;
 pub(super) mod lexer;
 mod lookout;
 pub(super) mod names;
@@ -65,10 +66,16 @@ pub fn reader(mut target: Target, markup: &Markup) -> Result<Reader, ReadingErro
         let tally = target.tally(unit.list, lead);
         let watched = markup.watched(target.shape, unit);
         // A list's tally counts its skipped rows too, so other readers need a mark of the taken ones.
-        let is_judged = unit.depth.is_some() || unit.is_direct || matches!(watched[..], [Watched::Row]);
+        let is_judged = unit.depth.is_some()
+            || unit.is_direct
+            || unit.lead.is_some()
+            || matches!(watched[..], [Watched::Row]);
         let mark = unit.list.filter(|_| is_judged).map(|list| target.layout.mark(Per::Row(list)));
         depths.extend(unit.depth.zip(mark.or(tally)));
         direct.extend(mark.or(tally).filter(|_| unit.is_direct));
+        if let Some((lead, field)) = unit.lead.as_ref().zip(mark.or(tally)) {
+            lead::add(&mut target, markup.grammar(), (lead, unit.row.name()), field)?;
+        }
         let watched = watched.into_iter().filter_map(|watched| match watched {
             Watched::Field(field) => Some(slot(field)),
             Watched::Row => mark.or(tally),

@@ -2,6 +2,7 @@
 
 mod amounts;
 mod labels;
+mod lead;
 mod others;
 mod rivals;
 mod row;
@@ -111,9 +112,10 @@ struct Parser<'a> {
 impl Parser<'_> {
     fn add_unit(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
-        let held = ["inside", "heading", "labels", "once", "caption", "columns", "row", "skip", "except"]
-            .iter()
-            .filter_map(|&key| object.members.get(key));
+        let held =
+            ["inside", "heading", "labels", "lead", "once", "caption", "columns", "row", "skip", "except"]
+                .iter()
+                .filter_map(|&key| object.members.get(key));
         self.markup.constants.extend(held.map(|it| (it.place.clone(), it.json.raw.to_owned())));
 
         let is_current = self.shape.edition > Edition::V5;
@@ -167,6 +169,9 @@ impl Parser<'_> {
             && row.fields().any(|field| matches!(self.shape.fields[field].kind, Kind::Amount { .. }));
         let depth =
             depth.filter(|it| !it.is_any()).map(|it| it.number(0..=255)).transpose()?.map(|it| it as u8);
+        let lead = if is_current { object.members.remove("lead") } else { None };
+        source.require(!takes_all || lead.is_none(), "a list of `all` has no `lead`")?;
+        let lead = lead.map(|it| lead::parse(&it, self.markup.dialect)).transpose()?;
         self.markup.units.push(Unit {
             place,
             inside,
@@ -182,6 +187,7 @@ impl Parser<'_> {
             other_amounts,
             depth,
             is_direct,
+            lead,
             rank: 0,
             ignored,
         });
@@ -338,7 +344,10 @@ fn marked(
 }
 
 fn one_tag(source: &Source, is_end: bool, expected: &str) -> Result<Tag, ShapeError> {
-    let text = source.text()?;
+    tag_in(source, &source.text()?, is_end, expected)
+}
+
+fn tag_in(source: &Source, text: &str, is_end: bool, expected: &str) -> Result<Tag, ShapeError> {
     match tokens(text.as_bytes(), Dialect::Xml).as_deref() {
         Some([token]) if token.offset == 0 && token.span.is_empty() && token.tag.is_end == is_end => {
             source.require(!text.contains(['{', '}']) && token.tag.name.len() <= row::MAX_NAME, expected)?;

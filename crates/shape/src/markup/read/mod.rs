@@ -36,6 +36,9 @@ pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>
     let hidden = &hidden_parts(page, &tokenized.tokens, &excused);
     let depths = &depths(&tokenized.tokens, markup.dialect);
     let direct = &parent::direct_tokens(shape, markup, &tokenized.tokens);
+    let follow =
+        |unit: &Unit| Some(unit.lead.as_ref()?.follow(&tokenized.tokens, markup.dialect, &shape.veil));
+    let titles = &Vec::from_iter(markup.units.iter().filter_map(|unit| Some((unit, follow(unit)?))));
     let walk = |progress: &mut [Progress]| {
         let context = Context::new(shape, markup);
         Walk {
@@ -48,6 +51,7 @@ pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>
             hidden,
             depths,
             direct,
+            titles,
             likenesses: Vec::new(),
             edges: 0,
             judged: markup.judged(shape),
@@ -90,6 +94,8 @@ struct Walk<'a> {
     depths: &'a [u8],
     /// The offsets of the tokens that stand directly in their ancestor.
     direct: &'a [usize],
+    /// For each unit with a lead, the titles before each token that may start its row.
+    titles: &'a [(&'a Unit, Vec<Option<u8>>)],
     /// What looks like a row of a list of all: its unit, its offset, and that of its last token.
     likenesses: Vec<(&'a Unit, usize, usize)>,
     /// How often rows of such a list have started or ceased to be expected.
@@ -333,6 +339,10 @@ impl<'a> Walk<'a> {
         let own_depth = self.depths[self.depths.len() - tokens.len()];
         if unit.depth.is_some_and(|depth| depth % DEPTHS != own_depth % DEPTHS) {
             return Err(Unmet::at(&format!("{}/depth", unit.place), Fault::Differs).near(tokens[0].offset));
+        }
+        let mut titles = self.titles.iter().filter(|it| std::ptr::eq(it.0, unit));
+        if titles.any(|(_, titles)| titles[titles.len() - tokens.len()].is_none()) {
+            return Err(Unmet::at(&format!("{}/lead", unit.place), Fault::Differs).near(tokens[0].offset));
         }
         let mut fit = self.fitter(unit).fit(&unit.row, tokens)?;
         if unit.is_direct && self.direct.binary_search(&tokens[0].offset).is_err() {

@@ -12,6 +12,7 @@ mod grammar;
 mod hidden;
 mod labels;
 mod language;
+mod lead;
 mod omissions;
 mod pages;
 mod parsers;

@@ -1,0 +1,214 @@
+//! Drafting a unit's `lead`, so that no row counts under a title, or in a marked element, that no sample has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindnotary_shape::markup::{Dialect, Lead, MAX_TITLES, Opening, Token, tokens};
+use serde_json::{Value, json};
+
+use super::{
+    attribute,
+    meant::Drafted,
+    rows::Alike,
+    sections::has_figure,
+    spoil::{Aspect, Held},
+    tree::Tree,
+};
+use crate::{interview::Interview, wording::ANY};
+
+/// How many elements around a row are tried as its item, and as the start of its section.
+const MAX_LEVELS: usize = 4;
+
+/// A customer's page, and the first tokens of the rows that it offers. There is at least one.
+pub struct Sample<'t> {
+    pub tree: &'t Tree,
+    pub page: &'t [u8],
+    pub rows: BTreeSet<usize>,
+}
+
+/// The strictest lead under which all the `samples`' rows have as many titles, if there is one.
+pub fn find(interview: &Interview, unit: &Drafted, samples: &[Sample]) -> Option<Value> {
+    let tree = samples.first()?.tree;
+    // A tree has end tags that its page lacks.
+    let pages = Vec::from_iter(samples.iter().map(|it| tokens(it.page, tree.dialect).unwrap_or_default()));
+    let titles = |lead: &Lead| {
+        let of_sample = |(sample, tokens): (&Sample, &Vec<Token>)| {
+            let titles = lead.titles_before(tokens, tree.dialect);
+            let index = |row: usize| tokens.partition_point(|it| it.offset < sample.tree.tokens[row].offset);
+            Vec::from_iter(sample.rows.iter().map(|&row| titles[index(row)]))
+        };
+        let mut counts = BTreeSet::from_iter(samples.iter().zip(&pages).flat_map(of_sample));
+        counts.pop_first().flatten().filter(|_| counts.is_empty())
+    };
+    // One customer's class or id may be their own, and a freed one may change.
+    let openings = |element: usize| {
+        let is_free = samples.len() == 1
+            || freed(interview, unit).any(|it| it.token == element && it.aspect != Aspect::Words);
+        Vec::from_iter(openings(tree, element).into_iter().filter(|it| !is_free || it.mark.is_none()))
+    };
+    let mut leads = starts(tree, unit).into_iter().flat_map(|start| {
+        let items = Vec::from_iter(items(tree, unit, start).flat_map(openings));
+        openings(start)
+            .into_iter()
+            .flat_map(move |from| items.clone().into_iter().map(move |item| (from.clone(), item)))
+    });
+    leads.find_map(|(from, item)| {
+        let (around, attributes, classes) = Default::default();
+        let texts = texts(samples, &item.name);
+        let lead = Lead { from, item, texts, titles: MAX_TITLES, around, attributes, classes };
+        let titles = titles(&lead)?;
+        let mut keys = json!({"from": written(&lead.from), "item": written(&lead.item), "texts": texts, "titles": titles});
+        let known = self::around(interview, unit, samples, &lead.from.name);
+        if !known.is_empty() {
+            keys["around"] = known.into();
+        }
+        Some(keys)
+    })
+}
+
+/// The parts of a `unit`'s place that the author has freed by name.
+fn freed<'u>(interview: &Interview, unit: &'u Drafted) -> impl Iterator<Item = &'u Held> {
+    unit.named.iter().filter(|it| it.token < unit.span.start && interview.answers.free.contains(&it.name))
+}
+
+/// The elements from which titles could be counted, the outermost first. No other section's rows may follow one.
+fn starts(tree: &Tree, unit: &Drafted) -> Vec<usize> {
+    let row = unit.span.start;
+    let list = tree.list(row).unwrap_or(row);
+    let held = || unit.held.iter().filter(|it| it.token < row);
+    let names_section = held().filter(|it| {
+        let is_class = it.aspect == Aspect::Text(Some("class".to_owned()));
+        !is_class && ![".columns", ".subheadings"].iter().any(|part| it.name.ends_with(part))
+    });
+    let mut named = names_section.map(|it| it.token).max();
+    // A group of XML may say what it is in any of its elements.
+    if tree.dialect == Dialect::Xml
+        && let Some(label) = held().filter(|it| it.aspect == Aspect::Words).map(|it| it.token).max()
+    {
+        named = tree.lineage(label).find(|&it| it > 0 && tree.span(it).contains(&row)).or(Some(label));
+    }
+    let section = named.or_else(|| tree.lineage(list).nth(1)).unwrap_or(list);
+    let alike = Alike::with_tags(std::slice::from_ref(tree), &unit.span);
+    let earlier =
+        alike.iter().map(|it| it.start).filter(|&it| it < list && tree.list(it) != Some(list)).max();
+    let earlier = earlier.max((section..row).rfind(|&it| is_of_other_list(tree, it, row)));
+    let inner = tree.lineage(row).skip(1).take(MAX_LEVELS).filter(|&it| it > section);
+    Vec::from_iter(
+        BTreeSet::from_iter(inner.chain([section])).into_iter().filter(|&it| Some(it) > earlier && it < row),
+    )
+}
+
+/// Whether an `element` repeats the one before it with other figures, and isn't like one around `row`.
+fn is_of_other_list(tree: &Tree, element: usize, row: usize) -> bool {
+    let names = |it: usize| tree.span(it).map(|token| &tree.tag(token).name);
+    let is_row = |it: usize| tree.span(it).len() > 2 && has_figure(tree, &tree.span(it));
+    let is_in_own_list = tree
+        .lineage(element)
+        .take_while(|&it| !tree.span(it).contains(&row))
+        .any(|it| tree.lineage(row).any(|own| tree.list(own) == tree.list(it) && names(own).eq(names(it))));
+    !is_in_own_list
+        && is_row(element)
+        && tree.previous(element).is_some_and(|it| is_row(it) && names(it).eq(names(element)))
+}
+
+/// The elements after `start` of which a list could have one for each row, the likeliest first.
+fn items(tree: &Tree, unit: &Drafted, start: usize) -> impl Iterator<Item = usize> {
+    let around = Vec::from_iter(tree.lineage(unit.span.start).take_while(|&it| it > start));
+    let alike = Alike::with_tags(std::slice::from_ref(tree), &unit.span);
+    let is_alone = |&&it: &&usize| alike.iter().filter(|row| tree.span(it).contains(&row.start)).count() == 1;
+    let read = |element: usize| tree.read(&tree.span(element));
+    let widest = around.iter().take_while(is_alone).last().map(|&it| read(it));
+    let is_item = |&it: &usize| matches!(&*tree.tag(it).name, "tr" | "li") || Some(read(it)) == widest;
+    let first = around.iter().position(is_item).unwrap_or(0);
+    around.into_iter().skip(first).take(MAX_LEVELS)
+}
+
+/// The kinds of start tag that an `element` has, the narrowest first.
+fn openings(tree: &Tree, element: usize) -> Vec<Opening> {
+    let tag = tree.tag(element);
+    let classes = tree.classes(element).into_iter().map(|class| ("class".to_owned(), class));
+    let others = tag.attributes.iter().filter(|it| matches!(&*it.0, "id" | "colspan" | "scope"));
+    let marks = classes.chain(others.map(|(key, value)| (key.clone(), value.written())));
+    // A name with a digit may count something, or change with each of the bank's releases.
+    let is_steady = |(key, word): &(String, String)| {
+        let is_plain =
+            |c: char| c.is_alphabetic() || "-_".contains(c) || key == "colspan" && c.is_ascii_digit();
+        !word.is_empty() && word.chars().all(is_plain)
+    };
+    let marks = marks.filter(is_steady).map(Some).chain([None]);
+    marks.map(|mark| Opening { name: tag.name.clone(), mark }).collect()
+}
+
+fn written(Opening { name, mark }: &Opening) -> String {
+    format!("<{name}{}>", String::from_iter(mark.iter().map(|(key, word)| attribute(key, word))))
+}
+
+/// How many texts tell an `item` with a row from a subheading. Of three or more, one may be an empty memo.
+fn texts(samples: &[Sample], item: &str) -> u8 {
+    let counts = samples.iter().flat_map(|&Sample { tree, ref rows, .. }| {
+        rows.iter().map(move |&row| {
+            let span = tree.span(tree.lineage(row).find(|&it| tree.starts(it, item)).unwrap_or(row));
+            let has_digit = tree.read(&span).contains(|c: char| c.is_ascii_digit());
+            tree.texts_of(&span).filter(|&it| has_digit && !tree.text(it).is_empty()).count()
+        })
+    });
+    [0, 1, 2, 2].get(counts.min().unwrap_or(0)).copied().unwrap_or(3)
+}
+
+/// For each name of an element around the rows, a tag with all that several samples have in such elements on their way
+/// to a row. That way starts at the last text before a tag with the name `from`.
+fn around(interview: &Interview, unit: &Drafted, samples: &[Sample], from: &str) -> Vec<String> {
+    let own = samples[0].tree;
+    let allows =
+        |names: &str| interview.answers.set.contains_key(&format!("{}.new_{names}", unit.field().name));
+    let names = own.lineage(unit.span.start).skip(1).map(|it| &*own.tag(it).name);
+    let names =
+        BTreeSet::from_iter(names.filter(|name| !["html", "body"].contains(name) && !allows("attributes")));
+    let is_shared =
+        |name: &&str| samples[1..].iter().any(|it| it.ways(from).iter().any(|&at| it.tree.starts(at, name)));
+    let tag = |name: &str| {
+        let mut sharing: BTreeMap<(bool, String), BTreeSet<usize>> = BTreeMap::new();
+        for (customer, sample @ Sample { tree, .. }) in samples.iter().enumerate() {
+            for element in sample.ways(from).into_iter().filter(|&it| tree.starts(it, name)) {
+                let keys = tree.tag(element).attributes.iter().filter(|it| it.0 != "class");
+                let classes = tree.classes(element).into_iter().map(|class| (true, class));
+                for known in keys.map(|it| (false, it.0.clone())).chain(classes) {
+                    sharing.entry(known).or_default().insert(customer);
+                }
+            }
+        }
+        let of_kind = |are_classes: bool| {
+            let known = sharing.iter().filter(|it| it.0.0 == are_classes);
+            known
+                .map(|((_, it), customers)| (customers.len() > 1).then_some(it.as_str()))
+                .collect::<Option<Vec<_>>>()
+        };
+        let is_freed =
+            freed(interview, unit).any(|it| own.starts(it.token, name) && it.name.ends_with(".class"));
+        let varies = |classes: &String| classes.contains(|c: char| c.is_ascii_digit() || "{}".contains(c));
+        let classes =
+            of_kind(true).map(|it| it.join(" ")).filter(|it| !is_freed && !allows("classes") && !varies(it));
+        let classes = Some(classes.unwrap_or(ANY.to_owned())).filter(|it| !it.is_empty());
+        let keys = of_kind(false)?.into_iter().map(|key| format!(" {key}"));
+        Some(format!(
+            "<{name}{}>",
+            String::from_iter(classes.map(|it| attribute("class", &it)).into_iter().chain(keys))
+        ))
+    };
+    names.into_iter().filter(is_shared).filter_map(tag).collect()
+}
+
+impl Sample<'_> {
+    /// The tokens around its rows, and those on the way to each list's first row.
+    fn ways(&self, from: &str) -> BTreeSet<usize> {
+        let tree = self.tree;
+        let mut tokens = BTreeSet::new();
+        let mut earlier = 0;
+        for &row in &self.rows {
+            let start = (earlier..row).rfind(|&it| tree.starts(it, from)).unwrap_or(row);
+            let first = (0..start).rfind(|&it| !tree.text(it).is_empty()).map_or(0, |it| it + 1);
+            tokens.extend((first..row).chain(tree.lineage(row).skip(1)));
+            earlier = row;
+        }
+        tokens
+    }
+}
