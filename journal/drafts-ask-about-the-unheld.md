@@ -18,3 +18,4 @@ It must know what is *around* a row. That is each enclosing element, each headin
 - Asking about every outer `h1`, since it may be a greeting, stopped plain pages with "Your accounts". It is now held, and asked about only if it differs between customers.
 - The first version asked at 25% of 300 generated banks. It took the `c` of `c-4953502151` for a shared word, and an empty section's title for the row's own.
 - Real XML, such as OFX, always gets the question, since it has more shared codes than a shape has labels. One of them is the kind of account, so we kept it.
+- A rule is only as wide as its idea of what is around a row. A model that tested it found four gaps within half an hour: siblings' attributes and names, sections without rows, currency signs, and long codes. The words of a row that is like the others, such as a total, are still left out.

@@ -1,20 +1,15 @@
 //! The keys of a template's fields: their types, their tests and a link's pattern.
 
-use std::ops::RangeInclusive;
-
 use blindnotary_shape::IdPattern;
 use serde_json::{Value, json};
 
 use crate::{
     Beside, Error, Kind, Pointer, Result,
-    check::SPOILED,
     file::{self, BOUNDS},
     interview::Interview,
     upgrade::UNDECIDED,
 };
 
-/// The lengths of a word such as `none` or `unavailable`.
-const WORD: RangeInclusive<usize> = 2..=12;
 /// How many characters a mask leaves at an id's end.
 const UNMASKED: usize = 4;
 
@@ -78,33 +73,21 @@ pub fn settle_link(interview: &mut Interview, Pointer { name, text, .. }: &Point
     };
     let Some(pattern) = pattern.as_str().and_then(IdPattern::parse) else { return Ok(()) };
     let question = format!("{name}.placeholder");
-    let Some(fitting) = placeholders(text).find(|it| pattern.fits(it)).filter(|_| interview.request == 0)
-    else {
+    let Some(fitting) = masks(text).find(|it| pattern.fits(it)).filter(|_| interview.request == 0) else {
         interview.settle(&question);
         return Ok(());
     };
     interview.doubt(
         Beside::of_rows(question, text.clone(), vec![fitting]),
-        &format!("{name} links two people to whom the bank gives the same word or mask"),
-        &format!("give it a pattern that needs a digit, or a longer id, with --set {name}.pattern"),
+        &format!("{name} links two people to whom the bank gives the same mask"),
+        &format!("give it a pattern that no mask fits, with --set {name}.pattern"),
     )
 }
 
-/// What a bank could write in place of an `id`: a word of each length, also after the id's label, and a mask.
-fn placeholders(id: &str) -> impl Iterator<Item = String> {
-    let label =
-        id.find(|c: char| !c.is_ascii_alphabetic()).filter(|&at| id[at..].starts_with(['-', '_', ':']));
-    let starts = ["", &id[..label.map_or(0, |at| at + 1)]];
-    let words = WORD.flat_map(|len| {
-        let word = String::from_iter(SPOILED.to_lowercase().chars().cycle().take(len));
-        [word.clone(), word.to_uppercase(), word[..1].to_uppercase() + &word[1..]]
-    });
-    let hidden = id.floor_char_boundary(id.len().saturating_sub(UNMASKED));
-    let masks =
-        ["X", "x", "#"].map(|mask| id[..hidden].replace(|c: char| c.is_ascii_digit(), mask) + &id[hidden..]);
-    words.flat_map(move |word| starts.map(|start| start.to_owned() + &word)).chain(
-        masks
-            .into_iter()
-            .filter(move |mask| mask.matches(['X', 'x', '#']).count() * 2 >= hidden && mask != id),
-    )
+/// What a bank could write for an `id` that it masks.
+fn masks(id: &str) -> impl Iterator<Item = String> {
+    let (hidden, shown) = id.split_at(id.floor_char_boundary(id.len().saturating_sub(UNMASKED)));
+    let is_long = hidden.bytes().filter(u8::is_ascii_digit).count() * 2 >= hidden.len().max(1);
+    let masks = ["X", "x", "#"].into_iter().filter(move |_| is_long);
+    masks.map(move |mask| hidden.replace(|c: char| c.is_ascii_digit(), mask) + shown)
 }

@@ -176,6 +176,8 @@ pub struct Interview<'a> {
     pub is_last: bool,
     /// The ids that several rows share, and that so can't tell rows apart.
     pub repeated: BTreeSet<String>,
+    /// The amounts that the author points at below zero.
+    pub below_zero: BTreeSet<String>,
     /// The template's `fields`.
     pub fields: Map<String, Value>,
     pub questions: Vec<Question>,
@@ -211,6 +213,7 @@ impl<'a> Interview<'a> {
             cursor: None,
             is_last: false,
             repeated: BTreeSet::new(),
+            below_zero: BTreeSet::new(),
             fields,
             questions: Vec::new(),
             applied: Applied::default(),

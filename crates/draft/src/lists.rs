@@ -63,8 +63,8 @@ impl<'a> Interview<'a> {
     }
 
     /// Whether `field` has a total that grows towards its bound with each further row.
-    fn is_summed(&self, field: &str) -> bool {
-        self.bound(field, "sum_at_least") >= Some(0.0)
+    pub fn is_summed(&self, field: &str) -> bool {
+        self.bound(field, "sum_at_least").is_some() && !self.is_limit(field, "sum_at_least")
     }
 
     /// How many rows all the lists of one total may take together.
@@ -107,12 +107,15 @@ impl<'a> Interview<'a> {
         Some(bound.parse().unwrap_or(if bound.starts_with('-') { -1.0 } else { 1.0 }))
     }
 
+    /// Whether the lower bound under `key` limits debts that the bank writes below zero.
+    fn is_limit(&self, field: &str, key: &str) -> bool {
+        self.bound(field, key).is_some_and(|it| it < 0.0 || it == 0.0 && self.below_zero.contains(field))
+    }
+
     /// Whether leaving out a row could help `field` to meet its bounds.
     pub fn is_capped(&self, field: &str) -> bool {
         self.upper_bound(field).is_some()
-            || ["at_least", "sum_at_least"]
-                .iter()
-                .any(|key| self.bound(field, key).is_some_and(|it| it < 0.0))
+            || ["at_least", "sum_at_least"].iter().any(|key| self.is_limit(field, key))
     }
 
     /// Asks whether a limit on `field` may cover only the one account or card whose `id` the borrower picks.
@@ -134,8 +137,7 @@ impl<'a> Interview<'a> {
 
     /// Whether a row of the other sign could help the total of `field` to stay within a limit.
     pub fn limits_total(&self, field: &str) -> bool {
-        self.bound(field, "sum_at_most").is_some()
-            || self.bound(field, "sum_at_least").is_some_and(|it| it < 0.0)
+        self.bound(field, "sum_at_most").is_some() || self.is_limit(field, "sum_at_least")
     }
 
     pub fn upper_bound(&self, field: &str) -> Option<f64> {

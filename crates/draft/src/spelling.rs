@@ -32,6 +32,21 @@ pub fn describe(
     values: &[String],
     written: Written,
 ) -> Result<()> {
+    settle_like(interview, pointer, values, written)?;
+    let [like, negative] = ["like", "negative"]
+        .map(|key| interview.fields[&pointer.name][key].as_str().and_then(outline_of_amount));
+    if pointer.text.contains(is_dash) || negative != like && negative == outline_of_amount(&pointer.text) {
+        interview.below_zero.insert(pointer.name.clone());
+    }
+    Ok(())
+}
+
+fn settle_like(
+    interview: &mut Interview,
+    pointer: &Pointer,
+    values: &[String],
+    written: Written,
+) -> Result<()> {
     if pointer.kind == Kind::Word {
         interview.words.insert(pointer.name.clone(), values.iter().cloned().collect());
     }
@@ -74,13 +89,17 @@ pub fn describe(
     Ok(())
 }
 
+/// Whether a character is a currency's sign.
+pub fn is_symbol(c: char) -> bool {
+    matches!(c, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}')
+}
+
 fn is_dash(c: char) -> bool {
     matches!(c, '-' | '\u{2010}'..='\u{2015}' | '−' | '﹣' | '－')
 }
 
 /// The pieces of the text around a number that aren't a currency, and so may say that it is below zero.
 fn possible_signs(affixes: &str) -> Vec<String> {
-    let is_symbol = |c: char| matches!(c, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}');
     let is_currency = |word: &str| {
         let word = word.trim_end_matches('.');
         let is_its = |it: Currency| it.code() == word || it.symbol().symbol.trim_end_matches('.') == word;

@@ -6,8 +6,10 @@ use std::collections::BTreeSet;
 
 use crate::{
     Answers, Beside, Result,
-    check::{Edits, Samples},
+    check::{Edits, SPOILED, Samples},
     interview::{Interview, MAX_DOUBTS, shortened},
+    spelling::is_symbol,
+    wording::{self, pieces},
 };
 
 /// What stands around the row of one amount, in the first customer's page.
@@ -28,22 +30,35 @@ pub struct Thing {
     pub spoils: Vec<Edits>,
 }
 
-/// Whether each of the `others` has some word of `own`, or one of its `codes`. Each has a customer's texts.
-pub fn is_shared<'t>(
-    own: &str,
-    codes: &[&str],
+/// Those words of `own`, and of its `codes`, that each of the `others` has. Each has a customer's texts.
+pub fn shared<'o, 't>(
+    own: &'o str,
+    codes: &[&'o str],
     others: impl IntoIterator<Item = impl IntoIterator<Item = &'t str>>,
-) -> bool {
+) -> BTreeSet<&'o str> {
     fn words(text: &str) -> impl Iterator<Item = &str> {
-        text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty())
+        text.split(|c: char| !c.is_alphabetic() && !is_symbol(c)).filter(|word| !word.is_empty())
     }
     let mut shared = BTreeSet::from_iter(words(own).chain(codes.iter().copied()));
     for texts in others {
-        let of_text = |text: &'t str| words(text).chain(crate::wording::pieces(text));
+        let of_text = |text: &'t str| words(text).chain(pieces(text)).chain(wording::codes(text));
         let theirs = BTreeSet::from_iter(texts.into_iter().flat_map(of_text));
-        shared.retain(|word| theirs.contains(word));
+        shared.retain(|word| theirs.contains(*word));
     }
-    !shared.is_empty()
+    shared
+}
+
+/// What is put in place of a `text` of which the `others` share some part: another text, and other digits in its codes.
+pub fn spoiled<'t>(
+    text: &str,
+    others: impl IntoIterator<Item = impl IntoIterator<Item = &'t str>>,
+) -> Vec<String> {
+    let (words, codes) = (wording::without_dates(text), wording::codes(text));
+    let shared = shared(&words, &codes, others);
+    let other = |c: char| c.to_digit(10).and_then(|digit| char::from_digit(digit % 9 + 1, 10)).unwrap_or(c);
+    let codes = codes.iter().filter(|code| shared.contains(*code));
+    let recoded = codes.map(|code| text.replace(code, &String::from_iter(code.chars().map(other))));
+    recoded.chain((!shared.is_empty()).then(|| SPOILED.to_owned())).collect()
 }
 
 /// Asks about each thing that may change, unless the author's own `answers` have freed it or say what it must be.

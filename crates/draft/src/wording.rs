@@ -2,6 +2,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use jiff::civil::Date;
+
 use crate::{
     Beside, Kind, Pointer, Result,
     check::SPOILED,
@@ -12,8 +14,8 @@ use crate::{
 pub const ANY: &str = "{any}";
 
 const YEARS: RangeInclusive<u16> = 1970..=2099;
-/// The most digits of a code. A date may have six.
-const MAX_CODE: usize = 5;
+/// The fewest digits of a date, or of a customer's number.
+const LONG_NUMBER: usize = 6;
 
 /// What the pages have at one place in a row.
 pub struct Texts<'p> {
@@ -116,7 +118,7 @@ fn dates_freed(word: &str) -> String {
 pub fn without_dates(title: &str) -> String {
     // The letters in `c-1234567` or `2027-01-09T10:32Z` are no words.
     let is_number = |word: &&str| {
-        word.bytes().filter(u8::is_ascii_digit).count() > MAX_CODE
+        word.bytes().filter(u8::is_ascii_digit).count() >= LONG_NUMBER
             && word.split(|c: char| !c.is_alphabetic()).all(|letters| letters.len() < 2)
     };
     let words = Vec::from_iter(title.split(' ').map(|word| if is_number(&word) { "0" } else { word }));
@@ -128,22 +130,15 @@ pub fn codes(title: &str) -> Vec<&str> {
     let loose = loosened(title).replace("{any word}", "\0").replace("{any digits}", "0");
     let in_date = Vec::from_iter(loose.split(' ').map(|word| word.contains('\0')));
     let is_code = |&(index, word): &(usize, &str)| {
-        (1..=MAX_CODE).contains(&word.bytes().filter(u8::is_ascii_digit).count())
-            && word.chars().all(char::is_alphanumeric)
-            && !word.parse().is_ok_and(|year: u16| YEARS.contains(&year))
-            && !in_date.iter().take(index + 2).skip(index.saturating_sub(1)).any(|&it| it)
+        let numbers = Vec::from_iter(word.split(|c: char| !c.is_ascii_digit()).filter(|it| !it.is_empty()));
+        let is_day =
+            word.get(..8).is_some_and(|it| Date::strptime("%Y%m%d", it).is_ok()) || numbers.len() > 2;
+        let is_year = word != title && word.parse().is_ok_and(|year: u16| YEARS.contains(&year));
+        let is_near_date = in_date.iter().take(index + 2).skip(index.saturating_sub(1)).any(|&it| it);
+        !(numbers.is_empty() || is_day || is_year || is_near_date || word.contains([':', '%', '.', ',']))
     };
     let words = title.split(' ').map(|word| word.trim_matches(['(', ')', '[', ']', ',', '.', ':', '#']));
     words.enumerate().filter(is_code).map(|it| it.1).collect()
-}
-
-/// A `title` with other digits in its [`codes`], if it has any.
-pub fn with_other_codes(title: &str) -> Option<String> {
-    let codes = codes(title);
-    let other = |c: char| c.to_digit(10).and_then(|digit| char::from_digit(digit % 9 + 1, 10)).unwrap_or(c);
-    let spelled = pieces(title)
-        .map(|it| if codes.contains(&it) { it.chars().map(other).collect() } else { it.to_owned() });
-    (!codes.is_empty()).then(|| spelled.collect())
 }
 
 /// Like [`loosened`], for a title that must tell its section from every other. Its only word stays, even if it is a month.

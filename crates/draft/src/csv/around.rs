@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use super::{File, Line, lines, spans, written};
 use crate::{
-    check::{SPOILED, Samples},
+    check::Samples,
     interview::Interview,
-    unheld::{Surroundings, Thing, is_shared},
-    wording::{codes, is_figure, with_other_codes, without_dates},
+    unheld::{Surroundings, Thing, spoiled},
+    wording::is_figure,
 };
 
 /// The lines after the last that has a figure, and as many cells as a `row`.
@@ -34,17 +34,11 @@ pub fn of(interview: &Interview, file: &File, field: &str, samples: &Samples) ->
                 vec![(spans[index].clone(), written(&line, file.separator))]
             };
             let name = format!("line{}.cell{}", index + 1, column + 1);
-            things.extend(is_shared(&without_dates(text), &codes(text), others).then(|| {
-                Thing {
-                    name: (index < file.preamble).then(|| interview.full_name(&name)),
-                    shown: text.clone(),
-                    spoils: [Some(SPOILED.to_owned()), with_other_codes(text)]
-                        .into_iter()
-                        .flatten()
-                        .map(spoil)
-                        .collect(),
-                }
-            }));
+            things.push(Thing {
+                name: (index < file.preamble).then(|| interview.full_name(&name)),
+                shown: text.clone(),
+                spoils: spoiled(text, others).into_iter().map(spoil).collect(),
+            });
         }
     }
     Surroundings { field: field.to_owned(), row: own[file.own].join(" "), things }

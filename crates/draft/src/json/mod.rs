@@ -26,6 +26,9 @@ use crate::{
 /// The most keys of an object in a shape.
 const MAX_KEYS: usize = 128;
 
+/// The answer about a list's items that lets a total take rows from several of them.
+const TOGETHER: &str = "3";
+
 /// A field, and the steps that still lead to it.
 pub type Mark<'a> = (&'a Pointer, &'a [usize]);
 
@@ -147,19 +150,20 @@ fn keys_name(place: &Place) -> String {
 }
 
 /// The question whether a list's items are rows, and its options.
-fn about_rows(place: &Place, position: usize, (field, _): Mark) -> (String, Vec<String>) {
+fn about_rows(place: &Place, position: usize, (field, _): Mark, has_total: bool) -> (String, Vec<String>) {
     let text = format!("Which items of {} may give {}?", shortened(&place.own().to_string()), field.name);
-    let options = vec![
+    let mut options = vec![
         format!("only item {}, since each has its own meaning", position + 1),
         "any, since they are rows of one kind".to_owned(),
     ];
+    options.extend(has_total.then(|| "several, whose amounts may be added up, as with days".to_owned()));
     (text, options)
 }
 
 /// Why the items at `place` may not all be like the one at `position`, if a prover can choose among them.
-fn doubt(place: &Place, position: usize, mark: Mark, take: &str) -> Option<Doubt> {
+fn doubt(place: &Place, position: usize, mark: Mark, take: &str, has_total: bool) -> Option<Doubt> {
     let Some((own, _)) = place.own().members().get(position) else {
-        let (text, options) = about_rows(place, position, mark);
+        let (text, options) = about_rows(place, position, mark, has_total);
         return (take == "one").then(|| Doubt::Cells(list_name(mark), text, options));
     };
     let letters = |key: &str| key.replace(|c: char| c.is_ascii_digit(), "");
@@ -229,7 +233,7 @@ impl Drafter<'_, '_> {
         if has_keys && self.interview.setting(&list_name(mark)).is_none() {
             return Ok(true);
         }
-        let (text, options) = about_rows(place, position, mark);
+        let (text, options) = about_rows(place, position, mark, self.has_total());
         Ok(self.interview.choose(list_name(mark), text, options)? != Some(0))
     }
 
@@ -254,32 +258,42 @@ impl Drafter<'_, '_> {
             Some((field, path)) => self.interview.taking_around(&fields, &field.name, levels(path)),
             None => self.interview.taking(&fields, &self.interview.old.list_at(&place.pointer).clone())?,
         };
-        if list["take"] == "one" {
-            list = self.around_some(&place.pointer).unwrap_or(list);
+        // Days may be added up. Accounts may differ in their currency or their holder, so that takes the author's word.
+        let is_chosen = self.interview.answers.set.get(&list_name(marks[0])).is_some_and(|it| it == TOGETHER);
+        let are_days =
+            !fields.is_empty() && fields.iter().all(|&it| self.interview.fields[it]["type"] == "date");
+        if list["take"] == "one" && (is_chosen || self.interview.old.list_at(&place.pointer)["take"] != "one")
+        {
+            list = self.around_some(&place.pointer, is_chosen || are_days).unwrap_or(list);
         }
         if list["take"] != "one" {
             self.loose.truncate(outside);
         }
         let take = take_of(&list);
-        let doubt = doubt(place, position, marks[0], &take);
+        let doubt = doubt(place, position, marks[0], &take, self.has_total());
         self.meant.lists.push(List { path: place.path.clone(), take, doubt });
         self.lists.insert(place.pointer.clone(), list);
         Ok(row)
     }
 
-    /// What the list at `pointer` takes if lists inside it take some rows, which may then come from several groups.
-    fn around_some(&mut self, pointer: &str) -> Option<Value> {
+    fn has_total(&self) -> bool {
+        self.meant.fields.iter().any(|(field, _)| self.interview.is_summed(&field.name))
+    }
+
+    /// What the list at `pointer` takes if lists inside it take some rows, and it `may_mix` groups or they take only one.
+    fn around_some(&mut self, pointer: &str, may_mix: bool) -> Option<Value> {
         let start = format!("{pointer}/");
         let inner =
             self.lists.iter_mut().filter(|(key, list)| key.starts_with(&start) && list["take"] == "some");
-        let inner = Vec::from_iter(inner.map(|it| it.1));
-        let share = (self.interview.rows_for_total() / (inner.len() + 1)) as u64;
-        let most = inner.into_iter().filter_map(|list| {
-            let most = list["most"].as_u64()?.min(share);
-            list["most"] = most.into();
-            Some(most)
-        });
-        Some(json!({"take": "some", "most": most.max()?}))
+        let mut inner =
+            Vec::from_iter(inner.map(|it| &mut it.1["most"]).filter(|most| may_mix || **most == 1));
+        let rows = self.interview.rows_for_total() as u64;
+        let share = rows / (inner.len() as u64 + 1);
+        if self.interview.answers.set.keys().all(|name| !name.ends_with(".most")) {
+            inner.iter_mut().for_each(|most| **most = most.as_u64().min(Some(share)).into());
+        }
+        let taken = || inner.iter().filter_map(|most| most.as_u64());
+        Some(json!({"take": "some", "most": taken().max()?.min(rows.saturating_sub(taken().sum())).max(1)}))
     }
 
     /// A list in which each item has its own meaning.

@@ -16,9 +16,9 @@ use super::{
     unit::escape,
 };
 use crate::{
-    check::SPOILED,
-    unheld::{Surroundings, Thing, is_shared},
-    wording::{codes, is_figure, pieces, with_other_codes, without_dates},
+    spelling::outline_of_amount,
+    unheld::{Surroundings, Thing, shared, spoiled},
+    wording::{is_figure, pieces},
 };
 
 /// The most letters beside an amount: a currency's code, and `CR`.
@@ -42,18 +42,16 @@ pub fn of(unit: &Drafted, rows: &[(&Tree, usize)]) -> Surroundings {
             items.iter().map(|all| all.iter().filter(|it| it.kind == kind).map(|it| it.text.as_str()));
         let name = unit.named.iter().find(|it| covers(tree, it, token, &aspect)).map(|it| it.name.clone());
         if let Aspect::Text(None) = aspect {
-            let spoiled = [Some(SPOILED.to_owned()), with_other_codes(&text)].into_iter().flatten();
-            let spoils =
-                spoiled.map(|it| vec![(tree.tokens[token].span.clone(), escape(&it).into())]).collect();
-            return is_shared(&without_dates(&text), &codes(&text), others).then_some(Thing {
+            let spoil = |other: &String| vec![(tree.tokens[token].span.clone(), escape(other).into())];
+            return Some(Thing {
                 name,
+                spoils: spoiled(&text, others).iter().map(spoil).collect(),
                 shown: text,
-                spoils,
             });
         }
         let mark = kind.split_once(' ').map(|(_, key)| attribute(key, &text)).unwrap_or_default();
         let words = Vec::from_iter(pieces(&text).filter(|it| it.starts_with(char::is_alphanumeric)));
-        is_shared(&text, &words, others).then(|| Thing {
+        (!shared(&text, &words, others).is_empty()).then(|| Thing {
             name,
             shown: format!("<{}{mark}>", tree.tag(token).name),
             spoils: vec![changed(tree, unit, token, &aspect)],
@@ -77,6 +75,10 @@ fn covers(tree: &Tree, named: &Held, token: usize, aspect: &Aspect) -> bool {
     }
 }
 
+fn is_amount(text: &str) -> bool {
+    text.contains(|c: char| c.is_ascii_digit()) && text.matches(char::is_alphabetic).count() <= MAX_LETTERS
+}
+
 /// One customer's page.
 struct Page<'a> {
     tree: &'a Tree,
@@ -90,21 +92,50 @@ impl Page<'_> {
     fn items(&self) -> Vec<Item> {
         let tree = self.tree;
         let headings = tree.headings_over(self.row);
+        let others = self.headings_with_rows();
         let mut seen = BTreeSet::new();
-        let mut text = |token: usize| {
-            let kind = tree.holder(token).map(|it| tree.tag(it).name.clone()).unwrap_or_default();
-            let item = Item { token, aspect: Aspect::Text(None), kind, text: tree.text(token) };
-            (!item.text.is_empty() && seen.insert(token)).then_some(item)
-        };
+        let mut of_token =
+            |token: usize| if seen.insert(token) { self.items_beside(token) } else { Vec::new() };
         let mut items = Vec::new();
         for element in tree.lineage(self.row) {
             if element != self.row {
                 items.extend(self.marks(element));
             }
-            let beside = self.texts_beside(element).into_iter();
-            items.extend(beside.filter(|&it| !self.is_elsewhere(it, &headings)).filter_map(&mut text));
+            let beside = self.tokens_beside(element).into_iter();
+            items.extend(
+                beside.filter(|&it| !self.is_elsewhere(it, &headings, &others)).flat_map(&mut of_token),
+            );
         }
-        items.extend(headings.iter().flat_map(|&it| tree.texts_of(&tree.span(it))).filter_map(text));
+        items.extend(headings.iter().flat_map(|&it| tree.texts_of(&tree.span(it))).flat_map(of_token));
+        items
+    }
+
+    /// What a `token` beside the row says, by its text and by its tag.
+    fn items_beside(&self, token: usize) -> Vec<Item> {
+        let tree = self.tree;
+        let kind = tree.holder(token).map(|it| tree.tag(it).name.clone()).unwrap_or_default();
+        let text = Item { token, aspect: Aspect::Text(None), kind, text: tree.text(token) };
+        let mut items = Vec::from_iter((!text.text.is_empty()).then_some(text));
+        let span = tree.span(token);
+        if tree.tag(token).is_end || tree.is_raw(token) || span.contains(&self.row) {
+            return items;
+        }
+        let words = tree.read(&span);
+        for item in self.marks(token) {
+            match &item.aspect {
+                // A value's name is its page's, and so is that of each of the root's parts.
+                Aspect::Ancestor
+                    if !words.is_empty() && (span.len() == 2 || tree.lineage(token).count() == 2) => {}
+                Aspect::Text(Some(key)) if ["selected", "checked"].contains(&&**key) => {
+                    let text =
+                        tree.attribute(token, "value").filter(|_| words.is_empty()).unwrap_or(words.clone());
+                    items.push(Item { text, ..item });
+                }
+                // In HTML only an icon or a control speaks through its attributes.
+                _ if tree.dialect == Dialect::Html && !words.is_empty() => {}
+                _ => items.push(item),
+            }
+        }
         items
     }
 
@@ -130,8 +161,8 @@ impl Page<'_> {
         items
     }
 
-    /// The tokens with a text beside `element`, unless other rows or sections stand nearer to that text.
-    fn texts_beside(&self, element: usize) -> Vec<usize> {
+    /// The tokens that say something beside `element`, unless other rows or sections stand nearer to them.
+    fn tokens_beside(&self, element: usize) -> Vec<usize> {
         let tree = self.tree;
         let (before, mut after) = self.gaps(element);
         let kind = |&token: &usize| tree.holder(token).map(|it| (&tree.tag(it).name, tree.classes(it)));
@@ -158,43 +189,56 @@ impl Page<'_> {
             if has_row || token == element || is_start && self.is_frame(token) {
                 skipped = tree.texts_of(&tree.span(token));
             }
-            if !skipped.contains(&token) && !own.contains(&token) && !tree.text(token).is_empty() {
+            if !skipped.contains(&token) && !own.contains(&token) && !self.items_beside(token).is_empty() {
                 gaps.last_mut().into_iter().for_each(|gap| gap.push(token));
             }
         }
         (before, after)
     }
 
+    /// What a row that starts with this token has for its amount.
+    fn value(&self, start: usize) -> String {
+        let spot = &self.unit.fields[0].1;
+        let token = start + spot.token - self.unit.span.start;
+        match &spot.part {
+            _ if token >= self.tree.tokens.len() => String::new(),
+            Part::Text(Some(name), _) => self.tree.attribute(token, name).unwrap_or_default(),
+            _ => self.tree.text(token),
+        }
+    }
+
+    /// Whether a row with the same tags, and an amount, starts with this token.
+    fn is_like_row(&self, start: usize) -> bool {
+        let names = |start: usize| {
+            self.tree.tokens[start..]
+                .iter()
+                .take(self.unit.span.len())
+                .map(|it| (&it.tag.name, it.tag.is_end))
+        };
+        names(start).eq(names(self.row))
+            && (is_amount(&self.value(start))
+                || !is_amount(&self.value(self.row)) && is_figure(&self.value(start)))
+    }
+
     /// Whether a `sibling` of `element` has a row like the unit's, is a row with other tags, or is their total.
     fn has_row(&self, sibling: usize, element: usize) -> bool {
         let (tree, span) = (self.tree, self.tree.span(sibling));
-        let is_amount = |text: &str| {
-            text.contains(|c: char| c.is_ascii_digit())
-                && text.matches(char::is_alphabetic).count() <= MAX_LETTERS
-        };
-        let (len, spot) = (self.unit.span.len(), &self.unit.fields[0].1);
-        let names =
-            |start: usize| tree.tokens[start..].iter().take(len).map(|it| (&it.tag.name, it.tag.is_end));
-        let value = |start: usize| {
-            let token = start + spot.token - self.unit.span.start;
-            match &spot.part {
-                Part::Text(Some(name), _) => tree.attribute(token, name).unwrap_or_default(),
-                _ => tree.text(token),
-            }
-        };
-        let is_alike = |start: usize| {
-            names(start).eq(names(self.row))
-                && (is_amount(&value(start)) || !is_amount(&value(self.row)) && is_figure(&value(start)))
-        };
         let texts = Vec::from_iter(tree.texts_of(&span).map(|it| tree.text(it)).filter(|it| !it.is_empty()));
+        let is_spelled_alike = |text: &str| {
+            let number = |it: &str| outline_of_amount(it.trim_matches(|c: char| !c.is_ascii_digit()));
+            number(text) == number(&self.value(self.row))
+        };
         let name = &*tree.tag(element).name;
         let class = tree.classes(element).into_iter().next();
         let is_namesake = tree.starts(sibling, name)
             && (tree.dialect == Dialect::Xml
                 || matches!(name, "tr" | "li" | "tbody")
                 || class.is_some() && tree.classes(sibling).first() == class.as_ref());
-        let is_total = tree.dialect == Dialect::Html && sibling > element && texts.len() <= 2;
-        span.clone().any(|it| is_alike(it) || self.is_like_list(it))
+        // A longer label, such as `Total owed`, may say what the rows are.
+        let is_total = tree.dialect == Dialect::Html
+            && sibling > element
+            && matches!(&texts[..], [label, sum] if !label.contains(' ') && is_spelled_alike(sum));
+        span.clone().any(|it| self.is_like_row(it) || self.is_like_list(it))
             || (is_namesake || is_total) && texts.iter().any(|it| is_figure(it) && is_amount(it))
     }
 
@@ -230,14 +274,21 @@ impl Page<'_> {
         }
     }
 
-    /// Whether the text after `token` stands under another heading than the row's `headings`.
-    fn is_elsewhere(&self, token: usize, headings: &[usize]) -> bool {
+    /// The headings under which stands a row or a list like the unit's.
+    fn headings_with_rows(&self) -> BTreeSet<usize> {
+        let rows = (0..self.tree.tokens.len()).filter(|&it| self.is_like_row(it) || self.is_like_list(it));
+        let nearest = BTreeSet::from_iter(rows.filter_map(|it| self.tree.heading(it)));
+        nearest.into_iter().flat_map(|it| self.tree.headings_over(it + 1)).collect()
+    }
+
+    /// Whether the text after `token` stands under one of `others` that isn't among the row's own `headings`.
+    fn is_elsewhere(&self, token: usize, headings: &[usize], others: &BTreeSet<usize>) -> bool {
         let tree = self.tree;
         let is_heading = !tree.tag(token).is_end && HEADINGS.contains(&&*tree.tag(token).name);
         let last = if is_heading { Some(token) } else { tree.heading(token) };
         let reaches =
             |heading: usize| tree.lineage(heading).nth(1).is_none_or(|it| tree.span(it).contains(&token));
         let over = successors(last, |&it| tree.heading(it)).find(|it| headings.contains(it) || reaches(*it));
-        over.is_some_and(|it| !headings.contains(&it))
+        over.is_some_and(|it| !headings.contains(&it) && others.contains(&it))
     }
 }

@@ -79,10 +79,15 @@ pub fn changed(tree: &Tree, unit: &Drafted, token: usize, aspect: &Aspect) -> Ed
             let texts = tree.texts_of(&tree.span(token)).filter(|&it| !tree.text(it).is_empty());
             texts.map(|it| (tree.tokens[it].span.clone(), SPOILED.into())).collect()
         }
-        Aspect::Ancestor if tree.dialect == Dialect::Xml => vec![
-            (of_tag(token), format!("<{SPOILED}>").into()),
-            (of_tag(tree.span(token).end - 1), format!("</{SPOILED}>").into()),
-        ],
+        Aspect::Ancestor if tree.dialect == Dialect::Xml && tree.tag(token).is_empty => {
+            vec![(of_tag(token), format!("<{SPOILED}/>").into())]
+        }
+        Aspect::Ancestor if tree.dialect == Dialect::Xml => {
+            let last = tree.span(token).end - 1;
+            let has_end = tree.tag(last).is_end && !tree.tag(last - 1).is_empty;
+            let end = has_end.then(|| (of_tag(last), format!("</{SPOILED}>").into()));
+            [(of_tag(token), format!("<{SPOILED}>").into())].into_iter().chain(end).collect()
+        }
         Aspect::Ancestor => vec![(of_tag(token), format!("<{}>", tree.tag(token).name).into())],
     }
 }

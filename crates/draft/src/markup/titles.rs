@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use blindnotary_shape::markup::HEADINGS;
 use serde_json::Value;
 
 use super::{
@@ -15,7 +16,7 @@ use super::{
 use crate::{
     Beside, Kind, Result,
     interview::{Decision, Interview},
-    wording::{ANY, holds_letter, loosened, shared, shared_title},
+    wording::{ANY, holds_letter, loosened, pieces, shared, shared_title},
 };
 
 /// The texts of one `part` of a unit's place, unless it is free. `of` gives a row's.
@@ -85,10 +86,7 @@ pub fn labels(
         let defaults = interview.defaults.len();
         let texts = decide(interview, unit, (&part, is_asked), |row| Some(vec![label.text(tree, row)?]))?;
         texts.into_iter().for_each(|texts| hold(label, texts));
-        // An outer `h1` with a customer's name is likely to be a greeting, so the last step asks about it.
-        let text = |row: &Row| label.text(tree, row).map(|text| loosened(&text));
-        let is_personal = unit.alike.twins.iter().any(|twin| text(twin) != text(&unit.alike.twins[0]));
-        if tree.starts(label.element, "h1") && is_personal {
+        if is_doubtful_heading(unit, label) {
             interview.defaults.truncate(defaults);
         }
     }
@@ -99,6 +97,16 @@ pub fn labels(
         }
     }
     Ok(written)
+}
+
+/// Whether a label is an outer heading that may be a greeting, a date or another box's. The last step asks about it.
+fn is_doubtful_heading(unit: &Unit, label: &Label) -> bool {
+    let own @ Row { tree, .. } = &unit.alike.twins[0];
+    let text = |row: &Row| label.text(tree, row).map(|text| loosened(&text)).unwrap_or_default();
+    HEADINGS.contains(&&*tree.tag(label.element).name)
+        && (tree.lineage(label.element).nth(1) != label.section
+            || unit.alike.twins.iter().any(|twin| text(twin) != text(own))
+            || pieces(&text(own)).any(|word| jiff::fmt::strtime::parse("%B", word).is_ok()))
 }
 
 /// Whether the customers share a label, and some like row of theirs has another.

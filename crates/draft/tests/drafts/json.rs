@@ -204,7 +204,15 @@ fn a_total_takes_payments_from_several_groups() {
         json!({"name": name, "days": Vec::from_iter(ids.iter().map(day))}).to_string()
     };
     let said = "name holder=Ann; id tx=t1; amount pay=3502.00; set pay.sum_at_least=9000; free rest";
-    draft(JSON, &[&of("Ann", &["t1", "t22"]), &of("Bob", &["t3"])], said).judge(
+    let drafted = |answer: u8| {
+        draft(
+            JSON,
+            &[&of("Ann", &["t1", "t22"]), &of("Bob", &["t3"])],
+            &format!("{said}; set tx.list4={answer}"),
+        )
+    };
+    drafted(2).judge(&[], &[&of("Cy", &["t1", "t2", "t3"])]);
+    drafted(3).judge(
         &[&of("Cy", &["t1", "t2", "t3"])],
         &[&of("Eve", &["t1", "t2"]), &of("Eve", &["t1", "t2", "t1"])],
     );
@@ -277,4 +285,19 @@ fn ten_digits_are_not_taken_for_seconds_if_they_may_be_a_date_and_a_time() {
     };
     assert_eq!(drafted("2612191030").asked(), ["day.like"]);
     drafted("1797676200").judge(&[r#"{"day":"1797676201"}"#], &[r#"{"day":"1697676201"}"#]);
+}
+
+#[test]
+fn a_least_of_zero_is_a_limit_if_the_debts_are_below_zero() {
+    let of = |name: &str, sums: &[&str]| {
+        json!({"name": name, "loans": Vec::from_iter(sums.iter().map(|sum| json!({"no": sum.len(), "sum": sum})))})
+            .to_string()
+    };
+    for test in ["at_least", "sum_at_least"] {
+        let said = format!(
+            "name holder=Ann; amount debt=-300.50; set debt.end=fewer_than:9; set debt.{test}=0; id no=7; free rest"
+        );
+        draft(JSON, &[&of("Ann", &["-300.50"]), &of("Bob", &["-7.50"])], &said)
+            .judge(&[&of("Cy", &["0.00"])], &[&of("Eve", &["0.00", "-50000.00"])]);
+    }
 }

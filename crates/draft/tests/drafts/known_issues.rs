@@ -97,3 +97,13 @@ fn known_issue_a_new_subheading_with_a_figure_in_another_cell_is_passed_over() {
 fn known_issue_a_new_notice_above_the_rows_is_taken_for_a_title() {
     judge_changed("<table>", "<p>Your card is on its way.</p><table>", true);
 }
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_a_total_that_no_sample_has_passes_for_an_account() {
+    judge_changed(
+        "<td>Main",
+        "<td>A</td><td>$4,500.00</td></tr><tr><td>B</td><td>$4,500.00</td></tr><tr><td>Total",
+        false,
+    );
+}

@@ -13,7 +13,7 @@ fn a_row_that_nothing_closes_is_an_error() {
 #[test]
 fn xml_shows_its_own_end() {
     let page = |sum: &str| format!("<?xml version='1.0'?><Doc><Bal>{sum}</Bal><More/></Doc>\n");
-    draft("text/xml", &[&page("6000.50"), &page("7.50")], FUNDS)
+    draft("text/xml", &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}; free funds.unheld"))
         .judge(&[&page("9000")], &[&page("9000").replace("</Doc>", "")]);
 }
 

@@ -30,6 +30,20 @@ fn a_shared_word_or_code_that_stays_free_is_put_to_the_author() {
         (HTML, "<div class='box savings wide pale'>LIST</div>", "savings"),
         (HTML, "<div data-kind=savings>TABLE</div>", "savings"),
         (HTML, "<div id=savings><div id=list>TABLE</div></div>", "savings"),
+        (HTML, "<h2>Details</h2><p>Kind: Savings</p><h2>Balance</h2>TABLE", "Savings"),
+        (HTML, "<div>TABLE<p><b>Savings</b><i>12345678</i></p></div>", "Savings"),
+        (HTML, "<div>TABLE<p><b>Total savings</b><i>$7,000.00</i></p></div>", "savings"),
+        (HTML, "<div><img alt=Savings>TABLE</div>", "Savings"),
+        (HTML, "<h2><i class=savings></i>Account</h2>TABLE", "savings"),
+        (HTML, "<select><option selected>Savings</option><option>Loans</option></select>TABLE", "selected"),
+        (HTML, "<h2>€</h2>TABLE", "€"),
+        (HTML, "<h2>Product 10-200</h2>TABLE", "10-200"),
+        (XML, "<r><g><kind code='SAV'/><sum>@</sum></g></r>", "SAV"),
+        (XML, "<r><g><savings><no>1</no></savings><list><sum>@</sum></list></g></r>", "<savings>"),
+        (XML, "<r><g><kind>100200</kind><list><sum>@</sum></list></g></r>", "100200"),
+        (XML, "<r><g><kind>2001</kind><list><sum>@</sum></list></g></r>", "2001"),
+        (HTML, "<header><h1>Savings</h1></header><main><h2>Personal</h2>TABLE", "Savings"),
+        (HTML, "<h1>Statement for January</h1><h2>Savings</h2>TABLE", "January"),
         (HTML, "<h2>Plan 529</h2>TABLE", "529"),
         (XML, "<r><g><list><sum>@</sum></list><kind>Savings 12 months</kind></g></r>", "Savings"),
         (XML, "<r><list><sum>@</sum></list><about><kind>Savings</kind><no>1234</no></about></r>", "Savings"),
@@ -49,11 +63,7 @@ fn a_shared_word_or_code_that_stays_free_is_put_to_the_author() {
 
 #[test]
 fn every_outer_heading_is_held_unless_it_greets_the_customer() {
-    for layout in [
-        "<h1>Savings</h1><h2>Personal</h2>",
-        "<header><h1>Savings</h1></header><main><h2>Personal</h2>",
-        "<h2>Savings</h2><h3>Personal</h3><h4>Open</h4>",
-    ] {
+    for layout in ["<h1>Savings</h1><h2>Personal</h2>", "<h2>Savings</h2><h3>Personal</h3><h4>Open</h4>"] {
         let own = &format!("{layout}{TABLE}");
         drafted(HTML, own, "").judge(&[&rich(own)], &[&rich(&own.replace("Savings", "Loans"))]);
     }
@@ -107,7 +117,7 @@ fn a_pages_frame_its_dates_and_its_other_sections_raise_no_question() {
     let loans = TABLE.replace('@', "$80,000.00");
     let own = &format!(
         "<html lang=en><body><header><a>Log out</a></header><main><nav>Home</nav><h2>Loans</h2><p>Owed</p>{loans}\
-         <h2>Savings</h2><i>2027-01-09</i>{TABLE}<h2>Help</h2><p>Call us</p></main><footer>Bank</footer></body></html>"
+         <h2>Savings</h2><i>2027-01-09</i>{TABLE}</main><footer>Bank</footer></body></html>"
     );
     drafted(HTML, own, "hold funds.heading").judge(&[&rich(own)], &[&own.replace('@', "$1.00")]);
 }
@@ -152,7 +162,7 @@ fn a_row_that_sums_up_others_is_put_to_the_author() {
 }
 
 #[test]
-fn a_links_pattern_that_fits_a_word_or_a_mask_is_put_to_the_author() {
+fn a_links_pattern_that_fits_a_mask_is_put_to_the_author() {
     let file = r#"{"version": 3, "requests": [{"url": "https://bank.example/a"}, {"url": "https://bank.example/b"}]}"#;
     let drafted = |ids: [&str; 2], said: &str| {
         let pages = ids.map(|id| format!(r#"{{"id":"{id}"}}"#));
@@ -161,15 +171,14 @@ fn a_links_pattern_that_fits_a_word_or_a_mask_is_put_to_the_author() {
         draft_file(file, JSON, &[&pages, &pages], &said)
     };
     for (ids, pattern, shown) in [
-        (["ann1984", "carla77"], "[a-z0-9]{5,}", "qzx"),
-        (["c-1a2b3", "c-4c5d6"], "c-[A-Za-z0-9]+", "c-"),
+        (["c-91319552", "c-48200173"], "c-[a-z0-9]+", "c-xxxx"),
         (["411182732222", "411190213333"], "[0-9X]{12}", "XXXX2222"),
     ] {
         drafted(ids, pattern).doubts("owner.placeholder", shown);
         assert!(matches!(drafted(ids, &format!("{pattern}; free owner.placeholder")), Outcome::Wrote(_)));
     }
     for (ids, pattern) in [
-        (["ann1984", "carla77"], "[a-z]+[0-9]+"),
+        (["ann1984", "carla77"], "[a-z0-9]{5,}"),
         (["c-9131955227", "c-4820017365"], "c-[0-9]{10}"),
         (["5f3a9c01", "77e0b2d4"], "[0-9a-f]{8}"),
         (["cus_Nff8Fe2UfNV2Hi", "cus_Q1w2E3r4T5y6U7"], "cus_[A-Za-z0-9]{14}"),

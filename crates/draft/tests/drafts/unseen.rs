@@ -98,7 +98,7 @@ fn a_word_before_the_amount_is_that_accounts_though_no_sample_has_two() {
 fn a_word_after_the_amount_is_the_pages_only_one_or_is_accepted_by_name() {
     let account = |unit: &str, sum: &str| format!("<acct><sum>{sum}</sum><x><unit>{unit}</unit></x></acct>");
     let page = |accounts: String| format!("<all>{accounts}</all>");
-    let said = "word unit=USD; set funds.row=1; set unit.row=1";
+    let said = "word unit=USD; set funds.row=1; set unit.row=1; free funds.unheld";
     let two = &page(account("USD", "$1.00") + &account("MXN", "@"));
     judge(XML, &page(account("USD", "@")), said, &[], &[two]);
     judge(XML, &page(account("USD", "@")), &format!("{said}; free unit.apart"), &[two], &[]);
@@ -276,4 +276,11 @@ fn another_lists_rows_are_not_counted_as_titles() {
 fn the_total_of_an_empty_section_of_csv_is_no_line_of_titles() {
     let own = "No;Sum\nSavings\n1;@\nLoans\nTotal;$0\n";
     judge(CSV, own, "", &[], &[&own.replace("Savings", "Cards")]);
+}
+
+#[test]
+#[should_panic(expected = "interest 1,012.50")]
+fn known_issue_a_title_holds_the_groups_of_an_amount() {
+    let own = "<h2>Savings, interest 12.50</h2><table><tr><td>@</td></tr></table>";
+    judge(HTML, own, "", &[&own.replace("12.50", "1,012.50")], &[]);
 }
