@@ -1,4 +1,4 @@
-# A frozen borrower keeps its slot for minutes (open)
+# A frozen borrower kept its slot for minutes
 
 **Found by** a model that tested the fleet under load.
 
@@ -8,6 +8,8 @@
 
 **A fix that we undid.** The phase `prepared` looked too. A model that tested this saw live sessions dropped: one that waits for its turn among a template's sessions doesn't read its connection, so it answers no heartbeat. Each drop cost an honest borrower another download, which is the worse bug.
 
-**What would work.** The client must first read every waiting session's connection. Released clients don't, so a hello would have to say that its client does.
+**Fix.** The phase `prepared` looks again, and the client now reads each connection that waits: for its turn, for a rehearsal, or as a spare. A session that was completed ahead of a login may still be silent, since phones suspend their apps.
 
-**Test,** expected to fail: `known_issue_a_borrower_who_freezes_before_the_servers_hello_keeps_its_slot`.
+**Wrong guess.** We thought that a hello would have to tell new clients from released ones. But the protocol's version has changed since, so no released client reaches this notary.
+
+**Tests.** `a_borrower_who_freezes_before_the_servers_hello_loses_its_slot_unless_it_awaits_a_login`, and its twin `sessions_that_wait_for_their_turn_are_not_taken_for_frozen`.

@@ -23,7 +23,6 @@
 use blindnotary_crypto::random;
 use blindnotary_engine::{Opened, Role, Sealed, Start};
 use blindnotary_mpc::{Error, Link};
-use blindnotary_tls::KeyExchange;
 use blindnotary_trust::{Digest, LoggedCommitment, SessionId};
 use zeroize::Zeroizing;
 
@@ -187,11 +186,6 @@ impl Committed {
     /// The digest to log.
     pub fn digest(&self) -> Digest {
         self.digest
-    }
-
-    /// Whether the borrower's last message will also prove the server's key.
-    pub fn awaits_key_proof(&self) -> bool {
-        matches!(self.witness.exchange, KeyExchange::Tls13(_))
     }
 
     /// Gives the borrower the notary's shares, and with them the keys and the fingerprints, and what

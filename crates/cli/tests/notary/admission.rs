@@ -265,13 +265,20 @@ async fn a_session_prepared_ahead_may_idle_until_its_room_is_needed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it still has its slot")]
-async fn known_issue_a_borrower_who_freezes_before_the_servers_hello_keeps_its_slot() {
+async fn a_borrower_who_freezes_before_the_servers_hello_loses_its_slot_unless_it_awaits_a_login() {
     let stage = Stage::new(1, &[]);
+    let mut logging_in = Borrower::admit(&stage).await;
+    logging_in.prepare().await.complete(&mut logging_in.link).await.unwrap();
+    let mut at_slow_server = Borrower::admit(&stage).await;
+    at_slow_server.prepare().await;
+    let _listening = tokio::spawn(async move { at_slow_server.link.watch().await });
     let mut frozen = Borrower::admit(&stage).await;
     frozen.prepare().await;
-    tokio::time::sleep(Duration::from_secs(25)).await;
-    assert_eq!(stage.metric("sessions "), 0.0, "it still has its slot");
+
+    until("the frozen session's end", async || stage.log_of(NOTARY).contains(&frozen.id.to_string())).await;
+    assert_eq!(frozen.link.watch().await, Fault::Aborted(Abort::TooSlow(Phase::Prepared)));
+    until("its slot", async || stage.metric("sessions ") == 2.0).await;
+    assert_eq!(stage.metric("aborted_total"), 1.0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

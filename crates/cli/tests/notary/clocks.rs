@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use blindnotary_log::{Load, LogClient, REPORT_INTERVAL, Replica, ReplicaConfig, WallClock};
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope, SessionId, SigningKey, Trust};
-use blindnotary_wire::Reason;
+use blindnotary_wire::{Abort, Fault, Phase, Reason};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::borrower::{Borrower, dial};
-use crate::rig::{NOTARY, PATIENCE, Stage, blindnotary, until};
+use crate::rig::{NOTARY, PATIENCE, Stage, blindnotary, until, whole_body};
 
 const HOUR_MS: i64 = 3_600_000;
 const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
@@ -83,6 +83,52 @@ async fn no_session_is_admitted_while_the_replicas_clocks_have_taken_log_time_ah
     until("log time is reset", async || stage.run(&["log", "reset-time", "--dir", "."]).code == 0).await;
     stage.until_ready(NOTARY).await;
     assert!(is_true(stage.proved().await.capture.attestation.session.time_ms()));
+}
+
+/// To a notary, a pause of its machine is a leap of every other clock.
+async fn pause_the_machine(stage: &Stage, skew_ms: &AtomicI64, pause_ms: i64) {
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let log = LogClient::connect(&stage.config.replicas, &notary);
+    let log_ms = async || log.status(Instant::now() + PATIENCE).await.unwrap().time_ms;
+    let before_ms = log_ms().await;
+    skew_ms.fetch_add(pause_ms, Relaxed);
+    until("log time has leapt", async || log_ms().await >= before_ms.saturating_add_signed(pause_ms)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_session_outlasts_a_brief_pause_of_its_notarys_machine_and_no_long_one() {
+    for (pause_ms, abort) in [(9_000, None), (75_000, Some(Abort::LogUnavailable(Phase::Commit)))] {
+        let mut stage = Stage::new(1, &[]);
+        let skew_ms = Arc::default();
+        let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
+        let mut borrower = Borrower::admit(&stage).await;
+        let mut fetched = borrower.fetch(&stage).await;
+        pause_the_machine(&stage, &skew_ms, pause_ms).await;
+        if let Some(mut released) = borrower.commit_honestly(&mut fetched).await {
+            borrower.attestation(&mut released).await;
+        }
+        assert_eq!(borrower.link.fault(), abort.map(Fault::Aborted));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_notary_whose_machine_has_just_woken_backdates_no_proof() {
+    let mut stage = Stage::new(1, &[]);
+    let skew_ms = Arc::default();
+    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
+    // Its next poll may come before the hello, so it gets several chances to be wrong.
+    for _ in 0..5 {
+        pause_the_machine(&stage, &skew_ms, 10_000).await;
+        let began_ms = clock(&skew_ms).now_ms();
+        let mut proved = None;
+        until("a proof", async || {
+            proved = stage.client().prove(&stage.request(), &whole_body()).await.ok();
+            proved.is_some()
+        })
+        .await;
+        let dated_ms = proved.unwrap().capture.attestation.session.time_ms();
+        assert!(dated_ms + 5000 >= began_ms, "it is {} ms early", began_ms - dated_ms);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -124,3 +124,24 @@ async fn a_notary_sends_a_borrower_to_a_private_address_only_if_its_own_list_has
     stage.start_from(vec![naming(&stage, stage.notary(1).port()).await]);
     stage.prove("/api/accounts", &[]).ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the other release's notary was never asked")]
+async fn known_issue_a_notary_of_the_last_release_takes_no_overflow() {
+    let stage = Stage::simulated(1, &[]);
+    let dead = tokio::net::TcpSocket::new_v4().unwrap();
+    dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let own = dead.local_addr().unwrap().to_string();
+    let gets_overflow = async |protocol: u8| {
+        let (ask, asked) = std::sync::mpsc::channel();
+        let idle =
+            stage.impostor_of(protocol, |_| Vec::new(), move |_, _| std::future::ready(ask.send(()))).await;
+        stage.prove("/api/accounts", &["--notary", &own, "--notary", &idle, "--retry-max-time", "2"]);
+        asked.try_recv().is_ok()
+    };
+    assert!(gets_overflow(blindnotary_session::VERSION).await);
+    assert!(
+        gets_overflow(blindnotary_session::VERSION - 1).await,
+        "the other release's notary was never asked"
+    );
+}

@@ -275,9 +275,9 @@ fn a_post_that_is_cut_before_the_markers_answer_is_no_proof_and_is_not_sent_agai
 fn a_post_that_stalls_after_two_bytes_is_no_proof_and_is_not_sent_again() {
     let mut stage = Stage::simulated(1, &[]);
     for framing in ["length", "close"] {
-        stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
+        stage.change_bank("--key p256 --only tls13");
         let path = format!("/api/accounts?framing={framing}");
-        stage.assert_proves(&format!("{path}&end=notify"), &POST);
+        stage.assert_proves(&path, &POST);
         let record = stage.bank.exchanges()[0].response_len - 3;
         let error = stage.prove(&format!("{path}&end=open&cut=1&record={record}"), &POST).failed(1, "server");
         assert_eq!([&error["kind"], &error["advice"]], ["truncated", "check_outcome"], "{error}");

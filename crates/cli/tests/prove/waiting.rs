@@ -11,11 +11,12 @@ use std::{
 use blindnotary_client::{Advice, Budget, Kind, LoginSignal, Party, Proved, Request, Secrets};
 use futures::{FutureExt, channel::oneshot, future::ok};
 use serde_json::json;
+use testbed::clock;
 
 use crate::{
     library::balance,
     puppet::{Puppet, World},
-    rig::{Stage, until},
+    rig::{NOTARY, Stage, until},
     sharing::add_query,
 };
 
@@ -677,4 +678,30 @@ async fn a_post_waits_for_both_connections_of_a_slow_rehearsal() {
         never = creep(&puppet, |_| {}) => never,
     }
     show.until("the marker", |_| stage.markers() == 1).await;
+}
+
+/// Guessable secrets make them run in turn, so the last waits for over twice as long as a notary bears silence.
+#[test]
+fn sessions_that_wait_for_their_turn_are_not_taken_for_frozen() {
+    let stage = Stage::simulated(1, &[]);
+    stage.write_three_requests(|request| {
+        request["repeatable"] = false.into();
+        request["url"] = format!("{}?delay_ms=17000", request["url"].as_str().unwrap()).into();
+    });
+    let customer = format!("customer={}", stage.login.customer);
+    stage.prove_template(&["--var", &stage.token_flag(), "--var", &customer, "--secrets", "guessable"]).ok();
+    assert!(!stage.log_of(NOTARY).contains("too_slow"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_of_tls13_ends_ten_seconds_after_its_commitment() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --only tls13");
+    let (client, puppet) = stage.puppet(stage.only_notary(), "attesting", hold_notary);
+    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+    show.until("the commitment", |world| world.has("attesting")).await;
+    let committed = clock::now();
+    until("the notary's deadline", async || stage.log_of(NOTARY).contains("deadline")).await;
+    let waited = clock::now() - committed;
+    assert!(!clock::simulate() || waited < Duration::from_millis(10_800), "{waited:?}");
 }

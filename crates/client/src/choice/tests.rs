@@ -550,3 +550,27 @@ fn only_a_refused_lookup_holds_back_the_next_lookup() {
         assert!(borrower.find(Lookup, &nodes).is_err());
     }
 }
+
+#[test]
+#[should_panic(expected = "a notary chose whom the borrower dials")]
+fn known_issue_a_notary_can_make_a_borrower_dial_any_public_address() {
+    let mut nodes = fleet(2, &[80]);
+    nodes[0].reply.others = vec![peer(&nodes[1], 0)];
+    nodes[1].dial_ms = None;
+    let mut borrower = Borrower::cold(&nodes[..1], false, 0);
+    borrower.find(Session, &nodes).unwrap();
+    borrower.chooser.give_up(&nodes[0].address);
+    assert!(borrower.find(Session, &nodes).is_err());
+    assert_eq!(borrower.dials, 1, "a notary chose whom the borrower dials");
+}
+
+#[test]
+#[should_panic(expected = "two liars kept the borrower")]
+fn known_issue_two_notaries_that_take_turns_keep_a_borrower_for_many_refusals() {
+    let mut nodes = fleet(2, &[80, 300]);
+    let lies = Vec::from_iter(nodes[2..].iter().map(|node| peer(node, 60_000)));
+    nodes[..2].iter_mut().for_each(|node| node.reply.others = lies.clone());
+    let (node, hellos) = Borrower::cold(&nodes, true, 0).ask(&nodes, |node, _| node.region == "r1");
+    assert!(node.is_some());
+    assert!(hellos <= 5, "two liars kept the borrower for {hellos} hellos");
+}

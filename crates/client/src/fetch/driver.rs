@@ -127,6 +127,7 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
             };
             let event = self.keep(race(done, tick).await);
             for (&link, held) in self.sessions.iter() {
+                held.show_life();
                 machine.observe(link, held.health());
             }
             machine.handle(platform.now(), event);

@@ -2,7 +2,7 @@
 
 use std::{future::pending, sync::Arc};
 
-use futures::lock;
+use futures::{FutureExt, lock};
 
 use super::{
     budget::{Permit, Stage},
@@ -37,6 +37,13 @@ pub enum Worked {
 impl<'a, P: Platform> Held<'a, P> {
     pub fn new(admitted: Admitted<P>, start: Start<'a, P>) -> Arc<Self> {
         Arc::new(Self { admitted, start: Some(start).into(), relay: Arc::default() })
+    }
+
+    /// Answers the notary's heartbeats, if no work does. That is so for a spare that is set up.
+    pub fn show_life(&self) {
+        if self.start.try_lock().is_some() {
+            self.admitted.notary.link.watch().now_or_never();
+        }
     }
 
     pub fn health(&self) -> Health {
@@ -102,7 +109,9 @@ impl<'a, P: Platform> Held<'a, P> {
         let (plan, target) = (start.plan(), order.target(context));
         // Another set-up takes far less than the silence that the marker saves.
         let lacks_room = order.marked().is_some_and(|marked| plan.request_capacity() < marked.len());
-        if lacks_room && order.habits(context).await.marker_answer().is_some() {
+        if lacks_room
+            && self.admitted.notary.showing_life(order.habits(context)).await.marker_answer().is_some()
+        {
             return false;
         }
         context.surveys.known(target).is_none_or(|terms| terms.mode == plan.mode())

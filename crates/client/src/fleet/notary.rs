@@ -209,6 +209,11 @@ impl<P: Platform> Notary<P> {
         drop(self.beside(Phase::RESPONSE, std::future::pending::<Result<(), _>>()).await);
     }
 
+    /// Answers heartbeats during `work`, which doesn't read the connection. A failure is left for the next step to find.
+    pub async fn showing_life<T>(&self, work: impl Future<Output = T>) -> T {
+        race(Box::pin(work), Box::pin(self.lost()).then(|()| std::future::pending())).await
+    }
+
     /// No other session can follow this one, so leaving a silent notary early would gain nothing.
     pub fn becomes_irreplaceable(&self) {
         self.irreplaceable.store(true, Relaxed);

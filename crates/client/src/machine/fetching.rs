@@ -108,8 +108,8 @@ impl Fetching {
 
     fn await_permit(&self, state: &mut State) -> Phase {
         state.act(Action::AwaitPermit(state.attempts.request_permit()));
-        // The wait may be long, and a ready session keeps its server waiting.
-        if let Some(link) = self.unused.filter(|&link| state[link].is_ready) {
+        // The wait may be long. The notary wants signs of life, and a ready session keeps its server waiting.
+        if let Some(link) = self.unused {
             state.act(Action::Work(link, Work::Hold { is_replaceable: true }));
         }
         Phase::AwaitingPermit

@@ -69,7 +69,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let capacity = start.plan().request_capacity();
         let (sending, (mut keyed, sealer), mut exposure) = match start {
             Start::Ready(ready) => {
-                let sending = self.choose(capacity).await;
+                let sending = admitted.notary.showing_life(self.choose(capacity)).await;
                 admitted.check_standing(context)?;
                 (sending, ready.resume(), self.expose(permit))
             }
@@ -79,7 +79,7 @@ impl<'a, P: Platform> Session<'a, P> {
                 let Some(greeted) = on_heap(|| handshake.greet_server(start)).await? else {
                     return Ok(Outcome::OtherMode);
                 };
-                let sending = self.choose(capacity).await;
+                let sending = admitted.notary.showing_life(self.choose(capacity)).await;
                 let handshake = Handshake { request_len: Some(sending.record.len()), ..handshake };
                 let exposure = self.expose(permit);
                 let connected = greeted.server.connected;

@@ -320,6 +320,27 @@ impl LogClient {
         self.0.tracker.contact.lock().as_ref().map(|contact| contact.time_ms(Instant::now()))
     }
 
+    /// Log time by the leader's word after this call, which owes nothing to this machine's clocks.
+    pub async fn fresh_time_ms(&self, deadline: Instant) -> Result<u64, LogError> {
+        let request = self.0.tracker.leader.borrow().as_ref().map_or(Request::Status, |it| it.short_status());
+        let time_of = |reply| match reply {
+            Reply::Status(status) | Reply::ShortStatus(status) => {
+                (status.state == State::Leader || status.taking_over).then_some(status.time_ms)
+            }
+            _ => None,
+        };
+        let time_ms = match self.ask(request, deadline, time_of).await {
+            // A replica of an earlier release has taken over.
+            Err(LogError::Refused(Refusal::Outdated)) => self.ask(Request::Status, deadline, time_of).await?,
+            answer => answer?,
+        };
+        if self.now_ms().is_some_and(|own_ms| time_ms.saturating_sub(own_ms) > REACHABLE.as_millis() as u64) {
+            // The last poll is older than it seems, so the next is due.
+            self.0.tracker.suspect();
+        }
+        Ok(time_ms)
+    }
+
     /// Whether a leader that commits has answered in the last 2 seconds.
     pub fn is_reachable(&self) -> bool {
         self.0.tracker.contact.lock().as_ref().is_some_and(|contact| contact.at.elapsed() < REACHABLE)
@@ -411,12 +432,13 @@ impl LogClient {
     /// The reply on `route`. One that no quorum has signed fails if the other seats contradict it.
     async fn call(&self, route: &Arc<Route>, request: &Request, deadline: Instant) -> io::Result<Reply> {
         let reply = route.call_at_level(request, PATIENCE).await?;
-        let is_report = matches!(request, Request::Report(..) | Request::ReportInPool(..));
+        let is_routine =
+            matches!(request, Request::Report(..) | Request::ReportInPool(..) | Request::Poll(_));
         // Seats that are silent mustn't cost the caller its answer.
         let patience = || route::PATIENCE.min(deadline.saturating_duration_since(Instant::now()) / 2);
         match reply {
             Reply::Receipt(_) | Reply::Found(Some(_)) | Reply::Retry(_) => Ok(reply),
-            _ if is_report => Ok(reply),
+            _ if is_routine => Ok(reply),
             Reply::Refused(refusal) if route.detour => {
                 Box::pin(self.ask_around(route, request, refusal)).await
             }

@@ -112,6 +112,11 @@ impl Route {
         })
     }
 
+    /// The request for a status that leaves out the revocations which are known.
+    pub fn short_status(&self) -> Request {
+        self.heard.lock().request(false, true)
+    }
+
     /// Gives no result before the leader has acknowledged the checkpoint. That leaves just ahead of the request, so it costs
     /// no round trip.
     pub async fn call(&self, request: &Request, patience: Duration) -> io::Result<Reply> {

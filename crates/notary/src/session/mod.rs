@@ -3,6 +3,7 @@
 //! [`Session::notarize`] is the whole order of events. The protocol's steps run on the compute threads.
 //! This task stays with the sockets, where it keeps the deadlines, sends heartbeats and talks to the log.
 
+mod dating;
 mod pace;
 
 use std::pin::pin;
@@ -14,10 +15,12 @@ use blindnotary_log::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, SessionId};
 use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Traffic};
+use futures::future::try_join;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use self::dating::Dating;
 use self::pace::Pace;
 use crate::admission::Progress;
 use crate::compute::{Compute, Lost, Stopwatch};
@@ -64,6 +67,7 @@ pub(crate) struct Session {
     line: Line,
     admitted: Admitted,
 
+    dating: Dating,
     phase: Phase,
     deadline: Instant,
     ticks: Interval,
@@ -81,6 +85,7 @@ impl Session {
         // A pause of this process counts as one tick, so it isn't held against the borrower's pace.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
+            dating: Dating::new(admitted.id, services.log.clone()),
             services,
             line: Line(link.clone()),
             link,
@@ -135,8 +140,8 @@ impl Session {
     async fn notarize(&mut self, offer: Offer) -> Result<Attestation, End> {
         let services = self.services.clone();
         let id = self.admitted.id;
-        let began = Instant::now();
-        let now_ms = move || id.time_ms() + began.elapsed().as_millis() as u64;
+        let clock = self.dating.clock;
+        let now_ms = move || clock.now_ms();
         let prepared =
             self.compute(Phase::Setup, |mut link| async move { offer.prepare(&mut link, id).await }).await?;
         let rests = self.rests.clone();
@@ -157,10 +162,9 @@ impl Session {
 
         // A crash before the receipt leaves at most a commitment whose share is gone for good.
         self.enter(Phase::Commit);
-        let logged = self.ask_log(services.log.commit(id, committed.digest(), self.deadline)).await?;
-        if committed.awaits_key_proof() {
-            self.deadline += pace::KEY_PROOF;
-        }
+        let commitment = services.log.commit(id, committed.digest(), self.deadline);
+        let dated = self.dating.clone().check(&services.log, self.deadline);
+        let (logged, ()) = self.ask_log(try_join(commitment, dated)).await?;
         let check =
             |mut link| async move { committed.release(&mut link, logged).await?.check(&mut link).await };
         let passed = self.compute(Phase::Check, check).await?;
@@ -213,10 +217,12 @@ impl Session {
     }
 
     async fn ask_log<T>(&mut self, append: impl Future<Output = Result<T, LogError>>) -> Result<T, End> {
-        self.supervise(append).await?.map_err(|error| {
-            tracing::warn!(session = %self.admitted.id, phase = self.phase.label(), %error, "no receipt");
-            Abort::LogUnavailable(self.phase).into()
-        })
+        self.supervise(append).await?.map_err(|error| self.log_failed(&error).into())
+    }
+
+    fn log_failed(&self, error: &LogError) -> Abort {
+        tracing::warn!(session = %self.admitted.id, phase = self.phase.label(), %error, "no receipt");
+        Abort::LogUnavailable(self.phase)
     }
 
     /// Waits for the current phase's `work`, and drops it if the session must end first.
@@ -229,6 +235,7 @@ impl Session {
             tokio::select! {
                 biased;
                 () = self.admitted.booking.evicted() => return Err(Abort::Evicted),
+                error = self.dating.id_is_early() => return Err(self.log_failed(&error)),
                 done = &mut work => {
                     self.services.metrics.phase(self.phase, start.elapsed());
                     self.wait += if waited { start.elapsed() } else { Duration::ZERO };
@@ -255,6 +262,10 @@ impl Session {
                 phase if Instant::now() >= self.deadline => return Err(Abort::Deadline(phase)),
                 phase @ (Phase::Setup | Phase::Handshake) if behind => return Err(Abort::TooSlow(phase)),
                 phase @ Phase::Response if pace.is_gone() => return Err(Abort::TooSlow(phase)),
+                // A phone suspends its app while the borrower looks up a code, so a login may be silent.
+                phase @ Phase::Prepared if pace.is_gone() && !self.rests.load(Ordering::Relaxed) => {
+                    return Err(Abort::TooSlow(phase));
+                }
                 Phase::Prepared if behind && self.services.draining.is_cancelled() => {
                     return Err(Abort::ShuttingDown);
                 }

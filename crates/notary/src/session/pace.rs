@@ -11,9 +11,6 @@ const SLACK: Duration = Duration::from_secs(10);
 /// How long a borrower may say nothing while the server answers. A live one answers a heartbeat every 2 s.
 const SILENCE: Duration = Duration::from_secs(15);
 
-/// What TLS 1.3's proof of the server's key adds to the last phases. Its 23 KB take less at the least rate.
-pub(super) const KEY_PROOF: Duration = Duration::from_secs(1);
-
 /// How long a phase may take. A phase without a limit runs on the clock of the one before.
 pub(super) const fn limit(phase: Phase) -> Option<Duration> {
     match phase {

@@ -92,3 +92,20 @@ fn a_notary_that_keeps_back_its_challenge_gets_no_commitment() {
     };
     assert!(run(&Case { tamper: &tamper, ..Case::default() }).guess_possible);
 }
+
+#[test]
+#[should_panic(expected = "it counts against the login")]
+fn known_issue_from_cold_a_notary_that_fails_at_its_challenge_costs_the_login_a_session() {
+    let [_, down] = frames(Mode::default(), None);
+    let challenge = down.iter().rposition(|frame| is_bulk(frame) && frame.len() == 2 + 32).unwrap();
+    let is_counted = |lost: usize| {
+        let tamper = |role, number, frame: &mut Vec<u8>| {
+            if role == Notary && number >= lost {
+                frame.truncate(2);
+            }
+        };
+        run(&Case { tamper: &tamper, ..Case::default() }).guess_possible
+    };
+    assert!(!is_counted(0));
+    assert!(!is_counted(challenge), "it counts against the login");
+}

@@ -156,3 +156,30 @@ fn known_issue_a_burst_delays_its_tenants_later_borrowers() {
     assert!(before.p50 < 2.2 && after.failed == 0.0, "{report}");
     assert!(after.p50 <= 5.0, "most wait over 5 s though the burst is 10 s past\n{report}");
 }
+
+/// The fleet that was measured on real machines.
+const AS_MEASURED: &str =
+    "--tls13 --towers --own-time 270ms --link-mbit 1000 --stated --addresses 2 --capacity 4";
+
+#[test]
+#[should_panic(expected = "a borrower elsewhere waited over 5 s")]
+fn known_issue_losing_the_leaders_region_costs_a_borrower_elsewhere_over_five_seconds() {
+    let report = run(&format!(
+        "{THREE_REGIONS} {AS_MEASURED} --rate 18 --requests 2000,10000 --lose b --log-pause 2100ms --duration 40s"
+    ));
+    assert!(report.of(|visit| visit.came_in(0..10)).longest <= 5.0, "{report}");
+    let elsewhere = report.of(|visit| visit.region != 1);
+    assert!(elsewhere.longest <= 5.0, "a borrower elsewhere waited over 5 s\n{report}");
+}
+
+/// The cost of a connection is a guess at why real machines did worse than the simulation.
+#[test]
+#[should_panic(expected = "a tenant within its share lost borrowers")]
+fn known_issue_a_flood_fails_a_small_tenants_borrowers_if_connections_are_costly() {
+    let report = run(&format!("{THREE_REGIONS} {AS_MEASURED} --rate 108 --greeting 8ms --duration 100s"));
+    assert_eq!(
+        report.of(|visit| visit.tenant >= 2).failed,
+        0.0,
+        "a tenant within its share lost borrowers\n{report}"
+    );
+}
