@@ -8,6 +8,8 @@
 
 **Fix.** After a request that can't be repeated, every local refusal carries the capture, and the command writes it to a new file unless it has saved the proof or the capture elsewhere.
 
+**Wrong guess.** We first wrote it after a bank's 401 too, and beside the proof, whose folder may go to the lender. A model that tested this found both.
+
 **Option that we left.** Setting aside the proof as `--show-credential` would make it stores no login, but mends only that one refusal.
 
 **Cost.** A login can now reach the disk unasked, with mode 0600. The error says so, and `--keep /dev/null` prevents it.

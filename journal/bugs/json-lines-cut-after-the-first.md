@@ -6,7 +6,7 @@
 
 **Cause.** One JSON value was taken to show its own end. The first fix made an exception for the types that name a sequence, which left `text/plain`, downloads and `application/stream+json`.
 
-**Fix.** It is now the other way round. A value on one line shows its end only if its type promises one value, or if its length leaves no room for another record.
+**Fix.** It is now the other way round. A value on one line shows its end only if its type promises one value, or if its length leaves no room for another record. At first any type that ended in `-json` counted as a promise, and a model that tested this cut `nd-json`.
 
 **Cost.** At a bank that calls its JSON text, a page is only genuine under `--url` if it is chunked. With seven accents or more it needs `--length-counts-bytes`. That holds for stored proofs too. A template's JSON isn't affected.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Both exceptions follow RFC 9111, and nginx follows neither.
 
-**Fix.** The stale time counts for any page that is ever fresh. nginx stored nothing under `max-age=0` or `no-cache`, so those still cancel it. The exception for `Authorization` is deleted.
+**Fix.** The stale time counts for any page that is ever fresh. nginx stored nothing under `max-age=0` or `no-cache`, so those still cancel it. A past `Expires` doesn't: a model that tested our first rule showed that a stale page has one. The exception for `Authorization` is deleted.
 
 **Cost.** A bank with bearer tokens, no limit on caching and headers of its own now needs those headers named, as one with cookies [already did](a-cache-reported-in-its-own-words.md).
 

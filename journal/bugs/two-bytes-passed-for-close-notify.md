@@ -6,10 +6,12 @@
 
 **Cause.** Those two bytes look like close_notify. [Earlier fixes](post-lost-after-a-short-record.md) only made the guess rarer.
 
-**Fix.** The guess is deleted, and with it a further `HEAD /` that asked whether the server keeps its socket.
+**Fix.** A proof of one page no longer makes the guess.
 
-**Cost.** At such a server every POST waits until the socket closes, or for 60 s. Python's asyncio closes after 30 s. `ends_after_silence_ms` shortens that.
+**Wrong guess.** We first deleted it for every proof. A model that tested this saw four pages by POST at uvicorn miss their minute, which is the likelier loss. So a proof of several pages still guesses, and keeps this bug.
+
+**Cost.** At such a server a lone POST waits until the socket closes, or for 60 s. Python's asyncio closes after 30 s. `ends_after_silence_ms` shortens that.
 
 **What has no fix.** A page may also pause after a record that is just as long as the marker's answer. Until it goes on, the borrower sees the same lengths at the same times as from a page that has ended. Only [60 s for every POST](../a-half-close-ends-a-post.md) at a server that stays open would tell them apart, and that loses every proof of several such pages.
 
-**Tests.** `a_post_outlasts_a_pause_after_two_bytes_though_its_server_gives_up_at_a_half_close`, seen to fail before the fix. The test that demanded the guess is deleted. `known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close` now shows the marker's case.
+**Tests.** `a_post_outlasts_a_pause_after_two_bytes_though_its_server_gives_up_at_a_half_close`, seen to fail before the fix. Its twin is `pages_by_post_keep_their_minute_at_a_server_that_keeps_its_socket_after_close_notify`. `known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close` now shows the marker's case.

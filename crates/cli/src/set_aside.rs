@@ -20,7 +20,7 @@ pub fn proof(path: &Path, proof: &[u8]) -> Option<String> {
     Some(format!(". Or agree without another fetch, which may differ from this one: `mv {aside} {path}`"))
 }
 
-/// Writes a capture to a new file beside the path of its `proof`, or else among the user's state. The `failure` then
+/// Writes a capture to a new file among the user's state, or else beside the path of its `proof`. The `failure` then
 /// names that file.
 pub fn capture(proof: &Path, capture: &Kept, mut failure: Failure) -> Failure {
     let (bytes, first) = match capture {
@@ -30,7 +30,7 @@ pub fn capture(proof: &Path, capture: &Kept, mut failure: Failure) -> Failure {
     let name = format!("{}.capture", first.attestation.session);
     let beside = (!files::is_stream(proof)).then(|| proof.with_file_name(&name));
     let in_state = memory::user_state().map(|folder| folder.join(&name));
-    let written = beside.into_iter().chain(in_state).find(|path| {
+    let written = in_state.into_iter().chain(beside).find(|path| {
         disk::create_folder(disk::parent(path)).is_ok()
             && disk::write(path, &bytes, 0o600, Existing::Keep).is_ok()
     });

@@ -144,7 +144,8 @@ impl Page {
     /// Whether its type says that the body is one JSON value, and no sequence such as `x-ndjson` or `stream+json`.
     pub(crate) fn promises_one_value(&self) -> bool {
         let name = self.media_type.trim_end_matches(|it: char| !it.is_ascii_alphabetic());
-        (name.ends_with("-json") || self.is_json()) && !name.ends_with("/stream+json")
+        (name.ends_with("/x-json") || name.ends_with("/x-amz-json") || self.is_json())
+            && !name.ends_with("/stream+json")
     }
 
     pub(crate) fn is_xhtml(&self) -> bool {

@@ -10,7 +10,7 @@ use crate::keys::Keys;
 use crate::mode::Version;
 use crate::record::{ALERT_LEN, ContentType, FINISHED_LEN, Frame, Records};
 use crate::stream::{Event, Stream};
-use crate::v13::{Leading, TicketLengths};
+use crate::v13::{Leading, TicketLengths, Trailing};
 use crate::{v12, v13};
 
 /// The most that the server's records may hold: a body of 16 MiB, and a quarter more for HTTP's framing.
@@ -33,7 +33,7 @@ pub struct Collector {
     handshake_len: usize,
     /// In TLS 1.3 this counts every record.
     content_len: usize,
-    ends_like_alert: bool,
+    trailing: Trailing,
     alert_len: usize,
 }
 
@@ -81,7 +81,7 @@ impl Collector {
             whole: 0,
             handshake_len: 0,
             content_len: 0,
-            ends_like_alert: false,
+            trailing: Trailing::default(),
             alert_len: 0,
         }
     }
@@ -122,7 +122,7 @@ impl Collector {
                 _ if version == Version::Tls13 => {
                     self.leading.push(&self.wire[..self.whole + frame.wire_len()], len - 1);
                     self.content_len += len - 1;
-                    self.ends_like_alert = len - 1 == ALERT_LEN;
+                    self.trailing.push(len - 1);
                 }
                 ContentType::Alert => self.alert_len += len,
                 ContentType::ApplicationData if self.finished() => self.content_len += len,
@@ -207,7 +207,13 @@ impl Collector {
 
     /// Whether the last whole record is as long as an alert of TLS 1.3. It may also be two bytes of a page.
     pub fn ends_like_alert(&self) -> bool {
-        self.ends_like_alert
+        self.trailing.ends_like_alert()
+    }
+
+    /// Whether the records [end like an alert](Self::ends_like_alert), and none suggests that a page is written in
+    /// such small pieces.
+    pub fn seems_closed(&self) -> bool {
+        self.trailing.seems_closed()
     }
 
     /// Whether the bytes so far end with a whole encrypted record.

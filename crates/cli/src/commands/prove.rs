@@ -284,7 +284,8 @@ impl Args {
             if let Err(unkept) = &kept {
                 failure.message += &format!("; {}", unkept.message);
             }
-            let is_lost = error.advice() == Advice::CheckOutcome && (self.keep.is_none() || kept.is_err());
+            let is_irreplaceable = error.advice() == Advice::CheckOutcome && error.party() == Party::Local;
+            let is_lost = is_irreplaceable && (self.keep.is_none() || kept.is_err());
             if is_lost { set_aside::capture(&self.proof, capture, failure) } else { failure }
         })
     }

@@ -174,7 +174,10 @@ fn known_issue_a_rehearsal_spends_a_limit_of_one_request_an_hour() {
 impl Stage {
     /// The captures that were set aside unasked.
     fn captures(&self) -> Vec<PathBuf> {
-        let files = fs::read_dir(self.cluster.path("")).unwrap().map(|entry| entry.unwrap().path());
+        let files = fs::read_dir(self.cluster.path("blindnotary"))
+            .into_iter()
+            .flatten()
+            .map(|entry| entry.unwrap().path());
         files.filter(|path| path.extension().is_some_and(|it| it == "capture")).collect()
     }
 }
@@ -201,6 +204,9 @@ fn a_post_whose_page_repeats_a_long_header_is_proved_from_the_capture_that_was_s
     assert_eq!(stage.verified_body(), (200, br#"["online-banking-web"]"#.to_vec()));
     prove(&["--reveal", "/missing"]).failed(1, "local");
     assert_eq!(stage.captures().len(), 2, "one capture took the place of another");
+    site.serve(|_| Some((401, "{}".into())));
+    prove(&["--reveal", "/missing"]).failed(1, "server");
+    assert_eq!(stage.captures().len(), 2, "a refused login was stored");
 }
 
 #[test]
@@ -258,4 +264,13 @@ async fn a_handshake_that_breaks_off_does_not_settle_the_tickets_lengths() {
         client.prove(&request, &crate::library::balance()).await.unwrap();
     }
     assert!(handshakes.load(SeqCst) > 1, "no later session asked for the tickets");
+}
+
+#[test]
+fn pages_by_post_keep_their_minute_at_a_server_that_keeps_its_socket_after_close_notify() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
+    stage.write_three_requests(|request| request["repeatable"] = false.into());
+    let seconds = stage.prove_template(&["--var", &stage.token_flag()]).ok()["seconds"].as_f64().unwrap();
+    assert!(!testbed::clock::simulate() || seconds < 25.0, "they waited out their silence: {seconds} s");
 }

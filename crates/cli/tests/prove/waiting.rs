@@ -705,3 +705,27 @@ async fn a_session_of_tls13_ends_ten_seconds_after_its_commitment() {
     let waited = clock::now() - committed;
     assert!(!clock::simulate() || waited < Duration::from_millis(10_800), "{waited:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_whose_marker_is_answered_leaves_the_minute_to_the_others_though_its_bank_stays_open() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --ignore-close");
+    let template = stage.write_three_requests(|request| request["repeatable"] = false.into());
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    puppet.change(|world| world.drops_half_close = true);
+    let options = crate::template::options();
+    let mut show = puppet.show(client.prove_template(&template, ok(stage.values().into()), &options));
+    tokio::select! {
+        () = show.until("two markers", |world| world.has_half_closed && stage.markers() == 2) => {}
+        never = creep(&puppet, |_| {}) => never,
+    }
+    for (seconds, has_ended) in [(6, false), (5, true)] {
+        let heard = |world: &World| world.lines.iter().map(|line| line.bytes_read).sum::<usize>();
+        let before = heard(&puppet.world());
+        show.until("a heartbeat", |world| heard(world) > before).await;
+        puppet.change(skip(seconds));
+        show.advance_until(100, |world| world.has("attesting")).await;
+        let is_committing = puppet.world().has("attesting");
+        assert_eq!(is_committing, has_ended);
+    }
+}

@@ -65,6 +65,11 @@ impl Expectation {
         if self.is_declared { self.patience } else { STALL }
     }
 
+    /// Whether nothing but close_notify could spare the response a long silence, if its server keeps the socket.
+    pub(super) fn needs_close_notify(self) -> bool {
+        self.is_once && !self.is_declared && self.marker_answer.is_none()
+    }
+
     /// For a record of requests that ends with the marker, if there is an `answer` to look for.
     pub(crate) fn or_marker(self, answer: Option<MarkerAnswer>) -> Self {
         Self { marker_answer: answer, ..self }

@@ -115,6 +115,18 @@ impl<P: Platform> Context<P> {
         self.ticket_lengths(target).note_count(&answering.response.collector.ticket_lengths());
     }
 
+    /// Whether the server answers a lone request with close_notify, and then keeps its socket.
+    pub async fn lingers(&self, target: Target<'_>) -> bool {
+        let asking = async {
+            let request = marker(&target.authority());
+            let mut answering = self.connect_directly(target).await?.send(request.as_bytes()).await?;
+            answering.read_all(&Pipeline::single("HEAD")).await?;
+            let end = answering.response.await_close().await?;
+            Ok::<_, Error>(end == End::Quiet && answering.plaintext()?.close_notify())
+        };
+        Box::pin(asking).await.unwrap_or(false)
+    }
+
     /// Reads the rest of a rehearsal's answers.
     async fn observe(&self, answering: &mut Answering<'_, P>, pipeline: &Pipeline) -> Result<Habits, Error> {
         let mut answers = answering.plaintext()?;

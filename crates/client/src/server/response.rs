@@ -6,13 +6,22 @@
 //! session, a guess ends nothing: the client closes its half of the connection, and waits for the server to close
 //! the other. The marker's answer tells it when to do that: see [`habits`](super::habits).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    future::{pending, ready},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use blindnotary_tls::{self as tls, Collector, record::ALERT_LEN};
-use futures::FutureExt;
 
-use super::expectation::STALL;
+use futures::{
+    FutureExt,
+    future::{join, maybe_done},
+};
+
 pub use super::expectation::{End, Expectation};
+use super::expectation::{LONG, STALL};
 use crate::{
     Error, Kind, Party, Platform,
     platform::{race, within},
@@ -71,11 +80,22 @@ impl<'a, P: Platform> Response<'a, P> {
 
     /// Reads until the response seems to have ended. It must first grow past where it last seemed to.
     pub async fn read(&mut self, expectation: Expectation, grew: impl FnMut(usize)) -> Result<End, Error> {
+        self.read_asking(expectation, grew, ready(false)).await
+    }
+
+    /// Like [`read`](Self::read). `lingers` tells whether the server keeps its socket after close_notify, and is polled
+    /// only once that matters.
+    pub async fn read_asking(
+        &mut self,
+        expectation: Expectation,
+        grew: impl FnMut(usize),
+        lingers: impl Future<Output = bool>,
+    ) -> Result<End, Error> {
         let platform = self.server.platform;
         let left = (self.began + WHOLE).saturating_sub(platform.now());
         let read = match left.is_zero() {
             true => None,
-            false => within(platform, left, self.read_without_limit(expectation, grew)).await,
+            false => within(platform, left, self.read_without_limit(expectation, grew, lingers)).await,
         };
         read.unwrap_or_else(|| {
             let message = format!("the server's response hadn't ended after {} s", WHOLE.as_secs());
@@ -93,7 +113,9 @@ impl<'a, P: Platform> Response<'a, P> {
         &mut self,
         expectation: Expectation,
         mut grew: impl FnMut(usize),
+        lingers: impl Future<Output = bool>,
     ) -> Result<End, Error> {
+        let mut lingers = pin!(maybe_done(lingers));
         let platform = self.server.platform;
         while !self.collector.alerted() {
             let length = self.collector.data_len();
@@ -130,7 +152,22 @@ impl<'a, P: Platform> Response<'a, P> {
                     platform.sleep(more).await;
                 }
             };
-            let latest = platform.now() + self.longest_silence().min(expectation.longest_silence());
+            let seems_closed = may_end && expectation.needs_close_notify() && self.collector.seems_closed();
+            let closed = async {
+                if seems_closed {
+                    // Most servers hang up at once, and needn't be asked.
+                    platform.sleep(BRIEF).await;
+                    join(lingers.as_mut(), platform.sleep(BRIEF_AT_MOST - BRIEF)).await;
+                }
+                if !seems_closed || lingers.as_mut().output_mut() != Some(&mut true) {
+                    pending().await
+                }
+            };
+            let silence = race(silence, closed);
+            // After the marker's answer, a pause is far less likely than that another request needs the time.
+            let longest =
+                if marked.is_some() && self.shared_silence.is_some() { LONG } else { self.longest_silence() };
+            let latest = platform.now() + longest.min(expectation.longest_silence());
             let (began, others) = (self.began, self.shared_silence.as_deref());
             let time_to_close = || {
                 let until = others.map_or(latest, |others| latest.min(others.close_due(began)));

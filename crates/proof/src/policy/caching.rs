@@ -41,7 +41,10 @@ pub(crate) fn lifetime_ms(order: &str, until_expiry_ms: Option<u64>) -> u64 {
     let other_ms = ms(&["max-age", "cache-maxage"]).or(until_expiry_ms).filter(|_| !is_forbidden);
     let fresh_ms = shared_ms.or(other_ms).unwrap_or(0);
     // Once nginx has stored a page, it serves that stale in spite of `must-revalidate`.
-    if fresh_ms == 0 && (is_forbidden || has(&["must-revalidate", "proxy-revalidate"])) {
+    // It also renews `Date`, so a page whose `Expires` has passed may have been fresh once.
+    let may_have_expired = until_expiry_ms.is_some() && ms(&["s-maxage", "max-age"]).is_none();
+    let must_revalidate = has(&["must-revalidate", "proxy-revalidate"]) && !may_have_expired;
+    if fresh_ms == 0 && (is_forbidden || must_revalidate) {
         return 0;
     }
     let stale_ms = ms(&["stale-while-revalidate", "stale-if-error"])

@@ -225,6 +225,7 @@ fn one_line_of_json_shows_its_end_only_if_its_type_promises_one_value() {
         ("application/octet-stream", Some("end")),
         ("application/stream+json", Some("end")),
         ("application/jsonl", Some("end")),
+        ("application/nd-json", Some("end")),
         ("application/json", None),
         ("application/hal+json", None),
         ("text/x-json", None),

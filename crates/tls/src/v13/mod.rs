@@ -7,9 +7,11 @@ mod keys;
 mod leading;
 #[cfg(test)]
 mod tests;
+mod trailing;
 
 pub use client::{Encrypted, Greeted, Hello, Verified};
 pub(crate) use flight::{Flight, MAX_COOKIE};
 pub use keys::{Exchange, HandshakeSecrets, Info, handshake_salt};
 pub(crate) use leading::Leading;
 pub use leading::TicketLengths;
+pub(crate) use trailing::Trailing;
