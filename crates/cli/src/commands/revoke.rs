@@ -334,12 +334,14 @@ async fn take_back_time(log: &LogClient) -> Result<(), LogError> {
     Ok(())
 }
 
-/// A leased name whose revocation is [unfinished](mod@unfinished), its scope, and the members that the log knows by it.
+/// A leased name whose revocation is [unfinished](mod@unfinished), its scope, and the members that are known by it.
 type Listed = (String, Scope, Vec<Certificate>);
 
 async fn list_leased(fleet: &FleetDir, log: &LogClient) -> Result<Vec<Listed>, Failure> {
     let list = async |(name, scope): (String, Scope)| {
-        let members = recover_members(fleet, log, &name).await?;
+        recover_members(fleet, log, &name).await?;
+        // `log recover` may have shown the folder a key that the log has lost.
+        let members = fleet.certificates(|member| member.name() == name);
         Ok((name, scope, members))
     };
     stream::iter(unfinished::read(fleet)?.into_iter().map(list)).buffered(LOOKUPS).try_collect().await

@@ -157,6 +157,56 @@ async fn recovering_a_proof_that_the_log_lost_unseen_moves_the_dates_of_former_r
     publish_after_a_proof_dated_ahead(Lost::Proof { was_seen: false }).await;
 }
 
+/// Every disk goes back to before a replica's retirement, and a proof is made hours after that date. The log is then
+/// restored from a copy that has the retirement.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn recovering_a_folder_that_never_had_a_replicas_retirement_moves_that_replicas_date() {
+    let mut stage = Stage::new(1, &[]);
+    stage.cluster.kill(NOTARY).unwrap();
+    let folders = REPLICAS.map(|name| stage.cluster.node(name).data_dir.with_extension("copy"));
+    for (name, copy) in REPLICAS.iter().zip(&folders) {
+        stage.cluster.kill(name).unwrap();
+        testbed::copy_folder(&stage.cluster.node(name).data_dir, copy).unwrap();
+    }
+    REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    let root =
+        Root::new(disk::read_key(&stage.cluster.path("root.key")).unwrap(), "local-cluster", 3).unwrap();
+    let former = root.enroll("former", Role::Replica, Some(0)).unwrap();
+    let mut trust = Trust::new(root.key());
+    trust.add_revocations([root.revoke(former.certificate(), Scope::Retired)]).unwrap();
+    stage.write("trust.json", &trust.to_json());
+    publish(&stage).await;
+    let first = blindnotary_log::Reader::new(&stage.config.replicas[0], root.key());
+    until("seat 0 has it", async || first.status().await.is_ok_and(|it| !it.revocations.is_empty())).await;
+
+    let (skew_ms, running) = (Arc::default(), watch::Sender::new(()));
+    let on_the_copy = |config: &mut ReplicaConfig| {
+        config.data_dir.set_extension("copy");
+        let mut running = running.subscribe();
+        async move { running.changed().await.unwrap_or_default() }
+    };
+    let replicas = run_replicas_with(&mut stage, &clock(&skew_ms), on_the_copy).await;
+    let notary = Credentials::from(root.enroll("other", Role::Notary, None).unwrap());
+    let log = LogClient::connect(&stage.config.replicas, &notary);
+    skew_ms.store(5 * HOUR_MS, Relaxed);
+    until("log time is ahead", async || log.now_ms().is_some_and(|now_ms| !is_true(now_ms))).await;
+    let key = SigningKey::generate(notary.identity());
+    let (session, deadline) =
+        (SessionId::mint(log.now_ms().unwrap(), notary.certificate().node_id()), Instant::now() + PATIENCE);
+    log.append(&Entry::KeyRegistered(key.certificate().clone().into()), deadline).await.unwrap();
+    log.append(&Entry::Commitment { session, digest: [1; 32] }, deadline).await.unwrap();
+    log.append(&key.attest(session, [1; 32]), deadline).await.unwrap();
+    drop((log, running));
+    replicas.join_all().await;
+    restore_the_log(&mut stage);
+
+    assert!(publish(&stage).await.allow_for(session, |_| true), "its date refuses the session at first");
+    let until = blindnotary_notary::status::spell_time(session.time_ms() + 1000);
+    let folders = folders.each_ref().map(|folder| folder.to_str().unwrap());
+    stage.run(&[&["log", "recover", "--dir", ".", "--until", &until], &folders[..]].concat()).ok();
+    assert!(!publish(&stage).await.allow_for(session, |_| true), "its date still refuses the session");
+}
+
 /// What a backup lacks.
 #[derive(PartialEq)]
 enum Lost {

@@ -330,8 +330,34 @@ async fn a_recovered_proof_reopens_a_revocation_that_missed_its_lost_key() {
     let revoke = async || stage.line("revoke --dir . --name pod-0@east --compromised-since always").code == 0;
     until("the revocation", revoke).await;
     stage.line("log recover --dir . page.proof").refused(1, "another key has that name");
+    // As if that run had been cut off once the entries were logged.
+    std::fs::remove_file(stage.cluster.path("unfinished.json")).unwrap();
+    stage.line("log recover --dir . page.proof").refused(1, "another key has that name");
     until("the second revocation", revoke).await;
     stage.verify(&[]).refused(1, "compromised");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_folder_reopens_a_revocation_that_missed_a_lost_key_which_attested_nothing() {
+    let mut stage = Stage::new(1, &[]);
+    let _registrar = stage.registrar(stage.enroll_pool());
+    stage.pods(0..1).remove(0).until_it_says("ready").await;
+    until("a backup", async || stage.line("log backup backup --config client.toml").code == 0).await;
+    stage.pods(0..1).remove(0).until_it_says("ready").await;
+    let replicas = ["replica-0", "replica-1", "replica-2"];
+    for name in replicas {
+        stage.cluster.kill(name).unwrap();
+        testbed::copy_folder(&stage.cluster.node(name).data_dir, &stage.cluster.path(name)).unwrap();
+    }
+    adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
+    replicas.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    let revoke = async || stage.line("revoke --dir . --name pod-0@east --compromised-since always").code == 0;
+    let recover = || stage.line("log recover --dir . replica-0 replica-1 replica-2");
+    until("the revocation", revoke).await;
+    recover().refused(1, "another key has that name");
+    until("the second revocation", revoke).await;
+    recover().ok();
+    assert_eq!(stage.line("revoke --dir . --publish").ok()["revocations"].as_array().unwrap().len(), 2);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::{
 };
 
 use blindnotary_trust::{
-    Checkpoint, Entry, KeyCertificate, KeyId, LostEntry, LostSignature, Revocation, RootKey,
+    Certificate, Checkpoint, Entry, KeyCertificate, KeyId, LostEntry, LostSignature, Revocation, RootKey,
 };
 
 use super::{
@@ -43,6 +43,8 @@ pub enum LostSourceError {
 pub struct LostPart {
     /// Commitments and attestations, in the order in which they were logged.
     pub entries: Vec<LostEntry>,
+    /// The notaries that registered a key.
+    pub notaries: Vec<Certificate>,
     /// Signing keys that were retired.
     pub retired: Vec<KeyId>,
     /// How many attestations name a key that the folder doesn't know.
@@ -71,11 +73,8 @@ impl LostPart {
                 }
                 Entry::Recovered(recovered) => found.entries.push(recovered.lost),
                 Entry::KeyRetired { key_id } => found.retired.push(key_id),
-                Entry::KeyRegistered(_)
-                | Entry::Revocation(_)
-                | Entry::TimeReset { .. }
-                | Entry::Loss(_)
-                | Entry::Reseat(_) => {}
+                Entry::KeyRegistered(key) => found.notaries.push(key.node().clone()),
+                Entry::Revocation(_) | Entry::TimeReset { .. } | Entry::Loss(_) | Entry::Reseat(_) => {}
             }
         }
         found

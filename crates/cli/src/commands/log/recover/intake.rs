@@ -3,20 +3,30 @@
 use blindnotary_log::{LogClient, LogError, LostInterval, Refusal, Status};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{
-    Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope, Trust,
+    Certificate, Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope, Trust,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::tally::{Outcome, Tally};
 use crate::{
     commands::revoke::deadline,
-    deploy::{authority::Authority, unfinished},
+    deploy::{
+        authority::{Authority, recover_record},
+        unfinished,
+    },
     failure::Failure,
     operator::log_failure,
 };
 
 /// How many entries are under way at once. Every replica checks four signatures of each, ahead of borrowers' entries.
 const AT_ONCE: usize = 32;
+
+/// What a data folder shows of the replicas that may have signed its last entries' receipts.
+pub struct FoldersLog {
+    /// The number of the earliest such roster.
+    pub roster: u32,
+    pub revocations: Vec<Revocation>,
+}
 
 pub struct Intake<'a> {
     log: &'a LogClient,
@@ -29,8 +39,8 @@ pub struct Intake<'a> {
     size: u64,
     /// Every revocation that is known, with the dates of former replicas.
     trust: Trust,
-    /// The number of the roster that signed in the folder which is being taken in, if that is known.
-    pub folders_roster: Option<u32>,
+    /// The folder that is being taken in, unless it is only a list, or has lost its snapshot.
+    pub folder: Option<FoldersLog>,
     /// The time since which the root's holder has declared sessions lost.
     pub declared_ms: Option<u64>,
     pub tally: Tally,
@@ -53,7 +63,7 @@ impl<'a> Intake<'a> {
             logged: status.revocations,
             size: status.size,
             trust,
-            folders_roster: None,
+            folder: None,
             declared_ms: None,
             tally,
         }
@@ -67,13 +77,12 @@ impl<'a> Intake<'a> {
             let outcomes = stream::iter(&kind).map(|lost| self.settle(lost, receipt)).buffered(AT_ONCE);
             let outcomes: Vec<_> = outcomes.try_collect().await.map_err(log_failure)?;
             for (lost, outcome) in kind.iter().zip(outcomes) {
-                if lost.signed.is_some()
+                if let Some(signed) = &lost.signed
                     && matches!(outcome, Outcome::Recovered(_) | Outcome::RecoveredBefore)
                 {
                     self.move_dates(lost, receipt);
-                }
-                if matches!(outcome, Outcome::Recovered(_)) {
-                    self.reopen_revocations(lost)?;
+                    let earlier = self.revoked_before(lost).unwrap_or_default();
+                    unfinished::note(self.fleet, self.missed_thefts(signed.key.node(), earlier))?;
                 }
                 self.tally.count(lost, outcome);
             }
@@ -127,17 +136,37 @@ impl<'a> Intake<'a> {
         ))
     }
 
-    /// Reopens each revocation for theft of the signer's leased name that came after the loss, and so missed this key.
-    fn reopen_revocations(&self, lost: &LostEntry) -> Result<(), Failure> {
-        let Some(notary) = lost.signed.as_ref().map(|signed| signed.key.node()) else { return Ok(()) };
-        let (all, earlier) = (self.trust.revocations(), self.revoked_before(lost).unwrap_or_default());
+    /// Reopens the revocations that missed any of these leased `notaries`, because the log had lost its registration.
+    pub async fn meet(&self, notaries: &[Certificate]) -> Result<(), Failure> {
+        for notary in notaries {
+            let Some(lease) = notary.lease() else { continue };
+            let overlaps = |it: &&LostInterval| lease.from_ms <= it.until_ms && it.since_ms <= lease.until_ms;
+            let Some(loss) = self.intervals.iter().find(overlaps) else { continue };
+            let missed = self.missed_thefts(notary, self.logged_before(loss));
+            if missed.is_empty() {
+                continue;
+            }
+            let known = self.log.namesakes(notary.name(), deadline()).await.map_err(log_failure)?;
+            if known.iter().all(|it| it.key() != notary.key())
+                && notary.verify_issuer(&self.fleet.root).is_ok()
+            {
+                recover_record(self.fleet, notary)?;
+                unfinished::note(self.fleet, missed)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The names and scopes of the revocations for theft of `notary`'s name that aren't `earlier`, and that missed its key.
+    fn missed_thefts(&self, notary: &Certificate, earlier: &[Revocation]) -> Vec<(String, Scope)> {
+        let all = self.trust.revocations();
         let has_missed = |theft: &&Revocation| {
             theft.name == notary.name()
                 && theft.scope != Scope::Retired
                 && !earlier.contains(theft)
                 && !all.iter().any(|it| it.key == notary.key() && it.scope == theft.scope)
         };
-        unfinished::note(self.fleet, all.iter().filter(has_missed).map(|it| (it.name.clone(), it.scope)))
+        all.iter().filter(has_missed).map(|it| (it.name.clone(), it.scope)).collect()
     }
 
     /// Why the root mustn't approve `lost`, if it mustn't.
@@ -171,14 +200,21 @@ impl<'a> Intake<'a> {
     /// The revocations that the log had before the first loss that `lost` may be from. `None` if there is no such loss.
     fn revoked_before(&self, lost: &LostEntry) -> Option<&[Revocation]> {
         let is_within = |it: &&LostInterval| (it.since_ms..=it.until_ms).contains(&lost.session.time_ms());
-        let count = self.intervals.iter().find(is_within)?.revocations;
-        Some(self.logged.get(..count as usize).unwrap_or(&self.logged))
+        Some(self.logged_before(self.intervals.iter().find(is_within)?))
+    }
+
+    fn logged_before(&self, loss: &LostInterval) -> &[Revocation] {
+        self.logged.get(..loss.revocations as usize).unwrap_or(&self.logged)
     }
 
     /// A folder doesn't tell who signed a receipt, so it may have been any replica that wasn't shut out before the loss.
+    /// A log that was rolled back may have forgotten a revocation which the restored one holds.
     fn move_dates(&mut self, lost: &LostEntry, receipt: Option<&Receipt>) {
         let earlier = self.revoked_before(lost).unwrap_or_default();
-        let earlier = Vec::from_iter(earlier.iter().filter(|it| it.bars(it.key, self.size)).map(|it| it.key));
+        let was_known =
+            |it: &&Revocation| self.folder.as_ref().is_none_or(|folder| folder.revocations.contains(it));
+        let earlier = earlier.iter().filter(|it| it.bars(it.key, self.size)).filter(was_known);
+        let earlier = Vec::from_iter(earlier.map(|it| it.key));
         let may_have_signed = |key: PublicKey| match receipt {
             Some(receipt) => receipt.cosignatures.iter().any(|signer| signer.replica.key() == key),
             None => !earlier.contains(&key),
@@ -186,7 +222,7 @@ impl<'a> Intake<'a> {
         self.tally.has_moved_dates |= self.trust.allow_for(lost.session, may_have_signed);
         let may_have_followed = |roster: Roster| match receipt {
             Some(receipt) => roster.supersedes(receipt.cosignatures.roster()),
-            None => self.folders_roster.is_some_and(|signed| roster.number > signed),
+            None => self.folder.as_ref().is_some_and(|folder| roster.number > folder.roster),
         };
         self.tally.has_moved_dates |= self.trust.allow_roster_for(lost.session, may_have_followed);
     }

@@ -10,7 +10,7 @@ use blindnotary_net::FleetDir;
 use blindnotary_proof::FleetAttestations;
 use blindnotary_trust::{LostEntry, Trust};
 
-use self::intake::Intake;
+use self::intake::{FoldersLog, Intake};
 use crate::{
     commands::revoke::{deadline, invalid, publish_to},
     deploy::{
@@ -85,7 +85,8 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
                 }
             }
             Source::Folder(mut folder) => {
-                intake.folders_roster = folder.roster();
+                intake.folder =
+                    folder.roster().map(|roster| FoldersLog { roster, revocations: folder.revocations() });
                 while let Some(mut found) = folder.next().await.unwrap_or_else(|error| {
                     failures.push(source_failure(&path, error));
                     None
@@ -94,6 +95,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
                         found.entries.retain(|lost| intake.approves(lost));
                     }
                     intake.tally.invalid += found.keyless;
+                    intake.meet(&found.notaries).await?;
                     intake.take(found.entries, None).await?;
                     intake.retire(&found.retired).await?;
                 }
