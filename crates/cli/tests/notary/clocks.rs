@@ -180,12 +180,15 @@ async fn recovering_a_folder_that_never_had_a_replicas_retirement_moves_that_rep
     until("seat 0 has it", async || first.status().await.is_ok_and(|it| !it.revocations.is_empty())).await;
 
     let (skew_ms, running) = (Arc::default(), watch::Sender::new(()));
-    let on_the_copy = |config: &mut ReplicaConfig| {
-        config.data_dir.set_extension("copy");
-        let mut running = running.subscribe();
-        async move { running.changed().await.unwrap_or_default() }
-    };
-    let replicas = run_replicas_with(&mut stage, &clock(&skew_ms), on_the_copy).await;
+    REPLICAS.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    let mut replicas = JoinSet::new();
+    for (name, copy) in REPLICAS.iter().zip(&folders) {
+        let mut config = ReplicaConfig::load(stage.cluster.node(name).config()).unwrap();
+        config.data_dir = copy.clone();
+        let (replica, mut running) =
+            (Replica::open(&config, clock(&skew_ms)).await.unwrap(), running.subscribe());
+        replicas.spawn(replica.run(async move { running.changed().await.unwrap_or_default() }));
+    }
     let notary = Credentials::from(root.enroll("other", Role::Notary, None).unwrap());
     let log = LogClient::connect(&stage.config.replicas, &notary);
     skew_ms.store(5 * HOUR_MS, Relaxed);

@@ -164,7 +164,9 @@ impl Salvage {
         if *kept_for < term && self.log.last().is_some_and(|last| last.leader_id.term <= term) {
             let batches = self.unapplied().await?;
             let (folder, ledger) = (self.folder.clone(), self.core.ledger.clone());
-            let keep = move || lost::keep_unchecked(&folder, term, &accepted(&ledger, &batches)?);
+            let keep = move || {
+                lost::keep_unchecked(&folder, term, &with_keys(&ledger, accepted(&ledger, &batches)?)?)
+            };
             self.core.ledger.jobs.run_past_damage(keep).await?;
             self.has_kept.notify_one();
         }
@@ -254,6 +256,13 @@ fn accepted(ledger: &Ledger, batches: &[RaftEntry]) -> io::Result<Vec<Unchecked>
     }
     accepted.retain(|batch| !batch.entries.is_empty());
     Ok(accepted)
+}
+
+/// Joins `batches` into one, with the keys that their attestations name. The ledger may be set aside before they are checked.
+fn with_keys(ledger: &Ledger, batches: Vec<Unchecked>) -> io::Result<Vec<Unchecked>> {
+    let Some(id) = batches.last().map(|batch| batch.id) else { return Ok(batches) };
+    let entries = Vec::from_iter(batches.into_iter().flat_map(|batch| batch.entries));
+    Ok(vec![Unchecked { id, entries: not_in(ledger, &entries)? }])
 }
 
 /// Returns once the ledger has all that the log had taken before this call.
@@ -424,6 +433,28 @@ mod tests {
         assert_eq!(found[0], commit(new, 1));
         assert!(!found.contains(&commit(logged[0], 2)), "the sealed commitment's rival is left out");
         assert_eq!(found.len(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_kept_attestation_has_its_key_though_the_ledger_was_rebuilt_before_the_check() {
+        let fleet = Fleet::new();
+        let (dirs, root) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), fleet.root.key());
+        let [own, rebuilt] = dirs.each_ref().map(|dir| {
+            let path = dir.path().join("entries");
+            Ledger::create(&path, 4, &()).unwrap();
+            Ledger::open::<()>(&path, root, folder::lock(dir.path()).unwrap()).unwrap().0
+        });
+        own.apply(&Entry::KeyRegistered(fleet.signing_key.certificate().clone().into())).unwrap().unwrap();
+        let (session, digest) = (fleet.session(0), [1; 32]);
+        let batch = Unchecked {
+            id: LogId::new(LeaderId { term: 1, node_id: RaftId::founder(0) }, 1),
+            entries: vec![Entry::Commitment { session, digest }, fleet.signing_key.attest(session, digest)],
+        };
+        let kept = with_keys(&own, vec![batch]).unwrap().remove(0).entries;
+        lost::settle(dirs[1].path(), 7, &not_in(&rebuilt, &kept).unwrap()).unwrap();
+        let mut source = LostSource::open_whole(&dirs[1].path().join("lost"), root).await.unwrap();
+        let found = source.next().await.unwrap().unwrap();
+        assert_eq!((found.entries.len(), found.keyless), (2, 0));
     }
 
     #[tokio::test]

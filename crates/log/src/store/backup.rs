@@ -10,6 +10,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::LogIdOptionExt;
 
 use super::{
+    archive::Stretch,
     files::damage,
     folder::Folder,
     label::Label,
@@ -177,6 +178,8 @@ async fn extend_to(
             );
         }
     }
+    // This comes last, so that a damaged backup still gets the newest entries.
+    ledger.run(|ledger| ledger.begin_scrub()?.1.into_iter().try_for_each(Stretch::verify)).await?;
     Ok(Backup { checkpoint, ends_ms, epoch, copied })
 }
 

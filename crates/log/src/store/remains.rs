@@ -24,6 +24,7 @@ use super::{
     mark::Mark,
     mending::Unmended,
     raft_log::{RaftLog, Salvaged},
+    seen,
     unrefused::Unrefused,
     vouched,
 };
@@ -229,11 +230,19 @@ impl Remains {
         applied: Option<LogId>,
         jobs: Arc<Jobs>,
     ) -> io::Result<Salvaged> {
-        // The folder may have been set aside for its mark alone, which hides no entry.
+        // The folder may have been set aside for its mark alone, which hides no entry. Others must then show the journal whole.
         let mark = unless_damaged(Mark::open(&path.join(MARK)), &mut BTreeSet::new())?;
         let open = || {
             let log = RaftLog::open(&path.join(BATCHES), jobs)?;
             log.check_end(mark.as_ref())?;
+            let ends = [
+                applied,
+                seen::read(path).and_then(|it| it.applied),
+                Unrefused::read(path).map(|it| it.last),
+            ];
+            if mark.is_none() && (log.last().is_none() || ends.iter().any(|end| log.last() < *end)) {
+                return Err(files::damaged(format_args!("{MARK} is lost, and so is the end of Raft's log")));
+            }
             log.check_joins(applied).map(|()| log)
         };
         let Some(mut log) = unless_damaged(open(), &mut self.harms)? else { return salvage(path, applied) };

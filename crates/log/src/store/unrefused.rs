@@ -23,7 +23,7 @@ pub(super) struct Unrefused {
     /// The index of the first.
     first: u64,
     #[serde(with = "format")]
-    last: LogId,
+    pub last: LogId,
 }
 
 impl Unrefused {

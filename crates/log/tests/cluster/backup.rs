@@ -79,6 +79,16 @@ async fn a_run_that_fails_leaves_the_last_backup_and_the_next_keeps_its_segments
     assert_eq!((second.checkpoint.size, second.copied), (35, 3));
     let described = describe(&vault).await.unwrap();
     assert_eq!((described.checkpoint, described.is_cut_short), (second.checkpoint, false));
+
+    // A run vouches for the files of earlier ones too.
+    let oldest = folder.join("entries/segments/000000");
+    let sound = fs::read(&oldest).unwrap();
+    for harmed in [sound[..100].to_vec(), [&[!sound[0]], &sound[1..]].concat()] {
+        fs::write(&oldest, harmed).unwrap();
+        let refusal = take(&cluster, 0).await.unwrap_err();
+        assert!(refusal.to_string().contains("segments/000000"), "{refusal}");
+    }
+    fs::write(&oldest, sound).unwrap();
     restore(&mut cluster, 0, 0..3).await;
     cluster.verify(&issued).await;
 }

@@ -87,6 +87,25 @@ async fn a_folder_whose_label_or_mark_is_damaged_gives_all_its_entries() {
 }
 
 #[tokio::test]
+async fn a_recovery_fails_if_the_mark_is_lost_together_with_whole_batches() {
+    let fleet = Fleet::new();
+    for (writes_left, was_applied) in [(0, false), (1, true)] {
+        let (dir, entries) = acknowledged(&fleet).await;
+        if was_applied {
+            reopen(dir.path(), fleet.root.key()).unwrap().apply_rest().await.unwrap();
+            await_closed(dir.path());
+        }
+        let bytes = fs::read(dir.path().join(JOURNAL)).unwrap();
+        // Each write is an opening and a batch.
+        let (place, ()) = files::records(&bytes).nth(2 * writes_left).unwrap();
+        fs::write(dir.path().join(JOURNAL), &bytes[..place.start as usize]).unwrap();
+        harm(&dir.path().join(MARK), Harm::Cut(0));
+        let (found, end) = read_all(dir.path(), fleet.root.key()).await;
+        assert!(found == entries[..writes_left] && end.is_err(), "{writes_left}: {end:?}");
+    }
+}
+
+#[tokio::test]
 async fn another_fleets_folder_is_not_read_and_nor_is_half_a_conversion_without_its_label() {
     let ((dir, _), old) = (acknowledged(&Fleet::new()).await, MARKED.copy());
     let refusal = LostSource::open_whole(dir.path(), MARKED.root()).await.err().unwrap();
