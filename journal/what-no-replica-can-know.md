@@ -16,7 +16,7 @@ No disk that answers has the entry's bytes. The only other choice is to wait for
 
 ## A new log waits for every founder
 
-Four founders with fresh folders and a silent fifth look just like a log that ran, in which two of the four held entries with the fifth and were then rolled back or created anew. Going on would lose entries that an intact disk holds. `declare-gone` is how the operator says which run it is.
+Four founders with fresh folders and a silent fifth look just like a log that ran, in which two of the four held entries with the fifth and were then rolled back or created anew. Going on would lose entries that an intact disk holds. A founder that never got a batch looks like that too. `declare-gone` is how the operator says which run it is.
 
 ## A virtual machine is rolled back or cloned with its memory
 

@@ -45,7 +45,11 @@ GUARDS = {
     "sync-folder": ("store/raft_log/journal.rs", "file.sync_all()?;\n    disk::sync_folder(folder)?;", "file.sync_all()?; if !OFF { disk::sync_folder(folder)?; }"),
     "known-address": ("rpc.rs", "turn: self.turn.load(Relaxed).into()", "turn: (if OFF { 0 } else { self.turn.load(Relaxed) }).into()"),
     "joint-roster": ("openraft/membership/membership_impl_raft_membership.rs", "self.configs.joint_with(goal.configs.clone())", "if OFF { goal.configs.clone() } else { CODE }"),
-    "every-voter": ("replica/witnesses.rs", "fn is_from_before(core: &Core, seat: u8) -> bool {", "CODE if OFF { return true; }"),
+    "every-voter": (
+        "replica/witnesses.rs",
+        "fn has_never_voted(core: &Core, members: &Members, seat: u8) -> bool {",
+        "CODE if OFF { return true; }",
+    ),
     "learner-floor": ("replica/witnesses.rs", "it.is_voter()", "OFF || CODE"),
     "term-leap": ("client/gone.rs", "if by_clock > highest {", "if OFF { highest } else CODE"),
     "keep-last-batches": ("replica/salvage.rs", "*kept_for < term", "!OFF && CODE"),
@@ -61,7 +65,7 @@ GUARDS = {
     "kept-transfer": ("consensus/network.rs", "earlier.of != of", "OFF || CODE"),
     "added-seats": ("raft/plan.rs", "seat_count(members)..", "u8::from(OFF) * 9 + CODE"),
     "earlier-roster": ("replica/witnesses.rs", ".seats.roster < reached", "CODE && !OFF"),
-    "roster-proof": ("replica/rollback.rs", "lacks(&core, &proof).await == Some(true)", "!OFF && CODE"),
+    "roster-proof": ("replica/rollback.rs", "lacks(&core, &proof, LONG_AGO).await == Some(true)", "!OFF && CODE"),
 }  # fmt: skip
 
 

@@ -1,4 +1,4 @@
-# A new log that crashed early waited for a founder that ran
+# A new log that crashed early waited for a founder that ran (open)
 
 **Found** before the last release, which listed it as a known issue.
 
@@ -6,10 +6,8 @@
 
 **Cause.** A folder with only the founding batch was no answer for its seat, since `--create` on a fresh volume makes the same while the real volume is unmounted.
 
-**Fix.** A replica saves a vote only once a recovery has succeeded, which a fresh volume beside a halted log never does. So a folder with a vote counts. And a founder takes its floor only once every founder has saved a vote, so that no batch comes before that.
+**A fix that was undone.** We let a folder with a saved vote count, and had founders wait for each other's votes before the first election. That ended the halt. But we had wrongly taken a vote for a sign of the founding. A volume on which `--create` is run by mistake also saves one as soon as it hears a leader. A model that tested the change had such a volume answer for its seat while two disks went back, and a confirmed proof was lost.
 
-**Wrong guesses, and what was rejected.** We had argued that the two folders can't be told apart. That holds only if the log may begin before they differ. Waiting for every vote without a limit would let one cut link keep five founders from starting, so the wait ends after 2 s, or eight syncs.
+**Left to try.** A mark that only the founding recovery writes, and that the testimony shows.
 
-**Cost, and what is left.** A new log starts one round of questions later. A founder that can't reach every other within that time, and gets no batch before the crash, still needs `declare-gone`. Nothing is lost.
-
-**Tests.** `a_new_log_needs_no_operator_after_a_power_cut_though_a_founder_never_got_a_batch`, and in the simulation `a_new_log_that_crashes_before_a_founder_has_its_first_batch_needs_no_operator`.
+**Test.** `known_issue_a_new_log_that_crashes_before_a_founder_has_joined_waits_for_its_seat`.

@@ -53,14 +53,7 @@ impl Timekeeper {
         self.operators = Some((time_ms, Instant::now()));
     }
 
-    pub fn propose(&mut self, mut clocks: Vec<u64>, quorum: usize, logged: u64) -> u64 {
-        // Of two clocks, one that is far behind the log is the wrong one, and would hold log time at an outage's start.
-        if let [one, other] = clocks[..]
-            && one.min(other).saturating_add(MAX_UNCONFIRMED_LAG_MS) < logged
-            && one.max(other) > logged
-        {
-            clocks.fill(one.max(other));
-        }
+    pub fn propose(&mut self, clocks: Vec<u64>, quorum: usize, logged: u64) -> u64 {
         let own = carried_forward(self.time_ms, self.at);
         // Among a quorum of clocks it can only break a tie.
         let operators = self.operators.take_if(|_| clocks.len() >= quorum);

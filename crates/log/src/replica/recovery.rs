@@ -54,8 +54,6 @@ enum Finding {
     Leader(LogId, u64),
     /// The highest vote and the longest log among all voters, but for any that are declared gone.
     Witnesses(Vote, Option<LogId>),
-    /// The vote of a new log, which gives the other founders a moment to save theirs.
-    Founders(Vote),
 }
 
 pub(super) async fn read_disk(folder: &mut Folder) -> io::Result<Testimony> {
@@ -76,7 +74,6 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
     let begun = Instant::now();
     let mut parts = Some((log, machine));
     let mut found_at: Option<Instant> = None;
-    let mut founded_at: Option<Instant> = None;
     let mut complained = begun;
     loop {
         let gate = core.gate.lock().clone();
@@ -91,12 +88,7 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
         let stuck = found_at.is_none_or(|at| at.elapsed() > STUCK) && !core.is_fresh();
         if finding.is_none() && recovering && stuck {
             match witnesses::ask(&core).await {
-                Heard::Founding(vote, _)
-                    if founded_at.get_or_insert_with(Instant::now).elapsed() < core.tempo.stretch(GRACE) =>
-                {
-                    finding = Some(Finding::Founders(vote))
-                }
-                Heard::Enough(vote, last) | Heard::Founding(vote, last) if take_vote(&core, vote).await => {
+                Heard::Enough(vote, last) if take_vote(&core, vote).await => {
                     finding = Some(Finding::Witnesses(vote, last))
                 }
                 Heard::Missing(seats) if begun.elapsed() > GRACE => missing = seats,
@@ -140,9 +132,8 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
                     core.gate.lock().set_floor(last);
                     core.peers.reach.note_testimonies(roster);
                 }
-                Finding::Founders(_) => {}
             }
-            found_at = (!matches!(finding, Finding::Founders(_))).then(Instant::now);
+            found_at = Some(Instant::now());
         }
         if recovering && complained.elapsed() > COMPLAIN {
             complained = Instant::now();
@@ -186,7 +177,7 @@ pub(super) async fn await_floor(core: Arc<Core>, log: RaftLog, stamp: Stamp) {
 async fn start_raft(core: &Core, mut log: RaftLog, machine: Machine, finding: &Finding) -> io::Result<()> {
     let vote = match *finding {
         Finding::Leader(committed, _) => leader_of(committed),
-        Finding::Witnesses(vote, _) | Finding::Founders(vote) => Vote { committed: false, ..vote },
+        Finding::Witnesses(vote, _) => Vote { committed: false, ..vote },
     };
     if vote > core.found.vote {
         log.save_vote(&vote).await?;

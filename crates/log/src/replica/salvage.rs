@@ -197,7 +197,8 @@ impl Salvage {
 
     async fn check_all(&self, issuer: &Issuer) -> io::Result<()> {
         let (jobs, folder) = (&self.core.ledger.jobs, self.folder.clone());
-        for term in jobs.run(move || lost::unchecked_terms(&folder)).await? {
+        let list = move || lost::keep_unlisted(&folder).and_then(|()| lost::unchecked_terms(&folder));
+        for term in jobs.run(list).await? {
             // From then on the ledger has all that the log kept from before the outage. An epoch that came since, and
             // whose terms may be lower, kept no more.
             let is_current = |progress: &Progress| {
@@ -450,7 +451,8 @@ mod tests {
             id: LogId::new(LeaderId { term: 1, node_id: RaftId::founder(0) }, 1),
             entries: vec![Entry::Commitment { session, digest }, fleet.signing_key.attest(session, digest)],
         };
-        let kept = with_keys(&own, vec![batch]).unwrap().remove(0).entries;
+        lost::keep_unchecked(dirs[1].path(), 7, &with_keys(&own, vec![batch]).unwrap()).unwrap();
+        let kept = lost::read_unchecked(dirs[1].path(), 7).unwrap().remove(0).entries;
         lost::settle(dirs[1].path(), 7, &not_in(&rebuilt, &kept).unwrap()).unwrap();
         let mut source = LostSource::open_whole(&dirs[1].path().join("lost"), root).await.unwrap();
         let found = source.next().await.unwrap().unwrap();

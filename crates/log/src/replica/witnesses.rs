@@ -43,8 +43,6 @@ const SLOWEST_TESTIMONY: Duration = Duration::from_secs(25);
 pub(super) enum Heard {
     /// The highest vote, and the end of the longest log.
     Enough(Vote, Option<LogId>),
-    /// Enough for a new log, but a founder has yet to save its vote. After a crash it would pass for a fresh volume.
-    Founding(Vote, Option<LogId>),
     /// These seats must answer too. There are none if this replica can only wait for a leader.
     Missing(Vec<u8>),
 }
@@ -104,9 +102,8 @@ async fn ask_all(core: &Core) -> Option<Heard> {
         return None;
     }
     let is_new = |testimony: &Testimony| testimony.last.is_none_or(|last| last.index == 0);
-    // `--create` on a fresh volume gives a founder's id to what is still an empty folder. Only a recovery gives it a vote.
-    let is_unused = |testimony: &Testimony| testimony.last.is_none() || testimony.vote.leader_id.term == 0;
     let answers = |id: RaftId| {
+        // `--create` on a fresh volume gives a founder's id to what is still an empty folder.
         let counts = |(testimony, standing): &(Testimony, Standing)| {
             let is_rewound = begun.roster > 0 && testimony.last.is_none();
             // A folder that a move left behind has never heard of the later copy, whose volume may only be unmounted.
@@ -117,7 +114,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
                 testimony.id.is_akin_to(id) && testimony.last <= longest.last && hears_voters(core);
             (testimony.id == id || stands_in && !is_left_behind)
                 && *standing != Standing::SetAside
-                && (!is_new(testimony) || !is_unused(testimony) || is_new(longest) || is_rewound)
+                && (!is_new(testimony) || is_new(longest) || is_rewound)
         };
         witnesses.iter().any(counts) || has_never_voted(core, &longest.members, id.seat())
     };
@@ -147,8 +144,7 @@ async fn ask_all(core: &Core) -> Option<Heard> {
     register.witness(start, voters().any(|it| it.id == core.id));
     register.resume(start, term);
     let vote = std::cmp::max_by_key(vote, Vote::new(term, RaftId::NOBODY), |vote| vote.leader_id);
-    let is_early = is_new(longest) && voters().any(is_unused);
-    Some(if is_early { Heard::Founding } else { Heard::Enough }(vote, longest.last))
+    Some(Heard::Enough(vote, longest.last))
 }
 
 /// Records that `seats` are given up.

@@ -110,14 +110,13 @@ pub(super) fn is_heeded_by(core: &Core, candidate: RaftId) -> bool {
 pub(super) fn needs(core: &Core) -> Needs {
     let is_recovering = core.caught_up.get().is_none();
     let waiting = core.waiting.lock();
-    let term = core.inspect(|raft| raft.current_term).unwrap_or(core.found.vote.leader_id.term);
     Needs {
         seat: core.id.seat(),
         epoch: core.epoch_number(),
-        term,
+        term: core.inspect(|raft| raft.current_term).unwrap_or(core.found.vote.leader_id.term),
         holds_seat: core.peers.lineage.has_begun()
             && !core.peers.is_outdated()
-            && (core.found.last.is_some_and(|last| last.index > 0 || term > 0) || !is_recovering)
+            && (core.found.last.is_some_and(|last| last.index > 0) || !is_recovering)
             && core.peers.members().voter_ids().filter(|id| id.seat() == core.id.seat()).eq([core.id]),
         nonce: is_recovering.then_some(waiting.nonce),
         missing: if is_recovering { waiting.missing.clone() } else { Vec::new() },

@@ -87,13 +87,15 @@ fn read_around_bad_sectors(mut file: impl Read + Seek) -> io::Result<Vec<u8>> {
 /// The names in a folder that must be there.
 pub(super) fn names(folder: &Path) -> io::Result<BTreeSet<String>> {
     let entries = fs::read_dir(folder).map_err(|error| unreadable(folder, error))?;
-    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+    names.collect::<io::Result<_>>().map_err(|error| unreadable(folder, error))
 }
 
-/// Whether anything is at `path` but an empty folder. What can't be listed may hold anything.
+/// Whether anything is at `path` but a folder that is empty, or has only drafts that a crash left. What can't be
+/// listed may hold anything.
 pub(super) fn may_hold_any(path: &Path) -> bool {
     match fs::read_dir(path) {
-        Ok(mut all) => all.next().is_some(),
+        Ok(mut all) => all.any(|it| !it.is_ok_and(|it| it.file_name().to_string_lossy().starts_with(".tmp"))),
         Err(_) => !path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound),
     }
 }

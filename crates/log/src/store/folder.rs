@@ -189,6 +189,11 @@ impl Folder {
                 Err(error) if !alone && damage(&error).is_some() => _ = folder.ledger.jobs.report(&error),
                 outcome => outcome?,
             }
+            if alone {
+                // The ledger may have opened without its newest sealed file, which nobody would mend.
+                let archive = folder.ledger.archive();
+                archive.active_keys(folder.ledger.size() >> archive.height)?;
+            }
             folder.raft_log.keep(Mark::open(&path.join(MARK))?)
         })
     }

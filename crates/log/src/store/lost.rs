@@ -23,6 +23,7 @@ use super::{
     files::{self, read_record, unless_damaged},
     folder::Flaw,
     ledger::Ledger,
+    overwritten::OVERWRITTEN,
     tree::Node,
 };
 use crate::{
@@ -160,6 +161,19 @@ pub(crate) fn settle_unread(folder: &Path, term: u64) -> io::Result<()> {
     keep_unread(folder, &folder.join(UNCHECKED).join(term.to_string()), term)
 }
 
+/// Moves each folder of lists that is too damaged to be listed to `lost/`. No rebuild would mend it.
+pub(crate) fn keep_unlisted(folder: &Path) -> io::Result<()> {
+    for part in [UNCHECKED, OVERWRITTEN].map(|name| folder.join(name)) {
+        if files::may_hold_any(&part)
+            && files::names(&part).is_err_and(|error| files::damage(&error).is_some())
+        {
+            tracing::error!(folder = %part.display(), "a folder of entries is damaged; it is kept in lost/");
+            keep_unread(folder, &part, 0)?;
+        }
+    }
+    Ok(())
+}
+
 /// Moves a damaged `file` to `lost/`, under a name that no other has.
 fn keep_unread(folder: &Path, file: &Path, number: u64) -> io::Result<()> {
     let to = folder.join(LOST);
@@ -250,6 +264,28 @@ mod tests {
         settle(dir.path(), 7, &[entry(2)]).unwrap();
         settle(dir.path(), 7, &[entry(1)]).unwrap();
         assert_eq!(read_lost(&dir.path().join(LOST)).unwrap(), [1, 2].map(entry));
+    }
+
+    /// A file in a folder's place is damage to a listing, as a bad sector is.
+    #[test]
+    fn only_a_folder_that_cannot_be_listed_goes_to_lost() {
+        let dir = tempfile::tempdir().unwrap();
+        keep_unchecked(dir.path(), 7, &[batch(1)]).unwrap();
+        fs::write(dir.path().join(OVERWRITTEN), "damaged").unwrap();
+        keep_unlisted(dir.path()).unwrap();
+        assert_eq!((kept(dir.path()), unchecked_terms(dir.path()).unwrap()), (vec![LOST.into()], vec![7]));
+        keep(dir.path(), OVERWRITTEN, 8, &[entry(1)]).unwrap();
+    }
+
+    #[test]
+    fn the_draft_of_a_list_that_a_crash_left_is_no_source_and_raises_no_alarm() {
+        let dir = tempfile::tempdir().unwrap();
+        for part in [LOST, OVERWRITTEN].map(|name| dir.path().join(name)) {
+            fs::create_dir(&part).unwrap();
+            fs::write(part.join(".tmpAbc123"), "half").unwrap();
+        }
+        assert!(kept(dir.path()).is_empty());
+        assert_eq!(crate::LostSource::layers(dir.path()), [dir.path()]);
     }
 
     #[test]

@@ -81,14 +81,16 @@ async fn a_run_that_fails_leaves_the_last_backup_and_the_next_keeps_its_segments
     assert_eq!((described.checkpoint, described.is_cut_short), (second.checkpoint, false));
 
     // A run vouches for the files of earlier ones too.
-    let oldest = folder.join("entries/segments/000000");
-    let sound = fs::read(&oldest).unwrap();
-    for harmed in [sound[..100].to_vec(), [&[!sound[0]], &sound[1..]].concat()] {
-        fs::write(&oldest, harmed).unwrap();
-        let refusal = take(&cluster, 0).await.unwrap_err();
-        assert!(refusal.to_string().contains("segments/000000"), "{refusal}");
+    for name in ["entries/segments/000000", "entries/segments/000001"] {
+        let file = folder.join(name);
+        let sound = fs::read(&file).unwrap();
+        for harmed in [sound[..100].to_vec(), vec![0; sound.len()]] {
+            fs::write(&file, harmed).unwrap();
+            let refusal = take(&cluster, 0).await.unwrap_err();
+            assert!(refusal.to_string().contains(name), "{refusal}");
+        }
+        fs::write(&file, sound).unwrap();
     }
-    fs::write(&oldest, sound).unwrap();
     restore(&mut cluster, 0, 0..3).await;
     cluster.verify(&issued).await;
 }

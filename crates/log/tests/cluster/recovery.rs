@@ -13,7 +13,6 @@ use tokio::{task::block_in_place, time::timeout_at};
 use crate::{
     failover::Traffic,
     harness::{Cluster, a_while, deadline, free_address, until},
-    restore::power_cut,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -333,24 +332,4 @@ async fn a_leader_that_outlives_its_followers_is_elected_anew() {
     notary.expect_halt().await;
     seats[1..].iter().for_each(|&seat| cluster.boot(seat));
     cluster.verify(&[issued, notary.issue(1).await].concat()).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_new_log_needs_no_operator_after_a_power_cut_though_a_founder_never_got_a_batch() {
-    let mut cluster = Cluster::enroll(3).await;
-    for seat in 0..3 {
-        blindnotary_log::create(&cluster.nodes[seat].config).unwrap();
-        // Whichever leads, one other gets nothing.
-        cluster.guard(seat, (seat + 1) % 3, |call| call == Call::Store);
-    }
-    power_cut(&mut cluster, |_| ());
-    let issued = cluster.notary().await.issue(1).await;
-    for seat in 0..3 {
-        until("it has a vote", async || cluster.reader(seat).status().await.ok().filter(|it| it.term > 0))
-            .await;
-    }
-    power_cut(&mut cluster, |cluster| {
-        (0..3).for_each(|seat| cluster.route(seat, (seat + 1) % 3).reroute(Default::default()).unwrap())
-    });
-    cluster.verify(&issued).await;
 }
