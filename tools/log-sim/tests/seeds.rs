@@ -211,7 +211,8 @@ fn a_running_log_goes_on_though_syncs_take_two_seconds() {
 #[test]
 #[should_panic(expected = "a session misses its notary's limit")]
 fn known_issue_a_session_takes_over_ten_seconds_while_syncs_take_two() {
-    for seed in (0..20).map(|seed| seed.to_string()) {
+    // About one seed in 20 shows it.
+    for seed in (0..200).map(|seed| seed.to_string()) {
         let log = simulate(&["replay", &seed, "--case", "slow-disks", "--log", "log_sim=info"]);
         let took =
             log.lines().find_map(|line| line.split_once("the last session took ")?.1.strip_suffix(" ms"));
