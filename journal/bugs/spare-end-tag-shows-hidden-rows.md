@@ -10,7 +10,7 @@
 
 **What we rejected.** Each remembered name costs about 450 states, and HTML allows any name, so rare and custom elements still share one count. A hash of the name would only make collisions rarer. Copying both names into slots would be exact, but needs a pick and two slots for each hidden element of the page, and a proof has 255 picks.
 
-**What is left.** On 60,000 generated pages, html5ever showed the row on 25,895, and the readers took it on 25,526. They took 3 that it hides, each after a spare end tag of an element that is counted with the hidden one or could be its parent. A hidden heading still names the rows after it, and no row is judged in a hidden place that the shape names.
+**What is left.** On 60,000 generated pages, html5ever showed the row on 25,895, and the readers took it on 25,526. They took 3 that it hides, each after a spare end tag of an element that is counted with the hidden one or could be its parent. The interpreter has a stack, so an honest prover now waits for a rare element's own end tag (`an_honest_prover_takes_no_row_before_a_hidden_elements_own_end_tag`). A cheating one needn't. A finite reader is in one state after some two names, so it treats `<x-a hidden></x-b>` like the well-formed `<x-b hidden></x-b>`. It could only refuse both, and so every row after a hidden custom element. We didn't build the slots above.
 
 **Tests.** `a_spare_end_tag_of_another_element_ends_no_hidden_one`, `no_tag_in_a_table_or_a_template_ends_the_hidden_element_around_that`, `a_heading_ends_a_hidden_paragraph` and `html_proves_only_what_html5ever_shows`.
 

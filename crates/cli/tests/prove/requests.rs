@@ -524,8 +524,7 @@ fn a_redirect_is_answered_with_advice_that_a_template_can_follow() {
 }
 
 #[test]
-#[should_panic(expected = "an empty page ends the list")]
-fn known_issue_an_empty_page_does_not_end_a_list_whose_link_is_only_in_rows_of_markup() {
+fn an_empty_page_ends_a_list_whose_link_is_only_in_rows_of_markup() {
     testbed::clock::simulate();
     let scene = Scene::new();
     let row = "<tr><td>{owner}</td><td>{tx}</td><td>{pay}</td></tr>";

@@ -30,6 +30,8 @@ pub struct Matched {
     pub values: Vec<(usize, Found)>,
     /// The rows of its lists, in order.
     pub rows: Vec<Row>,
+    /// How many of those rows are only titles or notices.
+    pub notices: usize,
     /// Its lists that take one row, which may have none to offer.
     pub ones: Vec<usize>,
     /// Each list's index, and the number of rows that the page says it has.
@@ -53,6 +55,7 @@ impl Matched {
         let Self {
             values,
             rows,
+            notices,
             ones,
             counts,
             flags,
@@ -65,6 +68,7 @@ impl Matched {
         } = other;
         self.values.extend(values);
         self.rows.extend(rows);
+        self.notices += notices;
         self.ones.extend(ones);
         self.counts.extend(counts);
         self.flags.extend(flags);
@@ -90,7 +94,7 @@ pub struct Row {
 pub struct Peek {
     /// The fields outside lists, and those of the rows that would be taken if this were the only page.
     pub fields: Fields,
-    /// How many rows its outermost lists have, whether or not they fit.
+    /// How many rows its outermost lists have, whether or not they fit. Titles and notices are none.
     pub rows: usize,
     /// The cursor of the next page, without its escapes, unless the page says that it is the last.
     pub cursor: Option<String>,
@@ -123,7 +127,7 @@ impl Shape {
         let is_last = matched.flags.iter().any(|&(list, flag)| self.lists[list].is_last(flag));
         Ok(Peek {
             fields: fields.filter(|(_, values)| !values.is_empty()).collect(),
-            rows: matched.rows.iter().filter(|row| row.offset < page.body.len()).count(),
+            rows: matched.rows.iter().filter(|row| row.offset < page.body.len()).count() - matched.notices,
             cursor: matched.cursor.filter(|_| !is_last),
             new_names: matched.new_names,
         })

@@ -141,6 +141,12 @@ fn family_of(name: &str) -> Option<u8> {
     is_counted.then(|| FAMILIES.iter().position(|family| family.names.contains(&name)).unwrap_or(0) as u8)
 }
 
+/// Whether a reader ends an element with this name at an end tag that a browser ignores.
+pub fn shares_count(name: &str) -> bool {
+    let family = family_of(name).map(|index| &FAMILIES[usize::from(index)]);
+    family.is_some_and(|it| it.enders.is_empty() && it.names.len() != 1 && it.names != HEADINGS)
+}
+
 /// Whether what comes next is shown.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Sight {

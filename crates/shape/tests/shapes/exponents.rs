@@ -83,3 +83,13 @@ fn inside_a_string_each_exponent_is_shown_as_itself_and_as_no_other() {
     assert!((0..=14).all(|exponent| holds(exponent, exponent)));
     assert!(!holds(1, 13));
 }
+
+#[test]
+#[should_panic(expected = "it is a number")]
+fn known_issue_an_exponent_after_several_digits_is_not_read() {
+    let rig = Rig::new(
+        json!({"requests": [{"json": ["{it}"]}], "fields": {"it": {"type": "amount", "like": "1234.56"}}}),
+    );
+    rig.accepts("[5e3]");
+    assert!(rig.verdict("[50000e-1]").is_ok(), "it is a number");
+}

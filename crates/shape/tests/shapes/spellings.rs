@@ -233,3 +233,13 @@ fn any_like_that_parses_compiles_and_fits_its_own_example() {
     }
     assert!(parsed > 80, "{parsed}");
 }
+
+#[test]
+#[should_panic(expected = "it is a digit")]
+fn known_issue_an_escaped_digit_is_not_read() {
+    let rig = Rig::new(
+        json!({"requests": [{"json": ["{it}"]}], "fields": {"it": {"type": "amount", "like": "1234.56"}}}),
+    );
+    rig.accepts(r#"["12"]"#);
+    assert!(rig.verdict(r#"["1\u0032"]"#).is_ok(), "it is a digit");
+}

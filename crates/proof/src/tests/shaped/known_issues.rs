@@ -27,21 +27,6 @@ fn known_issue_a_borrower_with_only_another_currency_is_told_that_the_page_chang
 }
 
 #[test]
-#[should_panic(expected = "the list has ended")]
-fn known_issue_a_row_that_says_that_a_page_is_empty_does_not_end_its_list() {
-    let mut template = income();
-    let row = "<tr><td>{owner}</td><td>{tx}</td><td>{pay}</td></tr>";
-    template["requests"] = json!([{"url": "https://harbor.test/tx?page={{page}}", "pages": 2,
-        "content_type": "text/html", "markup": [{"row": row, "take": "some", "most": 3, "distinct": "tx"}]}]);
-    let ending_with = |last: &str| {
-        let first = html("", "<tr><td>c-17</td><td>1</td><td>5000</td></tr>");
-        reason(Loan::new(&template).fetch(&[0], &first).fetch(&[1], &html("", last)).proof())
-    };
-    assert_eq!(ending_with("<p>No payments</p>"), "unmet");
-    assert_eq!(ending_with("<tr><td>No payments</td></tr>"), "unmet", "the list has ended");
-}
-
-#[test]
 #[should_panic(expected = "two fetches of the document differ")]
 fn known_issue_two_notaries_refuse_a_document_that_is_stamped_with_the_time() {
     let request =

@@ -415,3 +415,17 @@ fn known_issue_a_list_whose_pages_pass_two_mebibytes_gives_no_proof() {
     }
     loan.pages().check().unwrap();
 }
+
+#[test]
+fn a_row_that_says_that_a_page_is_empty_ends_its_list() {
+    let mut template = income();
+    let row = "<tr><td>{owner}</td><td>{tx}</td><td>{pay}</td></tr>";
+    template["requests"] = json!([{"url": "https://harbor.test/tx?page={{page}}", "pages": 2,
+        "content_type": "text/html", "markup": [{"row": row, "take": "some", "most": 3, "distinct": "tx"}]}]);
+    let ending_with = |last: &str| {
+        let first = known_issues::html("", "<tr><td>c-17</td><td>1</td><td>5000</td></tr>");
+        reason(Loan::new(&template).fetch(&[0], &first).fetch(&[1], &known_issues::html("", last)).proof())
+    };
+    assert_eq!(ending_with("<p>No payments</p>"), "unmet");
+    assert_eq!(ending_with("<tr><td>No payments</td></tr>"), "unmet", "the list has ended");
+}

@@ -14,10 +14,9 @@ pub(super) use self::labels::labels_of;
 use self::row::{Fit, Fitter};
 use super::depth::{DEPTHS, depths};
 use super::language::{MAX_DOCUMENTS, MAX_STRETCHES, Markup, Row, Text, Unit};
-use super::sight::hidden_parts;
 use super::titles::Judged;
 use super::tokens::{Tokenized, tokens_so_far};
-use super::{Dialect, Token, references};
+use super::{Dialect, Token};
 use crate::interpret::{self, Matched};
 use crate::language::Shape;
 use crate::{Escapes, Fault, Unmet};
@@ -33,7 +32,7 @@ pub fn read(shape: &Shape, markup: &Markup, page: &[u8], picks: Option<&[usize]>
     if excused.len() > markup.most_excuses() {
         return Err(Unmet::at(&markup.place, Fault::TooManyRows));
     }
-    let hidden = &hidden_parts(page, &tokenized.tokens, &excused);
+    let hidden = &sight::hidden_elements(page, &tokenized.tokens, &excused);
     let depths = &depths(&tokenized.tokens, markup.dialect);
     let direct = &parent::direct_tokens(shape, markup, &tokenized.tokens);
     let follow =
@@ -261,17 +260,9 @@ impl<'a> Walk<'a> {
     /// Whether these `tokens`, which fit the row of `unit`, may as well be an odd row of the list of all that stands here.
     fn may_be_odd_row(&self, unit: &Unit, tokens: &[Token]) -> bool {
         let with_text = &tokens[..tokens.len() - usize::from(unit.row.closers.is_empty())];
-        let has_digit = |token: &Token| {
-            let mut bytes = token.text.bytes.iter();
-            // Whether a secret has a digit mustn't matter.
-            self.shape.veil.within(token.span.clone()).is_some()
-                || bytes
-                    .try_fold(false, |is_within, &byte| references::pass_no_digit(is_within, byte))
-                    .is_none()
-        };
         self.context.list_of_all().is_some()
             && self.markup.is_loose(self.shape, unit)
-            && with_text.iter().any(|token| !self.is_raw(token) && has_digit(token))
+            && with_text.iter().any(|token| !self.is_raw(token) && self.fitter(unit).has_digit(token))
     }
 
     /// Refuses an element that is in no row where a list takes all rows, since it might be one.
@@ -450,6 +441,8 @@ impl<'a> Walk<'a> {
         for &(index, unit) in units {
             if let Some(list) = unit.list {
                 let taken = self.take(unit, tokens).map(|fit| fit.matched);
+                let is_unlike = matches!(taken, Err(Unmet::At { fault, .. }) if fault != Fault::Test);
+                self.matched.notices += usize::from(is_unlike && self.fitter(unit).is_notice(tokens));
                 self.matched.rows.push(interpret::Row { list, offset, taken, skipped: None });
                 self.progress[index].rows += 1;
             }

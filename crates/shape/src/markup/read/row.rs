@@ -8,8 +8,12 @@ use crate::language::Shape;
 use crate::markup::language::{
     Classes, Content, Held, MAX_REMEMBERED_CLASSES, Part, Row, Script, Text, Unit,
 };
+use crate::markup::references::pass_no_digit;
 use crate::markup::{Dialect, INLINE, Spelled, Tag, Token};
 use crate::{Escapes, Fault, NewName, Unmet};
+
+/// How many tags of an element are searched to tell a row from a notice.
+const MAX_NOTICE: usize = 128;
 
 pub struct Fitter<'a> {
     pub shape: &'a Shape,
@@ -79,6 +83,31 @@ impl<'a> Fitter<'a> {
                 && !is_half_read
                 && !tokens[fit.len - 1].text.has_broken_tag;
         if is_closed && !is_half_read { Ok(fit) } else { Err(unmet(fit.len, Fault::Differs)) }
+    }
+
+    /// Whether the text after a tag has a digit. That mustn't depend on a secret, so one counts as a digit.
+    pub fn has_digit(&self, token: &Token) -> bool {
+        let mut bytes = token.text.bytes.iter();
+        self.shape.veil.within(token.span.clone()).is_some()
+            || bytes.try_fold(false, |is_within, &byte| pass_no_digit(is_within, byte)).is_none()
+    }
+
+    /// Whether the element that `tokens` start with is only titles or a notice, such as "No payments". Where the
+    /// unit's row has several texts with fields, it then has only one text, or no digit.
+    pub fn is_notice(&self, tokens: &[Token]) -> bool {
+        let has_field =
+            |part: &&Part| matches!(&part.content, Content::Text(it) if it.fields().next().is_some());
+        let expected = self.unit.row.parts.iter().filter(has_field).count();
+        let mut open = 0;
+        let is_inside = |Token { tag, .. }: &&Token| {
+            if tag.name == self.unit.row.name() && !tag.is_empty {
+                open += if tag.is_end { -1 } else { 1 };
+            }
+            open > 0
+        };
+        let inside = tokens.iter().take(MAX_NOTICE).take_while(is_inside);
+        let texts = Vec::from_iter(inside.filter(|token| !token.text.bytes.is_empty()));
+        expected > 1 && (texts.len() <= 1 || !texts.iter().any(|token| self.has_digit(token)))
     }
 
     /// Whether a `tag` fits a lone `part` whose other attributes are free, even if it is empty.

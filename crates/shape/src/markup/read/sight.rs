@@ -1,5 +1,8 @@
 //! Keeps the interpreter to the rows and the titles that a browser shows.
 
+use std::collections::HashMap;
+use std::ops::Range;
+
 use super::Walk;
 use super::context::Context;
 use crate::Fault;
@@ -7,7 +10,7 @@ use crate::interpret::Matched;
 use crate::language::Shape;
 use crate::markup::Token;
 use crate::markup::language::{Markup, Unit};
-use crate::markup::sight::Watched;
+use crate::markup::sight::{Watched, hidden_parts, shares_count};
 
 /// The offsets of the tags that open an [excused](Markup::excused) ancestor, in order.
 pub fn excused_tokens(shape: &Shape, markup: &Markup, tokens: &[Token]) -> Vec<usize> {
@@ -27,6 +30,29 @@ pub fn excused_tokens(shape: &Shape, markup: &Markup, tokens: &[Token]) -> Vec<u
         offsets.extend(opened.filter(|it| excused.contains(it)).map(|_| *offset));
     }
     offsets
+}
+
+/// The [`hidden_parts`], each up to its element's own end tag. A reader can't remember every name, so it may take a spare
+/// end tag of another rare element for that. An honest prover doesn't.
+pub fn hidden_elements(page: &[u8], tokens: &[Token], excused: &[usize]) -> Vec<Range<usize>> {
+    let mut open: HashMap<&str, Vec<usize>> = HashMap::new();
+    let mut ends = HashMap::new();
+    for Token { tag, offset, .. } in tokens.iter().filter(|it| !it.tag.is_empty && shares_count(&it.tag.name))
+    {
+        let starts = open.entry(&tag.name).or_default();
+        if tag.is_end {
+            ends.extend(starts.pop().map(|start| (start, *offset)));
+        } else {
+            starts.push(offset + 1 + tag.name.len());
+        }
+    }
+    let mut parts = hidden_parts(page, tokens, excused);
+    let mut end = 0;
+    for part in &mut parts {
+        end = end.max(part.end).max(ends.get(&part.start).copied().unwrap_or(0));
+        part.end = end;
+    }
+    parts
 }
 
 impl Walk<'_> {

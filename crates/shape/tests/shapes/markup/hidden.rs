@@ -102,10 +102,26 @@ fn a_spare_end_tag_of_another_element_ends_no_hidden_one() {
 }
 
 #[test]
+fn an_honest_prover_takes_no_row_before_a_hidden_elements_own_end_tag() {
+    let rig = funds();
+    for wrapper in ["<x-a hidden></x-b>#</x-a>", "<nav hidden><nav></u></nav>#</nav>", "<del></s>#</del>"] {
+        let page = wrapper.replace('#', ROW) + "</html>";
+        let unmet = rig.shape.pick(&rig.pages(&[page.as_bytes()])).unwrap_err();
+        assert_eq!(unmet.kind(), "hidden", "{wrapper}");
+        rig.accepts(&format!("{wrapper}{ROW}</html>"));
+    }
+    rig.accepts(&format!("<nav><x-a hidden></nav>{ROW}<x-a></x-a></html>"));
+}
+
+#[test]
 #[should_panic(expected = "the row is still hidden")]
-fn known_issue_a_spare_end_tag_of_one_rare_element_ends_a_hidden_one_of_another() {
-    let page = format!("<x-card hidden></x-icon>{ROW}</x-card></html>");
-    assert!(funds().verdict(page.as_bytes()).is_err(), "the row is still hidden");
+fn known_issue_a_cheating_prover_can_take_a_hidden_row_after_a_spare_end_tag_of_a_rare_element() {
+    let rig = funds();
+    let [shown, hidden] = ["a", "b"].map(|it| format!("<x-a hidden></x-{it}>{ROW}</x-a></html>"));
+    let [shown, hidden] = [&shown, &hidden].map(|page| rig.pages(&[page.as_bytes()]));
+    let picks = rig.compiled.picks(&shown, &rig.shape.pick(&shown).unwrap());
+    let reading = rig.claim(1, &Default::default()).unwrap().reading;
+    assert!(reading.interpret(&rig.compiled.texts(hidden), &picks).is_err(), "the row is still hidden");
 }
 
 #[test]
