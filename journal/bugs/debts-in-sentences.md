@@ -8,7 +8,7 @@
 
 **Fix.** One small automaton, which the interpreter and the reader share, finds a digit beside a currency or a number with decimals or groups anywhere in a text or an attribute of XML. It is on by default. An entry of `other_amounts` may hold its text, so that a draft can allow "Insured up to $250,000" without allowing every `<p>`.
 
-**A wrong guess.** We first wrote the search as a regular expression. Its states times the lexer's passed a proof's 4 million transitions on the smallest shape. The written automaton forgets a number at each reference and comment.
+**A wrong guess.** We first wrote the search as a regular expression. Its states times the lexer's passed a proof's 4 million transitions on the smallest shape. The written automaton forgets a number at each reference and comment. Drafts also held whole sentences at first. A model that tested this found that those have dates, so only their first words are held (`no_date_and_no_number_of_a_sentence_is_held`).
 
 **What has no fix.** A bare `90000` can't be told from an account's number, and refusing every digit would refuse every page.
 

@@ -4,7 +4,7 @@ use blindnotary_shape::{Fault, Unmet};
 use serde_json::{Value, json};
 
 use super::{attribute, meant::Drafted, tree::Tree};
-use crate::{Error, Result, interview::Interview, spelling::outline_of_amount};
+use crate::{Error, Result, interview::Interview, spelling::outline_of_amount, wording::loosened};
 
 /// The most tags of an element that a question shows for an amount.
 const MAX_SHOWN: usize = 64;
@@ -93,14 +93,15 @@ fn list(
             Vec::from_iter(tokens.filter(|&it| written(tree, it) == tag && tree.text(it).starts_with(start)))
         };
         let sharing = |start: &str| trees.iter().filter(|tree| !alike(tree, start).is_empty()).count();
-        let mut entries =
-            starts(&text).filter(|it| holds_words && sharing(it.0) > 1).map(|it| (it.0, tag.clone() + &it.1));
-        let is_new = |(_, entry): &(&str, String)| listed.tags.iter().all(|it| it.0 != *entry);
-        let (start, entry) = entries.find(is_new).unwrap_or(("", tag.clone()));
+        let words = first_words(&text);
+        let worded = format!("{tag}{words}{{any}}");
+        let is_new = listed.tags.iter().all(|it| it.0 != worded);
+        let (start, entry) = match holds_words && is_new && !words.is_empty() && sharing(words) > 1 {
+            true => (words, worded),
+            false => ("", tag.clone()),
+        };
         let outline = outline_of_amount(&text);
-        for (other, found) in
-            trees.iter().zip(&mut listed.found).filter(|_| start.is_empty() || start != text)
-        {
+        for (other, found) in trees.iter().zip(&mut listed.found) {
             let has_amount = |&it: &usize| outline_of_amount(&other.text(it)) == outline;
             found.extend(alike(other, start).into_iter().filter(has_amount));
         }
@@ -108,13 +109,23 @@ fn list(
     }
 }
 
-/// The starts by which a `text` with words can be told from others after its tag, the longest first: all of it, and the
-/// words before its first number. Each comes with the text that a shape holds for it.
-fn starts(text: &str) -> impl Iterator<Item = (&str, String)> {
-    let short = &text[..text.floor_char_boundary(MAX_HELD)];
-    let plain = short.split(['{', '}', '<', '&']).next().unwrap_or_default();
-    let words = plain.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
-    let words = words.trim_end_matches(|c: char| !c.is_alphabetic());
-    let whole = (plain == text).then(|| (text, text.to_owned()));
-    whole.into_iter().chain([(words, format!("{words}{{any}}"))]).filter(|_| !words.is_empty())
+/// The words that tell a `text` from others after its tag. They end before any number or date, which may change.
+fn first_words(text: &str) -> &str {
+    let loose = loosened(text);
+    let kept = text
+        .chars()
+        .zip(loose.chars())
+        .take_while(|&(c, other)| c == other && (c.is_alphabetic() || c == ' '));
+    let len: usize = kept.map(|(c, _)| c.len_utf8()).sum();
+    text[..text.floor_char_boundary(len.min(MAX_HELD))].trim_end()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_date_and_no_number_of_a_sentence_is_held() {
+        let texts =
+            ["Next payment $25.00 due Jan 15", "Last login: Friday, 10.32", "Due Jan 15: $5", "$5 due"];
+        assert_eq!(texts.map(super::first_words), ["Next payment", "Last login", "Due", ""]);
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use super::compile::lexer::ends_name;
 use super::compile::names::Prefix;
 use super::language::{Ancestor, Content, Held, Markup, Part, Row, Text, Unit};
-use super::{Dialect, HEADINGS, RAW, Token, VOID};
+use super::{Dialect, HEADINGS, INLINE, RAW, Token, VOID};
 use crate::Edition;
 use crate::language::{Home, Kind, Shape};
 
@@ -192,11 +192,6 @@ impl Sight {
         if let Self::Hidden { family, .. } = self { family.into() } else { FAMILIES.len() }
     }
 
-    /// Whether the last text counts as hidden, if it `was_hidden`. Deep in a hidden element it always does, to save states.
-    pub fn follows_hidden_text(self, was_hidden: bool) -> bool {
-        was_hidden || !matches!(self, Self::Shown | Self::Hidden { depth: 0, walls: 0, .. })
-    }
-
     /// Takes a tag's name, which starts with `/` in an end tag.
     pub fn named(self, tag: &str) -> (Self, Pending) {
         let name = tag.strip_prefix('/').unwrap_or(tag);
@@ -239,6 +234,41 @@ impl Sight {
             }
             (_, Pending::Counts) => Self::Lost,
             _ => self,
+        }
+    }
+}
+
+/// The text since the last start tag of a shown element. A title names nothing if all of that is hidden.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Said {
+    Nothing,
+    Shown,
+    Hidden,
+}
+
+impl Said {
+    /// Takes a text, unless that is white space.
+    pub fn after_text(self, sight: Sight) -> Self {
+        if sight == Sight::Shown || self == Self::Shown { Self::Shown } else { Self::Hidden }
+    }
+
+    /// Takes a start tag's name. To save states, shown text is remembered only across a badge or an icon.
+    pub fn after_name(self, pending: Pending) -> Self {
+        let is_inline = match pending {
+            Pending::Starts(family) | Pending::Hides(family) => {
+                FAMILIES[usize::from(family)].names.iter().all(|name| INLINE.contains(name))
+            }
+            _ => true,
+        };
+        if self == Self::Shown && is_inline { self } else { Self::Nothing }
+    }
+
+    /// Takes the `>` of a tag, which leads to this `sight`. Deep in a hidden element nothing is remembered.
+    pub fn after_tag(self, pending: Pending, sight: Sight) -> Self {
+        match (sight, pending) {
+            (Sight::Shown, Pending::Starts(_) | Pending::Picked) => Self::Nothing,
+            (Sight::Shown | Sight::Hidden { depth: 0, walls: 0, .. }, _) => self,
+            _ => Self::Hidden,
         }
     }
 }
@@ -297,13 +327,13 @@ fn hides(attribute: &str, value: &[u8]) -> bool {
 
 /// The hidden parts of a page with these `tokens`, in order. Each starts after a tag's name.
 ///
-/// The tags at the `excused` offsets hide nothing. The byte after an end tag's name stands for the element's last text.
+/// The tags at the `excused` offsets hide nothing. The byte after an end tag's name stands for what the element has [`Said`].
 pub fn hidden_parts(page: &[u8], tokens: &[Token], excused: &[usize]) -> Vec<Range<usize>> {
     let mut parts: Vec<Range<usize>> = Vec::new();
     let mut sight = Sight::Shown;
-    let mut is_text_hidden = false;
+    let mut said = Said::Nothing;
     for Token { tag, offset, span, text } in tokens {
-        is_text_hidden = sight.follows_hidden_text(is_text_hidden) && tag.is_end;
+        let is_text_hidden = tag.is_end && (sight != Sight::Shown || said == Said::Hidden);
         let (named, mut pending) = sight.named(&format!("{}{}", if tag.is_end { "/" } else { "" }, tag.name));
         let after_name = offset + 2 + page[offset + 2..].iter().take_while(|&&byte| !ends_name(byte)).count();
         if let Some(last) = parts.last_mut().filter(|_| sight != Sight::Shown && named == Sight::Shown) {
@@ -320,9 +350,13 @@ pub fn hidden_parts(page: &[u8], tokens: &[Token], excused: &[usize]) -> Vec<Ran
         if let Pending::Hides(_) = pending {
             parts.push(after_name..if sight == Sight::Shown { span.start - 1 } else { usize::MAX });
         }
+        if !tag.is_end {
+            said = said.after_name(pending);
+        }
+        said = said.after_tag(pending, sight);
         let is_raw = RAW.contains(&&*tag.name) && !tag.is_end && !tag.is_empty;
         if !text.bytes.is_empty() && !is_raw {
-            is_text_hidden = sight != Sight::Shown;
+            said = said.after_text(sight);
         }
     }
     parts

@@ -273,3 +273,15 @@ fn a_link_needs_no_digit_if_it_is_a_code_or_is_declared_unique() {
         "requests": vec![json!({"content_type": "application/json", "json": ["{it}"]}); 2]});
     assert!(Shape::parse(&words.to_string()).unwrap().check_link().unwrap_err().cause.contains("unique"));
 }
+
+#[test]
+fn a_total_between_two_bounds_needs_distinct_rows() {
+    let request = json!({"content_type": "application/json", "json": ["{it}"],
+        "lists": {"": {"take": "all", "most": 4, "end": {"fewer_than": 9}}}});
+    let parse = |least: &str| {
+        let field = json!({"type": "amount", "like": "1234", "sum_at_least": least, "sum_at_most": "20000"});
+        Shape::parse(&json!({"requests": [request], "fields": {"it": field}}).to_string())
+    };
+    assert!(parse("9000").unwrap_err().cause.contains("distinct"));
+    parse("-9000").unwrap();
+}

@@ -11,7 +11,7 @@ use super::lexer::{Event, Lexer};
 use super::names::Prefix;
 use crate::Edition;
 use crate::compile::layout::{Layout, Rereading};
-use crate::markup::sight::{Pending, Sight, Style};
+use crate::markup::sight::{Pending, Said, Sight, Style};
 use crate::markup::{Dialect, Grammar};
 
 const GRAMMAR: Grammar = Grammar { dialect: Dialect::Html, edition: Edition::V6 };
@@ -24,8 +24,7 @@ struct State {
     sight: Sight,
     pending: Pending,
     at: At,
-    /// Whether the last text since a start tag was hidden.
-    is_text_hidden: bool,
+    said: Said,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -41,7 +40,7 @@ const START: State = State {
     sight: Sight::Shown,
     pending: Pending::Nothing,
     at: At::Elsewhere,
-    is_text_hidden: false,
+    said: Said::Nothing,
 };
 
 const LOST: State = State { sight: Sight::Lost, ..START };
@@ -83,8 +82,8 @@ fn reader(twin: Field, excuse: Option<Field>) -> Result<Reader, ReadingError> {
             }
             let excused =
                 || Some((state.excused(&names[state.sight.index()], next, byte)?, Label::End(excuse?)));
-            let ends_hidden_text =
-                state.is_text_hidden && matches!(state.at, At::TagName { is_end: true, .. });
+            let ends_hidden_text = (state.sight != Sight::Shown || state.said == Said::Hidden)
+                && matches!(state.at, At::TagName { is_end: true, .. });
             next.picked().filter(|_| !ends_hidden_text).map(|next| (next, Label::End(twin))).or_else(excused)
         },
         |_| Some(Label::None),
@@ -133,16 +132,12 @@ impl State {
     fn step(mut self, names: &[String], byte: u8) -> Option<Self> {
         let mut hides_pick = false;
         let lexer = self.lexer.step(GRAMMAR, byte, &mut |event| {
-            let is_text_hidden = match event {
-                Event::Open { is_end: false } => false,
-                Event::Text(byte) | Event::Late(byte)
-                    if !byte.is_ascii_whitespace() && !matches!(self.lexer, Lexer::Tag(..)) =>
-                {
-                    self.sight != Sight::Shown
-                }
-                _ => self.is_text_hidden,
-            };
-            self.is_text_hidden = self.sight.follows_hidden_text(is_text_hidden);
+            if let Event::Text(byte) | Event::Late(byte) = event
+                && !byte.is_ascii_whitespace()
+                && !matches!(self.lexer, Lexer::Tag(..))
+            {
+                self.said = self.said.after_text(self.sight);
+            }
             hides_pick |= self.on(names, event).is_none();
             Some(())
         });
@@ -164,11 +159,15 @@ impl State {
                 let unknown = if is_end { "/" } else { "" };
                 (self.sight, self.pending) =
                     self.sight.named(prefix.whole(names).map_or(unknown, |it| &names[it]));
+                if !is_end {
+                    self.said = self.said.after_name(self.pending);
+                }
                 Some(self.between_attributes())
             }
             (_, Event::Close { is_empty }) => {
-                self.sight =
-                    self.sight.closed(std::mem::replace(&mut self.pending, Pending::Nothing), is_empty);
+                let pending = std::mem::replace(&mut self.pending, Pending::Nothing);
+                self.sight = self.sight.closed(pending, is_empty);
+                self.said = self.said.after_tag(pending, self.sight);
                 Some(At::Elsewhere)
             }
             (_, Event::AttributeEnd) => Some(self.between_attributes()),

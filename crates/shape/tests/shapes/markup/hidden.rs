@@ -352,3 +352,15 @@ fn under_all_a_hidden_heading_adds_no_income_and_excepts_no_debt() {
     }
     cap.accepts("<div hidden><h2>Own</h2><ul><li id=a>$9</li></ul></div></html>");
 }
+
+#[test]
+fn a_heading_may_have_a_hidden_badge_but_not_only_hidden_text() {
+    let rig = Rig::new(json!({"markup": [{"heading": "Savings{any}", "row": "<b class='sum'>{funds}</b>"}]}));
+    let page = |text: &str| format!("<h2>Loans</h2><h2>{text}</h2>{ROW}</html>");
+    for shown in ["Savings <span hidden>Loading</span>", "<b>Savings</b><small hidden><i>2</i></small>"] {
+        rig.accepts(&page(shown));
+    }
+    for hidden in ["<span hidden>Savings</span>", "<s>Savings</s>"] {
+        rig.newly_refuses(&page(hidden));
+    }
+}
