@@ -29,6 +29,12 @@ impl Shape {
         self.edition == Edition::V5 && self.requests.iter().any(|request| is_html(&request.body))
     }
 
+    /// Whether it refuses rows in wrappers, or amounts outside a list, which format 5 allowed.
+    pub fn guards_places(&self) -> bool {
+        let guards = |it: &Markup| it.units.iter().any(|unit| unit.is_direct || unit.other_amounts.is_some());
+        self.requests.iter().any(|request| matches!(&request.body, Body::Markup(markup) if guards(markup)))
+    }
+
     /// Whether its edition may have decoded a reference in this value that stood in XML's CDATA, where it is plain text.
     pub fn may_misread(&self, name: &str, found: &Found) -> bool {
         let has_field = |body: &Body| {

@@ -201,7 +201,7 @@ fn the_borrower_cannot_choose_the_only_page_of_a_list_of_all() {
 
 #[test]
 fn the_borrower_cannot_pick_the_row_whose_page_has_a_list_of_all() {
-    let with_cards = |lists: Value| {
+    let with_cards = |lists: Value, test: &str| {
         let cards = json!({"url": "https://bank.example/cards", "content_type": "application/json",
             "json": {"customer": "{owner}", "cards": [{"id": "{card}"}]}, "lists": lists});
         let plans = json!({"url": "https://bank.example/cards/{{card}}", "no_uploads": true,
@@ -209,11 +209,13 @@ fn the_borrower_cannot_pick_the_row_whose_page_has_a_list_of_all() {
             "lists": {"/plans": {"take": "all", "most": 4, "end": {"fewer_than": 20}}}});
         parse(&json!({"version": 3, "link": "owner", "requests": [cards, plans], "fields": {
             "owner": {"type": "id", "pattern": "c-[0-9]{10}"}, "card": {"type": "id"},
-            "debt": {"type": "amount", "like": "1234.56", "sum_at_most": "1000"}}}))
+            "debt": {"type": "amount", "like": "1234.56", test: "1000"}}}))
     };
-    let mistakes = with_cards(json!({"/cards": {"take": "one"}})).check_shape().unwrap_err().to_string();
+    let mistakes =
+        with_cards(json!({"/cards": {"take": "one"}}), "sum_at_most").check_shape().unwrap_err().to_string();
     assert!(mistakes.contains("picks the row that fills {{card}}"), "{mistakes}");
-    with_cards(json!({})).check_rules().unwrap();
+    with_cards(json!({}), "sum_at_most").check_rules().unwrap();
+    with_cards(json!({"/cards": {"take": "one"}}), "at_least").check_rules().unwrap();
 }
 
 #[test]

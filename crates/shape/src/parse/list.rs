@@ -136,7 +136,10 @@ pub fn check(shape: &Shape, index: usize) -> Result<(), ShapeError> {
     let list = &shape.lists[index];
     let count = |test: fn(&Kind) -> bool| shape.fields_of(index).filter(|(_, it)| test(&it.kind)).count();
     // A limit takes each row once, as one above zero does.
-    let floors = count(|kind| kind.least_total().is_some_and(|least| least > 0 || !kind.caps_total()));
+    let floors = count(|kind| {
+        let needs_rows = matches!(kind, Kind::Amount { total, .. } if !total.contains(&0));
+        kind.least_total().is_some() && (needs_rows || !kind.caps_total())
+    });
     let skips = count(|kind| !kind.skip().is_empty());
     let picks_freely = list.take == Take::Some;
     let has_list = shape.lists.iter().any(|inner| inner.parent == Some(index));

@@ -170,12 +170,17 @@ fn check_paging(requests: &[Request], at: &str, mistakes: &mut Mistakes) {
 /// Refuses a list of all on a page that the borrower chooses. In a request of one page, [`PAGE`] is a hole like any other.
 fn check_whole_lists(requests: &[Request], shape: &Shape) -> Result<(), ShapeError> {
     let picked = Vec::from_iter(shape.fields().filter(|field| field.is_picked && !field.is_link));
-    for request in requests.iter().filter(|request| shape.takes_all(request.origin)) {
+    let is_limit = |(key, bound): (&&str, &Vec<String>)| {
+        key.ends_with("at_most") || key.ends_with("at_least") && bound[0].starts_with('-')
+    };
+    let limited = shape.fields().filter(|field| field.in_list && field.tests.iter().any(is_limit));
+    let limited = Vec::from_iter(limited.flat_map(|field| field.requests));
+    for request in requests.iter().filter(|it| shape.takes_all(it.origin) && limited.contains(&it.origin)) {
         if let Some((hole, _)) = request.holes().find(|(hole, _)| picked.iter().any(|it| it.name == *hole)) {
             return Err(ShapeError {
                 place: format!("/requests/{}", request.origin),
                 cause: format!(
-                    "the borrower picks the row that fills {{{{{hole}}}}}, so a list of `all` would leave out the other rows' \
+                    "the borrower picks the row that fills {{{{{hole}}}}}, so a limit would leave out the other rows' \
                      pages. Use a page that lists them all, or take `{hole}` from JSON that has exactly one"
                 ),
             });

@@ -179,10 +179,18 @@ fn advice(template: &Template, path: &Path) -> String {
     let obstacles = template.obstacles().join("; ");
     let upgrade = format!(" To move to version 3, run `template upgrade {} -o DRAFT.json`.", path.display());
     let genuine = format!(" But `verify` finds its proofs only genuine, and not valid: {obstacles}.");
+    let is_stricter =
+        template.in_format_5().is_some() && template.shape().is_some_and(|it| it.guards_places());
+    let trial =
+        " Run `template try`: pages that release 0.4.0 accepted may now need `depth` or `other_amounts`.";
     let stored = template.check_format_5().err();
     let stored = stored.map(|doubts| format!(" Any stored proofs of format 5 are only genuine: {doubts}."));
-    let parts =
-        [(!obstacles.is_empty()).then_some(genuine), stored, (template.version() < 3).then_some(upgrade)];
+    let parts = [
+        (!obstacles.is_empty()).then_some(genuine),
+        stored,
+        is_stricter.then(|| trial.to_owned()),
+        (template.version() < 3).then_some(upgrade),
+    ];
     parts.into_iter().flatten().collect()
 }
 

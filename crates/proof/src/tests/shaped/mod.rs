@@ -14,6 +14,7 @@ mod paging;
 mod policy;
 mod reports;
 mod samples;
+mod samples_6;
 mod secrecy;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,50 @@
+//! Stored proofs and captures of format 6. The readers that a shape compiles to are a part of its proof's relation, so any
+//! change to them needs a new format.
+
+use super::*;
+use crate::{
+    MaxAge,
+    tests::stored::{sample, stored_policy},
+};
+
+const FOLDER: &str = "v6-shapes";
+
+/// Each sample, and one thing that it says.
+const SAMPLES: [(&str, &str); 7] = [
+    ("json", "funds is at least 5000.00"),
+    ("linked", "pay totals at least 5000.00"),
+    ("html", "funds is at least 5000.00"),
+    ("html-all", "debt totals at most 1000.00"),
+    ("xml", "funds is at least 5000.00"),
+    ("xml-all", "debt totals at most 1000.00"),
+    ("csv", "pay totals at least 5000.00"),
+];
+
+#[track_caller]
+fn assert_says(name: &str, proof: &[u8], claim: &str) {
+    assert_eq!(proof[b"BNPROOF".len()], 6, "{name}");
+    let lender = Policy { inspect: false, max_age: MaxAge::Any, ..stored_policy(FOLDER, name, "loan-1") };
+    let verified = verify(proof, &lender, 0).unwrap_or_else(|error| panic!("{name}: {error}"));
+    assert!(verified.is_valid(), "{name}");
+    assert_eq!(verified.field("holder").unwrap(), ["Ann Archer"], "{name}");
+    assert!(verified.report().unwrap().findings.iter().any(|it| it.text.starts_with(claim)), "{name}");
+}
+
+#[test]
+fn each_stored_proof_of_format_6_is_valid() {
+    for (name, claim) in SAMPLES {
+        assert_says(name, &sample(&format!("{FOLDER}/{name}.proof")), claim);
+    }
+}
+
+#[test]
+fn each_stored_capture_with_statements_of_version_6_gives_a_valid_proof() {
+    for (name, claim) in SAMPLES {
+        let Kept::Template(kept) = Kept::from_bytes(&sample(&format!("{FOLDER}/{name}.capture"))).unwrap()
+        else {
+            panic!("another kind")
+        };
+        assert!(kept.recordings().iter().all(|it| it.statement.version() == 6), "{name}");
+        assert_says(name, &kept.disclose(&reviewed()).unwrap().0, claim);
+    }
+}
