@@ -15,3 +15,5 @@ A count needs no list of words or tags. A subheading, a caption, a second table'
 On 300 generated banks it refused no further honest borrower. Those banks show no notices, though, and a notice can't be told from a title. It costs one more scan of the page, which we didn't time.
 
 It misses what stands before the section's own title, such as a new outer heading. It also misses a subheading with as many texts as a row, and a figure.
+
+Its first version named an item by the first customer's own class. The test that plants a text in one sample caught that, and a second sample must now have each such tag.

@@ -8,12 +8,13 @@ use serde_json::{Value, json};
 use super::{
     attribute,
     meant::Drafted,
+    place::fits,
     rows::Alike,
     sections::has_figure,
     spoil::{Aspect, Held},
     tree::Tree,
 };
-use crate::{interview::Interview, wording::ANY};
+use crate::{REST, interview::Interview, wording::ANY};
 
 /// How many elements around a row are tried as its item, and as the start of its section.
 const MAX_LEVELS: usize = 4;
@@ -39,11 +40,18 @@ pub fn find(interview: &Interview, unit: &Drafted, samples: &[Sample]) -> Option
         let mut counts = BTreeSet::from_iter(samples.iter().zip(&pages).flat_map(of_sample));
         counts.pop_first().flatten().filter(|_| counts.is_empty())
     };
-    // One customer's class or id may be their own, and a freed one may change.
+    // What only one customer has may be their own.
+    let is_shared = |opening: &Opening| {
+        let tag = written(opening);
+        let has_it = |Sample { tree, .. }: &Sample| {
+            (0..tree.tokens.len()).any(|it| tree.starts(it, &opening.name) && fits(tree, it, &tag))
+        };
+        samples[1..].iter().any(has_it) || opening.mark.is_none() && interview.answers.keep.contains(REST)
+    };
     let openings = |element: usize| {
-        let is_free = samples.len() == 1
-            || freed(interview, unit).any(|it| it.token == element && it.aspect != Aspect::Words);
-        Vec::from_iter(openings(tree, element).into_iter().filter(|it| !is_free || it.mark.is_none()))
+        let is_free = freed(interview, unit).any(|it| it.token == element && it.aspect != Aspect::Words);
+        let steady = openings(tree, element).into_iter().filter(|it| !is_free || it.mark.is_none());
+        Vec::from_iter(steady.filter(is_shared))
     };
     let mut leads = starts(tree, unit).into_iter().flat_map(|start| {
         let items = Vec::from_iter(items(tree, unit, start).flat_map(openings));
