@@ -10,7 +10,7 @@ A replica is *outvoted* if a majority of seats say that they follow another or n
 - when two seats claim to lead at once, which also ends a liar's stalling within one round of polls, 5 s;
 - before it returns to a replica that was outvoted.
 
-A refusal that came through a follower is sent again through the other seats, and counts once a second one repeats it.
+A refusal that came through a follower is sent again through the other seats, and counts once a second one repeats it, or none has had an answer for 2 s.
 
 ## What else was considered
 
@@ -21,4 +21,4 @@ A refusal that came through a follower is sent again through the other seats, an
 
 ## Cost
 
-An answer without a receipt takes one more round trip, and one small request to each other seat. A notary has two such answers in 5 s. If just enough seats have fallen silent since their last poll, it waits up to 2 s, or half of the time that its caller has left. A caller whose only way to the leader is one follower sees a refusal as a time-out, if other followers answer it.
+An answer without a receipt takes one more round trip, and one small request to each other seat. A notary has two such answers in 5 s. If just enough seats have fallen silent since their last poll, it waits up to 2 s, or half of the time that its caller has left. So does a refusal that only one follower can pass on.

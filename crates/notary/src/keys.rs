@@ -237,8 +237,12 @@ impl History {
     ) -> Result<Option<SigningKey>, LogError> {
         let Some(key) = &self.pending else { return Ok(None) };
         let deadline = Instant::now() + patience;
-        match log.register(key.certificate(), self.counted.unwrap_or(0), deadline).await {
-            // Another process has registered keys: an earlier one, or one that the next count will show.
+        let earlier = match self.counted {
+            Some(count) => count,
+            None => log.keys_registered(deadline).await?,
+        };
+        match log.register(key.certificate(), earlier, deadline).await {
+            // Another process has registered a key, which the next count will show.
             Err(LogError::Refused(Refusal::Conflict)) => {
                 log.register(key.certificate(), log.keys_registered(deadline).await?, deadline).await?
             }

@@ -8,7 +8,15 @@ mod route;
 mod seats;
 mod tracker;
 
-use std::{collections::HashSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use blindnotary_net::Credentials;
 use blindnotary_trust::{
@@ -58,6 +66,8 @@ struct Inner {
     tracking: AbortHandle,
     window: Semaphore,
     credentials: Option<Credentials>,
+    /// Whether it has asked to register a strict key.
+    is_strict: AtomicBool,
     /// Tells this process's reports from those of another with the same key.
     process: u64,
     verifier: Mutex<ReceiptVerifier>,
@@ -98,6 +108,7 @@ impl LogClient {
             tracker,
             tracking,
             credentials: credentials.cloned(),
+            is_strict: AtomicBool::new(false),
             process: rand::random(),
             replicas: replicas.to_vec(),
             window: Semaphore::new(WINDOW),
@@ -429,9 +440,22 @@ impl LogClient {
         self.0.tracker.nearer_than(leader)?.call(&Request::AwaitReceipt(entry.clone()), PATIENCE).await.ok()
     }
 
+    /// A strict notary sends nothing unsigned. A leader of an earlier release would take that, and no later follower would.
+    async fn call_once(&self, route: &Route, request: &Request) -> io::Result<Reply> {
+        if matches!(request, Request::RegisterAfter(..) | Request::AppendSigned(Entry::KeyRegistered(_), _)) {
+            self.0.is_strict.store(true, Relaxed);
+        } else if matches!(request, Request::AppendSigned(..))
+            && route.last_level() < request.level()
+            && self.0.is_strict.load(Relaxed)
+        {
+            return Err(io::Error::other(Refusal::Outdated));
+        }
+        route.call_at_level(request, PATIENCE).await
+    }
+
     /// The reply on `route`. One that no quorum has signed fails if the other seats contradict it.
     async fn call(&self, route: &Arc<Route>, request: &Request, deadline: Instant) -> io::Result<Reply> {
-        let reply = route.call_at_level(request, PATIENCE).await?;
+        let reply = self.call_once(route, request).await?;
         let is_routine =
             matches!(request, Request::Report(..) | Request::ReportInPool(..) | Request::Poll(_));
         // Seats that are silent mustn't cost the caller its answer.
@@ -440,7 +464,8 @@ impl LogClient {
             Reply::Receipt(_) | Reply::Found(Some(_)) | Reply::Retry(_) => Ok(reply),
             _ if is_routine => Ok(reply),
             Reply::Refused(refusal) if route.detour => {
-                Box::pin(self.ask_around(route, request, refusal)).await
+                let others = timeout(patience(), Box::pin(self.ask_around(route, request, refusal)));
+                Ok(others.await.unwrap_or(reply))
             }
             _ => match timeout(patience(), Box::pin(self.0.tracker.is_outvoted(route))).await {
                 Ok(true) => Err(io::Error::other(rivals::OUTVOTED)),
@@ -449,26 +474,26 @@ impl LogClient {
         }
     }
 
-    /// Sends `request` through the other seats, since the follower on `detour` may have made `refusal` up.
-    async fn ask_around(&self, detour: &Route, request: &Request, refusal: Refusal) -> io::Result<Reply> {
+    /// Sends `request` through the other seats, since the follower on `detour` may have made `refusal` up. Returns once one
+    /// gives a result, or two agree in a refusal.
+    async fn ask_around(&self, detour: &Route, request: &Request, refusal: Refusal) -> Reply {
         let tracker = &self.0.tracker;
         let ask = |[_, other]: [Arc<Route>; 2]| async move {
             tracker.ask(&other, false).await?;
-            other.call_at_level(request, PATIENCE).await
+            self.call_once(&other, request).await
         };
-        let mut replies = FuturesUnordered::from_iter(tracker.ways_beside(detour).into_iter().map(ask));
-        let mut outcome = Ok(Reply::Refused(refusal));
-        let mut refusals = HashSet::from([refusal]);
-        while let Some(reply) = replies.next().await {
-            outcome = match reply {
-                Ok(Reply::Refused(other)) if refusals.insert(other) => {
-                    Err(io::Error::other("two replicas disagree"))
+        loop {
+            let mut replies = FuturesUnordered::from_iter(tracker.ways_beside(detour).into_iter().map(ask));
+            let mut refusals = HashSet::from([refusal]);
+            while let Some(reply) = replies.next().await {
+                match reply {
+                    Ok(Reply::Refused(other)) if refusals.insert(other) => {}
+                    Ok(Reply::Retry(_)) | Err(_) => {}
+                    Ok(reply) => return reply,
                 }
-                Ok(Reply::Retry(_)) | Err(_) => reply,
-                Ok(_) => return reply,
-            };
+            }
+            sleep(jittered(LONGEST_RETRY)).await;
         }
-        outcome
     }
 
     /// Sends `request` to each leader in turn, until `accept` takes a reply.

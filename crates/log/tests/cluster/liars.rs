@@ -108,3 +108,32 @@ async fn a_refusal_that_a_follower_passes_on_needs_a_second_ones_word() {
     let (_liar, lies) = liar(&mut cluster, follower, Some(leader), CONFLICT);
     outlast(&cluster, &notary, &lies).await;
 }
+
+/// The stand-in has an earlier release's level, and would answer an unsigned request with its refusal.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_strict_notary_sends_a_leader_of_an_earlier_release_no_commitment() {
+    let mut cluster = Cluster::start(1).await;
+    let strict = cluster.notary().await;
+    let _older = liar(&mut cluster, 0, None, CONFLICT);
+    until("it knows that level", async || {
+        (strict.log.check_key_digests(deadline()).await == Err(Refusal::Outdated.into())).then_some(())
+    })
+    .await;
+    strict.expect_halt().await;
+    let lax = strict.restarted(&cluster);
+    assert_eq!(lax.try_issue(deadline()).await.err(), Some(Refusal::Conflict.into()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_true_refusal_counts_though_only_one_follower_can_pass_it_on() {
+    let cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    let [leader, linked, apart] = cluster.seats().await[..] else { unreachable!() };
+    cluster.guard(linked, leader, |_| false);
+    for other in [CLIENTS, apart] {
+        cluster.cut(other, leader);
+        cluster.cut(leader, other);
+    }
+    let late = notary.log.commit(notary.session(-3_600_000), [1; 32], deadline()).await;
+    assert_eq!(late.err(), Some(Refusal::OutsideWindow.into()));
+}

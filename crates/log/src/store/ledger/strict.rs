@@ -1,6 +1,6 @@
 //! Which notaries sign their requests. That follows from the latest key that each has registered.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use blindnotary_trust::{Entry, KeyCertificate, NodeId, PublicKey};
 
@@ -13,7 +13,30 @@ use crate::{
     },
 };
 
+/// How many of the last registrations are searched for any strict key.
+const RECENT: usize = 1024;
+
 impl Ledger {
+    /// Whether a strict key is in use, as far as the active keys and the recent entries show.
+    pub fn has_strict_key(&self) -> io::Result<bool> {
+        let nodes: BTreeSet<NodeId> = {
+            let tip = self.tip.read();
+            if tip.strict.values().any(Option::is_some) {
+                return Ok(true);
+            }
+            let entries = tip.segments().flat_map(|segment| segment.key_entries.iter().rev());
+            let recent = entries.filter_map(|(_, entry)| registered(entry.clone())).take(RECENT);
+            let holders = tip.active.holders().map(|(identity, _)| identity.node_id());
+            recent.map(|key| key.node().node_id()).chain(holders).collect()
+        };
+        for node in nodes {
+            if self.find_strict_identity(node)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// See [`History::strict_identity`](crate::judge::History::strict_identity).
     pub(super) fn find_strict_identity(&self, node: NodeId) -> io::Result<Option<PublicKey>> {
         let (recent, archived) = {

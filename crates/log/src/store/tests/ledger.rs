@@ -501,6 +501,7 @@ fn a_notarys_latest_key_says_whether_it_is_strict_in_a_segment_of_any_age() {
         apply_all(&ledger, &[registered(&generate(notary))]);
         apply_all(&ledger, &commitments(&fleet, turn % 5));
         expected[number] = is_strict.then(|| notary.certificate().key());
+        assert_eq!(ledger.has_strict_key().unwrap(), turn > 0);
         if turn % 20 == 19 {
             save(&ledger);
             let found =
