@@ -5,7 +5,7 @@
 | A stolen replica key could | Cause | Fix |
 |---|---|---|
 | Refuse, stall or mislead any caller, beside an honest leader | The latest term that anyone claimed won | [The other seats are asked](../second-opinions.md) |
-| Keep its own revocation out, by leading or unseating every leader | Replicas learned of revocations only from the log | If `revoke` fails, it shows the revocation to each replica, which stops hearing that key until it restarts, and tries again |
+| Keep its own revocation out, by leading or unseating every leader | Replicas learned of revocations only from the log | If `revoke` fails, it shows the revocation to each replica, which stops hearing that key for 15 s, and tries again |
 | Leave log time in the far future | A batch's time is its leader's word | While `trust.json` has a stolen replica key, publishing resets log time that is over a minute ahead of both the replicas' clocks and the operator's |
 | Leave a batch that no later one can follow, or lead in another's name | Only the sender's own term was checked | Ids must be in order and no later than their sender, which must be the caller's seat |
 | Revoke any key, or undo a revocation | A snapshot's list of revocations isn't under its hash | The list must continue the replica's own, with the root's signatures |

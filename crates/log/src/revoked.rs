@@ -1,8 +1,15 @@
 //! Which keys the root is known to have revoked.
 
-use std::collections::HashSet;
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use blindnotary_trust::{PublicKey, Revocation, RootKey};
+use tokio::time::Instant;
+
+/// Long enough to elect a leader and log a revocation.
+const SHUNNING: Duration = Duration::from_secs(15);
 
 /// Only the root's signature adds a key, and nothing takes one away. So any replica may be asked, a stolen one too.
 pub(crate) struct Revoked {
@@ -30,5 +37,24 @@ impl Revoked {
 
     pub fn contains(&self, key: PublicKey) -> bool {
         self.keys.contains(&key)
+    }
+}
+
+/// Keys that aren't heard for a moment, so that the log can take their revocations. It may turn out to need their seats for that.
+#[derive(Default)]
+pub(crate) struct Shunned(HashMap<PublicKey, Instant>);
+
+impl Shunned {
+    /// Begins to shun `key`, unless that is under way, and says whether it has.
+    pub fn begin(&mut self, key: PublicKey) -> bool {
+        let is_news = !self.contains(key);
+        if is_news {
+            self.0.insert(key, Instant::now());
+        }
+        is_news
+    }
+
+    pub fn contains(&self, key: PublicKey) -> bool {
+        self.0.get(&key).is_some_and(|since| since.elapsed() < SHUNNING)
     }
 }

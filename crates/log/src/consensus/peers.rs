@@ -33,7 +33,7 @@ use crate::{
         types::{LeaderId, Members, RaftId, Vote},
     },
     replica::clock::WallClock,
-    revoked::Revoked,
+    revoked::Shunned,
     rpc::{Remote, unexpected},
     store::{folder::Folder, ledger::Ledger},
 };
@@ -54,7 +54,7 @@ pub(crate) struct Peers {
     pub register: Arc<Mutex<Register>>,
     pub reach: Arc<OwnReach>,
     /// Stolen keys whose revocations the log may lack.
-    pub shunned: Arc<Mutex<Revoked>>,
+    pub shunned: Arc<Mutex<Shunned>>,
     connector: Connector,
     /// The configuration file's address for each seat.
     configured: Vec<String>,
@@ -214,7 +214,7 @@ impl Peers {
             lineage: folder.lineage.clone(),
             epoch: folder.epoch().cloned(),
             reach: Arc::new(OwnReach::new(epochs.clone())),
-            shunned: Arc::new(Mutex::new(Revoked::new(epochs.root()))),
+            shunned: Arc::default(),
             epochs,
             is_superseded: folder.is_superseded,
             register: Arc::new(Mutex::new(register)),

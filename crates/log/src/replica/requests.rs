@@ -226,9 +226,11 @@ impl Desk {
                 Err(Refusal::NotYours.into())
             }
             Request::Shun(revocation) => {
-                let is_logged = core.ledger.is_revoked(revocation.key);
-                let size = core.ledger.size();
-                Ok(Reply::Count((!is_logged && core.peers.shunned.lock().learn(&[*revocation], size)).into()))
+                core.caught_up.get().ok_or(Obstacle::Recovering)?;
+                revocation.verify(&core.credentials.root()).or(Err(Refusal::BadSignature))?;
+                let key = revocation.key;
+                let is_due = !core.ledger.is_revoked(key) && revocation.bars(key, core.ledger.size());
+                Ok(Reply::Count((is_due && core.peers.shunned.lock().begin(key)).into()))
             }
             Request::Gone(word) => Ok(Reply::Taken(word::hear(core, *word))),
             // A new leader's snapshot may be all that tells a follower that its own tree differs.

@@ -8,7 +8,10 @@ use tokio::time::sleep;
 use super::core::Core;
 use crate::{
     protocol::message::{Reply, Request},
-    raft::types::RaftId,
+    raft::{
+        plan::{self, Plan},
+        types::RaftId,
+    },
     second_opinion::is_denied,
     store::ledger::Head,
 };
@@ -34,8 +37,14 @@ pub(super) async fn check(core: &Core, sender: RaftId, head: &Head) -> Result<()
     Ok(())
 }
 
-/// Whether most seats have caught up since their start, and lack `tree`. If it was committed, one of them soon has it.
+/// Whether most voters have caught up since their start, and lack `tree`. If it was committed, one of them soon has it.
 async fn is_unknown(core: &Core, sender: RaftId, tree: Checkpoint) -> bool {
+    // Around a change of seats, a quorum of another roster may have committed it.
+    let (members, certificate) = (core.members(), core.credentials.certificate());
+    let latest = certificate.roster().number.max(core.peers.epochs.seats().roster);
+    if plan::is_changing(&members) || Plan::of(&members).seats.roster != latest {
+        return false;
+    }
     let ask = |id: RaftId| async move {
         if id == core.id {
             return core.caught_up.get().map(|_| (id.seat(), false));
@@ -50,11 +59,9 @@ async fn is_unknown(core: &Core, sender: RaftId, tree: Checkpoint) -> bool {
         let Reply::Root(root) = reply else { return None };
         Some((id.seat(), root == Some(tree.root)))
     };
-    let mut witnesses = Vec::from_iter(core.peers.others().iter().map(|peer| peer.id).chain([core.id]));
+    let mut witnesses = Vec::from_iter(members.voter_ids());
     witnesses.retain(|id| id.seat() != sender.seat());
-    // While the seats change, the larger roster counts.
-    let quorum = core.quorum().max(core.credentials.certificate().cluster().quorum());
-    is_denied(quorum, Vec::from_iter(witnesses.into_iter().map(ask))).await
+    is_denied(certificate.cluster().quorum(), Vec::from_iter(witnesses.into_iter().map(ask))).await
 }
 
 async fn await_silence(core: &Core, id: RaftId) {

@@ -115,10 +115,11 @@ async fn a_strict_notary_sends_a_leader_of_an_earlier_release_no_commitment() {
     let mut cluster = Cluster::start(1).await;
     let strict = cluster.notary().await;
     let _older = liar(&mut cluster, 0, None, CONFLICT);
-    until("it knows that level", async || {
-        (strict.log.check_key_digests(deadline()).await == Err(Refusal::Outdated.into())).then_some(())
-    })
-    .await;
+    let strict = strict.restarted(&cluster);
+    assert_eq!(
+        strict.log.register(strict.key.certificate(), 0, deadline()).await,
+        Err(Refusal::Outdated.into())
+    );
     strict.expect_halt().await;
     let lax = strict.restarted(&cluster);
     assert_eq!(lax.try_issue(deadline()).await.err(), Some(Refusal::Conflict.into()));

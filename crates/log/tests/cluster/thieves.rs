@@ -291,3 +291,16 @@ async fn known_issue_a_thiefs_snapshot_is_taken_while_too_few_seats_can_contradi
     let entries = cluster.reader(seat).entries(0, u64::MAX).await.unwrap();
     assert!(!entries.contains(&forged[0]), "only a notary commits its sessions");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_that_the_log_never_took_halts_it_only_for_a_while() {
+    let mut cluster = Cluster::start(3).await;
+    let notary = cluster.notary().await;
+    cluster.crash(0);
+    let theft =
+        [cluster.root.revoke(cluster.nodes[THIEF].credentials.certificate(), Scope::CompromisedSince(0))];
+    let (operator, _) = cluster.node("operator", Role::Operator);
+    let log = blindnotary_log::LogClient::connect(&cluster.addresses[1..2], &operator);
+    until("it is shunned", async || log.have_shunned(&theft).await.then_some(())).await;
+    cluster.verify(&notary.issue(1).await).await;
+}
