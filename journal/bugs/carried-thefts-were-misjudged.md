@@ -11,3 +11,5 @@
 **Cost.** That one publish may read the whole log, after it has sent every revocation.
 
 **Tests.** `the_first_publish_names_a_key_that_an_earlier_release_missed_and_no_successor` and `publishing_after_both_restores_accuses_no_honest_pod` in `crates/cli/tests/prove/leases.rs`.
+
+**Open.** A model that tested the fix got the same false advice after a restore under an earlier release, which logs the revocation again behind the successor's key. The log can't tell that from a missed key, so the message names both. `known_issue_publishing_after_both_restores_on_another_machine_accuses_an_honest_pod` shows the advice.

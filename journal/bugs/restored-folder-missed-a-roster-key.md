@@ -13,3 +13,5 @@
 **Cost.** One small file for each member.
 
 **Tests.** `a_folder_from_before_a_change_of_seats_misses_no_key_of_a_stolen_host` and `an_issuer_that_an_earlier_release_enrolled_is_revoked_with_its_namesake` in `crates/cli/tests/revoke.rs`.
+
+At first it also asked for the key of a seat that had left and was being added again, as a model that tested the fix found. `a_seat_that_has_left_is_not_thought_to_have_a_later_key` shows that.

@@ -478,6 +478,19 @@ fn a_folder_from_before_a_change_of_seats_misses_no_key_of_a_stolen_host() {
 }
 
 #[test]
+fn a_seat_that_has_left_is_not_thought_to_have_a_later_key() {
+    let stage = Stage::new(1, &[]);
+    for (number, seats) in [(1, 1), (2, 3)] {
+        let root = root(&stage).for_roster(blindnotary_trust::Roster::draw(number), seats).unwrap();
+        let name = format!("seat-0-roster-{number}");
+        let key = root.enroll(&name, Role::Replica, Some(0)).unwrap();
+        let path = stage.cluster.path(&format!("certificates/{name}.cert"));
+        Credentials::write_certificate(&path, key.certificate()).unwrap();
+    }
+    revoke(&stage, "--name replica-2 --compromised-since always --offline").ok();
+}
+
+#[test]
 fn an_issuer_that_an_earlier_release_enrolled_is_revoked_with_its_namesake() {
     let stage = Stage::new(1, &[]);
     stage.run(&["enroll", "--dir", ".", "--role", "ticket-issuer", "--name", "acme"]).ok();

@@ -392,7 +392,8 @@ fn check_leased(fleet: &FleetDir, trust: &Trust, listed: Vec<Listed>) -> Result<
         } else {
             let message = format!(
                 "{name} isn't {scope} yet: another key has that name too. Run revoke --name {name} again with this \
-                 folder, which now knows each. If you meant only its earlier keys, take the name out of DIR/{}",
+                 folder, which now knows each. If you meant only its earlier keys, or a restore has put an honest \
+                 successor's ahead of the revocation, take the name out of DIR/{}",
                 unfinished::FILE
             );
             outcome = Err(Failure::local("name_shared", message));

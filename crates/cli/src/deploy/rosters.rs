@@ -76,7 +76,8 @@ pub fn unknown_key_beside(fleet: &FleetDir, trust: &Trust, member: &Certificate)
     let (seat, number) = (member.seat()?, trust.roster().max(latest(fleet).0).number);
     let name = key_name(number, seat);
     let accounts_for_seat = |it: &Certificate| {
-        it.roster().number == number && (it.seat() == Some(seat) || it.cluster().replicas <= seat)
+        let has_left = it.roster().number > member.roster().number && it.cluster().replicas <= seat;
+        has_left || it.roster().number == number && it.seat() == Some(seat)
     };
     let is_known = !fleet.certificates(accounts_for_seat).is_empty()
         || trust.revocations().iter().any(|it| it.name == name);

@@ -287,6 +287,16 @@ async fn a_leased_notary_replaces_a_key_that_a_restore_has_lost() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn publishing_after_both_restores_accuses_no_honest_pod() {
+    publish_after_both_restores(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another key has that name too")]
+async fn known_issue_publishing_after_both_restores_on_another_machine_accuses_an_honest_pod() {
+    publish_after_both_restores(true).await;
+}
+
+async fn publish_after_both_restores(is_elsewhere: bool) {
     let mut stage = Stage::new(1, &[]);
     let _registrar = stage.registrar(stage.enroll_pool());
     let stolen = stage.pods(0..1).remove(0);
@@ -300,6 +310,9 @@ async fn publishing_after_both_restores_accuses_no_honest_pod() {
 
     // The fleet's folder is back to before it had published anything, but has the lenders' trust.json.
     fs::remove_file(stage.cluster.path(".published.json")).unwrap();
+    if is_elsewhere {
+        fs::remove_dir_all(stage.cluster.path("blindnotary/signed")).unwrap();
+    }
     let replicas = ["replica-0", "replica-1", "replica-2"];
     replicas.iter().for_each(|name| stage.cluster.kill(name).unwrap());
     adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
