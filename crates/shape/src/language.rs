@@ -60,11 +60,15 @@ impl Shape {
         (0..self.fields.len()).filter(|&index| self.fields[index].is_link)
     }
 
-    /// Whether the link needs a digit other than 0, since a word such as `unknown` could fit its pattern. One request's
-    /// pages have one login, so only several requests can be two people's.
+    /// Whether a placeholder in the link could pair two people. One request's pages have one login.
+    pub(crate) fn link_may_be_shared(&self) -> bool {
+        self.requests.len() > 1 && self.links().any(|link| !self.fields[link].is_unique)
+    }
+
+    /// Whether the link needs a digit other than 0, since a word such as `unknown` could fit its pattern.
     pub(crate) fn link_needs_digit(&self) -> bool {
-        let may_be_word = |it: &Field| !it.is_unique && !it.pattern.as_ref().is_some_and(IdPattern::is_code);
-        self.requests.len() > 1 && self.links().any(|link| may_be_word(&self.fields[link]))
+        let may_be_word = |link: usize| !self.fields[link].pattern.as_ref().is_some_and(IdPattern::is_code);
+        self.link_may_be_shared() && self.links().any(may_be_word)
     }
 
     /// The fields that each taken row of a list gives, with their indices.

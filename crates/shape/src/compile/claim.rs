@@ -231,8 +231,12 @@ impl Compiled {
             links.windows(2).filter_map(<[_]>::as_array).map(|&[one, other]| Check::Same(one, other)),
         );
         if shape.edition > Edition::V5 {
-            let needs_digit = shape.link_needs_digit();
-            reading.checks.extend(links.first().map(|&field| Check::Unmasked { field, needs_digit }));
+            let (needs_digit, digits_vary) = (shape.link_needs_digit(), shape.link_may_be_shared());
+            reading.checks.extend(links.first().map(|&field| Check::Unmasked {
+                field,
+                needs_digit,
+                digits_vary,
+            }));
         }
         reading.fields.extend(self.layout.rooms(shape, counts));
         for (request, count) in shape.requests.iter().zip(counts) {

@@ -194,7 +194,8 @@ impl Shape {
         {
             return Err(Unmet::at(&self.fields[link].place, Fault::Varies));
         }
-        let is_shared = |owner: &&Found| matches!(&owner.value, Value::Text(id) if !is_unmasked(id.as_bytes(), self.link_needs_digit()));
+        let (needs_digit, digits_vary) = (self.link_needs_digit(), self.link_may_be_shared());
+        let is_shared = |owner: &&Found| matches!(&owner.value, Value::Text(id) if !is_unmasked(id.as_bytes(), needs_digit, digits_vary));
         if let Some(link) =
             self.links().next().filter(|_| self.edition > Edition::V5 && owners.iter().any(is_shared))
         {

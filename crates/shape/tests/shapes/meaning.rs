@@ -263,6 +263,12 @@ fn no_word_and_no_placeholder_with_a_prefix_links_two_requests() {
 }
 
 #[test]
+fn a_link_that_can_pair_nobody_may_repeat_one_digit() {
+    assert!(links(json!({"type": "id", "pattern": "c-[0-9]+", "unique": true}), "c-1111"));
+    assert!(!links(json!({"type": "id", "pattern": "c-[0-9]+"}), "c-1111"));
+}
+
+#[test]
 fn a_link_needs_no_digit_if_it_is_a_code_or_is_declared_unique() {
     let code = json!({"type": "id", "pattern": "cus_[0-9A-Za-z]{14}"});
     assert!(links(code.clone(), "cus_NffrFeUfNVqHib"));

@@ -123,6 +123,8 @@ pub enum Check {
         field: Field,
         /// Whether a value with no digit but 0 is a placeholder.
         needs_digit: bool,
+        /// Whether its digits mustn't all be the same, even beside letters.
+        digits_vary: bool,
     },
     /// Every value is a date within bounds. The reader writes its digits with [`DatePart::digit`].
     ///
@@ -278,8 +280,8 @@ impl Check {
                     |value: &[u8]| scaled::in_the_clear(value, *width).map(|it| (it.0, it.1 && *is_cut));
                 are_within(of(field), *decimals, [each, total], digits)
             }
-            Self::Unmasked { field, needs_digit } => {
-                of(field).first().map_or(!needs_digit, |value| is_unmasked(value, *needs_digit))
+            Self::Unmasked { field, needs_digit, digits_vary } => {
+                of(field).first().map_or(!needs_digit, |value| is_unmasked(value, *needs_digit, *digits_vary))
             }
             Self::Follows { lead, field, but_last } => {
                 let [leads, partners] = [lead, field].map(|field| &starts[field.index()]);
@@ -322,7 +324,9 @@ impl Check {
             Self::Counted { field, count } => out.extend([7, field.0, count.0]),
             Self::Same(left, right) => out.extend([2, left.0, right.0]),
             Self::Starts(left, right) => out.extend([3, left.0, right.0]),
-            Self::Unmasked { field, needs_digit } => out.extend([12, field.0, (*needs_digit).into()]),
+            Self::Unmasked { field, needs_digit, digits_vary } => {
+                out.extend([12, field.0, (u8::from(*needs_digit) + 2 * u8::from(!digits_vary)).into()])
+            }
             Self::Distinct(field) => out.extend([4, field.0]),
             Self::Twinned { field, twin, pages: [first, copy] } => {
                 out.extend([10, field.0, twin.0, *first, *copy])

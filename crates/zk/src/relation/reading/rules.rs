@@ -106,9 +106,9 @@ impl Rule {
                 Check::Starts(left, right) => starts(slots(*left), slots(*right), checker),
                 // Comparing them needs a challenge, so that is proved with the messages.
                 Check::Distinct(field) => slots(*field).for_each(|slot| drop(gaps::close(&slot, checker))),
-                Check::Unmasked { field, needs_digit } => slots(*field)
+                Check::Unmasked { field, needs_digit, digits_vary } => slots(*field)
                     .take(1)
-                    .for_each(|slot| unmasked::require(&slot.bytes, *needs_digit, checker)),
+                    .for_each(|slot| unmasked::require(&slot.bytes, *needs_digit, *digits_vary, checker)),
                 check @ (Check::Amounts { field, decimals, each, total }
                 | Check::CutAmounts { field, decimals, each, total }
                 | Check::ScaledAmounts { field, decimals, each, total, .. }) => {

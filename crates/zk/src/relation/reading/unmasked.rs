@@ -19,8 +19,9 @@ fn least_crosses(needs_digit: bool) -> usize {
 }
 
 /// Whether an id is neither a mask, such as `4111XXXX1111` or `*1234`, nor one repeated letter or digit, such as
-/// `c-9999-9999`. With `needs_digit` it must also have a digit other than 0, which `unknown` lacks. Zero bytes don't count.
-pub fn is_unmasked(id: &[u8], needs_digit: bool) -> bool {
+/// `9999-9999`. With `needs_digit` it must also have a digit other than 0, which `unknown` lacks. With `digits_vary` it
+/// can't be `c-9999` either. Zero bytes don't count.
+pub fn is_unmasked(id: &[u8], needs_digit: bool, digits_vary: bool) -> bool {
     let id = super::gaps::without(id);
     let repeats = |set: &[u8]| {
         let members = Vec::from_iter(id.iter().filter(|byte| set.contains(byte)));
@@ -29,13 +30,20 @@ pub fn is_unmasked(id: &[u8], needs_digit: bool) -> bool {
     let is_mask = id.contains(&b'*')
         || id.windows(least_crosses(needs_digit)).any(|run| run.iter().all(|byte| CROSSES.contains(byte)));
     let lacks_digit = needs_digit && !id.iter().any(|byte| DIGITS[1..].contains(byte));
-    !(repeats(ALPHANUMERIC) || repeats(DIGITS) || is_mask || lacks_digit)
+    !(repeats(ALPHANUMERIC) || digits_vary && repeats(DIGITS) || is_mask || lacks_digit)
 }
 
 /// Requires [`is_unmasked`] of a slot's bytes.
-pub(super) fn require<C: Checker>(bytes: &[Octet<C::Bit>], needs_digit: bool, checker: &mut C) {
+pub(super) fn require<C: Checker>(
+    bytes: &[Octet<C::Bit>],
+    needs_digit: bool,
+    digits_vary: bool,
+    checker: &mut C,
+) {
     refuse_repeats(bytes, ALPHANUMERIC, checker);
-    refuse_repeats(bytes, DIGITS, checker);
+    if digits_vary {
+        refuse_repeats(bytes, DIGITS, checker);
+    }
     let mut lacks_digit: C::Bit = Ring::bit(needs_digit);
     // Whether there have been more crosses in a row than each index.
     let mut crosses = [C::Bit::zero(); REPEATS];

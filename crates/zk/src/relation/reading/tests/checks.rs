@@ -295,7 +295,11 @@ fn an_exponent_moves_letters_and_spare_bytes_before_the_point() {
 fn masks_and_placeholders_are_told_as_in_the_clear() {
     both_ways(|case| {
         let alphabet = [&b"99999-\08"[..], b"xx#XX1\0\0", b"aaaaaA*\xe1", b"c00001"][case.below(4)];
-        let check = Check::Unmasked { field: FIRST, needs_digit: case.below(2) == 0 };
+        let check = Check::Unmasked {
+            field: FIRST,
+            needs_digit: case.below(2) == 0,
+            digits_vary: case.below(2) == 0,
+        };
         holds(&check, [7, 0], 2, [texts(case, alphabet, 7, 2), Vec::new()])
     });
 }
