@@ -103,6 +103,9 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Reading a page twice](reading-a-page-twice.md) | Current |
 | [Misleading verdicts that a verifier can't prevent](verdicts-without-a-fix.md) | Current |
 | [A draft holds what no sample shows to vary](drafts-hold-the-unseen.md) | Current |
+| [What all samples share is held or put to the author](drafts-ask-about-the-unheld.md) | Current |
+| [Saying that nothing else stands before a row](leads.md) | Current |
+| [Safe defaults for templates that no draft of this release wrote](safe-defaults-for-shapes.md) | Current |
 
 ## Borrowers and browsers
 
@@ -186,6 +189,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What epochs and revocations leave open](limits-of-epochs-and-stolen-keys.md) | Current |
 | [Merging trust files](merging-trust-files.md) | Current |
 | [What no replica can know](what-no-replica-can-know.md) | Current |
+| [Callers ask the other seats who leads](second-opinions.md) | Current |
+| [Notaries sign their requests to the log](signed-requests.md) | Current |
 
 ## Testing
 

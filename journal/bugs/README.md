@@ -63,6 +63,15 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [With one page, the borrower could choose which page had "all" debts](one-page-lets-the-borrower-pick-it.md)
 - [A refusal of a later page failed the proof, or was called too little](refusals-of-later-pages.md)
 - [A spare end tag let a hidden row be picked](spare-end-tag-shows-hidden-rows.md)
+- [A cursor that the borrower chooses wasn't reported](chosen-cursor-not-reported.md)
+- [A cap missed a debt in a sentence, or with anything beside it](debts-in-sentences.md)
+- [Without `depth`, a loan deeper in the ancestor still counted](depth-was-optional.md)
+- [The prover fetched one account and proved another](fetched-one-row-and-proved-another.md)
+- [A hidden heading named rows, and a named hidden place excused all](hidden-titles-and-places.md)
+- [A limit covered only the card that the borrower picked](limit-on-a-picked-account.md)
+- [A long list by cursor gave no proof](long-list-by-cursor-gave-no-proof.md)
+- ["No payments" counted as a row](notice-keeps-a-list-open.md)
+- [A total with two bounds could count a row twice](ranged-total-counts-a-row-twice.md)
 
 ## What else a page can be taken for
 
@@ -96,6 +105,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A page that the bank sent unasked is valid by its URL](a-page-sent-unasked.md)
 - [A prover could show U+0722 for an escaped quote](escaped-quote-shown-as-a-letter.md)
 - [Under a shape, a mask or `99999999` linked two people](shapes-link-by-a-mask.md)
+- [Pages that nginx had cached passed as fresh](nginx-caches-what-the-standard-forbids.md)
+- [`unknown` or `c-0000000000` linked two people](word-links-two-people.md)
 
 ## Stored proofs, and limits on effort
 
@@ -163,6 +174,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A long cookie took a minute](a-long-cookie-took-a-minute.md)
 - [The engine left states of the key schedule in freed memory](circuit-values-not-wiped.md)
 - [A scan of 80 KB was too large to search](scanned-document-refused.md)
+- [A login that was renewed outside the proof wasn't veiled](login-renewed-outside-the-proof.md)
 
 ## Drafts and trials
 
@@ -209,6 +221,24 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A template kept the cookie name `token_annlee`](request-kept-a-plain-name.md)
 - [`template try` promised a proof of a 6 MB document](trial-passes-an-oversized-document.md)
 - [Drafted titles fitted other sections](loosened-titles-fit-other-sections.md)
+- [An amendment was checked page by page](amendment-checked-page-by-page.md)
+- [A date and time of ten digits was read as seconds](date-and-time-read-as-seconds.md)
+- [A draft ignored a cursor's `longest`](draft-ignored-a-cursors-length.md)
+- [A draft left free what every sample had around the row](draft-left-shared-words-free.md)
+- [A total counted among rows that have only nicknames](draft-missed-a-total-among-nicknames.md)
+- [A draft missed the keys of later pages' rows](draft-missed-keys-of-later-rows.md)
+- [A draft only warned if a proof had no room for a hold](draft-only-warned-of-no-room.md)
+- [A draft took a link's pattern that a placeholder fits](draft-took-a-pattern-that-fits-words.md)
+- [A drafted limit covered one picked card](drafted-limit-covered-one-card.md)
+- [A drafted title held the letters of its date](drafted-title-held-a-dates-letters.md)
+- [A drafted total took payments from one group](drafted-total-took-one-group.md)
+- [An end flag was taken from an unfinished list](end-flag-taken-from-an-unfinished-list.md)
+- [Four kinds of layout got no draft](four-layouts-got-no-draft.md)
+- [A held text swallowed the name after it](hold-swallowed-the-next-name.md)
+- [A limit in JSON never asked about other debts](json-limit-never-asked-unread.md)
+- [A limit on debts below zero took one row](negative-limit-took-one-row.md)
+- [A title or a mark that no sample had went unseen](new-title-or-mark-went-unseen.md)
+- [A trial counted one fetch of a document](trial-counted-one-fetch.md)
 
 ## Where a login is sent, and how often
 
@@ -297,6 +327,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A slow bank was asked for every page](a-slow-bank-was-asked-for-every-page.md)
 - [Four POSTs were cut after 10 s of silence](four-posts-were-cut-at-their-share.md)
 - [A limit of one request a second left a short list without a proof](one-request-a-second.md)
+- [A POST whose proof was refused lost its capture](a-refused-post-lost-its-capture.md)
+- [POSTs whose pages had ended spent the proof's minute](finished-posts-spent-the-minute.md)
+- [JSON Lines that were cut after the first passed for a whole page](json-lines-cut-after-the-first.md)
+- [Two bytes before a pause passed for close_notify, and lost a POST](two-bytes-passed-for-close-notify.md)
 
 ## Failover, waits and advice
 
@@ -326,6 +360,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [One set of pages took the notary that the other needed](one-set-took-two-notaries.md)
 - [A borrower whose clock was set back blamed the notary](own-clock-set-back.md)
 - [A refused borrower kept asking for the wrong TLS version](refused-borrower-kept-its-guess.md)
+- [The relays' first refusal ended a proof](relays-first-refusal-ended-the-proof.md)
+- [TLS 1.3 got 11 s from commitment to attestation](ten-seconds-became-eleven.md)
 
 ## The packages and the extension
 
@@ -416,6 +452,13 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A folder from before a restore answered for its seat](earlier-epoch-answered-for-its-seat.md)
 - [`log recover` took a commitment that the log had refused](recovery-took-a-second-commitment.md)
 - [A seat that missed a restore halted the log once another had joined](late-seat-halted-after-another-joined.md)
+- [`log backup` succeeded over a damaged file of an earlier run](backup-passed-over-a-damaged-file.md)
+- [The test of a backup passed one that never finished](comparison-passed-an-unfinished-backup.md)
+- [`log recover` called honest entries in `lost/` unsigned](lost-list-lacked-its-keys.md)
+- [`log recover` refused an honest proof whose notary had retired since](recovery-called-a-retired-signer-forged.md)
+- [`log recover` exited with 0 for a folder whose journal and mark were both emptied](recovery-missed-an-emptied-journal.md)
+- [`log recover` exited with 0 past a `forked/` that it couldn't list](recovery-passed-over-an-unlisted-folder.md)
+- [`log recover` took an attestation that the log had refused](recovery-took-a-second-attestation.md)
 
 ## Old, copied and cloned disks
 
@@ -476,6 +519,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The last copy of an entry was overwritten if it lay in an unfinished catch-up](unfinished-catch-up-was-overwritten.md)
 - [One bad page kept `log recover` from taking sound attestations](one-bad-page-hid-sound-batches.md)
 - [With two syncs an append, proofs failed on slow disks](second-sync-failed-proofs.md)
+- [Three faults in the store's newest files](new-files-of-the-store-met-damage.md)
+- [A replica without its newest sealed file copied the whole log again](newest-sealed-file-cost-the-whole-log.md)
 
 ## Elections, peers and slow disks
 
@@ -502,6 +547,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A replica took an unreadable folder of keys for one without roster keys](unreadable-folder-of-keys.md)
 - [After a mended jump of the clocks, one clock in 1970 halted the log](clock-in-1970-refused-honest-terms.md)
 - [`declare-gone` on a host with a slow clock held log time back](slow-hosts-clock-counted-twice.md)
+- [A notary whose machine was paused backdated a proof](a-paused-machine-backdated-a-proof.md)
+- [A new log that crashed early waited for a founder that ran (open)](new-log-crashed-before-a-founder-had-a-batch.md)
+- [A leader's pause passed for slow disks](pause-passed-for-slow-disks.md)
+- [One slow clock held a log of two seats at the start of an outage (open)](slow-clock-held-two-seats-back.md)
 
 ## Reading and auditing the log
 
@@ -556,6 +605,15 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [After a restore, a compromised pod's proof stayed valid and was recovered](revocation-missed-a-lost-key.md)
 - [The registrar gave leases to a revoked credential](revoked-credential-got-leases.md)
 - [After a change of seats, a recovered proof never verified](rosters-date-voided-a-recovered-proof.md)
+- [Publishing passed over a missed key, and accused an honest one](carried-thefts-were-misjudged.md)
+- [`log seats` left the key of a host that was down unretired](change-of-seats-missed-a-dead-hosts-key.md)
+- [A retired replica's date refused logged proofs for good](date-stayed-before-logged-proofs.md)
+- [One replica's word failed sessions, and outlasted its revocation](false-leader-was-believed.md)
+- [`log list` took no registrar's name](no-list-by-registrar.md)
+- [`log recover` succeeded, and lenders refused the recovered proof](recovered-folder-kept-a-signers-date.md)
+- [`log recover` could still leave a stolen pod's lost key valid](recovery-left-a-stolen-key-valid.md)
+- [A replica's key logged entries in a notary's name](replica-key-spoke-for-notaries.md)
+- [A restored folder missed a stolen host's key in use](restored-folder-missed-a-roster-key.md)
 
 ## Running and watching nodes
 
@@ -572,6 +630,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`log safe-to-stop` missed a cut link between the followers](leader-was-safe-to-stop-despite-a-cut-link.md)
 - [`log seats` answered for a log that it couldn't reach](seats-answered-without-the-log.md)
 - [The chart didn't render for a region with a blank list of replicas](chart-refused-blank-replicas.md)
+- [An interrupted `init` or `enroll` couldn't be repeated](interrupted-init-and-enroll.md)
 
 ## The example marketplace
 
@@ -591,6 +650,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A shared proof was deleted before the back end had it](shared-proof-deleted-too-soon.md)
 - [Screens that stopped listening, or said the wrong thing](stale-screens.md)
 - [An application that was given up still became a loan](withdrawn-application-becomes-a-loan.md)
+- [The spare key stranded waiting proofs](spare-key-stranded-waiting-proofs.md)
 
 ## Tests and tools
 
@@ -623,3 +683,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Some flipped bits in the borrower's S-box parcel went unnoticed](sbox-parcel-flips-unnoticed.md)
 - [The log's tests left three rules unchecked](simulation-checked-too-little.md)
 - [The fault tester misjudged a lost region](tester-misjudged-a-lost-region.md)
+- [The test of a full listener failed by chance](idle-connection-dated-late.md)
