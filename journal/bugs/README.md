@@ -551,6 +551,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A new log that crashed early waited for a founder that ran (open)](new-log-crashed-before-a-founder-had-a-batch.md)
 - [A leader's pause passed for slow disks](pause-passed-for-slow-disks.md)
 - [One slow clock held a log of two seats at the start of an outage (open)](slow-clock-held-two-seats-back.md)
+- [A replica that missed the upgrade forked from the others](old-leader-forked-on-a-strict-notary.md)
 
 ## Reading and auditing the log
 
