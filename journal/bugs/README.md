@@ -552,6 +552,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A leader's pause passed for slow disks](pause-passed-for-slow-disks.md)
 - [One slow clock held a log of two seats at the start of an outage (open)](slow-clock-held-two-seats-back.md)
 - [A replica that missed the upgrade forked from the others](old-leader-forked-on-a-strict-notary.md)
+- [Two guards against thieves halted honest logs](guards-against-thieves-halted-honest-logs.md)
+- [A notary behind one follower got no key](lone-followers-refusal-never-counted.md)
 
 ## Reading and auditing the log
 
