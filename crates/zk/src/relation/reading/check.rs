@@ -325,7 +325,7 @@ impl Check {
             Self::Same(left, right) => out.extend([2, left.0, right.0]),
             Self::Starts(left, right) => out.extend([3, left.0, right.0]),
             Self::Unmasked { field, needs_digit, digits_vary } => {
-                out.extend([12, field.0, (u8::from(*needs_digit) + 2 * u8::from(!digits_vary)).into()])
+                out.extend([12, field.0, u8::from(*needs_digit) + 2 * u8::from(!digits_vary)])
             }
             Self::Distinct(field) => out.extend([4, field.0]),
             Self::Twinned { field, twin, pages: [first, copy] } => {
