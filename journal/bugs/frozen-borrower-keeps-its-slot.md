@@ -12,4 +12,6 @@
 
 **Wrong guess.** We thought that a hello would have to tell new clients from released ones. But the protocol's version has changed since, so no released client reaches this notary.
 
+**A regression.** A model that tested this suspended a borrower for 19 s during its rehearsal. The client woke and began the key exchange on the dropped session, which spent a PIN's only attempt. After such a gap it now reads the connection first. `a_session_that_is_dropped_while_its_borrower_is_suspended_in_a_rehearsal_costs_the_login_nothing` shows that.
+
 **Tests.** `a_borrower_who_freezes_before_the_servers_hello_loses_its_slot_unless_it_awaits_a_login`, and its twin `sessions_that_wait_for_their_turn_are_not_taken_for_frozen`.

@@ -729,3 +729,28 @@ async fn a_post_whose_marker_is_answered_leaves_the_minute_to_the_others_though_
         assert_eq!(is_committing, has_ended);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_that_is_dropped_while_its_borrower_is_suspended_in_a_rehearsal_costs_the_login_nothing() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --ignore-close");
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    let mut show =
+        puppet.show(stage.prove_with(&client, stage.request().body("a=1").secrets(Secrets::Guessable)));
+    // With the clock stopped the rehearsal can't end, so the session gets no further than waiting for it.
+    show.until("the rehearsal", |world| world.has("handshake") && stage.bank.heads().len() == 1).await;
+    let heard = |world: &World| world.lines[0].bytes_read;
+    let mut bare_heartbeats: u32 = 0;
+    while bare_heartbeats < 8 {
+        let before = heard(&puppet.world());
+        show.until("a heartbeat", |world| heard(world) > before).await;
+        bare_heartbeats = if heard(&puppet.world()) - before < 128 { bare_heartbeats + 1 } else { 0 };
+    }
+    until("the session's end", async || stage.log_of(NOTARY).contains("too_slow")).await;
+    puppet.change(skip(19));
+    let proved = tokio::select! {
+        proved = show.finish() => proved.unwrap(),
+        never = creep(&puppet, |_| {}) => never,
+    };
+    assert_eq!((proved.stats.sessions_lost, stage.bank.exchanges().len()), (0, 1));
+}

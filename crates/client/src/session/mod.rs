@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use blindnotary_proof::Pipeline;
 use blindnotary_tls::v13::TicketLengths;
+use futures::FutureExt;
 
 use self::{attestation::recording, commitment::Contents, handshake::Sealer, inputs::Sending};
 pub use self::{
@@ -29,6 +30,7 @@ pub use self::{
 use crate::{
     Error, Kind, Party, Platform,
     fetch::budget::{Exposure, Permit},
+    fleet::{notary::Phase, pulse::GLANCE},
     platform::{along_with, on_heap, within},
     server::{
         habits::Habits,
@@ -40,6 +42,8 @@ use crate::{
 /// How long a session keeps its server waiting for a rehearsal to end. It downloads nothing meanwhile, so the link
 /// drains. Without a rehearsal it sends no marker.
 const REHEARSAL_GRACE: Duration = REHEARSAL.saturating_mul(2);
+/// More than that grace and the rest after it, and less than the silence at which a notary drops a session.
+const SUSPENDED: Duration = Duration::from_secs(12);
 
 impl<'a, P: Platform> Session<'a, P> {
     /// Runs the session.
@@ -69,7 +73,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let capacity = start.plan().request_capacity();
         let (sending, (mut keyed, sealer), mut exposure) = match start {
             Start::Ready(ready) => {
-                let sending = admitted.notary.showing_life(self.choose(capacity)).await;
+                let sending = self.choose_unless_dropped(capacity).await?;
                 admitted.check_standing(context)?;
                 (sending, ready.resume(), self.expose(permit))
             }
@@ -79,7 +83,7 @@ impl<'a, P: Platform> Session<'a, P> {
                 let Some(greeted) = on_heap(|| handshake.greet_server(start)).await? else {
                     return Ok(Outcome::OtherMode);
                 };
-                let sending = admitted.notary.showing_life(self.choose(capacity)).await;
+                let sending = self.choose_unless_dropped(capacity).await?;
                 let handshake = Handshake { request_len: Some(sending.record.len()), ..handshake };
                 let exposure = self.expose(permit);
                 let connected = greeted.server.connected;
@@ -166,6 +170,18 @@ impl<'a, P: Platform> Session<'a, P> {
     /// Whether the request may be sent again, should this session end early with its notary cleared.
     fn may_repeat(&self) -> bool {
         self.order.repeatable && self.may_be_excused
+    }
+
+    /// Fails if this process was suspended meanwhile, and the notary took it for gone. That costs the login nothing yet.
+    async fn choose_unless_dropped(&self, capacity: usize) -> Result<Sending<'a>, Error> {
+        let (platform, notary) = (&*self.context.platform, &self.admitted.notary);
+        let began = platform.now();
+        let sending = notary.showing_life(self.choose(capacity)).await;
+        if platform.now() - began > SUSPENDED {
+            // After a wake, timers fire before the sockets are read.
+            notary.beside(Phase::HANDSHAKE, platform.sleep(GLANCE).map(Ok)).await?;
+        }
+        Ok(sending)
     }
 
     /// Adds the marker if the server's habits call for it, and a session of this `capacity` has room for it.
