@@ -1,5 +1,6 @@
 // What every call that reaches a fleet shares: sockets, progress, cancelling, and prepared sessions.
 
+import { Counting } from "./counting.js";
 import { environment } from "./environment.js";
 import { helper } from "./helper.js";
 import { bytes, call, encode, plain, rust, text, usage } from "./module.js";
@@ -16,12 +17,14 @@ interface Way {
   beforeFetching: () => Promise<void>;
   /** Ends the call with this error. No further byte reaches a notary. */
   halt: (error: unknown) => void;
+  counting: Counting;
 }
 
 /** Runs `work` on the way to the fleet. It is given the options that aren't the fleet's. */
 export function withFleet<Options extends FleetOptions, T>(
   options: Options,
   work: (way: Way, others: Omit<Options, keyof FleetOptions>) => Promise<T>,
+  counting = new Counting(),
 ): Promise<T> {
   return call(async () => {
     const {
@@ -63,7 +66,11 @@ export function withFleet<Options extends FleetOptions, T>(
         notary(address: string) {
           const socket = sockets.notary(address);
           const write = socket.write.bind(socket);
-          socket.write = (bytes) => (isHalted ? undefined : write(bytes));
+          socket.write = (bytes) => {
+            if (!counting.pending) return isHalted ? undefined : write(bytes);
+            const copy = bytes.slice();
+            counting.inTurn(() => (isHalted || !socket.isOpen ? undefined : write(copy)));
+          };
           return socket;
         },
         server: (host: string, port: number, relay?: string) => turn.watch(sockets.server(host, port, relay)),
@@ -71,10 +78,12 @@ export function withFleet<Options extends FleetOptions, T>(
       };
       const link = new rust.Link(encode({ configs, notaries, retrySeconds, cacert }), transport, listener, cancelled);
       const beforeFetching = () => Promise.race([cancelled, turn.beforeFetching()]);
-      return await work({ link, transport, beforeFetching, halt }, others);
+      return await work({ link, transport, beforeFetching, halt, counting }, others);
     } finally {
       turn.end();
       sockets.spares?.close();
+      // A store that ended later could undo one of the next call's.
+      if (counting.pending) await Promise.race([counting.pending, cancelled.catch(() => {})]);
       signal?.removeEventListener("abort", abort);
     }
   });

@@ -1,6 +1,5 @@
 // Proving and verifying.
 
-import { storing } from "./counting.js";
 import { checkEngine } from "./engine.js";
 import { keep, split, take, withFleet } from "./fleet.js";
 import { bytes, call, encode, encodeDemands, rust, text, unpack } from "./module.js";
@@ -90,11 +89,14 @@ export function prepare(options: PrepareOptions): Promise<Prepared> {
 
 /** Fetches a page through a notary, and returns a proof that has passed the verifier. */
 export function prove(request: PageRequest, options: ProveOptions): Promise<Proved> {
-  return withFleet(options, async ({ link, beforeFetching, halt }, { prepared, onSessionsLost, ...others }) => {
-    const order = [...split(request), encode(others)] as const;
-    await beforeFetching();
-    const outcome = await rust.prove(link, ...order, take(prepared), storing(onSessionsLost, halt));
-    const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
-    return { ...fields, ...files };
-  });
+  return withFleet(
+    options,
+    async ({ link, beforeFetching, halt, counting }, { prepared, onSessionsLost, ...others }) => {
+      const order = [...split(request), encode(others)] as const;
+      await beforeFetching();
+      const outcome = await rust.prove(link, ...order, take(prepared), counting.storing(onSessionsLost, halt));
+      const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
+      return { ...fields, ...files };
+    },
+  );
 }

@@ -1,12 +1,11 @@
 // Templates, which say once what a lender needs. `verify` takes one too.
 
-import { storing } from "./counting.js";
 import { pairs, withFleet } from "./fleet.js";
 import type { SeenRequest } from "./generated/SeenRequest.js";
 import type { Taken } from "./generated/Taken.js";
 import type { Template } from "./generated/Template.js";
 import { bytes, call, encode, plain, rust, text, unpack } from "./module.js";
-import { type LoginSignal, shareSignal, UNSTORED } from "./signal.js";
+import { countingOf, type LoginSignal, shareSignal, UNSTORED } from "./signal.js";
 import { serversOf } from "./spares.js";
 import { inTurn } from "./turns.js";
 import type { Choices, Counted, Losses, FleetOptions, PageRequest, Proved, Verified } from "./types.js";
@@ -75,7 +74,7 @@ export async function proveTemplate(template: string, options: TemplateOptions):
   signal?.addEventListener("abort", abort);
   return withFleet(
     { ...rest, signal: ended.signal },
-    async ({ link, transport: { spares }, beforeFetching, halt }, others) => {
+    async ({ link, transport: { spares }, beforeFetching, halt, counting }, others) => {
       const sources = given.then((json) => beforeFetching().then(() => json, abandon));
       const servers = serversOf(await readTemplate(template));
       const renew = () => spares?.renew(servers);
@@ -91,7 +90,7 @@ export async function proveTemplate(template: string, options: TemplateOptions):
           encode(others),
           sources,
           shareSignal(loggingIn),
-          storing(onSessionsLost, halt),
+          counting.storing(onSessionsLost, halt),
           preview,
         );
       const unstored = (event: Event) => halt((event as CustomEvent).detail);
@@ -103,6 +102,7 @@ export async function proveTemplate(template: string, options: TemplateOptions):
       const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
       return { ...fields, ...files };
     },
+    countingOf(loggingIn),
   ).finally(() => signal?.removeEventListener("abort", abort));
 }
 

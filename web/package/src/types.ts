@@ -93,10 +93,11 @@ export interface Losses {
   secrets?: Secrets;
   /**
    * With `sessionsLost`: hears what that count would be if the call ended now, before each session in which a notary
-   * could test a guess and again after it. Store the number, and give it with the login next time. If it throws
-   * before a session, the call ends with that error.
+   * could test a guess and again after it. Store the number, and give it with the login next time. If it returns
+   * a promise, the sessions wait for that, and a notary gives up after about ten seconds. If it throws or rejects before
+   * a session, the call ends with that error.
    */
-  onSessionsLost?: (count: number) => void;
+  onSessionsLost?: (count: number) => unknown;
 }
 
 export interface ProveOptions extends FleetOptions, Disclosure, Counted, Losses {

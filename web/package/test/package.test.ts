@@ -292,6 +292,40 @@ test("no session runs whose count can't be stored, but a count that can't be low
   assert.ok((await api.prove(page, failingAt(0))).proof.length > 0);
 });
 
+test("a store that returns a promise is awaited: before the session, before the next count, and before the end", async () => {
+  const cookie = await newLogin();
+  const page = { url: request.url, headers: { Cookie: cookie } };
+  const events: string[] = [];
+  const slowly = (whose: string) => async (count: number) => {
+    events.push("storing");
+    await sleep(count > 0 ? 2000 : 50);
+    events.push(`${whose} ${count}`);
+  };
+  const onProgress = ({ step }: Package.Progress) => step === "waiting" && events.push("sent");
+  const counted = { ...atOneNotary(), onProgress, onSessionsLost: slowly("login") };
+  function assertAwaited() {
+    const stores = events.filter((it) => it !== "sent");
+    const isInTurn = stores.length % 2 === 0 && stores.every((it, at) => (it === "storing") === (at % 2 === 0));
+    assert.ok(isInTurn && events.slice(0, events.indexOf("sent")).includes("login 1"), events.join());
+    events.length = 0;
+  }
+  await api.prove(page, { ...borrower, reveal: [BALANCE], sessionsLost: 0, ...counted });
+  assertAwaited();
+
+  const { config, cacert, resolve } = borrower;
+  await api.proveTemplate(templateOf(request.url.replace(/\?.*/, "")), {
+    ...{ config, cacert, resolve, bind: "loan 7", allow: ["harbor.test", "reads"], willReview: true, ...counted },
+    login: { vars: { session: cookie.split("=")[1]! }, sessionsLost: 0 },
+    loggingIn: new api.LoginSignal({ sessionsLost: 1, onSessionsLost: slowly("signal") }),
+  });
+  assertAwaited();
+
+  const full = new Error("the disk is full");
+  const failing = { ...counted, sessionsLost: 0, onSessionsLost: () => sleep(50).then(() => Promise.reject(full)) };
+  await assert.rejects(api.prove(page, { ...borrower, reveal: [BALANCE], ...failing }), full);
+  assert.deepEqual(events, []);
+});
+
 test("a proof advises a new login once the old one has lost a session, unless the caller counts", async () => {
   const page = { url: request.url, headers: { Cookie: await newLogin() } };
   const options = { ...borrower, reveal: [BALANCE], secrets: "random" as const };
