@@ -11,7 +11,7 @@ Three rounds of fixes each taught the draft more parts of a row's place, and eac
 
 The last step doesn't know how the shape was made. So it also catches a hold that was dropped for room, or that is looser than it looks, as "Plan 529" was with its digits free.
 
-It must know what is *around* a row. That is each enclosing element, each heading above it, and each text beside those, unless other rows stand nearer to that text. The page's frame is left out, since its menus would bury the one line that matters.
+It must know what is *around* a row. That is each enclosing element, each heading above it, and each text beside those, unless other rows stand nearer to that text. The page's frame counts [only on one account's page](bugs/draft-ignored-the-frame.md).
 
 ## Wrong guesses
 

@@ -14,6 +14,6 @@ A count needs no list of words or tags. A subheading, a caption, a second table'
 
 On 300 generated banks it refused no further honest borrower. Those banks show no notices, though, and a notice can't be told from a title. It costs one more scan of the page, which we didn't time.
 
-It misses what stands before the section's own title, such as a new outer heading. It also misses a subheading with as many texts as a row, and a figure.
+At first it missed [a new outer heading](bugs/new-outer-heading-went-unseen.md), and [a subheading with a picture or a figure](bugs/subheading-passed-for-a-row.md).
 
 Its first version named an item by the first customer's own class. The test that plants a text in one sample caught that, and a second sample must now have each such tag.

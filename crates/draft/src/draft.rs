@@ -306,7 +306,7 @@ impl Draft {
         let shape = self.alone(request, (&body.keys, &body.placed), &interview.fields);
         let checked = check::run(&mut interview, (&shape, &self.file["link"]), &body, pages)?;
         if let Some(id) = self.picked_hole(request) {
-            body.placed.iter().try_for_each(|field| interview.doubt_picked(field, id))?;
+            body.placed.iter().try_for_each(|field| interview.check_picked(field, id))?;
         }
         old::review(&mut interview, &body.keys)?;
         interview.applied.extend(self.applied.clone());

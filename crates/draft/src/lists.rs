@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::{Beside, Error, Pointer, Result, interview::Interview};
+use crate::{Error, Pointer, Result, interview::Interview};
 
 /// The rows that a total may take: two jobs' weekly pay for a quarter.
 const MOST_ROWS: usize = 32;
@@ -118,16 +118,15 @@ impl<'a> Interview<'a> {
             || ["at_least", "sum_at_least"].iter().any(|key| self.is_limit(field, key))
     }
 
-    /// Asks whether a limit on `field` may cover only the one account or card whose `id` the borrower picks.
-    pub fn doubt_picked(&mut self, Pointer { name, text, .. }: &Pointer, id: &str) -> Result<()> {
+    /// Refuses a limit on a field that would cover only the one account or card whose `id` the borrower picks.
+    pub fn check_picked(&self, Pointer { name, .. }: &Pointer, id: &str) -> Result<()> {
         if !self.is_capped(name) {
             return Ok(());
         }
-        self.doubt(
-            Beside::of_rows(format!("{name}.picked"), text.clone(), Vec::new()),
-            &format!("the limit on {name} covers only the one {id} that the borrower picks"),
-            "use a page that lists all debts",
-        )
+        Err(Error(format!(
+            "the limit on {name} would cover only the one {id} that the borrower picks. Use a page that lists all debts, \
+             or take {id} from JSON that has exactly one"
+        )))
     }
 
     /// Whether a further row could only count against the borrower.

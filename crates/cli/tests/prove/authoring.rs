@@ -123,6 +123,9 @@ fn a_draft_pins_the_key_of_a_certificate_that_has_only_a_wildcard() {
     template["requests"][0]["certificate"] = json!({"names": ["*.harbor.test"]});
     stage.write("t.json", &template.to_string());
     stage.author_accounts("try t.json", &[]).refused(1, "only by a wildcard");
+    let holder = format!("holder={}", stage.login.name);
+    let draft = "draft t.json -o again.json --free rest --keep rest";
+    stage.author_accounts(draft, &["--name", &holder]).refused(2, "only by a wildcard");
 }
 
 #[test]

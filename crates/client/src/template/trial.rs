@@ -202,7 +202,9 @@ impl TriedRequest {
         }
         let sent = template.fill(index, &values)?;
         let sender = Sender::new(platform, roots, template);
-        let (response, _) = sender.send(index, &sent).await.map_err(|error| sender.advise(error))?;
+        let (response, server) = sender.send(index, &sent).await.map_err(|error| sender.advise(error))?;
+        let pinned = template.request(index).check_key_pin(&server.names);
+        pinned.map_err(|problem| sender.advise(Error::usage(problem)))?;
         pages.add_unattested(index, &sent, &response).map_err(|error| sender.advise(error.into()))?;
         Ok((pages, Sampled(response)))
     }

@@ -1,9 +1,9 @@
 //! All that stands around a row, and could say what kind of account it is.
 //!
-//! That is each element around it, each heading above it, and each text beside those that isn't another section's. The
-//! page's frame is left out: its `head`, its menus, and its own `header`, `footer` and `aside`.
+//! That is each element around it, each heading above it, and each text beside those that isn't another section's. A
+//! page's frame is its `head`, its menus, and its own `header`, `footer` and `aside`. That counts only on one account's page.
 
-use std::{collections::BTreeSet, iter::successors};
+use std::{cmp::Ordering, collections::BTreeSet, iter::successors};
 
 use blindnotary_shape::markup::{Dialect, HEADINGS};
 
@@ -18,7 +18,7 @@ use super::{
 use crate::{
     spelling::outline_of_amount,
     unheld::{Surroundings, Thing, shared, spoiled},
-    wording::{is_figure, pieces},
+    wording::{is_figure, pieces, without_figures},
 };
 
 /// The most letters beside an amount: a currency's code, and `CR`.
@@ -36,10 +36,15 @@ struct Item {
 /// What all customers have around a `unit`'s row. `rows` has each customer's page and row, the author's first.
 pub fn of(unit: &Drafted, rows: &[(&Tree, usize)]) -> Surroundings {
     let tree = rows[0].0;
-    let mut items = Vec::from_iter(rows.iter().map(|&(tree, row)| Page { tree, unit, row }.items()));
+    let has_frame = is_one_account(unit, rows);
+    let mut items = Vec::from_iter(rows.iter().map(|&(tree, row)| Page { tree, unit, row }.items(has_frame)));
     let things = items.remove(0).into_iter().filter_map(|Item { token, aspect, kind, text }| {
-        let others =
-            items.iter().map(|all| all.iter().filter(|it| it.kind == kind).map(|it| it.text.as_str()));
+        let (kind, own_side) = (&kind, side(rows[0], token, &aspect));
+        let others = items.iter().zip(&rows[1..]).map(|(all, &row)| {
+            let alike =
+                all.iter().filter(move |it| it.kind == *kind && side(row, it.token, &it.aspect) == own_side);
+            alike.map(|it| it.text.as_str())
+        });
         let name = unit.named.iter().find(|it| covers(tree, it, token, &aspect)).map(|it| it.name.clone());
         if let Aspect::Text(None) = aspect {
             let spoil = |other: &String| vec![(tree.tokens[token].span.clone(), escape(other).into())];
@@ -62,6 +67,22 @@ pub fn of(unit: &Drafted, rows: &[(&Tree, usize)]) -> Surroundings {
         row: tree.read_all(&unit.span),
         things: things.collect(),
     }
+}
+
+/// Whether this `aspect` of a `token` stands before a `row`, around it or after it.
+fn side((tree, row): (&Tree, usize), token: usize, aspect: &Aspect) -> Ordering {
+    let is_around = *aspect != Aspect::Text(None) && tree.span(token).contains(&row);
+    if is_around { Ordering::Equal } else { token.cmp(&row) }
+}
+
+/// Whether the pages show one account each, as far as their amounts tell: each has one, or all have the same labels.
+fn is_one_account(unit: &Drafted, rows: &[(&Tree, usize)]) -> bool {
+    let labels = Vec::from_iter(rows.iter().map(|&(tree, row)| {
+        let alike = (0..tree.tokens.len()).filter(|&it| Page { tree, unit, row }.is_like_row(it));
+        Vec::from_iter(alike.map(|it| without_figures(&tree.read(&tree.span(it)))))
+    }));
+    let is_labelled = |own: &Vec<String>| BTreeSet::from_iter(own).len() == own.len();
+    labels.iter().all(|it| it.len() == 1) || labels.iter().all(|it| *it == labels[0] && is_labelled(it))
 }
 
 /// Whether a `named` value is, or has, this `aspect` of that `token`.
@@ -89,7 +110,7 @@ struct Page<'a> {
 
 impl Page<'_> {
     /// The nearest first.
-    fn items(&self) -> Vec<Item> {
+    fn items(&self, has_frame: bool) -> Vec<Item> {
         let tree = self.tree;
         let headings = tree.headings_over(self.row);
         let others = self.headings_with_rows();
@@ -106,8 +127,42 @@ impl Page<'_> {
                 beside.filter(|&it| !self.is_elsewhere(it, &headings, &others)).flat_map(&mut of_token),
             );
         }
-        items.extend(headings.iter().flat_map(|&it| tree.texts_of(&tree.span(it))).flat_map(of_token));
+        items.extend(headings.iter().flat_map(|&it| tree.texts_of(&tree.span(it))).flat_map(&mut of_token));
+        let framed = (0..tree.tokens.len()).filter(|&it| has_frame && self.is_frames_own(it));
+        let framed = framed.filter(|&it| !self.is_elsewhere(it, &headings, &others));
+        items.extend(framed.flat_map(of_token).filter(|it| it.aspect == Aspect::Text(None)));
+        items.extend(self.title().filter(|_| has_frame));
         items
+    }
+
+    /// The page's own `title`, which no shape can hold.
+    fn title(&self) -> Option<Item> {
+        let tree = self.tree;
+        let token = (0..self.row).find(|&it| tree.starts(it, "title") && tree.is_raw(it))?;
+        let text = tree.tokens[token].text.decoded();
+        let is_pages = tree.lineage(token).all(|it| !tree.starts(it, "svg"));
+        is_pages.then(|| Item { token, aspect: Aspect::Text(None), kind: "title".to_owned(), text })
+    }
+
+    /// Whether the text after `token` stands in the frame, and isn't just a link to another page.
+    fn is_frames_own(&self, token: usize) -> bool {
+        let tree = self.tree;
+        let around = || tree.holder(token).into_iter().flat_map(|it| tree.lineage(it));
+        let marks =
+            |it: usize| (tree.classes(it), Vec::from_iter(tree.tag(it).attributes.iter().map(|it| &it.0)));
+        // A menu marks the page that it is on.
+        let stands_out = |element: usize| {
+            let parent = tree.lineage(element).nth(1);
+            let siblings = parent.into_iter().flat_map(|it| tree.span(it)).filter(|&it| {
+                it != element && tree.starts(it, &tree.tag(element).name) && tree.lineage(it).nth(1) == parent
+            });
+            let others = Vec::from_iter(siblings.map(marks));
+            !others.is_empty() && !others.contains(&marks(element))
+        };
+        let link = || around().find(|&it| tree.starts(it, "a") || tree.starts(it, "button"));
+        !tree.text(token).is_empty()
+            && around().any(|it| self.is_frame(it) && !tree.span(it).contains(&self.row))
+            && link().is_none_or(|link| tree.lineage(link).take(2).any(stands_out))
     }
 
     /// What a `token` beside the row says, by its text and by its tag.

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_shape::markup::{Dialect, Lead, MAX_TITLES, Opening, Token, tokens};
+use blindnotary_shape::markup::{Dialect, HEADINGS, Lead, MAX_TITLES, Opening, Token, tokens};
 use serde_json::{Value, json};
 
 use super::{
     attribute,
     meant::Drafted,
     place::fits,
-    rows::Alike,
+    rows::{Alike, Part},
     sections::has_figure,
     spoil::{Aspect, Held},
     tree::Tree,
@@ -18,6 +18,12 @@ use crate::{REST, interview::Interview, wording::ANY};
 
 /// How many elements around a row are tried as its item, and as the start of its section.
 const MAX_LEVELS: usize = 4;
+
+/// The elements of HTML that show a picture, by themselves or through a class.
+const PICTURES: [&str; 4] = ["img", "svg", "i", "span"];
+/// The markup with which a table of HTML sets a row apart from its data.
+const SUBHEADINGS: [(&str, Option<&str>); 4] =
+    [("tfoot", None), ("td", Some("colspan")), ("th", None), ("th", Some("colspan"))];
 
 /// A customer's page, and the first tokens of the rows that it offers. There is at least one.
 pub struct Sample<'t> {
@@ -31,14 +37,11 @@ pub fn find(interview: &Interview, unit: &Drafted, samples: &[Sample]) -> Option
     let tree = samples.first()?.tree;
     // A tree has end tags that its page lacks.
     let pages = Vec::from_iter(samples.iter().map(|it| tokens(it.page, tree.dialect).unwrap_or_default()));
-    let titles = |lead: &Lead| {
-        let of_sample = |(sample, tokens): (&Sample, &Vec<Token>)| {
-            let titles = lead.titles_before(tokens, tree.dialect);
-            let index = |row: usize| tokens.partition_point(|it| it.offset < sample.tree.tokens[row].offset);
-            Vec::from_iter(sample.rows.iter().map(|&row| titles[index(row)]))
-        };
-        let mut counts = BTreeSet::from_iter(samples.iter().zip(&pages).flat_map(of_sample));
-        counts.pop_first().flatten().filter(|_| counts.is_empty())
+    let count = |lead: &Lead| {
+        let counts =
+            Vec::from_iter(samples.iter().zip(&pages).flat_map(|(it, tokens)| it.titles(lead, tokens)));
+        let before = counts[0].0.filter(|_| counts.iter().all(|it| it.0 == counts[0].0))?;
+        Some(Count { before, after: counts.iter().map(|it| it.1?.checked_sub(before)).collect() })
     };
     // What only one customer has may be their own.
     let is_shared = |opening: &Opening| {
@@ -53,24 +56,102 @@ pub fn find(interview: &Interview, unit: &Drafted, samples: &[Sample]) -> Option
         let steady = openings(tree, element).into_iter().filter(|it| !is_free || it.mark.is_none());
         Vec::from_iter(steady.filter(is_shared))
     };
-    let mut leads = starts(tree, unit).into_iter().flat_map(|start| {
-        let items = Vec::from_iter(items(tree, unit, start).flat_map(openings));
-        openings(start)
-            .into_iter()
-            .flat_map(move |from| items.clone().into_iter().map(move |item| (from.clone(), item)))
-    });
-    leads.find_map(|(from, item)| {
-        let (around, attributes, classes) = Default::default();
-        let texts = texts(samples, &item.name);
-        let lead = Lead { from, item, texts, titles: MAX_TITLES, around, attributes, classes };
-        let titles = titles(&lead)?;
-        let mut keys = json!({"from": written(&lead.from), "item": written(&lead.item), "texts": texts, "titles": titles});
-        let known = self::around(interview, unit, samples, &lead.from.name);
-        if !known.is_empty() {
-            keys["around"] = known.into();
+    let leads = |start: usize, items: &[usize]| {
+        let lead = |from: &Opening, item: Opening| {
+            let texts = texts(samples, &item.name);
+            Lead { from: from.clone(), item, texts, digits: 1, titles: MAX_TITLES, ..Lead::default() }
+        };
+        let items = || items.iter().copied().flat_map(openings);
+        Vec::from_iter(openings(start).iter().flat_map(|from| items().map(move |item| lead(from, item))))
+    };
+    let section = section(tree, unit);
+    let own = starts(tree, unit, section).into_iter();
+    let own = own.flat_map(|start| leads(start, &Vec::from_iter(items(tree, unit, start))));
+    // A balance may follow its account's payments, whose number varies.
+    let other = (section..unit.span.start).rfind(|&it| is_of_other_list(tree, it, unit.span.start));
+    let others = leads(section, other.as_slice()).into_iter().map(|lead| Lead { texts: 0, ..lead });
+    let mut lead = own.chain(others).find(|lead| count(lead).is_some())?;
+    let after = count(&lead)?.after;
+    tighten(&mut lead, unit, samples, |stricter| count(stricter).is_some_and(|it| it.after == after));
+    lead.titles = count(&lead)?.before;
+    Some(keys(&lead, around(interview, unit, samples, &lead.from.name)))
+}
+
+/// The titles that a lead finds in the samples.
+struct Count {
+    /// Every row has this many before it.
+    before: u8,
+    /// For each row, how many more there are up to its list's end.
+    after: Vec<Option<u8>>,
+}
+
+/// Has a `lead` count each further kind of title with which it still `fits` the samples.
+fn tighten(lead: &mut Lead, unit: &Drafted, samples: &[Sample], fits: impl Fn(&Lead) -> bool) {
+    let tree = samples[0].tree;
+    let mut attempt = |change: &dyn Fn(&mut Lead)| {
+        let mut stricter = lead.clone();
+        change(&mut stricter);
+        if fits(&stricter) {
+            *lead = stricter;
         }
-        Some(keys)
-    })
+    };
+    // Even an empty account then has three digits.
+    let (amount, spot) = &unit.fields[0];
+    let numbers =
+        Vec::from_iter(amount.text.split(|c: char| !c.is_ascii_digit()).filter(|it| !it.is_empty()));
+    if matches!(numbers[..], [_, .., cents] if cents.len() == 2) && matches!(spot.part, Part::Text(None, _)) {
+        attempt(&|lead| lead.digits = if lead.texts > 0 { 3 } else { 1 });
+    }
+    if tree.dialect != Dialect::Html {
+        return;
+    }
+    attempt(&|lead| lead.not_under = unseen_headings(samples, &lead.item.name));
+    PICTURES.iter().for_each(|&name| attempt(&|lead| lead.pictures.push(name.to_owned())));
+    for (name, key) in SUBHEADINGS {
+        attempt(&|lead| {
+            if matches!(&*lead.item.name, "tr" | "tbody") && lead.subheadings.iter().all(|it| it.0 != name) {
+                lead.subheadings.push((name.to_owned(), key.map(str::to_owned)));
+            }
+        });
+    }
+}
+
+/// The headings that outrank the rows' own, and that no sample has over a row or in its `item`.
+fn unseen_headings(samples: &[Sample], item: &str) -> Vec<String> {
+    let (mut over, mut inside) = (BTreeSet::new(), BTreeSet::new());
+    for sample @ Sample { tree, rows, .. } in samples {
+        let name = |token: usize| &*tree.tag(token).name;
+        over.extend(rows.iter().flat_map(|&row| tree.headings_over(row)).map(name));
+        inside.extend(rows.iter().flat_map(|&row| tree.span(sample.item(row, item))).map(name));
+    }
+    // Rows without a heading may follow any section, but not another title of the whole page.
+    let lowest = over.difference(&inside).max().unwrap_or(&HEADINGS[1]);
+    let higher = HEADINGS.iter().take_while(|&name| name != lowest);
+    higher.filter(|&name| !over.contains(name) && !inside.contains(name)).map(|&it| it.to_owned()).collect()
+}
+
+/// A `lead` as a template has it.
+fn keys(lead: &Lead, around: Vec<String>) -> Value {
+    let mut keys = json!({"from": written(&lead.from), "item": written(&lead.item), "texts": lead.texts, "titles": lead.titles});
+    if lead.digits > 1 {
+        keys["digits"] = lead.digits.into();
+    }
+    let tags = |names: &[String]| Vec::from_iter(names.iter().map(|name| format!("<{name}>")));
+    let subheadings = lead.subheadings.iter().map(|(name, key)| match key {
+        Some(key) => format!("<{name} {key}>"),
+        None => format!("<{name}>"),
+    });
+    for (key, tags) in [
+        ("pictures", tags(&lead.pictures)),
+        ("subheadings", subheadings.collect()),
+        ("not_under", tags(&lead.not_under)),
+        ("around", around),
+    ] {
+        if !tags.is_empty() {
+            keys[key] = tags.into();
+        }
+    }
+    keys
 }
 
 /// The parts of a `unit`'s place that the author has freed by name.
@@ -78,8 +159,8 @@ fn freed<'u>(interview: &Interview, unit: &'u Drafted) -> impl Iterator<Item = &
     unit.named.iter().filter(|it| it.token < unit.span.start && interview.answers.free.contains(&it.name))
 }
 
-/// The elements from which titles could be counted, the outermost first. No other section's rows may follow one.
-fn starts(tree: &Tree, unit: &Drafted) -> Vec<usize> {
+/// The element with which the section of a `unit`'s row starts.
+fn section(tree: &Tree, unit: &Drafted) -> usize {
     let row = unit.span.start;
     let list = tree.list(row).unwrap_or(row);
     let held = || unit.held.iter().filter(|it| it.token < row);
@@ -94,15 +175,39 @@ fn starts(tree: &Tree, unit: &Drafted) -> Vec<usize> {
     {
         named = tree.lineage(label).find(|&it| it > 0 && tree.span(it).contains(&row)).or(Some(label));
     }
-    let section = named.or_else(|| tree.lineage(list).nth(1)).unwrap_or(list);
+    named.or_else(|| tree.lineage(list).nth(1)).unwrap_or(list)
+}
+
+/// The element around both a `title` and its `row`, if the page shows that each section has one of its own.
+fn wrapper(tree: &Tree, title: usize, row: usize) -> Option<usize> {
+    let wrapper = tree.lineage(title).find(|&it| tree.span(it).contains(&row))?;
+    let parent = |element: usize| tree.lineage(element).nth(1);
+    let is_like = |one: usize, other: usize| {
+        tree.starts(one, &tree.tag(other).name) && tree.classes(one).first() == tree.classes(other).first()
+    };
+    let has_one_title = |element: usize| tree.span(element).filter(|&it| is_like(it, title)).count() == 1;
+    let is_sibling = |it: usize| it != wrapper && parent(it) == parent(wrapper) && is_like(it, wrapper);
+    let is_repeated = (0..tree.tokens.len()).any(|it| is_sibling(it) && has_one_title(it));
+    (is_repeated && has_one_title(wrapper)).then_some(wrapper)
+}
+
+/// The elements from which titles could be counted, the outermost first. No other section's rows may follow one.
+fn starts(tree: &Tree, unit: &Drafted, section: usize) -> Vec<usize> {
+    let row = unit.span.start;
+    let list = tree.list(row).unwrap_or(row);
     let alike = Alike::with_tags(std::slice::from_ref(tree), &unit.span);
     let earlier =
         alike.iter().map(|it| it.start).filter(|&it| it < list && tree.list(it) != Some(list)).max();
     let earlier = earlier.max((section..row).rfind(|&it| is_of_other_list(tree, it, row)));
     let inner = tree.lineage(row).skip(1).take(MAX_LEVELS).filter(|&it| it > section);
-    Vec::from_iter(
-        BTreeSet::from_iter(inner.chain([section])).into_iter().filter(|&it| Some(it) > earlier && it < row),
-    )
+    // A namesake after the title would start the count anew.
+    let is_last = |&it: &usize| {
+        let narrowest = written(&openings(tree, it)[0]);
+        (it + 1..=row).all(|later| !fits(tree, later, &narrowest))
+    };
+    let outer = wrapper(tree, section, row).filter(is_last);
+    let starts = BTreeSet::from_iter(inner.chain([section]).chain(outer));
+    starts.into_iter().filter(|&it| Some(it) > earlier && it < row).collect()
 }
 
 /// Whether an `element` repeats the one before it with other figures, and isn't like one around `row`.
@@ -152,10 +257,12 @@ fn written(Opening { name, mark }: &Opening) -> String {
 
 /// How many texts tell an `item` with a row from a subheading. Of three or more, one may be an empty memo.
 fn texts(samples: &[Sample], item: &str) -> u8 {
-    let counts = samples.iter().flat_map(|&Sample { tree, ref rows, .. }| {
+    let counts = samples.iter().flat_map(|sample @ Sample { tree, rows, .. }| {
         rows.iter().map(move |&row| {
-            let span = tree.span(tree.lineage(row).find(|&it| tree.starts(it, item)).unwrap_or(row));
-            let has_digit = tree.read(&span).contains(|c: char| c.is_ascii_digit());
+            let span = tree.span(sample.item(row, item));
+            let is_figure =
+                |text: String| text.chars().rev().take_while(|&c| c != '%').any(|c| c.is_ascii_digit());
+            let has_digit = tree.texts_of(&span).any(|it| is_figure(tree.text(it)));
             tree.texts_of(&span).filter(|&it| has_digit && !tree.text(it).is_empty()).count()
         })
     });
@@ -206,6 +313,25 @@ fn around(interview: &Interview, unit: &Drafted, samples: &[Sample], from: &str)
 }
 
 impl Sample<'_> {
+    /// The element with this `name` that has a `row`, or else the row's first.
+    fn item(&self, row: usize, name: &str) -> usize {
+        self.tree.lineage(row).find(|&it| self.tree.starts(it, name)).unwrap_or(row)
+    }
+
+    /// For each row, the titles before it and those before its list's end. `tokens` are the page's own.
+    fn titles(&self, lead: &Lead, tokens: &[Token]) -> Vec<(Option<u8>, Option<u8>)> {
+        let tree = self.tree;
+        let titles = lead.titles_before(tokens, tree.dialect);
+        let before = |token: usize| {
+            let offset = tree.tokens.get(token).map_or(usize::MAX, |it| it.offset);
+            titles.get(tokens.partition_point(|it| it.offset < offset)).or(titles.last()).copied().flatten()
+        };
+        let end = |row: usize| {
+            tree.list(self.item(row, &lead.item.name)).map_or(usize::MAX, |it| tree.span(it).end)
+        };
+        self.rows.iter().map(|&row| (before(row), before(end(row)))).collect()
+    }
+
     /// The tokens around its rows, and those on the way to each list's first row.
     fn ways(&self, from: &str) -> BTreeSet<usize> {
         let tree = self.tree;

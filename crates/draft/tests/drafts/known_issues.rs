@@ -82,14 +82,14 @@ fn judge_changed(old: &str, new: &str, is_honest: bool) {
 
 #[test]
 #[should_panic(expected = "Ok([Pick")]
-fn known_issue_a_new_title_above_the_held_one_is_passed_over() {
-    judge_changed("<h2>", "<h1>Loans</h1><h2>", false);
+fn known_issue_a_new_title_that_is_no_heading_is_passed_over_above_the_held_one() {
+    judge_changed("<h2>", "<p>Loans</p><h2>", false);
 }
 
 #[test]
 #[should_panic(expected = "Ok([Pick")]
-fn known_issue_a_new_subheading_with_a_figure_in_another_cell_is_passed_over() {
-    judge_changed("<tr>", "<tr><td>Loans</td><td>4.25%</td></tr><tr>", false);
+fn known_issue_a_new_subheading_with_an_accounts_markup_and_a_sum_is_passed_over() {
+    judge_changed("<tr>", "<tr><td>Loans</td><td>$4,000.00</td></tr><tr>", false);
 }
 
 #[test]
@@ -106,4 +106,31 @@ fn known_issue_a_total_that_no_sample_has_passes_for_an_account() {
         "<td>A</td><td>$4,500.00</td></tr><tr><td>B</td><td>$4,500.00</td></tr><tr><td>Total",
         false,
     );
+}
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_a_kind_in_the_frame_of_a_list_goes_unseen() {
+    let of = |kind: &str, sum: &str| {
+        format!(
+            "<head><title>{kind}</title></head><table><tr><td>{sum}</td></tr><tr><td>$3.00</td></tr></table>"
+        )
+    };
+    draft(HTML, &[&of("Savings", "$6,000.50"), &of("Savings", "$1.25")], &format!("{FUNDS}; free rest"))
+        .judge(&[], &[&of("Loans", "$9,000.00")]);
+}
+
+#[test]
+#[should_panic(expected = "left: false")]
+fn known_issue_a_row_with_a_link_between_two_accounts_is_taken_for_a_title() {
+    judge_changed("<tr>", "<tr><td>Spare</td><td>$1.00</td></tr><tr><td><a>Details</a></td></tr><tr>", true);
+}
+
+#[test]
+#[should_panic(expected = "/heading")]
+fn known_issue_a_title_holds_a_month_in_another_language() {
+    let of =
+        |month: &str, sum: &str| format!("<h2>Sparen im {month}</h2><table><tr><td>{sum}</td></tr></table>");
+    draft(HTML, &[&of("Januar", "$6,000.50"), &of("Januar", "$1.25")], &format!("{FUNDS}; free rest"))
+        .judge(&[&of("Februar", "$9,000.00")], &[]);
 }

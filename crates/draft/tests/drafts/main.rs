@@ -15,6 +15,7 @@ mod repeated;
 mod shared;
 mod spellings;
 mod surroundings;
+mod titles;
 mod unseen;
 mod upgrades;
 

@@ -75,7 +75,7 @@ fn every_outer_heading_is_held_unless_it_greets_the_customer() {
 }
 
 #[test]
-fn a_limit_on_one_picked_account_is_put_to_the_author() {
+fn a_limit_on_one_picked_account_is_refused() {
     let file = r#"{"version": 3, "requests": [{"url": "https://bank.example/"},
         {"url": "https://bank.example/{{card}}", "no_uploads": true}]}"#;
     let drafted = |cards: &str, said: &str| {
@@ -89,8 +89,8 @@ fn a_limit_on_one_picked_account_is_put_to_the_author() {
         draft_file(file, JSON, &[first, second], &said)
     };
     let several = r#""cards":[{"no":"c7","kind":"credit"}]"#;
-    assert_eq!(drafted(several, "").asked(), ["2:debt.picked"]);
-    assert!(matches!(drafted(several, "free 2:debt.picked"), Outcome::Wrote(_)));
+    drafted(several, "").fails("Use a page that lists all debts");
+    drafted(several, "free 2:debt.picked").fails("Use a page that lists all debts");
     assert!(matches!(drafted(r#""card":"c7""#, ""), Outcome::Wrote(_)));
 }
 

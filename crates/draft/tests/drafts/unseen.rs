@@ -8,7 +8,7 @@ const CSV: &str = "text/csv";
 
 /// Drafts from two customers whose page is `own`, with a sum for `@`. A rich customer's pages are then judged.
 #[track_caller]
-fn judge(content_type: &str, own: &str, said: &str, honest: &[&str], misleading: &[&str]) {
+pub fn judge(content_type: &str, own: &str, said: &str, honest: &[&str], misleading: &[&str]) {
     let samples = ["$6,000.50", "$1.25"].map(|sum| own.replace('@', sum));
     let drafted = draft(content_type, &[&samples[0], &samples[1]], &format!("{FUNDS}; {said}"));
     let [honest, misleading] = [&[honest, &[own]].concat()[..], misleading]

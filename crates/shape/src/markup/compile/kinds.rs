@@ -90,7 +90,8 @@ mod tests {
         let debts = json!({"inside": ["<ul>"], "take": "all", "most": 2, "end": {"fewer_than": 5},
             "row": "<li id='{id}' lang='{word}'>{sum}</li>", "other_amounts": ["<b class='a'>", "</i>"]});
         let one = json!({"inside": ["<nav class='a Bc' id='x Y'>"], "nesting": 1, "depth": 1,
-            "lead": {"from": "<p id='Z'>", "item": "<li>", "texts": 1, "titles": 0, "around": ["<p class='a' b>"]},
+            "lead": {"from": "<p id='Z'>", "item": "<li>", "texts": 1, "titles": 0, "around": ["<p class='a' b>"],
+                "digits": 2, "pictures": ["<i>"], "subheadings": ["<b k>"], "not_under": ["<h2>"]},
             "row": "<b class='k Lm n?' id='{word}'><title>{any}</title>{id}</b>"});
         let script = json!({"row": "<script>a={json};</script>", "json": {"id": "{id}", "rows": [{"a": "{word}"}]},
             "lists": {"/rows": {"take": "some", "most": 1}}});

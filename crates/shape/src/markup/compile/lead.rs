@@ -7,8 +7,8 @@ use super::kinds::{DIGITS, Kinds, SPACES, explore, split_each, split_letters};
 use super::lexer::{Event, Lexer};
 use super::names::Prefix;
 use crate::compile::layout::Rereading;
-use crate::markup::Grammar;
 use crate::markup::lead::{Course, Lead, Marks, Opening};
+use crate::markup::{Dialect, Grammar, HEADINGS};
 
 /// The names and words that a lead tells apart.
 struct Known<'a> {
@@ -16,6 +16,8 @@ struct Known<'a> {
     grammar: Grammar,
     tags: Vec<&'a str>,
     attributes: Vec<&'a str>,
+    /// Those of the `attributes` that make a subheading.
+    of_subheadings: Vec<&'a str>,
     words: Vec<&'a str>,
 }
 
@@ -34,7 +36,7 @@ enum At {
         prefix: Prefix,
         is_end: bool,
     },
-    /// In an end tag, which has had its effect.
+    /// In a tag that has had its effect.
     Passed,
     /// In a start tag, which has this one of the known names.
     Start {
@@ -48,6 +50,8 @@ enum At {
 enum InAttribute {
     /// No attribute of this tag matters.
     Unread,
+    /// Only an attribute that makes a subheading does. There is no name while in a value.
+    Sought(Option<Prefix>),
     Name(Prefix),
     /// In a value that doesn't matter.
     Free,
@@ -65,17 +69,22 @@ pub fn add(
     let openings = [&lead.from, &lead.item];
     let marks = || openings.iter().flat_map(|it| &it.mark);
     let names = openings.iter().map(|it| &it.name).chain(lead.around.iter().map(|it| &it.0));
+    let names = names.chain(&lead.pictures).chain(lead.subheadings.iter().map(|it| &it.0));
+    let lowest = HEADINGS.iter().rposition(|name| lead.not_under.iter().any(|it| it == name));
+    let headings = HEADINGS.into_iter().take(lowest.map_or(0, |it| it + 1));
     let closers = grammar.dialect.closers(&lead.item.name).iter().map(|it| it.trim_start_matches('/'));
     let known = Known {
         lead,
         grammar,
-        tags: names.map(String::as_str).chain(closers).collect(),
+        tags: names.map(String::as_str).chain(closers).chain(headings).collect(),
         attributes: marks()
             .map(|it| &it.0)
             .chain(&lead.attributes)
+            .chain(lead.subheadings.iter().flat_map(|it| &it.1))
             .map(String::as_str)
             .chain(["class"])
             .collect(),
+        of_subheadings: lead.subheadings.iter().filter_map(|it| it.1.as_deref()).collect(),
         words: marks().map(|it| &it.1).chain(&lead.classes).map(String::as_str).collect(),
     };
     let twin = target.layout.twin();
@@ -104,11 +113,15 @@ impl State {
         match self.at {
             At::Text(_) => {
                 kinds.split(DIGITS);
+                split_each(kinds, *b"%");
                 let is_open = matches!(self.lexer, Lexer::Open | Lexer::EndOpen);
                 split_letters(kinds, start.next(&known.tags).filter(|_| is_open));
             }
             At::Name { prefix, .. } => split_letters(kinds, prefix.next(&known.tags)),
             At::Passed | At::Start { at: InAttribute::Unread, .. } => {}
+            At::Start { at: InAttribute::Sought(prefix), .. } => {
+                split_letters(kinds, prefix.unwrap_or(start).next(&known.of_subheadings))
+            }
             At::Start { at: InAttribute::Name(prefix), .. } => {
                 split_letters(kinds, prefix.next(&known.attributes))
             }
@@ -138,12 +151,13 @@ impl State {
                 if !has_started {
                     self.course.pass_text(lead);
                 }
-                if byte.is_ascii_digit() {
-                    self.course.pass_digit(lead);
-                }
+                self.course.pass_byte(lead, byte);
                 At::Text(true)
             }
-            (_, Event::Open { is_end }) => At::Name { prefix: Prefix::default(), is_end },
+            (_, Event::Open { is_end }) => {
+                self.course.end_text(lead);
+                At::Name { prefix: Prefix::default(), is_end }
+            }
             (_, Event::RawEnd) => At::Passed,
             (At::Name { prefix, is_end }, Event::Name(byte)) => {
                 At::Name { prefix: prefix.step(&known.tags, byte), is_end }
@@ -154,8 +168,19 @@ impl State {
                     self.course.pass_tag(lead, dialect, (name_of(index), true, false), Marks::default());
                     return At::Passed;
                 }
-                let is_read = index.is_some() && !self.course.is_in_item(lead, dialect, name_of(index));
-                let at = if is_read { InAttribute::Name(Prefix::default()) } else { InAttribute::Unread };
+                let name = name_of(index);
+                let has_marks =
+                    lead.from.name == name || lead.item.name == name || lead.allows_classes(name).is_some();
+                let at = if has_marks && !self.course.is_in_item(lead, dialect, name) {
+                    InAttribute::Name(Prefix::default())
+                } else if lead.subheadings.iter().any(|it| it.0 == name && it.1.is_some()) {
+                    InAttribute::Sought(Some(Prefix::default()))
+                } else if dialect == Dialect::Html {
+                    self.course.pass_tag(lead, dialect, (name, false, false), Marks::default());
+                    return At::Passed;
+                } else {
+                    InAttribute::Unread
+                };
                 At::Start { name: index, marks: Marks::default(), at }
             }
             (At::Start { name, marks, .. }, Event::Close { is_empty }) => {
@@ -183,13 +208,23 @@ impl InAttribute {
             known.words.iter().position(|it| it == word)
         };
         match (self, event) {
-            (Self::Unread, _) => self,
+            (Self::Sought(Some(prefix)), Event::Name(byte)) => {
+                Self::Sought(Some(prefix.step(&known.of_subheadings, byte)))
+            }
+            (Self::Sought(Some(prefix)), Event::AttributeNamed) => {
+                let key = prefix.whole(&known.of_subheadings).map(|key| known.of_subheadings[key]);
+                marks.of_subheading = key.is_some() && lead.is_subheading(name, key);
+                if marks.of_subheading { Self::Unread } else { Self::Sought(None) }
+            }
+            (Self::Sought(_), Event::AttributeEnd) => Self::Sought(Some(start)),
+            (Self::Unread | Self::Sought(_), _) => self,
             (Self::Name(prefix), Event::Name(byte)) => Self::Name(prefix.step(&known.attributes, byte)),
             (Self::Name(prefix), Event::AttributeNamed) => {
                 let key = prefix.whole(&known.attributes).map(|key| key as u8);
                 let is_known =
                     key.map(key_of).is_some_and(|it| it == "class" || lead.attributes.contains(it));
                 marks.are_new |= !is_known && lead.allows_classes(name).is_some();
+                marks.of_subheading |= key.is_some() && lead.is_subheading(name, key.map(key_of));
                 let matters = |&key: &u8| {
                     lists_words(key) || wanted(&lead.from, key).or(wanted(&lead.item, key)).is_some()
                 };

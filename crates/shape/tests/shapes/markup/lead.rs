@@ -36,6 +36,30 @@ fn a_further_title_or_mark_keeps_out_the_rows_after_it() {
 }
 
 #[test]
+fn the_readers_agree_with_the_interpreter_on_what_is_a_title() {
+    const NOISE: &str = "a|1|23|4.25|%| |<!--%-->|<h1>|<H2 a>|<h3/>|<h4>|</h2>|<p>|<tr>|<tr colspan>|</tr>|<td>|<td>|\
+        <td colspan=2>|<td a='colspan' COLSPAN>|<td cols colspans>|<td a colspan/>|<b colspan>|<th>|</th>|<img>|\
+        <img a/>|</img>|<![CDATA[1%]]>|< ";
+    let noise = Vec::from_iter(NOISE.split('|'));
+    let rng = &mut Rng::new(0);
+    for (content_type, not_under) in [("text/html", ["<h2>", "<h4>"]), ("text/xml", ["<h1>", "<h3>"])] {
+        let lead = json!({"from": "<p>", "item": "<tr>", "texts": 1, "digits": 3, "titles": 0,
+            "pictures": ["<img>"], "subheadings": ["<th>", "<td colspan>", "<tr colspan>"], "not_under": not_under});
+        let rig = Rig::new(
+            json!({"content_type": content_type, "markup": [{"lead": lead, "row": "<tr>{funds}</tr>"}]}),
+        );
+        let mut proved = 0;
+        for _ in 0..2000 {
+            let between = String::from_iter((0..rng.below(7)).map(|_| noise[rng.below(noise.len())]));
+            let figure = ["", "12", "123"][rng.below(3)];
+            let page = format!("<p><tr>{figure}{between}<tr>$9,000</tr></html>");
+            proved += usize::from(rig.verdict(page.as_bytes()).is_ok());
+        }
+        assert!((200..1800).contains(&proved), "{proved}");
+    }
+}
+
+#[test]
 fn the_readers_agree_with_the_interpreter_on_what_leads_to_a_row() {
     const NOISE: &str = "a|1| |<!--a-->|<h2>|<H2 a>|</h2>|<div>|</div>|<div/>|<div id>|<div ID=a k>|<div class>|\
         <div class='panel'>|<div class=\" card\tpanel \">|<div class=cards>|<div class=Panel>|<div id=panel/>|\
