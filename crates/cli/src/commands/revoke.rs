@@ -233,14 +233,14 @@ async fn recover_members(fleet: &FleetDir, log: &LogClient, name: &str) -> Resul
 ///
 /// `register` has the places in which a copy is kept. Lenders may be given the file even after a failure.
 pub(super) async fn publish_to(fleet: &FleetDir, register: &Register) -> Result<(), Failure> {
-    let outcome = exchange_past_thieves(fleet, mend_trust(fleet, register)?).await;
+    let outcome = exchange_past_thieves(fleet, register, mend_trust(fleet, register)?).await;
     register.keep_certificates(fleet);
     register.keep_trust(&load_trust(&fleet.path().join(TRUST_FILE))?);
     outcome
 }
 
 /// A stolen replica that leads, or claims to, mustn't keep its own revocation out. A lone one has no other to go through.
-async fn exchange_past_thieves(fleet: &FleetDir, trust: Trust) -> Result<(), Failure> {
+async fn exchange_past_thieves(fleet: &FleetDir, register: &Register, trust: Trust) -> Result<(), Failure> {
     let log = deploy::operator_log(fleet)?;
     // A key that the folder doesn't know may be a replica's.
     let others: HashSet<_> =
@@ -248,9 +248,9 @@ async fn exchange_past_thieves(fleet: &FleetDir, trust: Trust) -> Result<(), Fai
     let mut thefts = trust.revocations().to_vec();
     thefts.retain(|it| it.scope != Scope::Retired && !others.contains(&it.key) && fleet.replicas.len() > 1);
     log.shun(&thefts);
-    let outcome = exchange(fleet, &log, trust, &thefts).await;
+    let outcome = exchange(fleet, register, &log, trust, &thefts).await;
     if outcome.is_err() && log.have_shunned(&thefts).await {
-        return exchange(fleet, &log, read_trust(fleet)?, &thefts).await;
+        return exchange(fleet, register, &log, read_trust(fleet)?, &thefts).await;
     }
     outcome
 }
@@ -258,6 +258,7 @@ async fn exchange_past_thieves(fleet: &FleetDir, trust: Trust) -> Result<(), Fai
 /// `thefts` are the revocations of stolen replica keys in `trust`.
 async fn exchange(
     fleet: &FleetDir,
+    register: &Register,
     log: &LogClient,
     mut trust: Trust,
     thefts: &[Revocation],
@@ -265,7 +266,7 @@ async fn exchange(
     let unpublished =
         |error| unfinished(error, &format!("{TRUST_FILE} has the revocations, but the log may not"));
     let Status { revocations: logged, size, .. } = log.status(deadline()).await.map_err(unpublished)?;
-    unfinished::note_carried(fleet, &logged)?;
+    unfinished::note_carried(fleet, register, &logged)?;
     let shut_out = barred(&logged, size);
     let retired = |revocations: &[Revocation]| -> HashSet<_> {
         revocations.iter().filter(|it| it.scope == Scope::Retired).map(|it| it.key).collect()
@@ -283,7 +284,7 @@ async fn exchange(
     if !thefts.is_empty() {
         take_back_time(log).await.map_err(unpublished)?;
     }
-    let leased = leased.and_then(|listed| check_leased(fleet, &trust, listed));
+    let leased = leased.and_then(|listed| check_leased(fleet, register, &trust, listed));
     let Status { size, time_ms, .. } = log.status(deadline()).await.map_err(unpublished)?;
     let former = former_replicas(fleet, due, size);
     if !former.is_empty() {
@@ -302,8 +303,8 @@ async fn exchange(
         write_trust(fleet, &trust)?;
     }
     leased?;
-    if reopen_missed(fleet, log, &trust, &indexes).await? {
-        check_leased(fleet, &trust, list_leased(fleet, log).await?)?;
+    if reopen_missed(fleet, register, log, &trust, &indexes).await? {
+        check_leased(fleet, register, &trust, list_leased(fleet, log).await?)?;
     }
     let outcome = "so the log hasn't retired it, though it holds every other revocation";
     if let Some(held_back) = trust.revocations().iter().find(|it| needed.contains(&it.key)) {
@@ -351,13 +352,15 @@ async fn list_leased(fleet: &FleetDir, log: &LogClient) -> Result<Vec<Listed>, F
 /// knew by then. Says whether there is such a name.
 async fn reopen_missed(
     fleet: &FleetDir,
+    register: &Register,
     log: &LogClient,
     trust: &Trust,
     indexes: &Indexes,
 ) -> Result<bool, Failure> {
     let mut unrevoked = Vec::new();
     let thefts = unfinished::unexamined(fleet, trust.revocations())?;
-    for theft in &thefts {
+    // A restore may have put a finished revocation behind an honest successor's key.
+    for theft in thefts.iter().filter(|theft| !register.is_finished(theft)) {
         let index = indexes.get(&(theft.key, theft.scope)).copied().unwrap_or_default();
         for member in recover_members(fleet, log, &theft.name).await? {
             if !indexes.contains_key(&(member.key(), theft.scope)) {
@@ -379,14 +382,18 @@ async fn reopen_missed(
 }
 
 /// Finishes each name whose keys are all revoked in its scope, and fails if another is left.
-fn check_leased(fleet: &FleetDir, trust: &Trust, listed: Vec<Listed>) -> Result<(), Failure> {
+fn check_leased(
+    fleet: &FleetDir,
+    register: &Register,
+    trust: &Trust,
+    listed: Vec<Listed>,
+) -> Result<(), Failure> {
     let mut outcome = Ok(());
     for (name, scope, members) in listed {
         let named = || trust.revocations().iter().filter(|it| it.name == name);
         let is_revoked =
             |key| named().any(|it| it.key == key && (it.scope == scope || scope == Scope::Retired));
         if members.iter().map(Certificate::key).chain(named().map(|it| it.key)).all(is_revoked) {
-            let register = Register::of_user(fleet);
             named().filter(|it| it.scope == scope).for_each(|it| register.keep_finished(it));
             unfinished::finish(fleet, &name)?;
         } else {

@@ -37,16 +37,15 @@ pub fn carry(fleet: &FleetDir, revocations: impl Iterator<Item = Revocation>) ->
     write(fleet, CARRIED_FILE, &carried)
 }
 
-/// Adds the carried revocations that aren't `logged`, unless this machine has seen them finished.
+/// Adds the carried revocations that aren't `logged`, unless `register` has them as finished.
 ///
 /// Call it before the log is given any. After a crash it can be repeated.
-pub fn note_carried(fleet: &FleetDir, logged: &[Revocation]) -> Result<(), Failure> {
+pub fn note_carried(fleet: &FleetDir, register: &Register, logged: &[Revocation]) -> Result<(), Failure> {
     let carried: Vec<Revocation> = load(fleet, CARRIED_FILE)?;
     if carried.is_empty() {
         return Ok(());
     }
     let is_new = |it: &Revocation| !logged.iter().any(|old| old.key == it.key && old.scope == it.scope);
-    let register = Register::of_user(fleet);
     let new = carried.into_iter().filter(|it| is_new(it) && !register.is_finished(it));
     note(fleet, new.map(|it| (it.name, it.scope)))?;
     write(fleet, CARRIED_FILE, &Vec::<Revocation>::new())

@@ -287,29 +287,37 @@ async fn a_leased_notary_replaces_a_key_that_a_restore_has_lost() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn publishing_after_both_restores_accuses_no_honest_pod() {
-    publish_after_both_restores(false).await;
+    publish_after_both_restores(false, "").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn publishing_after_both_restores_on_another_machine_with_the_root_key_accuses_no_honest_pod() {
+    publish_after_both_restores(true, " --root-key vault/root.key").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "another key has that name too")]
 async fn known_issue_publishing_after_both_restores_on_another_machine_accuses_an_honest_pod() {
-    publish_after_both_restores(true).await;
+    publish_after_both_restores(true, "").await;
 }
 
-async fn publish_after_both_restores(is_elsewhere: bool) {
+async fn publish_after_both_restores(is_elsewhere: bool, flags: &str) {
     let mut stage = Stage::new(1, &[]);
+    fs::create_dir(stage.cluster.path("vault")).unwrap();
+    fs::copy(stage.cluster.path("root.key"), stage.cluster.path("vault/root.key")).unwrap();
     let _registrar = stage.registrar(stage.enroll_pool());
     let stolen = stage.pods(0..1).remove(0);
     stolen.until_it_says("ready").await;
     until("a backup", async || stage.line("log backup backup --config client.toml").code == 0).await;
-    let revoke = async || stage.line("revoke --dir . --name pod-0@east --compromised-since always").code == 0;
-    until("the revocation", revoke).await;
+    let revoke = format!("revoke --dir . --name pod-0@east --compromised-since always{flags}");
+    until("the revocation", async || stage.line(&revoke).code == 0).await;
     drop(stolen);
     let honest = stage.pods(0..1).remove(0);
     honest.until_it_says("ready").await;
 
     // The fleet's folder is back to before it had published anything, but has the lenders' trust.json.
     fs::remove_file(stage.cluster.path(".published.json")).unwrap();
+    stage.write(".examined.json", "[]");
     if is_elsewhere {
         fs::remove_dir_all(stage.cluster.path("blindnotary/signed")).unwrap();
     }
@@ -320,7 +328,8 @@ async fn publish_after_both_restores(is_elsewhere: bool) {
     let keys = || stage.entries().iter().filter(|entry| entry["notary"] == "pod-0@east").count();
     until("the honest pod's key", async || keys() > 1).await;
     let mut published = None;
-    until("an answer", async || published.insert(stage.line("revoke --dir . --publish")).code != 75).await;
+    let publish = format!("revoke --dir . --publish{flags}");
+    until("an answer", async || published.insert(stage.line(&publish)).code != 75).await;
     published.unwrap().ok();
 }
 
