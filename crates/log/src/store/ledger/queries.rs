@@ -220,7 +220,7 @@ impl Ledger {
     }
 
     /// The rows of the index of keys whose terms begin with `prefix`.
-    fn key_rows(&self, prefix: &[u8]) -> io::Result<Vec<(KeyTerm, u64)>> {
+    pub(super) fn key_rows(&self, prefix: &[u8]) -> io::Result<Vec<(KeyTerm, u64)>> {
         let [lowest, highest]: [KeyTerm; 2] =
             [0, u8::MAX].map(|rest| std::array::from_fn(|at| prefix.get(at).copied().unwrap_or(rest)));
         let (archived, mut rows) = {

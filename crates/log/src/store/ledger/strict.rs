@@ -17,18 +17,22 @@ use crate::{
 const RECENT: usize = 1024;
 
 impl Ledger {
-    /// Whether a strict key is in use, as far as the active keys and the recent entries show.
+    /// Whether a strict key is in use, as far as the active keys and the last registrations show.
     pub fn has_strict_key(&self) -> io::Result<bool> {
-        let nodes: BTreeSet<NodeId> = {
+        let mut nodes: BTreeSet<NodeId> = {
             let tip = self.tip.read();
             if tip.strict.values().any(Option::is_some) {
                 return Ok(true);
             }
-            let entries = tip.segments().flat_map(|segment| segment.key_entries.iter().rev());
-            let recent = entries.filter_map(|(_, entry)| registered(entry.clone())).take(RECENT);
-            let holders = tip.active.holders().map(|(identity, _)| identity.node_id());
-            recent.map(|key| key.node().node_id()).chain(holders).collect()
+            tip.active.holders().map(|(identity, _)| identity.node_id()).collect()
         };
+        // No leased notary is among those.
+        let indexes =
+            BTreeSet::from_iter(self.key_rows(&[REGISTRATION])?.into_iter().map(|(_, index)| index));
+        for index in indexes.into_iter().rev().take(RECENT) {
+            let key = registered(self.leaves(index..index + 1)?.entry(0)?);
+            nodes.extend(key.filter(|key| key.strict_identity().is_some()).map(|key| key.node().node_id()));
+        }
         for node in nodes {
             if self.find_strict_identity(node)?.is_some() {
                 return Ok(true);

@@ -510,3 +510,19 @@ fn a_notarys_latest_key_says_whether_it_is_strict_in_a_segment_of_any_age() {
         }
     }
 }
+
+/// A leased notary's key is on no list of active ones. A leader that missed it would let a replica of an earlier release return.
+#[test]
+fn an_idle_leased_notarys_strict_key_is_found_after_a_restart() {
+    for is_strict in [false, true] {
+        let (fleet, dir) = (Fleet::new(), tempfile::tempdir().unwrap());
+        let pod = fleet.leased_notary(&fleet.root.enroll("east", Role::Registrar, None).unwrap(), 0);
+        let generate = if is_strict { SigningKey::generate_strict } else { SigningKey::generate };
+        let ledger = open(&fleet, dir.path(), 4);
+        apply_all(&ledger, &[registered(&generate(&pod))]);
+        apply_all(&ledger, &commitments(&fleet, 100));
+        save(&ledger);
+        drop(ledger);
+        assert_eq!(open(&fleet, dir.path(), 4).has_strict_key().unwrap(), is_strict);
+    }
+}
