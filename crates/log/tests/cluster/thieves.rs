@@ -1,8 +1,9 @@
 //! What the key of one replica can't do to the log, whether it passes requests on or leads.
 
-use blindnotary_log::WallClock;
+use blindnotary_log::{WallClock, roster_key_file};
+use blindnotary_net::Credentials;
 use blindnotary_trust::{
-    Checkpoint, Entry, RequestSignature, Revocation, Role, Scope, SigningKey, canonical,
+    Checkpoint, Entry, RequestSignature, Revocation, Role, Roster, Scope, SigningKey, canonical,
 };
 use serde::Serialize;
 use testbed::{BatchId, Call, Thief};
@@ -26,11 +27,7 @@ fn membership(voters: [u64; 3]) -> Membership {
 }
 
 /// Sends `request` to the leader with a follower's key, as if that were passing on a request of `origin`.
-async fn forward(
-    cluster: &Cluster,
-    origin: &blindnotary_net::Credentials,
-    request: impl Serialize,
-) -> Vec<u8> {
+async fn forward(cluster: &Cluster, origin: &Credentials, request: impl Serialize) -> Vec<u8> {
     let forwarded = (10u8, Some(origin.certificate()), canonical::encode(&request));
     until("the leader answers", async || {
         let [leader, follower, _] = cluster.seats().await[..] else { unreachable!() };
@@ -288,6 +285,38 @@ async fn known_issue_a_thiefs_snapshot_is_taken_while_too_few_seats_can_contradi
     let seat = usurper.seat;
     usurper.cluster.isolate(1 - seat);
     usurper.install(&forged, &[], false).await;
+    let entries = cluster.reader(seat).entries(0, u64::MAX).await.unwrap();
+    assert!(!entries.contains(&forged[0]), "only a notary commits its sessions");
+}
+
+/// The other seat answers and lacks the entries. But for all that this one knows, the added seats have committed them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "only a notary commits its sessions")]
+async fn known_issue_a_thiefs_snapshot_is_taken_during_a_change_of_seats() {
+    let mut cluster = Cluster::enroll(3).await;
+    let roster = Roster::draw(1);
+    let root = cluster.root.for_roster(roster, 5).unwrap();
+    for seat in 0..3 {
+        let config = &cluster.nodes[seat].config;
+        blindnotary_log::create(config).unwrap();
+        if seat != THIEF {
+            let folder = cluster.path(&format!("next-{seat}"));
+            Credentials::from(root.enroll("next", Role::Replica, Some(seat as u8)).unwrap())
+                .save(&folder)
+                .unwrap();
+            let (from, to) =
+                (folder.join(Credentials::KEY_FILE), roster_key_file(&config.credentials, roster));
+            for part in ["key", "cert"] {
+                std::fs::rename(from.with_extension(part), to.with_extension(part)).unwrap();
+            }
+        }
+        cluster.boot(seat);
+    }
+    cluster.await_leader().await;
+    let forged = forgeries(&cluster.notary().await);
+    let mut usurper = Usurper::begin(&mut cluster).await;
+    let seat = usurper.seat;
+    usurper.install(&forged, &[], true).await;
     let entries = cluster.reader(seat).entries(0, u64::MAX).await.unwrap();
     assert!(!entries.contains(&forged[0]), "only a notary commits its sessions");
 }
