@@ -2,7 +2,7 @@
 
 mod rig;
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use blindnotary_log::{LogClient, WallClock};
 use blindnotary_net::Credentials;
@@ -427,6 +427,40 @@ fn isolate(routes: &[([usize; 2], Route)], seat: Option<usize>) {
     }
 }
 
+fn file_has(path: &Path, bytes: [u8; 32]) -> bool {
+    fs::read(path).is_ok_and(|file| file.windows(32).any(|window| window == bytes))
+}
+
+fn has_written(folder: &Path, session: SessionId) -> bool {
+    file_has(&folder.join("batches/0000000000"), session.to_bytes())
+}
+
+/// Cuts the leader off, and has it alone write a new session's commitment. Gives its seat and that session.
+async fn write_unconfirmed(
+    stage: &Stage,
+    routes: &[([usize; 2], Route)],
+    notary: &Credentials,
+    digest: [u8; 32],
+) -> (usize, SessionId) {
+    let mint = || SessionId::mint(WallClock::default().now_ms(), notary.certificate().node_id());
+    let mut written = None;
+    until("a leader has written it before it notices the cut", async || {
+        isolate(routes, None);
+        let client = LogClient::connect(&stage.config.replicas, notary);
+        client.commit(mint(), digest, Instant::now() + PATIENCE).await.unwrap();
+        let leader = client.status(Instant::now() + PATIENCE).await.unwrap().seat.into();
+        isolate(routes, Some(leader));
+        let session = mint();
+        client.commit(session, digest, Instant::now() + Duration::from_millis(200)).await.ok();
+        written = Some((leader, session));
+        (0..3).all(|seat| {
+            has_written(&stage.cluster.node(REPLICAS[seat]).data_dir, session) == (seat == leader)
+        })
+    })
+    .await;
+    written.unwrap()
+}
+
 /// A leader that is cut off writes a commitment, which the next leader confirms. Then both holders go back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_entry_whose_last_copy_is_a_deposed_leaders_outlives_the_next_leader() {
@@ -443,23 +477,7 @@ async fn an_entry_whose_last_copy_is_a_deposed_leaders_outlives_the_next_leader(
         client
     };
     let folders = REPLICAS.map(|replica| stage.cluster.node(replica).data_dir.clone());
-    let has_written = |seat: usize, session: SessionId| {
-        let journal = fs::read(folders[seat].join("batches/0000000000")).unwrap();
-        journal.windows(32).any(|window| window == session.to_bytes())
-    };
-    let mut written = None;
-    until("a leader has written it before it notices the cut", async || {
-        isolate(&routes, None);
-        let client = commit(mint()).await;
-        let leader = client.status(Instant::now() + PATIENCE).await.unwrap().seat.into();
-        isolate(&routes, Some(leader));
-        let session = mint();
-        client.commit(session, [7; 32], Instant::now() + Duration::from_millis(200)).await.ok();
-        written = Some((leader, session));
-        (0..3).all(|seat| has_written(seat, session) == (seat == leader))
-    })
-    .await;
-    let (deposed, session) = written.unwrap();
+    let (deposed, session) = write_unconfirmed(&stage, &routes, &notary, [7; 32]).await;
     stage.cluster.kill(REPLICAS[deposed]).unwrap();
     commit(mint()).await;
     let holders = || (0..3).filter(|seat| *seat != deposed);
@@ -520,4 +538,86 @@ async fn a_damaged_folder_gives_no_refused_attestation_and_still_gives_an_honest
     assert_eq!(stage.kinds(honest), ["recovered_commitment", "recovered_attestation"]);
     assert_eq!(counts(&recover(&stage, "page.proof").ok()), [1, 1]);
     log(&stage, "check page.proof").ok();
+}
+
+#[tokio::test]
+async fn a_folder_without_its_mark_gives_its_entries_and_is_not_called_complete() {
+    let mut stage = backed_up().await;
+    prove(&stage, "page.proof").await;
+    restore(&mut stage, "backup-0").await;
+    fs::remove_file(stage.cluster.path("lost-0/confirmed")).unwrap();
+    let unmarked = recover(&stage, "lost-0");
+    unmarked.refused(1, "lost-0/confirmed");
+    assert_eq!(counts(&unmarked.json(1)), [1, 1]);
+    recover(&stage, "lost-1").ok();
+}
+
+/// The digest for which a cheating notary got its receipt.
+const CONFIRMED: [u8; 32] = [7; 32];
+
+/// A notary gives a leader that is cut off one digest, and the next leader another. A restore then loses the session.
+///
+/// Leaves the first leader's folder in `deposed`, and those that confirmed the second digest in `lost-N`.
+async fn lose_a_session_with_two_digests() -> (Stage, SessionId, impl Sized) {
+    let mut stage = Stage::new(1, &[]);
+    stop_and_copy(&mut stage, "backup").await;
+    let routes = route_replicas(&stage);
+    start_log(&mut stage).await;
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let (deposed, session) = write_unconfirmed(&stage, &routes, &notary, [9; 32]).await;
+    REPLICAS.iter().for_each(|replica| stage.cluster.kill(replica).unwrap());
+    copy_folder(&stage.cluster.node(REPLICAS[deposed]).data_dir, &stage.cluster.path("deposed")).unwrap();
+
+    roll_back(&stage, "backup", 0..3);
+    isolate(&routes, None);
+    start_log(&mut stage).await;
+    let client = LogClient::connect(&stage.config.replicas, &notary);
+    let receipt = client
+        .append(&Entry::Commitment { session, digest: CONFIRMED }, Instant::now() + PATIENCE)
+        .await
+        .unwrap();
+    drop(client);
+    for replica in REPLICAS {
+        let seen = stage.cluster.node(replica).data_dir.join("seen");
+        until("it knows that to be confirmed", async || file_has(&seen, receipt.checkpoint.root)).await;
+    }
+    restore(&mut stage, "backup-0").await;
+    (stage, session, routes)
+}
+
+/// The digest of the session's commitment in the log.
+async fn committed(stage: &Stage, session: SessionId) -> Option<[u8; 32]> {
+    let operator = blindnotary_net::FleetDir::load(stage.cluster.dir()).unwrap().operator().unwrap();
+    let client = LogClient::connect(&stage.config.replicas, &operator);
+    match client.find(session, false, Instant::now() + PATIENCE).await.unwrap()? {
+        (Entry::Recovered(recovered), _) => Some(recovered.lost.digest),
+        (other, _) => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_digest_that_one_folder_saw_confirmed_comes_before_a_deposed_leaders() {
+    let (stage, session, _routes) = lose_a_session_with_two_digests().await;
+    assert_eq!(recover(&stage, "deposed lost-0").failed(1, "notary")["kind"], "conflict");
+    assert_eq!(committed(&stage, session).await, Some(CONFIRMED));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn neither_of_two_digests_is_taken_until_a_source_shows_which_was_confirmed() {
+    let (stage, session, _routes) = lose_a_session_with_two_digests().await;
+    // A power cut can take this file.
+    fs::remove_file(stage.cluster.path("lost-0/seen")).unwrap();
+    assert_eq!(recover(&stage, "deposed lost-0").json(1)["conflicts"], json!([session]));
+    assert_eq!(committed(&stage, session).await, None);
+    recover(&stage, "lost-0 lost-1").ok();
+    assert_eq!(committed(&stage, session).await, Some(CONFIRMED));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the confirmed digest comes back")]
+async fn known_issue_a_deposed_leaders_folder_alone_gives_a_cheating_notarys_other_digest() {
+    let (stage, session, _routes) = lose_a_session_with_two_digests().await;
+    recover(&stage, "deposed");
+    recover(&stage, "lost-0");
+    assert_eq!(committed(&stage, session).await.unwrap(), CONFIRMED, "the confirmed digest comes back");
 }

@@ -62,6 +62,7 @@ pub use store::{
     ledger::losses::LostInterval,
     lost::read_lost,
     lost_source::{LostPart, LostSource, LostSourceError},
+    signers::Signers,
 };
 #[cfg(feature = "testing")]
 pub use store::{

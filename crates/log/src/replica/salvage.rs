@@ -38,6 +38,7 @@ use crate::{
         overwritten,
         raft_log::RaftLog,
         seen::{self, Seen},
+        signers::Signers,
     },
 };
 
@@ -124,7 +125,7 @@ impl Salvage {
         let mut overwriter = self.overwriter.lock().await;
         let confirmed = committed(&self.core).applied;
         if *overwriter != Some(leader) && self.log.last() > confirmed {
-            let batches = self.unapplied().await?;
+            let (batches, signers) = self.unapplied().await?;
             let (folder, ledger) = (self.folder.clone(), self.core.ledger.clone());
             let keep = move || {
                 let mut entries = Vec::new();
@@ -135,7 +136,7 @@ impl Salvage {
                     };
                     entries.extend(batch.entries.into_iter().filter(is_needed));
                 }
-                overwritten::keep(&folder, &ledger, leader.term, &entries)
+                overwritten::keep(&folder, &ledger, leader.term, &entries, signers.clone())
             };
             self.core.ledger.jobs.run_past_damage(keep).await?;
             self.has_kept.notify_one();
@@ -144,9 +145,17 @@ impl Salvage {
         Ok(())
     }
 
-    async fn unapplied(&self) -> io::Result<Vec<RaftEntry>> {
+    /// The batches that it hasn't applied, and who may have signed for them.
+    async fn unapplied(&self) -> io::Result<(Vec<RaftEntry>, Signers)> {
         let first = self.core.progress.borrow().applied.next_index();
-        self.log.clone().try_get_log_entries(first..).await
+        let mut signers = Signers::after(&self.core.progress.borrow());
+        let batches = self.log.clone().try_get_log_entries(first..).await?;
+        for entry in &batches {
+            if let EntryPayload::Normal(batch) = &entry.payload {
+                signers.learn(batch.entries());
+            }
+        }
+        Ok((batches, signers))
     }
 
     /// How much of what `request` calls committed this log holds. Raft would remember the rest, and if those batches
@@ -162,10 +171,15 @@ impl Salvage {
         let Some(term) = self.core.peers.register.lock().passed_over_at() else { return Ok(()) };
         let mut kept_for = self.kept_for.lock().await;
         if *kept_for < term && self.log.last().is_some_and(|last| last.leader_id.term <= term) {
-            let batches = self.unapplied().await?;
+            let (batches, signers) = self.unapplied().await?;
             let (folder, ledger) = (self.folder.clone(), self.core.ledger.clone());
             let keep = move || {
-                lost::keep_unchecked(&folder, term, &with_keys(&ledger, accepted(&ledger, &batches)?)?)
+                lost::keep_unchecked(
+                    &folder,
+                    term,
+                    &with_keys(&ledger, accepted(&ledger, &batches)?)?,
+                    Some(signers.clone()),
+                )
             };
             self.core.ledger.jobs.run_past_damage(keep).await?;
             self.has_kept.notify_one();
@@ -422,7 +436,7 @@ mod tests {
             );
             fs::write(&segment, sound).unwrap();
         }
-        lost::keep_unchecked(own, 7, &accepted(&ledger, &last).unwrap()).unwrap();
+        lost::keep_unchecked(own, 7, &accepted(&ledger, &last).unwrap(), None).unwrap();
         let kept = lost::read_unchecked(own, 7).unwrap().remove(0).entries;
         lost::settle(own, 7, &not_in(&open(other), &kept).unwrap()).unwrap();
 
@@ -451,7 +465,7 @@ mod tests {
             id: LogId::new(LeaderId { term: 1, node_id: RaftId::founder(0) }, 1),
             entries: vec![Entry::Commitment { session, digest }, fleet.signing_key.attest(session, digest)],
         };
-        lost::keep_unchecked(dirs[1].path(), 7, &with_keys(&own, vec![batch]).unwrap()).unwrap();
+        lost::keep_unchecked(dirs[1].path(), 7, &with_keys(&own, vec![batch]).unwrap(), None).unwrap();
         let kept = lost::read_unchecked(dirs[1].path(), 7).unwrap().remove(0).entries;
         lost::settle(dirs[1].path(), 7, &not_in(&rebuilt, &kept).unwrap()).unwrap();
         let mut source = LostSource::open_whole(&dirs[1].path().join("lost"), root).await.unwrap();

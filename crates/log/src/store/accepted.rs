@@ -20,13 +20,14 @@ use crate::{
 
 /// What the log would have accepted of the journal's batches, after the entries that `preview` knows.
 ///
-/// Those are all entries before the batch with the index `next`, or only some if that is `None`.
+/// Those are all entries before the batch with the index `next`, or only some if that is `None`. Each entry comes with
+/// the index of its batch.
 pub(super) fn accepted(
     mut preview: Preview,
     mut next: Option<u64>,
     journal: &Salvaged,
     harms: &mut BTreeSet<String>,
-) -> io::Result<Vec<Entry>> {
+) -> io::Result<Vec<(u64, Entry)>> {
     let batches = Vec::from_iter(journal.batches.values().filter_map(batch_of));
     let rivalled = rivalled(&batches, &journal.scraps);
     let legible = legible(&batches, &journal.unsound);
@@ -58,7 +59,8 @@ pub(super) fn accepted(
                 }
                 _ => preview.apply(batch.time_ms, [case]),
             };
-            accepted.extend(unless_damaged(verdict, harms)?.unwrap_or_default());
+            accepted
+                .extend(unless_damaged(verdict, harms)?.into_iter().flatten().map(|entry| (index, entry)));
         }
     }
     Ok(accepted)

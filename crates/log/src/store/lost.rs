@@ -6,6 +6,8 @@
 //!               Likewise for segment N, if a catch-up had copied that and the log has since lost it
 //! lost/N-HASH   that segment itself, which shows where the entries stood in the lost tree
 //! ```
+//!
+//! A second record in each list has the [`Signers`] of its entries.
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -24,6 +26,7 @@ use super::{
     folder::Flaw,
     ledger::Ledger,
     overwritten::OVERWRITTEN,
+    signers::Signers,
     tree::Node,
 };
 use crate::{
@@ -45,8 +48,13 @@ pub(crate) struct Unchecked {
 }
 
 /// Durably keeps `batches`. They join those that an earlier process kept for that term.
-pub(crate) fn keep_unchecked(folder: &Path, term: u64, batches: &[Unchecked]) -> io::Result<()> {
-    keep(folder, UNCHECKED, term, batches)
+pub(crate) fn keep_unchecked(
+    folder: &Path,
+    term: u64,
+    batches: &[Unchecked],
+    signers: Option<Signers>,
+) -> io::Result<()> {
+    keep(folder, UNCHECKED, term, batches, signers)
 }
 
 /// The terms of the outages whose batches await their check.
@@ -62,6 +70,7 @@ pub(crate) fn read_unchecked(folder: &Path, term: u64) -> io::Result<Vec<Uncheck
 #[derive(Default)]
 pub(super) struct Lists {
     pub entries: Vec<Entry>,
+    pub signers: Option<Signers>,
     /// The bytes of the lists that fail their checksums.
     pub scraps: Vec<u8>,
     /// What is damaged.
@@ -85,6 +94,8 @@ impl Lists {
         let mut all = Self::default();
         let mut unsound = Vec::new();
         for (_, file) in numbered(path)? {
+            let signers = unless_damaged(Signers::of_list(&file), &mut all.harms)?.flatten();
+            all.signers = Signers::of_any([all.signers, signers]);
             match unless_damaged(read(&file), &mut all.harms)? {
                 Some(entries) => all.entries.extend(entries),
                 None => unsound.push(file),
@@ -130,16 +141,24 @@ pub(crate) fn has_loose_segments(ledger: &Ledger) -> io::Result<bool> {
 /// goes to `lost/`. Says whether anything did, or gives `None` if no segment is left. After a crash this is done again.
 pub(crate) fn settle_dropped(ledger: &Ledger) -> io::Result<Option<bool>> {
     let archive = ledger.archive();
-    let Some((number, file)) = loose::dropped(&archive.path)?.pop() else { return Ok(None) };
-    let own = ledger.node(Node { level: archive.height, number });
-    if !own.is_ok_and(|root| file.ends_with(dropped_name(number, &root))) {
+    let mut dropped = loose::dropped(&archive.path)?;
+    let Some((number, file)) = dropped.pop() else { return Ok(None) };
+    let differs = |number, file: &Path| {
+        let own = ledger.node(Node { level: archive.height, number });
+        !own.is_ok_and(|root| file.ends_with(dropped_name(number, &root)))
+    };
+    if differs(number, &file) {
         let folder = disk::parent(&archive.path);
         let Some(segment) = unless_damaged(loose::read(&file), &mut BTreeSet::new())? else {
             return keep_unread(folder, &file, number).map(|()| Some(true));
         };
         let lacking = not_in(ledger, &segment.entries)?;
         if !lacking.is_empty() {
-            keep(folder, LOST, number, &lacking)?;
+            let parted =
+                dropped.iter().find(|(number, file)| differs(*number, file)).map_or(number, |it| it.0);
+            let mut signers = Signers::sharing(ledger, parted << archive.height)?;
+            signers.learn(&segment.entries);
+            keep(folder, LOST, number, &lacking, Some(signers))?;
             return move_to_lost(&file, &folder.join(LOST).join(file.file_name().unwrap_or_default()))
                 .map(|()| Some(true));
         }
@@ -150,10 +169,15 @@ pub(crate) fn settle_dropped(ledger: &Ledger) -> io::Result<Option<bool>> {
 
 /// Ends the check of `term`'s batches, of whose entries the log lacks `lost`. After a crash the check is made again.
 pub(crate) fn settle(folder: &Path, term: u64, lost: &[Entry]) -> io::Result<()> {
+    let file = folder.join(UNCHECKED).join(term.to_string());
     if !lost.is_empty() {
-        keep(folder, LOST, term, lost)?;
+        let signers = unless_damaged(Signers::of_list(&file), &mut BTreeSet::new())?;
+        keep(folder, LOST, term, lost, signers.clone().flatten())?;
+        if signers.is_none() && file.try_exists()? {
+            return settle_unread(folder, term);
+        }
     }
-    discard(&folder.join(UNCHECKED).join(term.to_string()), Doomed::Held)
+    discard(&file, Doomed::Held)
 }
 
 /// Ends the check of batches that can't be read, and leaves their file to the operator.
@@ -211,13 +235,15 @@ pub(super) fn keep<T: Serialize + DeserializeOwned>(
     part: &str,
     term: u64,
     items: &[T],
+    signers: Option<Signers>,
 ) -> io::Result<()> {
     let inner = folder.join(part);
     disk::create_folder(&inner)?;
     let path = inner.join(term.to_string());
-    let earlier: Vec<T> = match path.try_exists()?.then(|| read_record(&path)).transpose() {
+    let read = || io::Result::Ok((read_record::<Vec<T>>(&path)?, Signers::of_list(&path)?));
+    let (earlier, earlier_signers) = match path.try_exists()?.then(read).transpose() {
         Err(error) if files::damage(&error).is_some() => {
-            keep_unread(folder, &path, term).map(|()| Vec::new())?
+            keep_unread(folder, &path, term).map(|()| Default::default())?
         }
         earlier => earlier?.unwrap_or_default(),
     };
@@ -225,7 +251,9 @@ pub(super) fn keep<T: Serialize + DeserializeOwned>(
     let all: Vec<_> =
         items.iter().filter(|item| !held.contains(&files::record(item))).chain(&earlier).collect();
     if earlier.is_empty() || all.len() > earlier.len() {
-        disk::write(&path, &files::record(&all), 0o644, Existing::Replace)?;
+        let mut bytes = files::record(&all);
+        bytes.extend(Signers::of_any([signers, earlier_signers]).iter().flat_map(files::record));
+        disk::write(&path, &bytes, 0o644, Existing::Replace)?;
     }
     // A killed process may not have synced either name.
     [&inner, folder].into_iter().try_for_each(disk::sync_folder)
@@ -242,6 +270,8 @@ pub(super) fn numbered(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 
 #[cfg(test)]
 mod tests {
+    use blindnotary_trust::{Scope, testing::Fleet};
+
     use super::*;
     use crate::raft::types::{LeaderId, RaftId};
 
@@ -258,23 +288,41 @@ mod tests {
     #[test]
     fn a_second_list_for_one_term_is_added_to_the_first() {
         let dir = tempfile::tempdir().unwrap();
-        keep_unchecked(dir.path(), 7, &[2, 3].map(batch)).unwrap();
-        keep_unchecked(dir.path(), 7, &[1, 2].map(batch)).unwrap();
+        keep_unchecked(dir.path(), 7, &[2, 3].map(batch), None).unwrap();
+        keep_unchecked(dir.path(), 7, &[1, 2].map(batch), None).unwrap();
         assert_eq!(Lists::unchecked(dir.path()).unwrap().entries, [1, 2, 3].map(entry));
         settle(dir.path(), 7, &[entry(2)]).unwrap();
         settle(dir.path(), 7, &[entry(1)]).unwrap();
         assert_eq!(read_lost(&dir.path().join(LOST)).unwrap(), [1, 2].map(entry));
     }
 
+    #[test]
+    fn lists_keep_what_all_their_histories_knew_and_damage_to_that_is_noticed() {
+        let (dir, fleet) = (tempfile::tempdir().unwrap(), Fleet::new());
+        let revoked =
+            [&fleet.notary, &fleet.issuer].map(|it| fleet.root.revoke(it.certificate(), Scope::Retired));
+        keep_unchecked(dir.path(), 7, &[batch(1)], Some(Signers::new(1, &revoked))).unwrap();
+        keep_unchecked(dir.path(), 7, &[batch(2)], Some(Signers::new(2, &revoked[..1]))).unwrap();
+        settle(dir.path(), 7, &[entry(1)]).unwrap();
+        let lost = dir.path().join(LOST);
+        let signers = Lists::lost(&lost).unwrap().signers.unwrap();
+        assert_eq!((signers.roster, revoked.map(|it| signers.knew(&it))), (1, [true, false]));
+
+        let bytes = fs::read(lost.join("7")).unwrap();
+        fs::write(lost.join("7"), &bytes[..bytes.len() - 1]).unwrap();
+        let Lists { entries, harms, .. } = Lists::lost(&lost).unwrap();
+        assert_eq!((entries, harms.len()), (vec![entry(1)], 1));
+    }
+
     /// A file in a folder's place is damage to a listing, as a bad sector is.
     #[test]
     fn only_a_folder_that_cannot_be_listed_goes_to_lost() {
         let dir = tempfile::tempdir().unwrap();
-        keep_unchecked(dir.path(), 7, &[batch(1)]).unwrap();
+        keep_unchecked(dir.path(), 7, &[batch(1)], None).unwrap();
         fs::write(dir.path().join(OVERWRITTEN), "damaged").unwrap();
         keep_unlisted(dir.path()).unwrap();
         assert_eq!((kept(dir.path()), unchecked_terms(dir.path()).unwrap()), (vec![LOST.into()], vec![7]));
-        keep(dir.path(), OVERWRITTEN, 8, &[entry(1)]).unwrap();
+        keep(dir.path(), OVERWRITTEN, 8, &[entry(1)], None).unwrap();
     }
 
     #[test]
@@ -294,7 +342,7 @@ mod tests {
         fs::create_dir(dir.path().join(UNCHECKED)).unwrap();
         for count in 1..=2 {
             fs::write(dir.path().join("unchecked/7"), "torn").unwrap();
-            keep_unchecked(dir.path(), 7, &[batch(1)]).unwrap();
+            keep_unchecked(dir.path(), 7, &[batch(1)], None).unwrap();
             assert_eq!(Lists::unchecked(dir.path()).unwrap().entries, [entry(1)]);
             assert_eq!(files::names(&dir.path().join(LOST)).unwrap().len(), count);
         }

@@ -21,6 +21,7 @@ use super::{
     overwritten::OVERWRITTEN,
     remains::Remains,
     shadow::Shadow,
+    signers::Signers,
 };
 use crate::{client::reader::Reader, error::LogError, protocol::message::MAX_READ};
 
@@ -49,6 +50,8 @@ pub struct LostPart {
     pub retired: Vec<KeyId>,
     /// How many attestations name a key that the folder doesn't know.
     pub keyless: u64,
+    /// Whether the folder knows that its log confirmed these entries.
+    pub is_confirmed: bool,
 }
 
 impl LostPart {
@@ -157,7 +160,7 @@ impl LostSource {
         let explained = |error: io::Error| io::Error::new(error.kind(), shadow.explain(&error.to_string()));
         let Some(jobs) = Folder::lock_kept(shadow.path(), root).map_err(explained)? else {
             let remains = Remains::of_lost(path, root)?;
-            if remains.entries.is_empty() && remains.harms.is_empty() && Self::layers(path).len() == 1 {
+            if remains.unconfirmed.is_empty() && remains.harms.is_empty() && Self::layers(path).len() == 1 {
                 return Err(io::Error::other("it holds no log").into());
             }
             return Self::new(remains, &shares).await;
@@ -189,6 +192,7 @@ impl LostSource {
             source.survey(&ledger)?;
         }
         source.revocations.extend(revocations(&source.remains.entries));
+        source.revocations.extend(revocations(&source.remains.unconfirmed));
         Ok(source)
     }
 
@@ -202,7 +206,7 @@ impl LostSource {
             let first = unread.start;
             let entries = read_next(ledger, &mut unread, &mut self.remains.harms)?;
             self.revocations.extend(revocations(&entries).filter(|it| !listed.contains(it)));
-            keys.extend(signers(&entries));
+            keys.extend(signing_keys(&entries));
             if entries.len() as u64 != unread.start - first {
                 let height = ledger.archive().height;
                 harmed
@@ -210,14 +214,15 @@ impl LostSource {
             }
         }
         harmed.into_iter().for_each(|number| self.remains.add_unreadable(ledger, number));
-        keys.extend(signers(&self.remains.entries));
+        keys.extend(signing_keys(&self.remains.entries).chain(signing_keys(&self.remains.unconfirmed)));
         self.lacks_keys = keys.into_iter().any(|id| self.remains.key(id).is_none());
         Ok(())
     }
 
-    /// The number of the earliest roster that may have signed its last entries' receipts, if it can tell.
-    pub fn roster(&self) -> Option<u32> {
-        self.remains.roster
+    /// Who may have signed its entries' receipts, unless it is an earlier release's list or has lost its snapshot.
+    pub fn signers(&self) -> Option<Signers> {
+        let own = self.remains.roster.map(|roster| Signers::new(roster, &self.revocations));
+        Signers::of_any([own, self.remains.listed_signers.clone()])
     }
 
     /// Every revocation that it holds.
@@ -228,11 +233,13 @@ impl LostSource {
     /// The next few thousand entries, or `None` after the last. If damage may hide any, it ends with an error instead.
     pub async fn next(&mut self) -> Result<Option<LostPart>, LostSourceError> {
         let remains = &mut self.remains;
+        let is_confirmed = !self.unread.is_empty() || !remains.entries.is_empty();
         let entries = match &remains.ledger {
             Some(ledger) if !self.unread.is_empty() => {
                 read_next(ledger, &mut self.unread, &mut remains.harms)?
             }
             _ if !remains.entries.is_empty() => std::mem::take(&mut remains.entries),
+            _ if !remains.unconfirmed.is_empty() => std::mem::take(&mut remains.unconfirmed),
             _ if remains.harms.is_empty() => return Ok(None),
             _ => {
                 let harms = Vec::from_iter(std::mem::take(&mut remains.harms).into_iter().take(NAMED));
@@ -240,7 +247,7 @@ impl LostSource {
                 return Err(damaged(self.shadow.as_ref().map(|it| it.explain(&why)).unwrap_or(why)).into());
             }
         };
-        let mut part = LostPart::of(entries, |id| remains.key(id));
+        let mut part = LostPart { is_confirmed, ..LostPart::of(entries, |id| remains.key(id)) };
         if !remains.harms.is_empty() {
             part.add_implied_commitments();
         }
@@ -254,7 +261,7 @@ fn revocations(entries: &[(Option<u64>, Entry)]) -> impl Iterator<Item = Revocat
         .filter_map(|(_, entry)| if let Entry::Revocation(it) = entry { Some(*it.clone()) } else { None })
 }
 
-fn signers(entries: &[(Option<u64>, Entry)]) -> impl Iterator<Item = KeyId> {
+fn signing_keys(entries: &[(Option<u64>, Entry)]) -> impl Iterator<Item = KeyId> {
     entries.iter().filter_map(|(_, entry)| {
         if let Entry::Attestation { key_id, .. } = entry { Some(*key_id) } else { None }
     })

@@ -34,6 +34,7 @@ mod remains;
 pub(crate) mod seen;
 pub(crate) mod segment;
 mod shadow;
+pub(crate) mod signers;
 pub(crate) mod spare;
 pub(crate) mod stamp;
 pub(crate) mod starts;

@@ -16,14 +16,21 @@ use super::{
     files::{read_record, unless_damaged},
     ledger::Ledger,
     lost::{self, not_in},
+    signers::Signers,
 };
 
 pub(super) const OVERWRITTEN: &str = "overwritten";
 
 /// Durably keeps those of `entries` that the ledger lacks, before the leader of `term` replaces their batches.
-pub(crate) fn keep(folder: &Path, ledger: &Ledger, term: u64, entries: &[Entry]) -> io::Result<()> {
+pub(crate) fn keep(
+    folder: &Path,
+    ledger: &Ledger,
+    term: u64,
+    entries: &[Entry],
+    signers: Signers,
+) -> io::Result<()> {
     let lacking = not_in(ledger, entries)?;
-    if lacking.is_empty() { Ok(()) } else { lost::keep(folder, OVERWRITTEN, term, &lacking) }
+    if lacking.is_empty() { Ok(()) } else { lost::keep(folder, OVERWRITTEN, term, &lacking, Some(signers)) }
 }
 
 /// The files of a data folder's lists.

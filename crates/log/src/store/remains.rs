@@ -25,6 +25,7 @@ use super::{
     mending::Unmended,
     raft_log::{RaftLog, Salvaged},
     seen,
+    signers::Signers,
     unrefused::Unrefused,
     vouched,
 };
@@ -42,8 +43,12 @@ pub(super) struct Remains {
     sound: Option<Arc<Ledger>>,
     /// The number of the roster that signed at that ledger's head, if that is known.
     pub roster: Option<u32>,
-    /// In order, each with its index if that is known.
+    /// Who may have signed for the entries of its lists.
+    pub listed_signers: Option<Signers>,
+    /// Those that it knows to be confirmed, in order, each with its index if that is known.
     pub entries: Vec<(Option<u64>, Entry)>,
+    /// The others, which may be a deposed leader's.
+    pub unconfirmed: Vec<(Option<u64>, Entry)>,
     /// The keys that are registered beyond the ledger.
     keys: HashMap<KeyId, Box<KeyCertificate>>,
     /// The damage that may hide further entries.
@@ -52,7 +57,17 @@ pub(super) struct Remains {
 
 impl Remains {
     fn new(root: RootKey, ledger: Option<Arc<Ledger>>, harms: BTreeSet<String>) -> Self {
-        Self { root, ledger, sound: None, roster: None, entries: Vec::new(), keys: HashMap::new(), harms }
+        Self {
+            root,
+            ledger,
+            sound: None,
+            roster: None,
+            listed_signers: None,
+            entries: Vec::new(),
+            unconfirmed: Vec::new(),
+            keys: HashMap::new(),
+            harms,
+        }
     }
 
     /// Reads a replica's `lost/`.
@@ -117,7 +132,13 @@ impl Remains {
             let has_gap = is_whole && (ledger.size() - base.size()) >> ledger.archive().height > 0;
             let next = (!has_gap).then(|| applied.next_index());
             let accepted = accepted(preview, next, &journal, &mut remains.harms)?;
+            let is_held =
+                |id: &LogId| journal.batches.get(&id.index).is_some_and(|batch| batch.log_id == *id);
+            let seen = seen::read(path).and_then(|seen| seen.applied).filter(is_held).next_index();
+            let confirmed = remains.entries.len() + accepted.partition_point(|(batch, _)| *batch < seen);
+            let accepted = accepted.into_iter().map(|(_, entry)| entry).collect();
             remains.add(remains.harms.is_empty().then(|| ledger.size()), accepted);
+            remains.doubt_from(confirmed);
         }
 
         for (number, file) in loose::dropped(&entries)? {
@@ -171,6 +192,11 @@ impl Remains {
         self.entries.extend((0..).zip(entries).map(|(count, entry)| (first.map(|it| it + count), entry)));
     }
 
+    /// Takes all but the first `confirmed` entries for unconfirmed.
+    fn doubt_from(&mut self, confirmed: usize) {
+        self.unconfirmed.extend(self.entries.drain(confirmed..));
+    }
+
     fn note_keys(&mut self, entries: &[Entry]) {
         self.keys.extend(entries.iter().cloned().filter_map(registered).map(|key| (key.id(), key)));
     }
@@ -179,9 +205,12 @@ impl Remains {
         self.add(None, vouched::entries(scraps, &self.root, |id| self.key(id)));
     }
 
-    fn add_lists(&mut self, Lists { entries, scraps, harms }: Lists) {
+    fn add_lists(&mut self, Lists { entries, signers, scraps, harms }: Lists) {
+        let confirmed = self.entries.len();
         self.add(None, entries);
         self.add_vouched(&scraps);
+        self.doubt_from(confirmed);
+        self.listed_signers = signers;
         self.harms.extend(harms);
     }
 
@@ -230,19 +259,10 @@ impl Remains {
         applied: Option<LogId>,
         jobs: Arc<Jobs>,
     ) -> io::Result<Salvaged> {
-        // The folder may have been set aside for its mark alone, which hides no entry. Others must then show the journal whole.
-        let mark = unless_damaged(Mark::open(&path.join(MARK)), &mut BTreeSet::new())?;
         let open = || {
             let log = RaftLog::open(&path.join(BATCHES), jobs)?;
-            log.check_end(mark.as_ref())?;
-            let ends = [
-                applied,
-                seen::read(path).and_then(|it| it.applied),
-                Unrefused::read(path).map(|it| it.last),
-            ];
-            if mark.is_none() && (log.last().is_none() || ends.iter().any(|end| log.last() < *end)) {
-                return Err(files::damaged(format_args!("{MARK} is lost, and so is the end of Raft's log")));
-            }
+            // Only the mark shows that the journal wasn't cut between two records.
+            log.check_end(Some(&Mark::open(&path.join(MARK))?))?;
             log.check_joins(applied).map(|()| log)
         };
         let Some(mut log) = unless_damaged(open(), &mut self.harms)? else { return salvage(path, applied) };
@@ -265,7 +285,9 @@ impl Folder {
         let entries =
             accepted(Preview::of(&self.ledger)?, Some(applied.next_index()), &journal, &mut BTreeSet::new())?;
         if let Some((_, last)) = journal.batches.last_key_value() {
-            lost::keep_unchecked(path, 0, &[Unchecked { id: last.log_id, entries }])?;
+            let entries = entries.into_iter().map(|(_, entry)| entry).collect();
+            let signers = Signers::after(&self.machine.progress().borrow());
+            lost::keep_unchecked(path, 0, &[Unchecked { id: last.log_id, entries }], Some(signers))?;
         }
         self.raft_log.flush().await
     }

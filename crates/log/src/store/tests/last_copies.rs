@@ -73,6 +73,7 @@ fn is_on_disk(path: &Path, entry: &Entry) -> bool {
     files.any(|bytes| bytes.windows(id.len()).any(|window| window == id))
 }
 
+/// Without its mark, a whole journal looks like one that was cut between two records. So that recovery can't succeed.
 #[tokio::test]
 async fn a_folder_whose_label_or_mark_is_damaged_gives_all_its_entries() {
     let fleet = Fleet::new();
@@ -81,7 +82,7 @@ async fn a_folder_whose_label_or_mark_is_damaged_gives_all_its_entries() {
             let (dir, entries) = acknowledged(&fleet).await;
             harm(&dir.path().join(part), how);
             let (found, end) = recover(dir.path(), fleet.root.key()).await;
-            assert!(found == entries && end.is_ok(), "{part} {how:?}: {end:?}");
+            assert!(found == entries && end.is_ok() == (part == LABEL), "{part} {how:?}: {end:?}");
         }
     }
 }
@@ -89,7 +90,7 @@ async fn a_folder_whose_label_or_mark_is_damaged_gives_all_its_entries() {
 #[tokio::test]
 async fn a_recovery_fails_if_the_mark_is_lost_together_with_whole_batches() {
     let fleet = Fleet::new();
-    for (writes_left, was_applied) in [(0, false), (1, true)] {
+    for (writes_left, was_applied) in [(0, false), (1, true), (1, false), (2, false)] {
         let (dir, entries) = acknowledged(&fleet).await;
         if was_applied {
             reopen(dir.path(), fleet.root.key()).unwrap().apply_rest().await.unwrap();
@@ -153,9 +154,12 @@ async fn a_recovery_takes_no_commitment_that_its_batch_holds_and_the_log_refused
         .unwrap();
     drop(log);
     await_closed(dir.path());
-    harm(&dir.path().join(MARK), Harm::Remove);
+    harm(&dir.path().join(LABEL), Harm::Remove);
     let (found, end) = recover(dir.path(), fleet.root.key()).await;
     assert!(found == entries && end.is_ok(), "{found:?}: {end:?}");
+    let aside = dir.path().join("damaged");
+    harm(&aside.join(MARK), Harm::Remove);
+    assert_eq!(read_all(&aside, fleet.root.key()).await.0, entries);
 }
 
 #[tokio::test]

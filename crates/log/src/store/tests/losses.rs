@@ -76,6 +76,18 @@ fn each_loss_knows_the_revocations_before_it() {
     at_every_age(&fleet, &entries, |ledger| assert_eq!(ledger.lost_intervals().unwrap(), expected));
 }
 
+/// The backup was taken while log time was two hours ahead. The lost history had reset that, and then logged a session.
+#[test]
+#[should_panic(expected = "the lost interval holds the lost session")]
+fn known_issue_a_backup_whose_log_time_was_ahead_gives_a_lost_interval_in_the_future() {
+    let true_ms = NOW - 7_200_000;
+    let entries = [loss(1, NOW, NOW), Entry::TimeReset { from_ms: NOW, to_ms: true_ms }];
+    at_every_age(&Fleet::new(), &entries, |ledger| {
+        let since_ms = ledger.lost_intervals().unwrap()[0].since_ms;
+        assert!(since_ms <= true_ms - 60_000, "the lost interval holds the lost session");
+    });
+}
+
 #[test]
 fn a_notary_that_only_a_recovered_attestation_names_is_listed_and_has_no_active_key() {
     let fleet = Fleet::new();
@@ -133,7 +145,7 @@ async fn what_a_replica_kept_in_lost_is_read_with_its_keys() {
         Entry::KeyRetired { key_id },
         Entry::Revocation(Box::new(revocation.clone())),
     ];
-    lost::keep_unchecked(dir.path(), 7, &[]).unwrap();
+    lost::keep_unchecked(dir.path(), 7, &[], None).unwrap();
     lost::settle(dir.path(), 7, &entries).unwrap();
     // Only a whole data folder is compared with the log, so this reader is never used.
     let (root, unused) = (fleet.root.key(), Reader::new("127.0.0.1:0", fleet.root.key()));
@@ -145,7 +157,7 @@ async fn what_a_replica_kept_in_lost_is_read_with_its_keys() {
     assert!(source.next().await.unwrap().is_none());
 
     // The operator would take a run that skipped this file for leave to delete it.
-    lost::keep_unchecked(dir.path(), 8, &[]).unwrap();
+    lost::keep_unchecked(dir.path(), 8, &[], None).unwrap();
     lost::settle_unread(dir.path(), 8).unwrap();
     let mut source = LostSource::open(&dir.path().join("lost"), root, &unused).await.unwrap();
     assert_eq!(source.next().await.unwrap().unwrap().entries.len(), 2);

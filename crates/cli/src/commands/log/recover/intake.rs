@@ -1,9 +1,12 @@
 //! Decides which lost entries the root approves, and logs those.
 
-use blindnotary_log::{LogClient, LogError, LostInterval, Refusal, Status};
+use std::collections::{HashMap, HashSet};
+
+use blindnotary_log::{LogClient, LogError, LostInterval, Refusal, Signers, Status};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{
-    Certificate, Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope, Trust,
+    Certificate, Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope, SessionId,
+    Trust,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -21,13 +24,6 @@ use crate::{
 /// How many entries are under way at once. Every replica checks four signatures of each, ahead of borrowers' entries.
 const AT_ONCE: usize = 32;
 
-/// What a data folder shows of the replicas that may have signed its last entries' receipts.
-pub struct FoldersLog {
-    /// The number of the earliest such roster.
-    pub roster: u32,
-    pub revocations: Vec<Revocation>,
-}
-
 pub struct Intake<'a> {
     log: &'a LogClient,
     root: &'a Root,
@@ -39,8 +35,10 @@ pub struct Intake<'a> {
     size: u64,
     /// Every revocation that is known, with the dates of former replicas.
     trust: Trust,
-    /// The folder that is being taken in, unless it is only a list, or has lost its snapshot.
-    pub folder: Option<FoldersLog>,
+    /// Who may have signed for the folder that is being taken in, if it can tell.
+    pub folder: Option<Signers>,
+    /// The sessions on which the entries that are still to be taken disagree.
+    disputed: HashSet<SessionId>,
     /// The time since which the root's holder has declared sessions lost.
     pub declared_ms: Option<u64>,
     pub tally: Tally,
@@ -64,6 +62,7 @@ impl<'a> Intake<'a> {
             size: status.size,
             trust,
             folder: None,
+            disputed: HashSet::new(),
             declared_ms: None,
             tally,
         }
@@ -90,6 +89,22 @@ impl<'a> Intake<'a> {
         Ok(())
     }
 
+    /// Keeps out each session on which two of these `unconfirmed` entries disagree. Either may be the one with a proof.
+    pub fn note_disputes<'e>(&mut self, unconfirmed: impl Iterator<Item = &'e LostEntry>) {
+        let mut earlier = HashMap::<_, Vec<&LostEntry>>::new();
+        for lost in unconfirmed {
+            let agrees = |other: &&LostEntry| match lost.signed.is_some() == other.signed.is_some() {
+                true => lost.original().agrees_with(&other.original()),
+                false => lost.digest == other.digest,
+            };
+            let others = earlier.entry(lost.session).or_default();
+            if !others.iter().all(agrees) {
+                self.disputed.insert(lost.session);
+            }
+            others.push(lost);
+        }
+    }
+
     /// Whether the root may approve an entry of a folder.
     pub fn approves(&self, lost: &LostEntry) -> bool {
         self.objection(lost, None).is_none()
@@ -109,7 +124,8 @@ impl<'a> Intake<'a> {
     }
 
     async fn settle(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Result<Outcome, LogError> {
-        let held = match self.objection(lost, receipt) {
+        let dispute = self.disputed.contains(&lost.session).then_some(Outcome::Conflict);
+        let held = match self.objection(lost, receipt).or(dispute) {
             None => self.log.recover(&self.root.recover(lost.clone()), deadline()).await,
             Some(objection) => return Ok(self.compare(lost).await?.unwrap_or(objection)),
         };
@@ -211,8 +227,7 @@ impl<'a> Intake<'a> {
     /// A log that was rolled back may have forgotten a revocation which the restored one holds.
     fn move_dates(&mut self, lost: &LostEntry, receipt: Option<&Receipt>) {
         let earlier = self.revoked_before(lost).unwrap_or_default();
-        let was_known =
-            |it: &&Revocation| self.folder.as_ref().is_none_or(|folder| folder.revocations.contains(it));
+        let was_known = |it: &&Revocation| self.folder.as_ref().is_none_or(|folder| folder.knew(it));
         let earlier = earlier.iter().filter(|it| it.bars(it.key, self.size)).filter(was_known);
         let earlier = Vec::from_iter(earlier.map(|it| it.key));
         let may_have_signed = |key: PublicKey| match receipt {

@@ -10,7 +10,7 @@ use blindnotary_net::FleetDir;
 use blindnotary_proof::FleetAttestations;
 use blindnotary_trust::{LostEntry, Trust};
 
-use self::intake::{FoldersLog, Intake};
+use self::intake::Intake;
 use crate::{
     commands::revoke::{deadline, invalid, publish_to},
     deploy::{
@@ -75,6 +75,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
     let mut intake = Intake::new(&log, authority, intervals, status, trust);
     intake.declared_ms = args.since;
+    let mut unconfirmed = Vec::new();
     for (path, source) in sources {
         match source {
             Source::Proof(FleetAttestations { own, unchecked }) => {
@@ -85,8 +86,7 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
                 }
             }
             Source::Folder(mut folder) => {
-                intake.folder =
-                    folder.roster().map(|roster| FoldersLog { roster, revocations: folder.revocations() });
+                intake.folder = folder.signers();
                 while let Some(mut found) = folder.next().await.unwrap_or_else(|error| {
                     failures.push(source_failure(&path, error));
                     None
@@ -96,11 +96,21 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
                     }
                     intake.tally.invalid += found.keyless;
                     intake.meet(&found.notaries).await?;
-                    intake.take(found.entries, None).await?;
+                    if found.is_confirmed {
+                        intake.take(found.entries, None).await?;
+                    } else {
+                        unconfirmed.push((folder.signers(), found.entries));
+                    }
                     intake.retire(&found.retired).await?;
                 }
             }
         }
+    }
+    // A cheating notary may have given a deposed leader another digest than the one that a later source saw confirmed.
+    intake.note_disputes(unconfirmed.iter().flat_map(|(_, entries)| entries));
+    for (signers, entries) in unconfirmed {
+        intake.folder = signers;
+        intake.take(entries, None).await?;
     }
     let (trust, tally) = intake.finish();
     let published = if trust.revocations().is_empty() {

@@ -23,7 +23,7 @@ pub enum Outcome {
     RecoveredBefore,
     /// The log has it.
     Held,
-    /// The log has another entry for its session.
+    /// The log or another source has another entry for its session.
     Conflict,
     /// Its session is from no time in which the log lost entries.
     Outside,
@@ -107,8 +107,8 @@ impl Tally {
     fn conflict(&self) -> Option<Failure> {
         let first = self.conflicts.first()?;
         let why = format!(
-            "the log holds another digest or signature for {} of the sessions, the first being {first}. Their notary, \
-             node {}, has signed twice for one session: keep the evidence, and revoke it as compromised",
+            "the log or a source holds another digest or signature for {} of the sessions, the first being {first}. \
+             Their notary, node {}, has signed twice for one session: keep the evidence, and revoke it as compromised",
             self.conflicts.len(),
             first.node()
         );
