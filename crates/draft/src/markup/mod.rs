@@ -6,6 +6,7 @@ mod guards;
 mod labels;
 mod lead;
 mod meant;
+mod minus;
 mod others;
 mod place;
 mod rows;

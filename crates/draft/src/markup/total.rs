@@ -11,12 +11,8 @@ use crate::{Beside, Result, interview::Interview, wording::ANY};
 /// The row that ends every customer's table with the same label, and plainly isn't one of the `unit`'s. The author must
 /// accept that it is left out.
 pub fn skipped(interview: &mut Interview, unit: &Unit) -> Result<Option<String>> {
-    let rows = Vec::from_iter(unit.alike.twins.iter().map(last_row));
-    let Some((written, read)) = rows[0].clone() else { return Ok(None) };
-    if !rows.iter().all(|row| row.as_ref().is_some_and(|it| it.0 == written)) {
-        return Ok(None);
-    }
-    interview.must_write(&written, rows.len())?;
+    let Some((written, read)) = shared_row(unit) else { return Ok(None) };
+    interview.must_write(&written, unit.alike.twins.len())?;
     let own = unit.alike.twins[0].tree.read(&unit.span);
     let problem =
         format!("the limit on {} takes the last row for a total, and leaves it out", unit.fields[0].0.name);
@@ -27,6 +23,20 @@ pub fn skipped(interview: &mut Interview, unit: &Unit) -> Result<Option<String>>
         "use a page in which all debts have rows of one kind",
     )?;
     Ok(Some(written))
+}
+
+/// Whether there is such a total, and its first cell is of the same kind as that of the `unit`'s row.
+pub fn starts_like_row(unit: &Unit) -> bool {
+    let Row { tree, start, .. } = unit.alike.twins[0];
+    let is_alike = |cell: &str| cell.starts_with(&tree.tag(start + 1).name);
+    shared_row(unit).is_some_and(|(written, _)| written.split('<').nth(2).is_some_and(is_alike))
+}
+
+/// The [`last_row`] of every customer's table, if a shape writes them all alike.
+fn shared_row(unit: &Unit) -> Option<(String, String)> {
+    let mut rows = unit.alike.twins.iter().map(last_row);
+    let own = rows.next()??;
+    rows.all(|row| row.is_some_and(|it| it.0 == own.0)).then_some(own)
 }
 
 /// The last row of the table around `row`, as a shape has it and as a person reads it, if it has a label and other cells.

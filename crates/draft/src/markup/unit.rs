@@ -177,10 +177,15 @@ impl<'t, 'p> Unit<'t, 'p> {
             }
             parts.push([written, text]);
         }
+        super::minus::hold(interview, self, &mut parts)?;
         let exact = parts.as_flattened().concat();
         self.open_free_cells(&mut parts);
         let open = parts.as_flattened().concat();
-        Ok(if self.allows_tags(interview, open != exact)? { open } else { exact })
+        // Past free tags, nothing tells a row from a total.
+        let hides_total = self.is_capped(interview)
+            && parts.get(1).is_some_and(|it| it[1] == ANY_TAGS)
+            && super::total::starts_like_row(self);
+        Ok(if self.allows_tags(interview, open != exact)? && !hides_total { open } else { exact })
     }
 
     /// Whether its free cells may have other tags. A badge there can void a row, so that takes the author's word.

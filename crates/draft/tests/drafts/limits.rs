@@ -153,3 +153,16 @@ fn a_total_that_lacks_its_rows_links_can_be_skipped() {
     draft(HTML, &[&of("Ann", "300.50"), &of("Bob", "1.25")], &said)
         .judge(&[&of("Cy", "999.00")], &[&of("Cy", "1001.00")]);
 }
+
+#[test]
+fn a_total_whose_label_stands_under_a_free_cell_can_be_skipped() {
+    let of = |sum: &str| {
+        format!(
+            "<table id=loans><tr><td>Car</td><td>771</td><td>{sum}</td></tr>\
+             <tr><td colspan=2>Total</td><td>$777.00</td></tr></table>"
+        )
+    };
+    let said = "amount debt=$300.50; set debt.sum_at_most=1000; set debt.end=fewer_than:9; \
+                free rest; free debt.total";
+    draft(HTML, &[&of("$300.50"), &of("$1.25")], said).judge(&[&of("$900.00")], &[&of("$1,900.00")]);
+}

@@ -13,6 +13,7 @@ mod picks;
 mod redrafts;
 mod repeated;
 mod shared;
+mod signs;
 mod spellings;
 mod surroundings;
 mod titles;
