@@ -134,3 +134,29 @@ fn known_issue_a_title_holds_a_month_in_another_language() {
     draft(HTML, &[&of("Januar", "$6,000.50"), &of("Januar", "$1.25")], &format!("{FUNDS}; free rest"))
         .judge(&[&of("Februar", "$9,000.00")], &[]);
 }
+
+#[test]
+#[should_panic(expected = "Ok([Pick")]
+fn known_issue_a_template_without_a_lead_admits_a_new_subheading() {
+    let own = "<table><tr><td>Main</td><td>@</td></tr></table>";
+    crate::unseen::judge(
+        HTML,
+        own,
+        "free funds.lead",
+        &[],
+        &[&own.replace("<tr>", "<tr><td>Loans</td></tr><tr>")],
+    );
+}
+
+#[test]
+#[should_panic(expected = "the proof would need more than")]
+fn known_issue_a_limit_on_nested_cards_is_too_large_to_draft() {
+    let of = |sum: &str| {
+        let details =
+            "<div class=line><div class=key>Branch</div><div class=value>North</div></div>".repeat(16);
+        let card = format!("<div class=card><b>{sum}</b>{details}</div>");
+        format!("<div id=page><div id=loans><div id=cards>{card}</div></div></div>")
+    };
+    let said = format!("{DEBT}; set debt.row=1; hold debt.inside; hold debt.inside2; hold debt.inside3");
+    draft(HTML, &[&of("300.50"), &of("1.25")], &said).judge(&[&of("9.00")], &[]);
+}
