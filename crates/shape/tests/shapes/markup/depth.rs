@@ -90,3 +90,18 @@ fn without_a_depth_an_amount_of_html_may_stand_only_in_its_ancestors_own_list() 
     rig("<ul id='a'>").accepts(&page("<ul id=a><li>Loans<ul></ul></li><li>#</li></ul>"));
     rig("<main>").accepts(&page("<main><div><div>#</div></div></main>"));
 }
+
+#[test]
+#[should_panic(expected = "the row stands in a further element")]
+fn known_issue_an_older_template_refuses_a_row_in_a_wrapper() {
+    let rig = Rig::new(json!({"markup": [{"inside": ["<section>"], "row": "<b>{funds}</b>"}]}));
+    rig.accepts("<section><div class=padded><b>$9,000</b></div></section></html>");
+}
+
+#[test]
+#[should_panic(expected = "a browser has closed it")]
+fn known_issue_a_name_counts_after_a_browser_has_closed_its_ancestor() {
+    let rig = Rig::new(json!({"markup": [{"inside": ["<header>"], "depth": 2, "row": "<b>{holder}</b>"}]}));
+    let page = b"<nav><header></nav><nav><b>Ann</b></nav></header></html>";
+    assert!(rig.verdict(page).is_err(), "a browser has closed it");
+}

@@ -194,3 +194,49 @@ fn in_xml_an_attribute_may_have_another_amount() {
     rig.accepts(&page("<sum of='5.00'/><card id='4711'/>"));
     rig.refuses(&page("<card id='4711' owed='90000.00'/>"), "markup/0", Fault::OtherAmount);
 }
+
+/// Fails unless a cap refuses some page with one of these `others` after its list.
+#[track_caller]
+fn refuses_any(others: &[&str]) {
+    let rig = debts(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>"}));
+    let is_refused =
+        |rest: &&str| rig.verdict(format!("<ul><li>$20</li></ul>{rest}</html>").as_bytes()).is_err();
+    assert!(is_refused(&"<p>$50000</p>"));
+    assert!(others.iter().any(is_refused), "the cap misses a debt");
+}
+
+#[test]
+#[should_panic(expected = "the cap misses a debt")]
+fn known_issue_a_cap_misses_a_whole_amount_with_another_currencys_word() {
+    refuses_any(&["<p>You owe USD 50000</p>", "<p>Skuld 50 000 kr</p>"]);
+}
+
+#[test]
+#[should_panic(expected = "the cap misses a debt")]
+fn known_issue_a_cap_misses_an_amount_in_a_script_or_an_attribute_of_html() {
+    refuses_any(&["<script>owe('$50,000.00')</script>", "<input readonly value='$50,000.00'>"]);
+}
+
+#[test]
+fn a_whole_amount_is_found_by_the_lists_own_currency_or_groups() {
+    for (like, row, other) in [
+        ("USD 1234.56", "USD 20", "USD 50000"),
+        ("1234,56 kr", "20 kr", "50000 kr"),
+        ("1 234,56", "20", "50 000 kr"),
+    ] {
+        let unit = all(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>"}));
+        let Rig { text, head, .. } = Rig::new(json!({"markup": [unit]}));
+        let text = text.replace("$1,234.56", like);
+        let rig = Rig::of(text.clone(), head, blindnotary_shape::Shape::parse(&text).unwrap());
+        let page = |rest: &str| format!("<ul><li>{row}</li></ul><p>You owe {rest} too</p></html>");
+        rig.accepts(&page("nothing"));
+        rig.refuses(&page(other), "markup/0", Fault::OtherAmount);
+    }
+}
+
+#[test]
+#[should_panic(expected = "add the tag before it to `other_amounts`")]
+fn known_issue_an_older_template_refuses_a_page_with_a_harmless_amount() {
+    let rig = debts(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>"}));
+    rig.accepts("<ul><li>$20</li></ul><p>We open at 9.00</p></html>");
+}
