@@ -24,6 +24,7 @@ and the rest of the pause is round trips between the two regions that remain.
 commitment, and the attestation reached the log just after the notary's 10 s had run out. The borrower was rightly told to
 check the outcome. The tester counts that as a failure, and we left it so.
 
-**Test.** None that is deterministic, since the miss takes both a rare moment and a slow machine. We gave `fleet-sim` the bytes of TLS 1.3, these appends and a pause
-of 2 s. Its longest wait was 4.3 to 4.97 s at three speeds of core, and we didn't tune it until it failed. `faults run` judges the
+**Tests,** expected to fail: `known_issue_losing_the_leaders_region_costs_a_borrower_elsewhere_over_five_seconds`,
+`known_issue_losing_the_leaders_region_can_hold_a_session_for_over_two_seconds` and
+`known_issue_a_post_is_lost_if_its_notary_hears_nothing_from_the_log_for_twelve_seconds`. `faults run` judges the
 limit, and `one_election_follows_a_loss_and_every_region_soon_has_receipts` in `tools/log-sim/tests/seeds.rs` bounds the pause.

@@ -109,3 +109,21 @@ async fn known_issue_a_lone_notary_that_stalls_for_seconds_costs_a_session() {
     }
     assert!(!puppet.world().has("retrying"), "the session was given up");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the list names a notary that has stopped")]
+async fn known_issue_a_borrowers_list_names_a_notary_that_has_just_stopped() {
+    let stage = Stage::new(2, &[]);
+    let listed = || {
+        let line = "ticket --dir . --tenant acme -o fresh.toml --json";
+        crate::rig::blindnotary(stage.cluster.dir(), line).ok()["notaries"].as_array().unwrap().len()
+    };
+    // On a busy machine, the log may miss the notary before the command has asked.
+    for _ in 0..10 {
+        until("both notaries", async || listed() == 2).await;
+        stage.cluster.pause_together(&["notary-1"]).unwrap();
+        let count = listed();
+        stage.cluster.resume("notary-1").unwrap();
+        assert_eq!(count, 1, "the list names a notary that has stopped");
+    }
+}

@@ -349,6 +349,19 @@ fn known_issue_a_floods_first_sessions_overfill_a_narrow_link() {
 }
 
 #[test]
+#[should_panic(expected = "no session met the handshake's deadline")]
+fn known_issue_a_flood_on_an_unstated_link_of_five_mbit_loses_every_session() {
+    let has_timely_session = |is_stated| {
+        let history = simulate(200, |_| World { link_mbit: 5.0, arrivals: 30.0, is_stated, ..CALM });
+        history
+            .iter()
+            .any(|second| !second.waits.is_empty() && second.longest_session * (1.0 - SET_UP) < 25.0)
+    };
+    assert!(has_timely_session(true));
+    assert!(has_timely_session(false), "no session met the handshake's deadline");
+}
+
+#[test]
 fn a_sick_link_is_noticed_and_a_mended_one_too() {
     let link_mbit = |second| if (10..30).contains(&second) { 2.0 } else { 1000.0 };
     let history = simulate(40, |second| World { link_mbit: link_mbit(second), arrivals: 2.0, ..CALM });

@@ -183,3 +183,21 @@ fn known_issue_a_flood_fails_a_small_tenants_borrowers_if_connections_are_costly
         "a tenant within its share lost borrowers\n{report}"
     );
 }
+
+/// A greeting comes before the ticket, so tenants can't take turns at it.
+#[test]
+#[should_panic(expected = "a tenant within its share waited over 10 s")]
+fn known_issue_a_floods_greetings_delay_a_small_tenant_if_connections_are_costly() {
+    let report = run(&format!("{THREE_REGIONS} {AS_MEASURED} --rate 108 --greeting 8ms --duration 60s"));
+    let small = report.of(|visit| visit.tenant >= 2);
+    assert!(small.longest <= 10.0, "a tenant within its share waited over 10 s\n{report}");
+}
+
+#[test]
+#[should_panic(expected = "though the fault is over")]
+fn known_issue_the_backlog_of_an_outage_sends_later_borrowers_to_another_region() {
+    let report = run(&format!("{THREE_REGIONS} {AS_MEASURED} --rate 28.8 --log-pause 15s --duration 60s"));
+    assert!(report.of(|visit| visit.came_in(0..10)).near >= 99.0, "{report}");
+    let later = report.of(|visit| visit.came_in(31..60));
+    assert!(later.near >= 99.0, "over 1% went far though the fault is over\n{report}");
+}
