@@ -183,6 +183,14 @@ pub struct Committed {
 }
 
 impl Committed {
+    /// Moves the commitment's time on to `time_ms`, if that is later. It is for a clock that has fallen behind.
+    pub fn postdate(&mut self, time_ms: u64) {
+        if time_ms > self.times[1] {
+            self.times[1] = time_ms;
+            self.digest = self.witness.statement(self.commitment, self.times).digest(&self.salt);
+        }
+    }
+
     /// The digest to log.
     pub fn digest(&self) -> Digest {
         self.digest

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use blindnotary_log::{Load, LogClient, REPORT_INTERVAL, Replica, ReplicaConfig, WallClock};
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope, SessionId, SigningKey, Trust};
-use blindnotary_wire::{Abort, Fault, Phase, Reason};
+use blindnotary_wire::Reason;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -96,19 +96,37 @@ async fn pause_the_machine(stage: &Stage, skew_ms: &AtomicI64, pause_ms: i64) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_session_outlasts_a_brief_pause_of_its_notarys_machine_and_no_long_one() {
-    for (pause_ms, abort) in [(9_000, None), (75_000, Some(Abort::LogUnavailable(Phase::Commit)))] {
+async fn a_session_outlasts_a_leap_of_log_time_and_its_commitment_is_not_backdated() {
+    for pause_ms in [9_000, 75_000] {
         let mut stage = Stage::new(1, &[]);
         let skew_ms = Arc::default();
         let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
         let mut borrower = Borrower::admit(&stage).await;
         let mut fetched = borrower.fetch(&stage).await;
         pause_the_machine(&stage, &skew_ms, pause_ms).await;
-        if let Some(mut released) = borrower.commit_honestly(&mut fetched).await {
-            borrower.attestation(&mut released).await;
-        }
-        assert_eq!(borrower.link.fault(), abort.map(Fault::Aborted));
+        let true_ms = clock(&skew_ms).now_ms();
+        let mut released = borrower.commit_honestly(&mut fetched).await.expect("the session is lost");
+        let (sent_ms, committed_ms) = released.statement.times().unwrap().into_inner();
+        assert!(sent_ms < true_ms - pause_ms as u64 / 2, "the request is dated after the leap");
+        assert!(committed_ms + 30_000 >= true_ms, "it is {} ms early", true_ms - committed_ms);
+        borrower.attestation(&mut released).await;
+        assert_eq!(borrower.link.fault(), None);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_post_is_proved_though_log_time_leaps_while_the_bank_answers() {
+    let mut stage = Stage::new(1, &[]);
+    let skew_ms = Arc::default();
+    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
+    let post = blindnotary_client::Request::new(&stage.bank.url("/api/accounts?delay_ms=8000")).unwrap();
+    let post = post.header("Cookie", &stage.login.cookie).unwrap().body("a=1");
+    let (client, shown, earlier) = (stage.client(), whole_body(), stage.bank.exchanges().len());
+    let leap = async {
+        until("the POST", async || stage.bank.exchanges().len() > earlier).await;
+        pause_the_machine(&stage, &skew_ms, 45_000).await;
+    };
+    tokio::join!(client.prove(&post, &shown), leap).0.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// How far a session's id may be behind log time.
 const ID_TOLERANCE: Duration = Duration::from_secs(4);
-/// The same for its later times. Its request may be spent by then, so it is given up less readily.
+/// How far its commitment may be. Beyond that it gets the log's time, since its request may be spent by then.
 const LATER_TOLERANCE: Duration = Duration::from_secs(30);
 /// How long the first answer is waited for. Without it, the second must vouch for the id too.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -65,11 +65,14 @@ impl Dating {
         }
     }
 
-    /// Fails unless the clock has kept up with the log until this call.
-    pub async fn check(self, log: &LogClient, deadline: Instant) -> Result<(), LogError> {
+    /// The log's time after this call, if the clock hasn't kept up with it. Fails if the id may be dated too early.
+    pub async fn correction(self, log: &LogClient, deadline: Instant) -> Result<Option<u64>, LogError> {
         let lag = self.clock.lag(log, deadline).await?;
         let ids_lag = self.first_lag.borrow().unwrap_or(lag);
-        if ids_lag <= ID_TOLERANCE && lag <= LATER_TOLERANCE { Ok(()) } else { Err(behind_by(lag)) }
+        if ids_lag > ID_TOLERANCE {
+            return Err(behind_by(lag));
+        }
+        Ok((lag > LATER_TOLERANCE).then(|| self.clock.now_ms().saturating_add(lag.as_millis() as u64)))
     }
 }
 

@@ -15,7 +15,6 @@ use blindnotary_log::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, SessionId};
 use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Traffic};
-use futures::future::try_join;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -156,15 +155,18 @@ impl Session {
             .await?;
         self.report_progress(false);
         services.room.lock().shrink(self.admitted.booking.slot, self.stopwatch.elapsed());
-        let committed = self
+        let mut committed = self
             .compute(Phase::Response, |mut link| async move { waiting.commitment(&mut link, now_ms).await })
             .await?;
 
         // A crash before the receipt leaves at most a commitment whose share is gone for good.
         self.enter(Phase::Commit);
-        let commitment = services.log.commit(id, committed.digest(), self.deadline);
-        let dated = self.dating.clone().check(&services.log, self.deadline);
-        let (logged, ()) = self.ask_log(try_join(commitment, dated)).await?;
+        if let Some(log_ms) =
+            self.ask_log(self.dating.clone().correction(&services.log, self.deadline)).await?
+        {
+            committed.postdate(log_ms);
+        }
+        let logged = self.ask_log(services.log.commit(id, committed.digest(), self.deadline)).await?;
         let check =
             |mut link| async move { committed.release(&mut link, logged).await?.check(&mut link).await };
         let passed = self.compute(Phase::Check, check).await?;
