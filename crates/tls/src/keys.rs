@@ -7,30 +7,30 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::mode::Version;
 
-/// One direction's key.
+/// One direction's key. It is boxed, since a move would leave behind a copy that nothing wipes.
 #[derive(Clone, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub enum WriteKey {
     /// For AES-128.
-    Aes128([u8; 16]),
+    Aes128(Box<[u8; 16]>),
     /// For AES-256.
-    Aes256([u8; 32]),
+    Aes256(Box<[u8; 32]>),
 }
 
 impl WriteKey {
     /// # Panics
     /// Unless there are 16 or 32 bytes.
     pub fn new(bytes: &[u8]) -> Self {
-        match bytes.try_into() {
+        match Box::<[u8]>::from(bytes).try_into() {
             Ok(key) => Self::Aes128(key),
-            Err(_) => Self::Aes256(bytes.try_into().expect("a key has 16 or 32 bytes")),
+            Err(bytes) => Self::Aes256(bytes.try_into().expect("a key has 16 or 32 bytes")),
         }
     }
 
     /// Its 16 or 32 bytes.
     pub fn as_bytes(&self) -> &[u8] {
         match self {
-            Self::Aes128(key) => key,
-            Self::Aes256(key) => key,
+            Self::Aes128(key) => &key[..],
+            Self::Aes256(key) => &key[..],
         }
     }
 
@@ -38,8 +38,8 @@ impl WriteKey {
     pub fn encrypt_blocks(&self, blocks: &mut [[u8; 16]]) {
         let blocks = Block::cast_slice_from_core_mut(blocks);
         match self {
-            Self::Aes128(key) => Aes128::new(key.into()).encrypt_blocks(blocks),
-            Self::Aes256(key) => Aes256::new(key.into()).encrypt_blocks(blocks),
+            Self::Aes128(key) => Aes128::new((&**key).into()).encrypt_blocks(blocks),
+            Self::Aes256(key) => Aes256::new((&**key).into()).encrypt_blocks(blocks),
         }
     }
 

@@ -229,8 +229,8 @@ impl Cipher {
     /// Expands a write key.
     pub fn new(key: &WriteKey, iv: Iv) -> Self {
         let gcm = match key {
-            WriteKey::Aes128(key) => Gcm::Aes128(Aes128Gcm::new(key.into()).into()),
-            WriteKey::Aes256(key) => Gcm::Aes256(Aes256Gcm::new(key.into()).into()),
+            WriteKey::Aes128(key) => Gcm::Aes128(Aes128Gcm::new((&**key).into()).into()),
+            WriteKey::Aes256(key) => Gcm::Aes256(Aes256Gcm::new((&**key).into()).into()),
         };
         Self { gcm, iv }
     }

@@ -104,7 +104,7 @@ enum Decryption {
 impl From<Evidence> for evidence::Evidence {
     fn from(evidence: Evidence) -> Self {
         let response = match evidence.response {
-            Decryption::Key(key) => evidence::Decryption::Key(WriteKey::Aes128(key)),
+            Decryption::Key(key) => evidence::Decryption::Key(WriteKey::new(&key)),
             Decryption::Part { hash_key, masks, text } => {
                 evidence::Decryption::Part { hash_key, masks: masks.into_vec(), endings: Vec::new(), text }
             }
@@ -139,8 +139,8 @@ impl From<Recording> for evidence::Recording {
             request_record: session.request,
             records: session.records,
             keys: evidence::WriteKeys {
-                client: WriteKey::Aes128(recording.keys.client),
-                server: WriteKey::Aes128(recording.keys.server),
+                client: WriteKey::new(&recording.keys.client),
+                server: WriteKey::new(&recording.keys.server),
             },
         }
     }

@@ -243,7 +243,7 @@ fn records_under_a_key_of_the_borrowers_own_fail_the_fingerprint() {
     let world = World::new();
     let mut connection = world.connect();
     let shared = world.record(&connection, GET.as_bytes(), Vec::new()).recording.statement;
-    connection.keys.server_key = blindnotary_tls::WriteKey::Aes128([9; 16]);
+    connection.keys.server_key = blindnotary_tls::WriteKey::new(&[9; 16]);
     let cipher = connection.keys.server_cipher();
     let records =
         [cipher.seal(ContentType::Handshake, 0, &[0; 16]), cipher.seal(data(b"").0, 1, WHOLE.as_bytes())];

@@ -30,8 +30,8 @@ fn record(key: &WriteKey, iv: Iv, ty: u8, seq: u64, content: &[u8]) -> [Vec<u8>;
     let nonce = <[u8; 12]>::try_from(nonce).unwrap().into();
     let payload = Payload { msg: &msg, aad: &aad };
     let sealed = match key {
-        WriteKey::Aes128(key) => Aes128Gcm::new(key.into()).encrypt(&nonce, payload).unwrap(),
-        WriteKey::Aes256(key) => Aes256Gcm::new(key.into()).encrypt(&nonce, payload).unwrap(),
+        WriteKey::Aes128(key) => Aes128Gcm::new((&**key).into()).encrypt(&nonce, payload).unwrap(),
+        WriteKey::Aes256(key) => Aes256Gcm::new((&**key).into()).encrypt(&nonce, payload).unwrap(),
     };
     [[&head[..], &sealed].concat(), sealed[..msg.len()].to_vec()]
 }

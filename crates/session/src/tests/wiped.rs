@@ -71,6 +71,9 @@ fn a_session_wipes_the_borrowers_shares_and_hash_states_before_it_frees_them() {
         };
         search("the request", &outcome.seen.request);
         search("the shared secret", &outcome.seen.shared_secret);
+        let keys = outcome.seen.server_keys.as_ref().unwrap();
+        search("the client's key", keys.client_key.as_bytes());
+        search("the server's key", keys.server_key.as_bytes());
         let script = SCRIPT.take();
         search("a share of the secret", script.values(Borrower, Kind::Commitment)[SHARE_TURN]);
         for shares in script.values(Borrower, Kind::Announcement) {
