@@ -14,6 +14,6 @@
 
 **Cost.** A login can now reach the disk unasked, with mode 0600. The error says so, and `--keep /dev/null` prevents it.
 
-**Still open.** If the refusal keeps a later request of the template from being sent, there is no whole capture to keep.
+**Still open.** If the refusal keeps a later request of the template from being sent, there is no whole capture to keep. Such a request needs a value from the refused page, and sending it anyway would pass on or test a secret without consent. A partial capture gives no proof, since the pages must lie within a minute: `known_issue_a_post_is_lost_if_its_page_would_pass_a_secret_on_to_the_next_request`.
 
 **Tests.** `a_post_whose_page_repeats_a_long_header_is_proved_from_the_capture_that_was_set_aside` and the two after it. All were seen to fail before the fix.

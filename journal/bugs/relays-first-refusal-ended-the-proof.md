@@ -11,7 +11,8 @@ one that drains does just that.
 **Its tester** saw that a server's first survey had a limit of its own around that wait, and then blamed the bank. That
 limit now starts once the connection is made.
 
-**Cost.** The session keeps its place at the notary meanwhile. Relays that are all down still fail a call at once: nothing
+**Cost.** The session keeps its place at the notary meanwhile. Relays that are all down still fail a call at once,
+[unless a POST has left](relays-down-after-a-post.md): nothing
 tells that from a network which blocks them, and the borrower should hear of it soon.
 
 **Test.** `a_relay_that_refuses_is_asked_for_a_minute_and_one_that_is_down_only_once` in `crates/client/src/server/tests.rs`.

@@ -64,6 +64,7 @@ impl<P: Platform> Client<P> {
             memory: Memory::default(),
             surveys: Surveys::default(),
             date_lag: Default::default(),
+            unrepeatable_left: Default::default(),
         };
         Ok(Self { context, fleets: vec![Access::new(config)?.into()], fixed: None })
     }

@@ -4,6 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use blindnotary_tls::{Roots, ServerName};
 use blindnotary_trust::SessionId;
+use parking_lot::Mutex;
 
 use crate::{
     choice::Memory,
@@ -37,6 +38,8 @@ pub struct Context<P> {
     pub surveys: Surveys,
     /// How far this machine's date is behind that of the notary which last admitted a session, once one has.
     pub date_lag: Watched<Option<Duration>>,
+    /// When the last request left that can't be sent again.
+    pub unrepeatable_left: Mutex<Option<Duration>>,
     pub idle_work: IdleWork,
     /// The traffic of all sessions.
     pub meter: Arc<Meter>,

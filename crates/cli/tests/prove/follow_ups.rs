@@ -3,8 +3,9 @@
 use serde_json::{Value, json};
 
 use crate::{
-    requests::{Scene, page, with},
-    rig::Ran,
+    flow::site::Site,
+    requests::{LOGIN, Scene, page, with},
+    rig::{Ran, Stage},
 };
 
 const RENEWED: &str = "4b227777d4dd1fc61c6f884f48641d02";
@@ -141,4 +142,43 @@ fn a_cursor_that_no_proof_ties_is_named_as_the_borrowers_choice() {
     };
     assert!(chosen(json!({"take": "some", "most": 2, "distinct": "tx"})).is_string());
     assert!(chosen(json!({"take": "all", "most": 4, "end": {"cursor": true}})).is_null());
+}
+
+#[test]
+fn a_trial_takes_a_pasted_address_that_also_fits_a_later_request_as_a_proof_does() {
+    let scene = Scene::new();
+    let summary =
+        scene.request("/accounts/summary", json!({"json": {"id": "{owner}", "account": "{account}"}}));
+    let requests = json!([summary, scene.request("/accounts/{{account}}", json!({}))]);
+    scene.write(requests, json!({"account": {"type": "id"}}), json!({}));
+    scene.site.serve(|visit| {
+        Some(match visit.line.as_str() {
+            "GET /accounts/summary" => (200, json!({"id": "48210937", "account": "a177"}).to_string()),
+            "GET /accounts/a177" => (200, page().to_string()),
+            _ => (404, "{}".into()),
+        })
+    });
+    scene.prove("/accounts/summary", &[]).ok();
+    let (url, cookie) = (scene.site.url("/accounts/summary"), format!("S={LOGIN}"));
+    scene.run(&["template", "try", "template.json", &url], &["-b", &cookie, "--allow", "reads"]).ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the renewed login is shown")]
+async fn known_issue_a_login_that_is_renewed_in_a_failed_session_is_shown() {
+    let stage = Stage::new(2, &[]);
+    let scene = Scene { site: Site::start(&stage), stage };
+    let request =
+        scene.request("/me", json!({"json": {"id": "{owner}", "name": "{holder}", "memo": "{memo}"}}));
+    scene.write(json!([request]), json!({"memo": {"type": "text", "show": true}}), json!({}));
+    let (headers, mut renewal) = (scene.site.headers.clone(), RENEWAL);
+    scene.site.serve(move |_| {
+        *headers.lock().unwrap() = std::mem::take(&mut renewal);
+        Some((200, with(page(), json!({"memo": RENEWED})).to_string()))
+    });
+    let (proving, puppet) =
+        scene.prove_by_puppet("attesting", |world| world.lines.iter_mut().for_each(|line| line.cut = true));
+    let proved = puppet.show(proving).finish().await.unwrap();
+    let is_shown = proved.proof.windows(RENEWED.len()).any(|it| it == RENEWED.as_bytes());
+    assert!(!is_shown, "the renewed login is shown");
 }

@@ -14,11 +14,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindnotary_client::Request;
+use blindnotary_client::{Error, Party, Request};
 use serde_json::json;
 
 use crate::{
     flow::site::Site,
+    requests::{LOGIN, Scene, page},
     rig::{BALANCE, Stage},
 };
 
@@ -273,4 +274,91 @@ fn pages_by_post_keep_their_minute_at_a_server_that_keeps_its_socket_after_close
     stage.write_three_requests(|request| request["repeatable"] = false.into());
     let seconds = stage.prove_template(&["--var", &stage.token_flag()]).ok()["seconds"].as_f64().unwrap();
     assert!(!testbed::clock::simulate() || seconds < 25.0, "they waited out their silence: {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "the pause passed for the end")]
+fn known_issue_a_post_among_several_pages_is_lost_if_it_pauses_after_two_bytes() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --only tls13 --pipelined drop --linger");
+    let (bank, port) = (stage.bank.addr().port(), proxy_without_half_close(&stage, |_| false));
+    let prove = |query: &str| {
+        stage.write_changed_template(|template| {
+            for request in template["requests"].as_array_mut().unwrap() {
+                let url = request["url"].as_str().unwrap();
+                request["url"] = url.replace(&format!(":{bank}/"), &format!(":{port}/")).into();
+            }
+            let first = &mut template["requests"][0];
+            first["url"] = format!("{}?end=fin{query}", first["url"].as_str().unwrap()).into();
+            first["repeatable"] = false.into();
+        });
+        stage.prove_template(&["--var", &stage.token_flag(), "--resolve", &format!("*:{port}:127.0.0.1")])
+    };
+    prove("&pause_ms=12000").ok();
+    let page = stage.bank.exchanges().remove(0);
+    let record = page.response_len - page.body.len().div_ceil(2) - 2;
+    let ran = prove(&format!("&pause_ms=12000&record={record}"));
+    assert!(!ran.stdout.contains("cut its response short"), "the pause passed for the end");
+}
+
+/// A template's first request can't be repeated, and its page gives this `account` to the second.
+fn post_and_follow_up(account: &'static str, holes: serde_json::Value) -> Scene {
+    let scene = Scene::new();
+    let first = json!({"repeatable": false, "json": {"id": "{owner}", "account": "{account}"}});
+    let requests = json!([scene.request("/me", first), scene.request("/account/{{account}}", json!({}))]);
+    scene.write(requests, json!({"account": {"type": "id"}}), json!({"holes": holes}));
+    scene.site.serve(move |visit| Some((200, follow_up_page(&visit.line, account))));
+    scene
+}
+
+fn follow_up_page(line: &str, account: &str) -> String {
+    if line == "GET /me" { json!({"id": "48210937", "account": account}) } else { page() }.to_string()
+}
+
+#[test]
+#[should_panic(expected = "nothing is left of the POST")]
+fn known_issue_a_post_is_lost_if_its_page_would_pass_a_secret_on_to_the_next_request() {
+    let scene = post_and_follow_up(LOGIN, json!({"account": {"shown": true}}));
+    scene.prove("/me", &[]).refused(1, "a part of the page that has your login");
+    assert_eq!(scene.site.provers_requests(), ["GET /me"]);
+    assert_eq!(scene.stage.captures().len(), 1, "nothing is left of the POST");
+}
+
+/// Every relay goes down once the first request has left, and the clock moves on by `outage_ms` at the next dial.
+async fn prove_through_outage(outage_ms: u64, do_relays_return: bool) -> Result<Vec<String>, Error> {
+    let scene = post_and_follow_up("a177", json!({}));
+    let (answer, held) = std::sync::mpsc::channel::<()>();
+    scene.site.serve(move |visit| {
+        _ = held.recv();
+        Some((200, follow_up_page(&visit.line, "a177")))
+    });
+    let (proving, puppet) = scene.prove_by_puppet("", |_| {});
+    let mut show = puppet.show(proving);
+    show.until("both handshakes", |world| world.has("waiting") && world.has("ready")).await;
+    // The session that was ready lapses, and no other is had until its request is known.
+    puppet.change(|world| {
+        world.now += Duration::from_secs(16);
+        (world.are_relays_down, world.notary_dials) = (true, Some(world.lines.len()));
+    });
+    drop(answer);
+    show.until("the POST's end", |world| world.lines.iter().all(|line| line.dropped)).await;
+    puppet.change(|world| (world.notary_dials, world.server_dials) = (None, 0));
+    show.until("the next dial", |world| world.server_dials > 0).await;
+    puppet.change(|world| world.are_relays_down = !do_relays_return);
+    show.finish_after(outage_ms).await.map(|_| scene.site.provers_requests())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relays_that_are_all_down_after_a_post_are_awaited_for_a_minute() {
+    assert_eq!(prove_through_outage(8000, true).await.unwrap(), ["GET /me", "GET /account/a177"]);
+    assert_eq!(prove_through_outage(61_000, false).await.unwrap_err().party(), Party::Relay);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relays_that_are_all_down_before_a_post_fail_the_call_at_once() {
+    let stage = Stage::new(1, &[]);
+    let (client, puppet) =
+        stage.puppet(stage.only_notary(), "handshake", |world| world.are_relays_down = true);
+    let proving = stage.prove_with(&client, stage.request().body("a=1"));
+    assert_eq!(puppet.show(proving).finish().await.map(drop).unwrap_err().party(), Party::Relay);
 }

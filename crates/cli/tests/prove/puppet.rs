@@ -40,6 +40,8 @@ pub struct World {
     pub losing_step: Option<&'static str>,
     /// How many messages the relay has sent, if servers are reached through one.
     pub relay_messages: Option<u64>,
+    /// Whether no relay takes a new connection.
+    pub are_relays_down: bool,
     /// Whether there is no other relay to go to.
     pub is_relay_alone: bool,
     /// Whether the client has asked that, which it does when a request is ready to leave.
@@ -213,6 +215,10 @@ impl Platform for Puppet {
 
     async fn locate_server(&self, host: &str, port: u16) -> io::Result<Self::Route> {
         self.world().server_dials += 1;
+        if self.world().are_relays_down {
+            let down = Error::new(Kind::Unreachable, Party::Relay, "every relay is down");
+            return Err(io::Error::other(down.transient()));
+        }
         self.native.locate_server(host, port).await
     }
 

@@ -2,14 +2,18 @@
 
 use std::{collections::HashSet, sync::atomic::Ordering::Relaxed};
 
+use blindnotary_client::{Error, Proved};
+use blindnotary_proof::{Template, TemplateCapture, Values};
+use futures::future::ok;
 use serde_json::{Value, json};
 
 use crate::{
     flow::site::{Site, Visit},
+    puppet::{Puppet, World},
     rig::{Ran, Stage},
 };
 
-const LOGIN: &str = "9f86d081884c7d659a2feaa0c55ad015";
+pub const LOGIN: &str = "9f86d081884c7d659a2feaa0c55ad015";
 const JSON: &str = "Content-Type: application/json";
 
 pub struct Scene {
@@ -56,7 +60,7 @@ impl Scene {
         self.write(json!([self.request(target, changes)]), json!({}), json!({}));
     }
 
-    fn run(&self, command: &[&str], flags: &[&str]) -> Ran {
+    pub fn run(&self, command: &[&str], flags: &[&str]) -> Ran {
         let resolve = format!("*:{}:127.0.0.1", self.site.port);
         self.stage.run(&[command, &["--cacert", "ca.pem", "--resolve", &resolve], flags].concat())
     }
@@ -84,6 +88,22 @@ impl Scene {
 
     pub fn prove(&self, target: &str, flags: &[&str]) -> Ran {
         self.prove_at(&self.site.url(target), flags)
+    }
+
+    /// A proof by the library, on a [puppet](Stage::puppet).
+    pub fn prove_by_puppet(
+        &self,
+        step: &'static str,
+        cue: fn(&mut World),
+    ) -> (impl Future<Output = Result<Proved<TemplateCapture>, Error>>, Puppet) {
+        let Self { stage, site } = self;
+        let text = std::fs::read_to_string(stage.cluster.path("template.json")).unwrap();
+        let template = Template::parse(&text).unwrap();
+        let native = stage.platform().resolve("*", site.port, vec![[127, 0, 0, 1].into()]);
+        let (client, puppet) = stage.puppet_on(native, stage.config.notaries.clone(), step, cue);
+        let (mut values, options) = (Values::default(), crate::template::options());
+        values.set("login", LOGIN);
+        (async move { client.prove_template(&template, ok(values.into()), &options).await }, puppet)
     }
 
     /// The request that `template new` makes of a pasted one.

@@ -11,7 +11,7 @@ use super::{
     set_up::Dialling,
 };
 use crate::{
-    Error, Party, Platform, Progress,
+    Error, Kind, Party, Platform, Progress,
     fleet::notary::Phase,
     platform::on_heap,
     server::{ClientHello, Greeting, Said, Server, direct::refuses_terms},
@@ -22,8 +22,12 @@ const DROPPED_WITHIN: Duration = Duration::from_secs(5);
 
 impl<'a, P: Platform> Handshake<'a, '_, P> {
     /// Dials the server and checks its hello, beside whatever is left of the set-up. There is no result if
-    /// the server needs another mode than the session's.
-    pub(super) async fn greet_server(&self, start: Start<'a, P>) -> Result<Option<Greeted<'a, P>>, Error> {
+    /// the server needs another mode than the session's. One that `is_ahead` of its request waits for no relay.
+    pub(super) async fn greet_server(
+        &self,
+        start: Start<'a, P>,
+        is_ahead: bool,
+    ) -> Result<Option<Greeted<'a, P>>, Error> {
         let Self { context, admitted, target, .. } = *self;
         let platform = &*context.platform;
         admitted.notary.check_time(admitted.id)?;
@@ -40,12 +44,12 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         let (said, prepared) = match dialling {
             Dialling::AfterSetUp(prepared) => (None, *prepared),
             Dialling::BesideSetUp(begun) => {
-                admitted.beside_set_up(context, *begun, self.dial(&point, terms)).await?
+                admitted.beside_set_up(context, *begun, self.dial(&point, terms, is_ahead)).await?
             }
         };
         let mut said = match said {
             Some(said) => said,
-            None => admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, terms)).await?,
+            None => admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, terms, is_ahead)).await?,
         };
         if said.as_ref().is_err_and(refuses_terms) {
             let found = admitted
@@ -56,7 +60,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
                 return Ok(None);
             }
             if found != terms {
-                said = admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, found)).await?;
+                said = admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, found, is_ahead)).await?;
             }
         }
         let (server, greeting, client) = said?;
@@ -69,15 +73,19 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         &self,
         point: &NotaryPoint,
         terms: tls::Terms,
+        is_ahead: bool,
     ) -> Result<Said<(Server<'a, P>, Greeting, ClientValues)>, Error> {
         let platform = &*self.context.platform;
         let began = platform.now();
-        match on_heap(|| self.dial_once(point, terms)).await {
+        match on_heap(|| self.dial_once(point, terms, is_ahead)).await {
             Err(error) if error.party() == Party::Server && platform.now() < began + DROPPED_WITHIN => {}
             Ok(Err(tls::Error::Refused(_, None) | tls::Error::Closed)) => {}
             said => return said,
         }
-        self.context.surveys.alone(platform, self.target, on_heap(|| self.dial_once(point, terms))).await
+        self.context
+            .surveys
+            .alone(platform, self.target, on_heap(|| self.dial_once(point, terms, is_ahead)))
+            .await
     }
 
     /// Greets the server on a new connection, with a random and a key share that no other connection has.
@@ -85,12 +93,29 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         &self,
         point: &NotaryPoint,
         terms: tls::Terms,
+        is_ahead: bool,
     ) -> Result<Said<(Server<'a, P>, Greeting, ClientValues)>, Error> {
-        let client = point.client_values();
+        let platform = &*self.context.platform;
         // The certificate is judged at the notary's time, as the lender will judge it.
         let time_ms = self.admitted.id.time_ms();
-        let hello = ClientHello { terms, random: client.random(), share: client.point().clone(), time_ms };
-        let said = self.target.greet(&*self.context.platform, hello).await?;
-        Ok(said.map(|(server, greeting)| (server, greeting, client)))
+        loop {
+            let client = point.client_values();
+            let hello =
+                ClientHello { terms, random: client.random(), share: client.point().clone(), time_ms };
+            let wait = match self.target.greet(platform, hello).await {
+                Ok(said) => return Ok(said.map(|(server, greeting)| (server, greeting, client))),
+                Err(error) => self.wait_for_relays(&error).filter(|_| !is_ahead).ok_or(error)?,
+            };
+            platform.sleep(wait).await;
+        }
+    }
+
+    /// How soon to ask again, if `error` says that no relay is up. They are worth waiting for only after a request that
+    /// can't be sent again, whose proof may need this session.
+    fn wait_for_relays(&self, error: &Error) -> Option<Duration> {
+        let platform = &*self.context.platform;
+        let end = (*self.context.unrepeatable_left.lock())?.saturating_add(platform.relay_patience());
+        let are_down = (error.party(), error.cause()) == (Party::Relay, Kind::Unreachable);
+        error.retry_after().filter(|&wait| are_down && platform.now() + wait <= end)
     }
 }

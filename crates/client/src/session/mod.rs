@@ -80,7 +80,7 @@ impl<'a, P: Platform> Session<'a, P> {
             start => {
                 let handshake =
                     Handshake { context, admitted, target: order.target(context), request_len: None };
-                let Some(greeted) = on_heap(|| handshake.greet_server(start)).await? else {
+                let Some(greeted) = on_heap(|| handshake.greet_server(start, false)).await? else {
                     return Ok(Outcome::OtherMode);
                 };
                 let sending = self.choose_unless_dropped(capacity).await?;
@@ -104,6 +104,9 @@ impl<'a, P: Platform> Session<'a, P> {
             return Err(error);
         }
         let mut response = on_heap(|| self.send_request(keyed, &records, &mut exposure)).await?;
+        if !order.repeatable {
+            *context.unrepeatable_left.lock() = Some(context.platform.now());
+        }
         let mut lost_relay = None;
         let mut unanswered = None;
         let end = match on_heap(|| self.receive(&mut response, sending.expectation)).await {

@@ -50,7 +50,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         permit: Permit,
     ) -> Result<Option<Ready<'a, P>>, Error> {
         let dialled = self.context.platform.now();
-        let greeted = on_heap(|| self.greet_server(Start::Prepared(prepared.into()))).await?;
+        let greeted = on_heap(|| self.greet_server(Start::Prepared(prepared.into()), true)).await?;
         let Some(greeted) = greeted else { return Ok(None) };
         let exposure = permit.expose();
         let notary = &self.admitted.notary;

@@ -6,7 +6,12 @@ use blindnotary_proof::{Choices, Pages, Template, Trial, Values, template::shape
 use blindnotary_tls::{Details, Plaintext, Roots};
 use serde::Serialize;
 
-use super::{lookup::objections, paging::ends_before, sending::may_repeat, values};
+use super::{
+    lookup::objections,
+    paging::ends_before,
+    sending::{drop_spent_tokens, may_repeat},
+    values,
+};
 use crate::{
     answer::{ResponseSummary, client_refused},
     error::{Error, Kind},
@@ -172,11 +177,12 @@ pub async fn try_template<P: Platform>(
     platform: &P,
     roots: &Roots,
     template: &Template,
-    values: Values,
+    mut values: Values,
     choices: &Choices,
 ) -> Result<(Trial, Vec<TriedRequest>), Error> {
     template.check_usable_at(platform.wall_clock().as_millis() as u64).map_err(Error::usage)?;
     values::check(template, &values, choices)?;
+    drop_spent_tokens(template, &mut values);
     let template = &template.repeating_only(|request| may_repeat(request, choices));
     let sender = Sender::new(platform, roots, template);
     sender
@@ -217,7 +223,9 @@ impl TriedRequest {
         (login, sampled): (&Values, &[Sampled]),
     ) -> Result<Trial, Error> {
         let sender = Sender::new(platform, roots, template);
-        let tried = sender.try_all(no_pages(template)?, login.clone(), sampled).await;
+        let mut values = login.clone();
+        drop_spent_tokens(template, &mut values);
+        let tried = sender.try_all(no_pages(template)?, values, sampled).await;
         tried.map(|(trial, _)| trial).map_err(|error| sender.advise(error))
     }
 }
