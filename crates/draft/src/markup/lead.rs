@@ -71,13 +71,15 @@ pub fn find(interview: &Interview, unit: &Drafted, samples: &[Sample]) -> Option
     let other = (section..unit.span.start).rfind(|&it| is_of_other_list(tree, it, unit.span.start));
     let others = leads(section, other.as_slice()).into_iter().map(|lead| Lead { texts: 0, ..lead });
     let mut lead = own.chain(others).find(|lead| count(lead).is_some())?;
-    let after = count(&lead)?.after;
-    tighten(&mut lead, unit, samples, |stricter| count(stricter).is_some_and(|it| it.after == after));
-    lead.titles = count(&lead)?.before;
+    let titles = count(&lead)?;
+    // A picture that raised the count would leave room for a subheading on a page without it.
+    tighten(&mut lead, unit, samples, |stricter| count(stricter).as_ref() == Some(&titles));
+    lead.titles = titles.before;
     Some(keys(&lead, around(interview, unit, samples, &lead.from.name)))
 }
 
 /// The titles that a lead finds in the samples.
+#[derive(PartialEq)]
 struct Count {
     /// Every row has this many before it.
     before: u8,

@@ -40,8 +40,10 @@ pub fn hold(interview: &mut Interview, unit: &Unit, parts: &mut [[String; 2]]) -
             let faces =
                 |text: &str, end: &str| if is_before { text.ends_with(end) } else { text.starts_with(end) };
             let own = tree.text(spot.token);
-            let is_at_edge =
-                if is_before { own.starts_with(&field.text) } else { own.ends_with(&field.text) };
+            let sides = own.split_once(&field.text);
+            let is_at_edge = sides.is_some_and(|(before, after)| {
+                may_be_currency(if is_before { before } else { after }.trim())
+            });
             for token in touching(tree, unit, spot.token, is_before).into_iter().filter(|_| is_at_edge) {
                 let text = &mut parts[token - unit.span.start][1];
                 if !faces(text, ANY) || !interview.guards(&name, true, &problem)? {
@@ -74,12 +76,16 @@ fn touching(tree: &Tree, unit: &Unit, amount: usize, is_before: bool) -> Vec<usi
         if is_bare || text.chars().all(is_symbol) || is_before && text.ends_with(':') {
             tokens.push(token);
         }
-        // A sign may stand beyond a currency.
-        if text.chars().count() > "USD".len() || !text.chars().all(|c| c.is_alphabetic() || is_symbol(c)) {
+        if !may_be_currency(&text) {
             break;
         }
     }
     tokens
+}
+
+/// Whether a `text` is at most a currency, beyond which a sign may stand.
+fn may_be_currency(text: &str) -> bool {
+    text.chars().count() <= "USD".len() && text.chars().all(|c| c.is_alphabetic() || is_symbol(c))
 }
 
 /// What the rows' `texts` share. Up to a colon before the amount, they stay free.

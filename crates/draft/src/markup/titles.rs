@@ -32,7 +32,7 @@ pub fn decide(
     let [held, usual] = [shared, shared_title]
         .map(|share| Vec::from_iter((0..found[0].len()).map(|index| share(customers(index), escape))));
     let name = unit.name(part);
-    if unit.is_confined(interview) && holds_letter(&usual.concat()) && !may_greet(&usual) {
+    if unit.is_confined(interview) && holds_letter(&usual.concat()) {
         interview.hold_by_default(&name, Some(usual.join("|")).filter(|_| usual != held));
     }
     if interview.is_held(&name) {
@@ -53,14 +53,6 @@ pub fn decide(
         Decision::Shared => Some(held),
         Decision::Given(text) => Some(text.split('|').map(str::to_owned).collect()),
     })
-}
-
-/// Whether several words of a `title` address each customer, as in `Good morning, {any}`. They may change with the hour,
-/// or name a kind of account, so the last step asks about them.
-fn may_greet(title: &[String]) -> bool {
-    let [title] = title else { return false };
-    let words = title.trim_end_matches(['!', '.']).strip_suffix(ANY).and_then(|it| it.strip_suffix(", "));
-    words.is_some_and(|words| words.contains(' ') && words.chars().all(|c| c.is_alphabetic() || c == ' '))
 }
 
 /// The labels that a unit holds, each after its element. It adds their sections to the named `ancestors`.

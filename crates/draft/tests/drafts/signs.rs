@@ -25,6 +25,14 @@ fn a_free_text_on_the_amounts_line_hides_no_sign() {
 }
 
 #[test]
+fn a_currency_that_the_author_left_out_hides_no_sign() {
+    let of = |sign: &str, sum: &str| table(&format!("Balance: {sign}<b>${sum}</b>"));
+    let said = "amount funds=6,000.50; set funds.at_least=5000; free rest";
+    draft(HTML, &[&of("", "6,000.50"), &of("", "1.25")], said)
+        .judge(&[&of("", "9,000.00")], &[&of("-", "9,000.00")]);
+}
+
+#[test]
 fn a_nickname_that_touches_the_amount_is_put_to_the_author_unless_a_sample_shows_the_sign() {
     let said = "amount funds=$6,000.50; set funds.at_least=5000; free rest";
     let drafted = |other: &str| draft(HTML, &[&table("Car <b>$6,000.50</b>"), &table(other)], said);

@@ -133,19 +133,37 @@ fn the_frame_of_one_accounts_page_is_put_to_the_author() {
 }
 
 #[test]
-fn a_title_that_addresses_the_customer_is_put_to_the_author() {
-    for (title, name) in [("<h1>WORDS</h1>", "funds.heading"), ("<p class=hi>WORDS!</p>", "funds.label")] {
-        let of = |time: &str, name: &str, sum: &str| {
-            let title = title.replace("WORDS", &format!("Good {time}, {name}"));
-            format!("<b id=who>{name} {name}son</b><main>{title}{}</main>", TABLE.replace('@', sum))
-        };
-        let pages = [&*of("morning", "Ann", "$6,000.50"), &of("morning", "Bob", "$1.25")];
-        let drafted = |said: &str| draft(HTML, &pages, &format!("name holder=Ann Annson; {FUNDS}; {said}"));
-        let evening = [&*of("evening", "Cy", "$9,000.00")];
-        drafted("").doubts("funds.unheld", name);
-        drafted(&format!("free {name}")).judge(&evening, &[]);
-        drafted(&format!("hold {name}")).judge(&[], &evening);
-    }
+fn a_title_that_addresses_the_customer_keeps_other_sections_out() {
+    let of = |name: &str, sum: &str, later: &str| {
+        let table = TABLE.replace('@', sum);
+        format!(
+            "<b id=who>{name} {name}son</b><main><section><h2>Welcome back, {name}</h2>{table}</section>{later}</main>"
+        )
+    };
+    let loans = format!("<section><h2>Loans</h2>{}</section>", TABLE.replace('@', "$9,000.00"));
+    let pages = [&*of("Ann", "$6,000.50", ""), &of("Bob", "$1.25", "")];
+    draft(HTML, &pages, &format!("name holder=Ann Annson; {FUNDS}"))
+        .judge(&[&of("Cy", "$9,000.00", "")], &[&of("Cy", "$1.00", &loans)]);
+}
+
+#[test]
+fn a_page_without_the_samples_picture_has_no_room_for_a_subheading() {
+    let own = &format!("<h2>Accounts</h2><img src=offer.png>{TABLE}");
+    let plain = &own.replace("<img src=offer.png>", "");
+    judge(
+        HTML,
+        own,
+        "",
+        &[plain],
+        &[&plain.replace("<td>Main", "<td colspan=3>Loans</td></tr><tr><td>Main")],
+    );
+}
+
+#[test]
+#[should_panic(expected = "FILL")]
+fn known_issue_a_rate_after_an_earlier_sum_makes_its_row_a_title() {
+    let own = &format!("<h2>Accounts</h2>{TABLE}");
+    judge(HTML, own, "", &[&own.replace("$3.00", "$300.00 (1.5% APY)")], &[]);
 }
 
 #[test]
