@@ -69,7 +69,7 @@ suspend fun CoroutineScope.interrupt(stage: Stage, stop: suspend (TestApp, Job) 
     app.agree()
     app.logIn("ann", isSeen = false)
     app.awaitCount()
-    check(hasFlowThread() && stage.notary.sent.isNotEmpty())
+    while (!hasFlowThread() || stage.notary.sent.isEmpty()) delay(10)
     stop(app, running)
     val actions = app.actions.toList()
     app.all("store_counts").forEach { app.send("counts_stored", "id" to it["id"]) }

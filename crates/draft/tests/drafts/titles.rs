@@ -160,7 +160,7 @@ fn a_page_without_the_samples_picture_has_no_room_for_a_subheading() {
 }
 
 #[test]
-#[should_panic(expected = "FILL")]
+#[should_panic(expected = "1.5% APY")]
 fn known_issue_a_rate_after_an_earlier_sum_makes_its_row_a_title() {
     let own = &format!("<h2>Accounts</h2>{TABLE}");
     judge(HTML, own, "", &[&own.replace("$3.00", "$300.00 (1.5% APY)")], &[]);
