@@ -55,3 +55,14 @@ expected failure for each kind.
 | A cap in markup never asked which kinds to skip, and couldn't pass over a total | Fixed |
 | A date in JSON inside a string was too long for its field | Fixed |
 | A borrower without debts fails a cap, if the bank leaves out their empty group | Open, unless the author sets `least2=0` |
+
+## Later runs
+
+Both used `--no-readers`, and different seeds. No run has had 10,000 banks.
+
+| Program | Seeds | Verdicts | False | Honest borrowers who can prove |
+|---|---|--:|--:|--:|
+| f39dc2b0 | 1,000 from 100000 | 11,056 | 382 | 4,909 of 7,061 (69.5%) |
+| 5b64bbe4 | 2,000 from 60000 | 29,984 | 0 | 13,202 of 14,207 (92.9%) |
+
+Models that tested drafts found false verdicts in 5b64bbe4 all the same, on layouts that the generator lacks.

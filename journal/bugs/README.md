@@ -21,6 +21,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [Shown amounts and dates kept their escapes, and a prover could choose those](shown-spellings.md)
 - [A salary of `1.25E7` didn't count](exponent-is-not-read.md)
 - [A page's 50 could be shown as 50,000,000,000,000](exponent-taken-for-a-backslash.md)
+- [An overdraft proved funds if its minus stood outside the amount's tag (partly open)](minus-outside-the-amounts-tag.md)
+- [An overdraft proved funds if the author typed the amount without its currency](minus-before-a-held-currency.md)
 
 ## Lists, rows and totals
 
@@ -72,6 +74,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A long list by cursor gave no proof](long-list-by-cursor-gave-no-proof.md)
 - ["No payments" counted as a row](notice-keeps-a-list-open.md)
 - [A total with two bounds could count a row twice](ranged-total-counts-a-row-twice.md)
+- [A cap misses `USD 50000`, and amounts in scripts and attributes (open)](whole-amounts-and-scripts-outside-a-list.md)
+- [The borrower can't choose which of several rows is proved (open)](borrower-cannot-choose-a-row.md)
+- [A rate after a sum makes its row a title (open)](rate-after-a-sum-is-a-title.md)
 
 ## What else a page can be taken for
 
@@ -239,6 +244,16 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A limit on debts below zero took one row](negative-limit-took-one-row.md)
 - [A title or a mark that no sample had went unseen](new-title-or-mark-went-unseen.md)
 - [A trial counted one fetch of a document](trial-counted-one-fetch.md)
+- [A limit on a table with a total got no draft](total-under-a-free-cell-got-no-draft.md)
+- [A subheading with a picture or a figure passed for a row (partly open)](subheading-passed-for-a-row.md)
+- [A draft didn't look for the kind of account in a page's frame (partly open)](draft-ignored-the-frame.md)
+- [A draft passed what later steps refuse](draft-passed-what-later-steps-refuse.md)
+- [A page without the samples' picture could have a subheading](picture-made-room-for-a-subheading.md)
+- [A trial refused a pasted address that also fitted a later request](trial-kept-a-pasted-id.md)
+- [A new title above the held one went unseen (partly open)](new-outer-heading-went-unseen.md)
+- [A draft held a greeting as the rows' title (open)](draft-held-a-greeting.md)
+- [A draft asked needless questions about XML and empty sections](draft-asked-needless-questions.md)
+- [A total that no sample had passed for an account (partly open)](total-that-no-sample-has.md)
 
 ## Where a login is sent, and how often
 
@@ -291,6 +306,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A template of three POSTs couldn't be proved at a bank that stays open](three-posts-miss-the-window.md)
 - [A PIN in a cookie or a path, or a long passphrase, could lose three sessions](pin-in-a-cookie-gets-three-sessions.md)
 - [Failed set-ups aren't counted against a login](failed-set-ups-not-counted.md)
+- [In npm, a session ran before an async store had kept its count](async-count-not-awaited.md)
 
 ## Where a response ends
 
@@ -362,6 +378,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A refused borrower kept asking for the wrong TLS version](refused-borrower-kept-its-guess.md)
 - [The relays' first refusal ended a proof](relays-first-refusal-ended-the-proof.md)
 - [TLS 1.3 got 11 s from commitment to attestation](ten-seconds-became-eleven.md)
+- [A POST was lost if every relay was down for the template's next request](relays-down-after-a-post.md)
+- [A POST was lost if log time leapt during its session](a-leap-of-log-time-lost-a-post.md)
 
 ## The packages and the extension
 
@@ -415,6 +433,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A frozen borrower kept its slot for minutes](frozen-borrower-keeps-its-slot.md)
 - [A full HTTP listener cut a response that was still being sent](full-listener-cuts-a-response.md)
 - [A long request starved at a small notary, and blocked its tenant's line](long-request-blocks-its-line.md)
+- [In a flood, borrowers who kept coming back took all of a notary's time (open)](overdue-borrowers-swamped-a-notary.md)
+- [Faults of admission and failover that we weighed and left (open)](left-open-in-admission-and-failover.md)
 
 ## Restores, and which history is the log's
 
@@ -687,3 +707,4 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [The log's tests left three rules unchecked](simulation-checked-too-little.md)
 - [The fault tester misjudged a lost region](tester-misjudged-a-lost-region.md)
 - [The test of a full listener failed by chance](idle-connection-dated-late.md)
+- [A Kotlin test stopped a flow before its session was seen](kotlin-test-raced-its-session.md)

@@ -153,7 +153,7 @@ fn a_page_without_the_samples_picture_has_no_room_for_a_subheading() {
     judge(
         HTML,
         own,
-        "",
+        "free funds.unheld",
         &[plain],
         &[&plain.replace("<td>Main", "<td colspan=3>Loans</td></tr><tr><td>Main")],
     );
