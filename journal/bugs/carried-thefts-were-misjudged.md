@@ -12,4 +12,6 @@
 
 **Tests.** `the_first_publish_names_a_key_that_an_earlier_release_missed_and_no_successor` and `publishing_after_both_restores_accuses_no_honest_pod` in `crates/cli/tests/prove/leases.rs`.
 
-**Open.** A model that tested the fix got the same false advice after a restore under an earlier release, which logs the revocation again behind the successor's key. The log can't tell that from a missed key, so the message names both. `known_issue_publishing_after_both_restores_on_another_machine_accuses_an_honest_pod` shows the advice.
+**A gap in the first fix.** A model that tested it got the same false advice from a restored `fleet/`. That had lost its note of the thefts that were examined, and the examination didn't ask `signed/`. The test had left that note in place. Now a finished theft isn't examined again, and the note that it is finished also lies beside the root key, so `--root-key` brings it to another machine.
+
+**Open.** No such note exists on another machine without the root key, or for a revocation by an earlier release. If a restore has then put the revocation behind the successor's key, the log and `trust.json` are just what a missed key would leave. Passing over both would leave a stolen key valid, so the message names both. `known_issue_publishing_after_both_restores_on_another_machine_accuses_an_honest_pod` shows the advice.

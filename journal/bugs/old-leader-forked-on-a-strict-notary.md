@@ -10,6 +10,6 @@
 
 **Cost.** That replica stays out until it is upgraded.
 
-**What is left.** A restarted leader can miss the strict keys of leased notaries that have all been idle since the last sealed file. An old replica may then return, and those notaries wait while it leads. This follows from the code, and has no test.
+**A gap in the first fix.** A restarted leader missed the strict keys of leased notaries that had all been idle since the last sealed file, so an old replica could return. The leader now reads the last 1,024 registrations wherever they lie, before it sends an old replica a snapshot. `an_idle_leased_notarys_strict_key_is_found_after_a_restart` shows that. An idle notary is still missed if notaries of the earlier release have made all of those registrations.
 
 **Tests.** `a_strict_notary_sends_a_leader_of_an_earlier_release_no_commitment` in `crates/log/tests/cluster/liars.rs`. The withheld snapshot was checked only with the earlier release's own program.

@@ -6,7 +6,7 @@
 
 **Cause.** A folder doesn't say who signed, so the dates of all replicas move, but for those that the log had shut out before the loss. That was read from the restored log, and the folder's own history had never shut this one out.
 
-**Fix.** A replica is passed over only if the folder holds its revocation too. A list in `lost/` can't tell, and is judged as before.
+**Fix.** A replica is passed over only if the folder holds its revocation too. A list in `lost/` needed [a later fix](list-moved-no-date.md).
 
 **Cost.** That replica's receipts count up to the recovered proof's date.
 

@@ -12,6 +12,6 @@
 
 **Cost.** One unsynced write of under 50 bytes for each batch with entries. Behind damage that can't be made out, a session that had begun by then needs its proof or another copy in three cases: the folder is of an earlier release, a power cut took the file's last writes, or the log refused any entry in that batch or a later one.
 
-**What is left.** A folder's last batches may be a deposed leader's, to which a cheating notary sent another digest than to the next. Nothing in that folder tells them from confirmed ones. So proofs are taken first.
+**What is left.** A folder's last batches may be a deposed leader's, to which a cheating notary sent another digest than to the next. Nothing in that folder tells them from confirmed ones. So [they are taken last](recovery-preferred-a-deposed-leaders-digest.md).
 
 **Tests.** `a_damaged_folder_gives_no_refused_attestation_and_still_gives_an_honest_one`, on real processes. `no_damage_to_a_sessions_entries_lets_their_refused_rivals_through` has the other ways.

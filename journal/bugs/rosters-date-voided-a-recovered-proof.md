@@ -6,7 +6,7 @@
 
 **Cause.** The command moved the dates of retired replicas, and not those of rosters. A merge took the earlier of a roster's two dates.
 
-**Fix.** Both kinds of date now move and merge by one rule. A proof's receipt says which roster signed, and so does a data folder's snapshot. A list in `lost/` doesn't, so there the proof itself must be named.
+**Fix.** Both kinds of date now move and merge by one rule. A proof's receipt says which roster signed, and so does a data folder's snapshot. A list in `lost/` needed [a later fix](list-moved-no-date.md).
 
 **Cost.** The earlier roster's receipts count up to that proof's date.
 

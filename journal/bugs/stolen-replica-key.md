@@ -36,7 +36,9 @@ them. A thief can also make replicas start anew, so this stops it only from doin
 wiped would be lost. Only [signatures in the leaves](../signed-requests.md) would close this. A replica that is behind can likewise be sent a list of
 revocations that lacks the newest.
 
-**Test,** expected to fail: `known_issue_a_thiefs_snapshot_is_taken_while_too_few_seats_can_contradict_it`, in the same file.
+Once a replica holds a key of the next roster, it refuses no such snapshot, since seats that it doesn't know may have committed the entries.
+
+**Tests,** expected to fail: `known_issue_a_thiefs_snapshot_is_taken_while_too_few_seats_can_contradict_it` and `known_issue_a_thiefs_snapshot_is_taken_during_a_change_of_seats`, in the same file.
 
 ## A thief who signs while the notary is down raises no alarm
 

@@ -6,7 +6,7 @@ use std::{fs, path::Path, time::Duration};
 
 use blindnotary_log::{LogClient, WallClock};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Attestation, Entry, Role, SessionId, SigningKey};
+use blindnotary_trust::{Attestation, Entry, Role, SessionId, SigningKey, Trust, canonical};
 use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};
 use serde_json::{Value, json};
 use testbed::{Route, copy_folder, link::Direction};
@@ -427,35 +427,34 @@ fn isolate(routes: &[([usize; 2], Route)], seat: Option<usize>) {
     }
 }
 
-fn file_has(path: &Path, bytes: [u8; 32]) -> bool {
-    fs::read(path).is_ok_and(|file| file.windows(32).any(|window| window == bytes))
+fn file_has(path: &Path, bytes: &[u8]) -> bool {
+    fs::read(path).is_ok_and(|file| file.windows(bytes.len()).any(|window| window == bytes))
 }
 
-fn has_written(folder: &Path, session: SessionId) -> bool {
-    file_has(&folder.join("batches/0000000000"), session.to_bytes())
-}
-
-/// Cuts the leader off, and has it alone write a new session's commitment. Gives its seat and that session.
+/// Cuts the leader off, and has it alone write a new session's commitment, or its attestation if there is a `key`. Gives its
+/// seat and that session.
 async fn write_unconfirmed(
     stage: &Stage,
     routes: &[([usize; 2], Route)],
     notary: &Credentials,
     digest: [u8; 32],
+    key: Option<&SigningKey>,
 ) -> (usize, SessionId) {
     let mint = || SessionId::mint(WallClock::default().now_ms(), notary.certificate().node_id());
     let mut written = None;
     until("a leader has written it before it notices the cut", async || {
         isolate(routes, None);
         let client = LogClient::connect(&stage.config.replicas, notary);
-        client.commit(mint(), digest, Instant::now() + PATIENCE).await.unwrap();
+        let committed = mint();
+        client.commit(committed, digest, Instant::now() + PATIENCE).await.unwrap();
         let leader = client.status(Instant::now() + PATIENCE).await.unwrap().seat.into();
         isolate(routes, Some(leader));
-        let session = mint();
-        client.commit(session, digest, Instant::now() + Duration::from_millis(200)).await.ok();
+        let session = if key.is_some() { committed } else { mint() };
+        let entry = key.map_or(Entry::Commitment { session, digest }, |key| key.attest(session, digest));
+        client.append(&entry, Instant::now() + Duration::from_millis(200)).await.ok();
         written = Some((leader, session));
-        (0..3).all(|seat| {
-            has_written(&stage.cluster.node(REPLICAS[seat]).data_dir, session) == (seat == leader)
-        })
+        let journal = |seat: usize| stage.cluster.node(REPLICAS[seat]).data_dir.join("batches/0000000000");
+        (0..3).all(|seat| file_has(&journal(seat), &canonical::encode(&entry)) == (seat == leader))
     })
     .await;
     written.unwrap()
@@ -477,7 +476,7 @@ async fn an_entry_whose_last_copy_is_a_deposed_leaders_outlives_the_next_leader(
         client
     };
     let folders = REPLICAS.map(|replica| stage.cluster.node(replica).data_dir.clone());
-    let (deposed, session) = write_unconfirmed(&stage, &routes, &notary, [7; 32]).await;
+    let (deposed, session) = write_unconfirmed(&stage, &routes, &notary, [7; 32], None).await;
     stage.cluster.kill(REPLICAS[deposed]).unwrap();
     commit(mint()).await;
     let holders = || (0..3).filter(|seat| *seat != deposed);
@@ -564,7 +563,7 @@ async fn lose_a_session_with_two_digests() -> (Stage, SessionId, impl Sized) {
     let routes = route_replicas(&stage);
     start_log(&mut stage).await;
     let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
-    let (deposed, session) = write_unconfirmed(&stage, &routes, &notary, [9; 32]).await;
+    let (deposed, session) = write_unconfirmed(&stage, &routes, &notary, [9; 32], None).await;
     REPLICAS.iter().for_each(|replica| stage.cluster.kill(replica).unwrap());
     copy_folder(&stage.cluster.node(REPLICAS[deposed]).data_dir, &stage.cluster.path("deposed")).unwrap();
 
@@ -579,7 +578,7 @@ async fn lose_a_session_with_two_digests() -> (Stage, SessionId, impl Sized) {
     drop(client);
     for replica in REPLICAS {
         let seen = stage.cluster.node(replica).data_dir.join("seen");
-        until("it knows that to be confirmed", async || file_has(&seen, receipt.checkpoint.root)).await;
+        until("it knows that to be confirmed", async || file_has(&seen, &receipt.checkpoint.root)).await;
     }
     restore(&mut stage, "backup-0").await;
     (stage, session, routes)
@@ -620,4 +619,74 @@ async fn known_issue_a_deposed_leaders_folder_alone_gives_a_cheating_notarys_oth
     recover(&stage, "deposed");
     recover(&stage, "lost-0");
     assert_eq!(committed(&stage, session).await.unwrap(), CONFIRMED, "the confirmed digest comes back");
+}
+
+/// Whether a retired replica's date still refuses a session, once that is recovered from a list that a replica kept.
+///
+/// The restored log has the retirement, and the list's own history has it unless it `is_forgotten`.
+async fn is_refused_after_recovery_from_a_list(is_forgotten: bool, is_of_earlier_release: bool) -> bool {
+    let mut stage = Stage::new(1, &[]);
+    let retire = async |stage: &Stage| {
+        run(stage, "enroll --dir . --role replica --seat 0 --name former").ok();
+        run(stage, "revoke --dir . --name former --retired --offline").ok();
+        until("it is published", async || run(stage, "revoke --dir . --publish").code == 0).await;
+    };
+    if !is_forgotten {
+        retire(&stage).await;
+    }
+    stop_and_copy(&mut stage, "backup").await;
+    let routes = route_replicas(&stage);
+    start_log(&mut stage).await;
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    let (addresses, key) = (stage.config.replicas.clone(), SigningKey::generate(notary.identity()));
+    let append = async |entry: Entry| {
+        LogClient::connect(&addresses, &notary).append(&entry, Instant::now() + PATIENCE).await.unwrap();
+    };
+    append(Entry::KeyRegistered(key.certificate().clone().into())).await;
+    let (deposed, session) = write_unconfirmed(&stage, &routes, &notary, [7; 32], Some(&key)).await;
+    stage.cluster.kill(REPLICAS[deposed]).unwrap();
+    append(Entry::KeyRetired { key_id: key.id() }).await;
+    isolate(&routes, None);
+    stage.cluster.restart(REPLICAS[deposed]).unwrap();
+    stage.until_ready(REPLICAS[deposed]).await;
+    lose_unnoticed(&mut stage, "backup").await;
+    append(Entry::Commitment { session, digest: [7; 32] }).await;
+    if is_forgotten {
+        retire(&stage).await;
+    }
+    restore(&mut stage, "lost-0").await;
+
+    // In place of a wait of hours before the session, the retirement is dated that much earlier.
+    let trust = || Trust::from_json(&fs::read_to_string(stage.cluster.path("trust.json")).unwrap()).unwrap();
+    let mut early = trust();
+    early.retain_shut_out(&[].into());
+    early.date_shut_out(&[early.revocations()[0].key].into(), session.time_ms() - 5 * 3_600_000);
+    stage.write("trust.json", &early.to_json());
+    let lists = format!("unnoticed-{deposed}/overwritten");
+    for list in fs::read_dir(stage.cluster.path(&lists)).unwrap().flatten().filter(|_| is_of_earlier_release)
+    {
+        // Such a list has only its first record.
+        let bytes = fs::read(list.path()).unwrap();
+        fs::write(list.path(), &bytes[..12 + u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize])
+            .unwrap();
+    }
+    recover(&stage, &lists);
+    assert_eq!(stage.kinds(session), ["commitment", "recovered_attestation"]);
+    trust().allow_for(session, |_| true)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_list_whose_history_lacked_a_retirement_moves_that_replicas_date() {
+    assert!(!is_refused_after_recovery_from_a_list(true, false).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_list_whose_history_knew_of_a_retirement_leaves_that_replicas_date() {
+    assert!(is_refused_after_recovery_from_a_list(false, false).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "its date still refuses the session")]
+async fn known_issue_an_earlier_releases_list_moves_no_date_of_a_retirement_that_it_lacked() {
+    assert!(!is_refused_after_recovery_from_a_list(true, true).await, "its date still refuses the session");
 }
