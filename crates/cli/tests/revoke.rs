@@ -337,6 +337,13 @@ async fn a_stolen_replica_key_that_claims_to_lead_fails_no_request() {
     let mut stage = Stage::new(1, &[]);
     stage.until_ready(NOTARY).await;
     stage.cluster.kill("replica-0").unwrap();
+    // If that seat led, the others vouch for it until they have elected another. A thief that leads can fail requests.
+    let honest =
+        [1, 2].map(|seat| blindnotary_log::Reader::new(&stage.config.replicas[seat], root(&stage).key()));
+    let leads = async |reader: &blindnotary_log::Reader| {
+        reader.status().await.is_ok_and(|it| it.state == blindnotary_log::State::Leader)
+    };
+    until("an honest seat leads", async || leads(&honest[0]).await || leads(&honest[1]).await).await;
     let _impostor = Impostor::start(&stage, "replica-0", 4);
     let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
     let log = blindnotary_log::LogClient::connect(&stage.config.replicas, &notary);
