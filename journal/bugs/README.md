@@ -479,6 +479,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [`log recover` exited with 0 for a folder whose journal and mark were both emptied](recovery-missed-an-emptied-journal.md)
 - [`log recover` exited with 0 past a `forked/` that it couldn't list](recovery-passed-over-an-unlisted-folder.md)
 - [`log recover` took an attestation that the log had refused](recovery-took-a-second-attestation.md)
+- [From `lost/` alone, `log recover` moved no retirement's date](list-moved-no-date.md)
+- [After a restore from a backup whose log time was ahead, `log recover` refused honest proofs (open)](lost-interval-lay-in-the-future.md)
+- [`log recover` took a deposed leader's digest, though another folder had the confirmed one](recovery-preferred-a-deposed-leaders-digest.md)
 
 ## Old, copied and cloned disks
 
