@@ -547,6 +547,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Elections, peers and slow disks
 
+- [Seeds of the log's simulation that fail (open)](untraced-seeds.md)
 - [The log paused for over 2 s though it had a quorum](election-pause.md)
 - [Emptied replicas never found the added seats](emptied-replicas-miss-added-seats.md)
 - [Three replicas across regions stalled while a far follower needed a snapshot](far-follower-stalls-log.md)
