@@ -21,12 +21,12 @@ from trials import PARTS, Trials, survey, tests_of
 
 # Each group's crates are built together, so a mutant of one meets the tests of all.
 GROUPS = {
-    "verifier": ["proof", "template", "trust", "statement", "page"],
+    "verifier": ["proof", "claims", "old", "evidence", "http", "template", "trust", "statement", "page"],
     "log": ["log"],
     "session": ["session"],
 }
 # Their own tests leave out what only a whole proof shows.
-USED_BY_PROOFS = {"template", "statement", "page"}
+USED_BY_PROOFS = {"claims", "old", "evidence", "http", "template", "statement", "page"}
 NOT_PRODUCT = {"tests", "tests.rs", "testing.rs", "fuzzing.rs"}
 DECIDED = {"caught", "hung", "unviable"}
 WORK = Path(os.environ.pop("CARGO_TARGET_DIR", "target"), "mutation").resolve()

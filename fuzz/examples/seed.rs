@@ -158,7 +158,7 @@ fn seed_shaped_claims() -> Result {
     ] {
         let response = format!("HTTP/1.1 200 OK\r\nContent-Type: text/json\r\n{rest}");
         let mut recording = blindnotary_fuzz::FIXTURE.carrying(&request, response.as_bytes());
-        recording.binding = blindnotary_proof::Binding::for_template("loan", &template);
+        recording.binding = blindnotary_proof::Binding::for_template("loan", template.hash());
         seed("shaped_claim", fuzzing::plan_shaped(&template, &[&recording], &[vec![0]])?)?;
         seed("template", [TEMPLATE, "1", "", &response].map(str::as_bytes).join(&SEPARATOR))?;
     }

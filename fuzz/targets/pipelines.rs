@@ -4,8 +4,8 @@
 
 use std::ops::Range;
 
-use blindnotary_page::{
-    http::{Pipeline, Response},
+use blindnotary_http::{
+    Pipeline, Response,
     tape::{Rule, SHOWN, Tape},
 };
 use httparse::Status::Complete;

@@ -5,10 +5,8 @@
 #[path = "../../crates/page/tests/reading/verifier.rs"]
 mod verifier;
 
-use blindnotary_page::{
-    Quantity,
-    tape::{SHOWN, Tape},
-};
+use blindnotary_http::tape::{SHOWN, Tape};
+use blindnotary_page::Quantity;
 use verifier::{concluded, reading};
 
 // The input's lines are a Content-Type, selectors parted by tabs, a lie, and the page.

@@ -39,8 +39,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(template.locate(&[index], &redacted, Some(&hidden)).unwrap().fillings.concat(), found);
 
         let mut recording = FIXTURE.carrying(&bytes, response.as_bytes());
-        recording.binding = Binding::for_template("loan", &template);
-        let _ = recording.learn(&template, &[index], &mut values);
+        recording.binding = Binding::for_template("loan", template.hash());
+        let _ = blindnotary_proof::learn_from_session(&recording, &template, &[index], &mut values);
         if let Ok(claim) = fuzzing::plan_template(&template, &[&recording], &[vec![index]]) {
             fuzzing::read(&claim).expect("a planned claim decodes").iter().for_each(inspect);
         }

@@ -1,7 +1,7 @@
 // Each file as it was when the officer gave it. Read again after a change on disk, it has other bytes in Firefox, and
 // none in Chromium.
 
-/** The verifier's own limit on a proof, MAX_FILE in crates/proof. A larger file isn't even read. */
+/** The verifier's own limit on a proof, MAX_FILE in crates/evidence. A larger file isn't even read. */
 export const MAX_FILE = 192 << 20;
 
 const copies = new WeakMap<File, Promise<File>>();

@@ -138,7 +138,7 @@ impl Hop {
             drafting: Some(Drafting {
                 is_previewed: false,
                 draft: Arc::new(move |head_start, recording| {
-                    recording.disclose_from(head_start, &disclosure)
+                    blindnotary_proof::Draft::of_page(head_start, recording, &disclosure)
                 }),
             }),
             follow_redirects: *follow_redirects,

@@ -1,6 +1,6 @@
 //! What a template says of its responses' heads.
 
-use blindnotary_page::http::{is_token, is_understood, may_be_kept_for_ever};
+use blindnotary_http::{is_token, is_understood, may_be_kept_for_ever};
 use blindnotary_shape::Page;
 use serde_json::{Value, json};
 

@@ -2,7 +2,8 @@
 
 use std::io::Write;
 
-use blindnotary_page::{MAX_BODY, http::Response, inflate, tape::Tape};
+use blindnotary_http::{MAX_BODY, Response, tape::Tape};
+use blindnotary_page::inflate;
 use flate2::{Compression, write};
 use http_body_util::{BodyExt, Empty};
 use proptest::prelude::*;
@@ -142,7 +143,7 @@ fn a_prover_cannot_pass_a_header_off_as_junk() {
     let mut tape = Tape::hiding(bytes, std::slice::from_ref(&line));
     Response::walk(&mut tape, "GET", true).unwrap();
     let colon = tape.rule(tape.mark(31));
-    assert!(matches!(colon, blindnotary_page::tape::Rule::Without(set) if set.contains(b':')));
+    assert!(matches!(colon, blindnotary_http::tape::Rule::Without(set) if set.contains(b':')));
 }
 
 fn compressed(coding: &str, bytes: &[u8]) -> Vec<u8> {

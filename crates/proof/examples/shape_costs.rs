@@ -70,7 +70,7 @@ fn main() {
         let policy = Policy::template(world.trust.clone(), template.clone(), "loan-7");
         let policy = Policy { roots: world.roots.clone(), ..policy };
         let mut recording = world.exchange(template.fill(0, &values).unwrap(), response.clone()).recording;
-        recording.binding = Binding::for_template("loan-7", &template);
+        recording.binding = Binding::for_template("loan-7", template.hash());
         recording.statement.binding = recording.binding.digest();
         let capture = TemplateCapture {
             captures: vec![world.attest(recording)],

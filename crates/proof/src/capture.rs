@@ -14,22 +14,20 @@
 //! records, both write keys, and the attestation. Version 1 has no tag, and one session of TLS 1.2 with AES-128.
 //! The file isn't encrypted, and opens the login and the page.
 
+use blindnotary_claims::stored::stored_template;
+use blindnotary_error::{Kind, Result};
+use blindnotary_evidence::file::{
+    Format, Versioned,
+    bounds::{Item, few, few_of_few, several},
+};
+use blindnotary_old::{self as old, v1};
 use blindnotary_statement::hash;
 use blindnotary_template::Template;
 use blindnotary_trust::Attestation;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{
-    Choices, Contents, Disclosure, HeadStart, Recording, Redirected,
-    error::{Kind, Result},
-    format::{
-        Format, Versioned,
-        bounds::{Item, few, few_of_few, several},
-        stored_template,
-    },
-    legacy::v1,
-};
+use crate::{Choices, Contents, Disclosure, Draft, HeadStart, Recording, Redirected};
 
 const CAPTURE: Format = Format { name: "capture", magic: b"BNCAPTR", version: 4 };
 
@@ -88,6 +86,12 @@ enum Stored<Session> {
     ),
 }
 
+impl Item for Capture {
+    fn is_bounded(&self) -> bool {
+        self.attestation.is_bounded()
+    }
+}
+
 impl Capture {
     /// That of a session to which no redirect led.
     pub fn new(recording: Recording, attestation: Attestation) -> Self {
@@ -101,7 +105,8 @@ impl Capture {
         }
         let disclosure =
             Disclosure { earlier: [&self.earlier[..], &disclosure.earlier].concat(), ..disclosure.clone() };
-        self.recording.disclose(&disclosure)?.complete(std::slice::from_ref(&self.attestation))
+        Draft::of_page(HeadStart::default(), &self.recording, &disclosure)?
+            .complete(std::slice::from_ref(&self.attestation))
     }
 
     /// The capture as a file, which is as secret as the login.
@@ -124,6 +129,16 @@ impl TemplateCapture {
     /// Makes a proof, and tells what a lender will see in it.
     pub fn disclose(&self, choices: &Choices) -> Result<(Vec<u8>, Contents)> {
         self.draft(HeadStart::default(), choices)?.complete(&self.attestations())
+    }
+
+    /// Makes all of the proof but its attestations.
+    pub fn draft(&self, head_start: HeadStart, choices: &Choices) -> Result<Draft> {
+        old::draft(head_start, &self.template, (&self.recordings(), &self.groups), (self.earlier(), choices))
+    }
+
+    /// Under a template of version 1 or 2, the text of every match of a field, for the borrower to pick from.
+    pub fn candidates(&self, field: &str) -> Result<Vec<String>> {
+        old::candidates(&self.template, (&self.recordings(), &self.groups), field)
     }
 
     /// Each session's attestation.
@@ -159,7 +174,10 @@ impl Kept {
         let decoded = CAPTURE.decode::<v1::Capture, Stored<Capture>>(contents)?;
         Kind::Format.unless(checksum(contents) == *sum, "the capture is damaged")?;
         Ok(match decoded {
-            Versioned::V1(capture) => Self::Page(Box::new(capture.into())),
+            Versioned::V1(capture) => {
+                let (recording, attestation) = capture.into();
+                Self::Page(Box::new(Capture::new(recording, attestation)))
+            }
             Versioned::Later(_, Stored::Page(capture)) => Self::Page(Box::new(capture)),
             Versioned::Later(_, Stored::Redirected(capture, earlier)) => {
                 Self::Page(Box::new(Capture { earlier, ..capture }))

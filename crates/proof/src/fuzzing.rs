@@ -1,20 +1,20 @@
 //! Ways for a fuzzer to reach the parsers, which a real proof guards with hashes, signatures and a
 //! zero-knowledge part. They establish nothing: [`Contents`] from here are only what a claim says.
 
+use blindnotary_claims::{
+    selection,
+    shaped::{self, claim::VersionedEvidence},
+    stored::stored_template,
+};
+use blindnotary_evidence::Transcript;
+use blindnotary_old::claim::Claim;
 use blindnotary_trust::canonical;
 
-use crate::{
-    Choices, Contents, Disclosure, Error, Recording, Template,
-    evidence::Transcript,
-    format::stored_template,
-    legacy::claim::Claim,
-    received_hash, sent_hash,
-    shaped::{self, claim::VersionedEvidence},
-};
+use crate::{Choices, Contents, Disclosure, Error, Recording, Template, received_hash, sent_hash};
 
 /// The encoded claim that a proof with this disclosure would start with.
 pub fn plan(recording: &Recording, disclosure: &Disclosure) -> Result<Vec<u8>, Error> {
-    recording.plan(disclosure).map(|(claim, _)| canonical::encode(&claim))
+    selection::plan::plan(recording, disclosure).map(|(claim, _)| canonical::encode(&claim))
 }
 
 /// The encoded claim of a template's sessions, which carry these groups of its requests.
@@ -23,7 +23,7 @@ pub fn plan_template(
     recordings: &[&Recording],
     groups: &[Vec<usize>],
 ) -> Result<Vec<u8>, Error> {
-    let (claim, _) = crate::legacy::plan_template::plan(template, recordings, groups, &Choices::default())?;
+    let (claim, _) = blindnotary_old::plan(template, recordings, groups, &Choices::default())?;
     Ok(canonical::encode(&claim))
 }
 

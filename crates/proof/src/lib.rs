@@ -17,40 +17,44 @@
 //! A borrower turns a [`Recording`] into a [`Draft`], which becomes a proof when the attestation
 //! arrives, and may keep a [`Capture`] to make other proofs later.
 //!
-//! The crate does no I/O and reads no clock.
+//! The crate does no I/O and reads no clock. It joins four layers, each a crate:
+//!
+//! | Crate | From | To |
+//! |---|---|---|
+//! | [`blindnotary_evidence`] | Attestations and TLS records | A stream of bytes |
+//! | [`blindnotary_http`] | That stream | Heads and bodies |
+//! | [`blindnotary_claims`] | Those | What the proof says, and the lender's verdict |
+//! | [`blindnotary_old`] | A file of formats 1 to 6 | The same, by frozen rules |
 
 // The tests' fixture names this crate as its users do.
 #[cfg(test)]
 extern crate self as blindnotary_proof;
 
-mod binding;
 mod capture;
-mod completeness;
-mod consent;
-mod contents;
-mod draft;
-mod evidence;
-mod excerpt;
-mod findings;
-mod format;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod headers;
-mod legacy;
-mod policy;
-mod redirect;
-mod shaped;
-mod shell;
 #[cfg(test)]
 mod tests;
-mod verified;
 mod verify;
-mod view;
 
-pub use binding::{Binding, check_reference};
-pub use blindnotary_page::MAX_BODY;
-pub use blindnotary_page::Threshold;
-use blindnotary_page::{body as page, error, http, selector, tape};
+pub use blindnotary_claims::{
+    AlsoShown, CODE_LEN, CertificateReport, Checked, Choices, ConsentItem, ConsentKind, Contents,
+    DiscloseOptions, Disclosure, DocumentReport, Draft, ExpectedBody, ExpectedPage, Finding, FindingKind,
+    Form, HandshakeRules, HeaderReport, IgnoredName, MAX_SELECTORS, Pages, Piece, Policy, Redirected, Report,
+    RequestReport, ResponseReport, SessionReport, Summary, TemplateReport, TlsReport, Trial, TrustReport,
+    Verified, VerifyOptions, View, WINDOW_MS, escape, has_code, is_usual_accept, learn, roughly, shell_word,
+    with_verify_options,
+};
+pub use blindnotary_error::{Error, Kind, Mismatch};
+pub use blindnotary_evidence::{Binding, Recording, WriteKeys, check_reference, file::MAX_FILE};
+pub use blindnotary_http::{
+    MAX_BODY, Pipeline,
+    completeness::{Completeness, completeness, completeness_of_each, retry_after},
+    is_token, marker, with_marker,
+};
+#[doc(hidden)]
+pub use blindnotary_old::learn as learn_from_session;
+pub use blindnotary_page::{Threshold, selector::Selector};
 pub use blindnotary_statement::{
     Facts, Statement, Timed, client_random, fingerprint_block, received_hash, sent_hash,
 };
@@ -58,33 +62,14 @@ pub use blindnotary_template::{self as template, Amendment, MaxAge, Pins, Templa
 pub use blindnotary_tls::Roots;
 pub use blindnotary_trust::Trust;
 pub use blindnotary_zk::relation::HeadStart;
+// The tests' lying provers reach into every layer.
 pub use capture::{Capture, Kept, TemplateCapture};
-pub use completeness::{Completeness, completeness, completeness_of_each, retry_after};
-pub use consent::{CODE_LEN, ConsentItem, ConsentKind, has_code};
-pub use contents::Contents;
-pub use draft::{
-    Checked, Draft,
-    template::{Choices, learn},
-};
-pub use error::{Error, Kind, Mismatch};
-pub use evidence::{Recording, WriteKeys};
-pub use format::MAX_FILE;
-pub use headers::is_usual_accept;
-pub use http::{Pipeline, is_token, marker, with_marker};
-pub use legacy::disclosure::{DiscloseOptions, Disclosure};
-pub use policy::{
-    ExpectedBody, ExpectedPage, Form, HandshakeRules, Policy, VerifyOptions, WINDOW_MS, roughly,
-};
-pub use redirect::Redirected;
-pub use selector::Selector;
-pub use shaped::{DocumentReport, IgnoredName, Pages, Trial};
-pub use shell::shell_word;
-pub use verified::Verified;
 pub use verify::{FleetAttestations, attestations, fleet_attestations, named_server, verify};
-pub use view::{
-    AlsoShown, CertificateReport, Finding, FindingKind, HeaderReport, Piece, Report, RequestReport,
-    ResponseReport, SessionReport, Summary, TemplateReport, TlsReport, TrustReport, View, escape,
+#[cfg(test)]
+use {
+    blindnotary_claims::{consent, selection, shaped, view},
+    blindnotary_error as error,
+    blindnotary_evidence::{self as evidence, file},
+    blindnotary_http::tape,
+    blindnotary_old as old,
 };
-
-/// The most selectors in one proof, and the most thresholds.
-pub const MAX_SELECTORS: usize = 64;

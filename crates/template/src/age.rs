@@ -2,7 +2,7 @@
 
 use std::{str::FromStr, time::Duration};
 
-use blindnotary_page::error::{Error, Kind, Result};
+use blindnotary_error::{Error, Kind, Result};
 
 /// How long ago a session may have begun. The default is 24 hours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_page::error::{Kind, Result};
+use blindnotary_error::{Kind, Result};
 use blindnotary_shape::NewName;
 use blindnotary_trust::{PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};

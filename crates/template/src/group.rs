@@ -1,9 +1,7 @@
 //! Which requests may share a session. A group is the indexes of the requests in one record, in their order there.
 
-use blindnotary_page::{
-    error::{Kind, Result},
-    selector::Landmark,
-};
+use blindnotary_error::{Kind, Result};
+use blindnotary_page::selector::Landmark;
 use blindnotary_shape::Shape;
 
 use crate::{field::Field, hole::Part, request::Request, template::Template};

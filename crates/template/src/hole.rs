@@ -2,7 +2,7 @@
 
 use std::{fmt, ops::RangeInclusive};
 
-use blindnotary_page::error::{Kind, Result};
+use blindnotary_error::{Kind, Result};
 
 use crate::alphabet::Alphabet;
 

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use blindnotary_page::error::{Kind, Result};
+use blindnotary_error::{Kind, Result};
 
 use crate::{json::Json, mistakes::Mistakes, template::Template};
 

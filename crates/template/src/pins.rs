@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_page::error::{Kind, Result};
+use blindnotary_error::{Kind, Result};
 use blindnotary_tls::Intermediate;
 
 /// What the leaf certificate must be. The default accepts any that is valid for the host.

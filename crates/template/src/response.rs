@@ -2,11 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_page::{
-    error::{Kind, Result},
-    neighbours::HeaderPlace,
-    selector::Part,
-};
+use blindnotary_error::{Kind, Result};
+use blindnotary_page::{neighbours::HeaderPlace, selector::Part};
 
 use crate::{hole::Place, request::Request};
 

@@ -1,6 +1,6 @@
 //! Signed templates. An extension runs only those that an offline key of its marketplace signed.
 
-use blindnotary_page::error::{Kind, Result};
+use blindnotary_error::{Kind, Result};
 use blindnotary_trust::{PublicKey, SecretKey};
 
 use crate::template::Template;

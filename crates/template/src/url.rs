@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use blindnotary_page::error::{Error, Kind, Result};
+use blindnotary_error::{Error, Kind, Result};
 use blindnotary_tls::ServerName;
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 

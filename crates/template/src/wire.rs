@@ -2,10 +2,8 @@
 
 use std::ops::Range;
 
-use blindnotary_page::{
-    error::{Error, Kind, Result},
-    http::marker,
-};
+use blindnotary_error::{Error, Kind, Result};
+use blindnotary_http::marker;
 use blindnotary_tls::record::MAX_PLAINTEXT;
 use zeroize::Zeroizing;
 

@@ -1,6 +1,6 @@
 //! Applying the [rule for lost sessions](Secrets) to a request without a template.
 
-use blindnotary_page::{http, tape::Tape};
+use blindnotary_http::{self as http, tape::Tape};
 use blindnotary_proof::Disclosure;
 use percent_encoding::percent_decode_str;
 

@@ -180,7 +180,7 @@ impl<'a> Run<'a> {
             template: Some(template),
             set_cookies: Some(self.foreseen.set_cookies.clone()),
             secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
-            binding: Box::new(|| Binding::for_template(&options.bind, template)),
+            binding: Box::new(|| Binding::for_template(&options.bind, template.hash())),
             drafting: has_all_pages.then(drafting),
             follow_redirects: false,
         }))

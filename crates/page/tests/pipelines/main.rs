@@ -2,7 +2,7 @@
 
 mod servers;
 
-use blindnotary_page::{http::Pipeline, tape::Tape};
+use blindnotary_http::{Pipeline, tape::Tape};
 use http_body_util::{BodyExt, Empty};
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

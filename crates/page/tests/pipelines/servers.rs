@@ -10,7 +10,8 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_page::{body::Page, http::marker};
+use blindnotary_http::marker;
+use blindnotary_page::body::Page;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use proptest::test_runner::{RngSeed, TestRunner};
 

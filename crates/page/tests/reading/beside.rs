@@ -1,11 +1,11 @@
 //! What may stand beside an amount, on honest pages and on those that give it another sign or size.
 
+use blindnotary_error::Result;
+use blindnotary_http::tape::Tape;
 use blindnotary_page::{
     Edition, PatternKind, Patterns, Quantity,
     amount::{Bounds, Spelling},
     body::Page,
-    error::Result,
-    tape::Tape,
 };
 
 use crate::harness::*;

@@ -1,6 +1,8 @@
 //! The rare turns of the HTML standard and of XML, which random pages seldom take.
 
-use blindnotary_page::{Edition, Quantity, body::Page, error::Kind, tape::Tape};
+use blindnotary_error::Kind;
+use blindnotary_http::tape::Tape;
+use blindnotary_page::{Edition, Quantity, body::Page};
 use encoding_rs::{UTF_8, WINDOWS_1252};
 
 use crate::{

@@ -1,6 +1,7 @@
 //! Pages as banks serve them, what stays hidden of them, and what a refusal says.
 
-use blindnotary_page::{Edition, Markup, Quantity, body::Page, selector::Selector, tape::Tape};
+use blindnotary_http::tape::Tape;
+use blindnotary_page::{Edition, Markup, Quantity, body::Page, selector::Selector};
 
 use crate::harness::*;
 

@@ -1,6 +1,7 @@
 //! The edges of JSON, of escapes and of selectors' own syntax.
 
-use blindnotary_page::{Edition, Quantity, body::Page, selector::Selector, tape::Tape};
+use blindnotary_http::tape::Tape;
+use blindnotary_page::{Edition, Quantity, body::Page, selector::Selector};
 
 use crate::{
     cases::{reads, refuses, seen},

@@ -1,13 +1,12 @@
 //! Checks that no other test would miss if they were left out.
 
+use blindnotary_error::{Kind, Result};
+use blindnotary_http::{MAX_BODY, Request, Response, tape::Tape};
 use blindnotary_page::{
-    Edition, MAX_BODY, Quantity,
+    Edition, Quantity,
     body::Page,
-    error::{Kind, Result},
-    http::{Request, Response},
     inflate,
     selector::{MAX_SELECTOR_LEN, Selector},
-    tape::Tape,
 };
 
 use crate::{cases::refuses, harness::*};

@@ -2,10 +2,8 @@
 
 use std::fmt::Debug;
 
-use blindnotary_page::{
-    error::Result,
-    tape::{SHOWN, Tape},
-};
+use blindnotary_error::Result;
+use blindnotary_http::tape::{SHOWN, Tape};
 use proptest::{
     collection::vec,
     prelude::*,

@@ -1,6 +1,7 @@
 //! Ids and CSS selectors against html5ever's own tokenizer and scraper's matching.
 
-use blindnotary_page::{Edition, Quantity, body::Page, tape::Tape};
+use blindnotary_http::tape::Tape;
+use blindnotary_page::{Edition, Quantity, body::Page};
 use proptest::{collection::vec, prelude::*, sample::select};
 use scraper::{ElementRef, Html, Node, Selector};
 

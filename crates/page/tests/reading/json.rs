@@ -1,9 +1,7 @@
 //! JSON Pointers against serde_json, and JSONPath against serde_json_path.
 
-use blindnotary_page::{
-    Edition, Quantity,
-    http::{Request, Response},
-};
+use blindnotary_http::{Request, Response};
+use blindnotary_page::{Edition, Quantity};
 use proptest::{collection::vec, prelude::*, sample::select};
 use serde_json::Value;
 use serde_json_path::JsonPath;

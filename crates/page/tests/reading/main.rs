@@ -13,6 +13,7 @@ mod liar;
 mod meaning;
 mod pages;
 mod patterns;
+mod prices;
 mod privacy;
 mod released;
 mod verdicts;

@@ -1,12 +1,11 @@
 //! Answers that are true to the selector and would still mislead, each beside its honest twin.
 
+use blindnotary_error::Result;
+use blindnotary_http::{Response, tape::Tape};
 use blindnotary_page::{
     Edition, Quantity,
     amount::{Bounds, Spelling},
     body::Page,
-    error::Result,
-    http::Response,
-    tape::Tape,
 };
 
 use crate::{cases::*, harness::*};
@@ -111,8 +110,8 @@ fn an_absence_needs_a_list_and_each_row_its_cell() {
 fn a_link_to_a_next_page_cannot_be_hidden() {
     let response = |link: &str| format!("HTTP/1.1 200 OK\r\nLink: {link}\r\nContent-Length: 0\r\n\r\n");
     let read = |tape: &mut Tape| {
-        let has_next = Response::walk(tape, "GET", false)?.links_to("next", tape, Edition::LATEST)?;
-        blindnotary_page::error::Kind::Selector.unless(!has_next, "next")
+        let has_next = Response::walk(tape, "GET", false)?.links_to("next", tape, true)?;
+        blindnotary_error::Kind::Selector.unless(!has_next, "next")
     };
     for link in ["</a?p=2>; rel=\"next\"", "</a>; rel=first, </b>;REL=\"last Next\""] {
         never(&response(link), "next", read);

@@ -1,6 +1,8 @@
 //! Pages that do and don't fit what an author recorded, read by honest and by lying provers.
 
-use blindnotary_page::{Edition, PatternKind, Patterns, Quantity, body::Page, error::Result, tape::Tape};
+use blindnotary_error::Result;
+use blindnotary_http::tape::Tape;
+use blindnotary_page::{Edition, PatternKind, Patterns, Quantity, body::Page};
 use proptest::prelude::*;
 
 use crate::{harness::*, meaning::never};

@@ -2,12 +2,9 @@
 //! byte exactly what that release's did, which `released.jsonl` records. Each of its lines has a Content-Type, a
 //! page, a selector or a threshold, the text that the release read, and the hidden runs.
 
-use blindnotary_page::{
-    Edition,
-    body::Page,
-    error::Result,
-    tape::{Rule, SHOWN, Tape},
-};
+use blindnotary_error::Result;
+use blindnotary_http::tape::{Rule, SHOWN, Tape};
+use blindnotary_page::{Edition, body::Page};
 
 /// A range of hidden bytes, and what is proved of each.
 type Run = (usize, usize, String);

@@ -1,11 +1,11 @@
 //! An amount gets one verdict, however its page is written and whatever of it a borrower shows.
 
+use blindnotary_error::Result;
+use blindnotary_http::tape::Tape;
 use blindnotary_page::{
     Edition, Quantity, Threshold,
     amount::{Bounds, Spelling},
     body::Page,
-    error::Result,
-    tape::Tape,
 };
 use proptest::{collection::vec, prelude::*};
 

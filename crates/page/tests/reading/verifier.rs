@@ -2,12 +2,9 @@
 
 use std::ops::Range;
 
-use blindnotary_page::{
-    Edition, Quantity,
-    body::Page,
-    error::Result,
-    tape::{FREE, Rule, SHOWN, Tape},
-};
+use blindnotary_error::Result;
+use blindnotary_http::tape::{FREE, Rule, SHOWN, Tape};
+use blindnotary_page::{Edition, Quantity, body::Page};
 use blindnotary_zk::relation::Shape;
 
 /// Shows what each of `selectors` matches.

@@ -8,10 +8,10 @@ use super::{fixture::*, liar::*};
 use crate::{
     Capture, Disclosure, Kind, Verified,
     error::Result,
+    evidence::Excerpt,
     evidence::{Decryption, Received},
-    excerpt::Excerpt,
-    format::{Parsed, Unsigned},
-    legacy::claim::Claim,
+    file::Parsed,
+    old::claim::Claim,
 };
 
 /// With a hidden header, so that the key stays secret.
@@ -267,7 +267,7 @@ fn the_servers_key_does_not_waive_the_proof_about_the_request() {
     let world = World::new();
     let capture = world.exchange(GET, WHOLE);
     let claim = claim(&capture, GET, WHOLE, &Disclosure::body());
-    let proof = Unsigned::new(&claim).complete(&[], &[capture.attestation]);
+    let proof = claim.unsigned().complete(&[], &[capture.attestation]);
     refused(world.verify(&proof), Kind::Disclosure, "doesn't establish");
 }
 
@@ -275,7 +275,7 @@ fn the_servers_key_does_not_waive_the_proof_about_the_request() {
 fn the_challenge_covers_even_what_the_relation_does_not() {
     let world = World::new();
     let capture = world.exchange(GET, WHOLE);
-    let mut parsed = Parsed::new(&capture.disclose(&reveal(&["body"])).unwrap().0).unwrap();
+    let mut parsed = Claim::parse(&capture.disclose(&reveal(&["body"])).unwrap().0).unwrap();
     let (unsigned, zero_knowledge) = proved(&[&capture], &parsed.claim);
     parsed.claim.fields().reveal.push("header:content-length".parse().unwrap());
     let proof = unsigned.with_claim(&parsed.claim).complete(&zero_knowledge, &[capture.attestation]);
@@ -301,8 +301,8 @@ fn nobody_else_can_give_a_proof_another_receipt_for_its_entry() {
     let at = proof.windows(own.len()).position(|bytes| bytes == own).unwrap();
     let spliced = [&proof[..at], &swapped, &proof[at + own.len()..]].concat();
     refused(world.verify(&spliced), Kind::Format, "changed after it was made");
-    let Parsed { claim, zero_knowledge, .. } = Parsed::new(&proof).unwrap();
-    let sealed_anew = Unsigned::new(&claim).complete(&zero_knowledge, std::slice::from_ref(&other));
+    let Parsed { claim, zero_knowledge, .. } = Claim::parse(&proof).unwrap();
+    let sealed_anew = claim.unsigned().complete(&zero_knowledge, std::slice::from_ref(&other));
     refused(world.verify(&sealed_anew), Kind::Disclosure, "doesn't establish");
     assert!(world.prove(&Capture { attestation: other, ..capture }, &reveal(&["body"])).is_ok());
 }
@@ -358,7 +358,7 @@ fn a_change_to_any_byte_fails_the_proof() {
     for disclosure in [part, Disclosure::body()] {
         let (proof, _) = capture.disclose(&disclosure).unwrap();
         let end = proof.len() - canonical::encode(&vec![&capture.attestation]).len();
-        let zero_knowledge = end - Parsed::new(&proof).unwrap().zero_knowledge.len()..end;
+        let zero_knowledge = end - Claim::parse(&proof).unwrap().zero_knowledge.len()..end;
         let mut changed = proof.clone();
         for at in (0..proof.len()).filter(|at| !zero_knowledge.contains(at) || at % stride == 0) {
             changed[at] ^= 1 << (at % 8);

@@ -7,8 +7,8 @@ use blindnotary_zk::relation::{ByteSet, Shape};
 use super::{fixture::*, liar::*};
 use crate::{
     evidence::{Evidence, Received},
-    format::Unsigned,
-    legacy::relation::{Relations, Sealed},
+    old::claim::Claim,
+    selection::relation::{Relations, Sealed},
     *,
 };
 
@@ -112,7 +112,7 @@ fn an_option_that_its_form_would_ignore_is_an_error() {
 fn a_proof_without_its_attestation_is_refused() {
     let world = World::new();
     let capture = world.exchange(GET, ok("", b"1"));
-    let parsed = format::Parsed::new(&capture.disclose(&Disclosure::body()).unwrap().0).unwrap();
+    let parsed = Claim::parse(&capture.disclose(&Disclosure::body()).unwrap().0).unwrap();
     let with = |count| {
         let attestations = vec![capture.attestation.clone(); count];
         let (unsigned, zero_knowledge) = proved(&[&capture], &parsed.claim);
@@ -139,9 +139,9 @@ fn a_proofs_server_and_attestations_are_given_only_for_a_trusted_fleet() {
 fn the_borrower_learns_of_a_proof_that_no_lender_would_take() {
     let world = World::new();
     let mut capture = world.exchange(GET, ok("", b"1"));
-    let draft = capture.recording.disclose(&Disclosure::body()).unwrap();
+    let draft = Draft::of_page(Default::default(), &capture.recording, &Disclosure::body()).unwrap();
     refused(draft.check(&Roots::default()), Kind::Handshake, "certificate");
-    let unsigned = Unsigned::new(&claim(&capture, GET, "", &Disclosure::body()));
+    let unsigned = claim(&capture, GET, "", &Disclosure::body()).unsigned();
     refused(unsigned.check_room(MAX_FILE), Kind::TooLarge, "the limit is");
     capture.attestation = world.exchange(GET, ok("", b"1")).attestation;
     refused(capture.disclose(&Disclosure::body()), Kind::Attestation, "another statement");
@@ -163,7 +163,7 @@ const DATA: u8 = 23;
 
 #[test]
 fn nothing_comes_before_the_servers_finished_or_after_its_alert() {
-    let iv = super::statement().server_iv;
+    let iv = World::new().fetch("/").recording.statement.server_iv;
     let walk =
         |records: &[(u8, usize)]| Received::new(&wire(records.iter().copied()), iv, Vec::new()).map(drop);
     assert!(walk(&[(HANDSHAKE, 6), (HANDSHAKE, 10), (DATA, 1), (ALERT, 1), (ALERT, 1)]).is_ok());
@@ -221,16 +221,20 @@ fn a_stored_proof_of_format_1_takes_no_newer_claim() {
 fn a_nonce_that_repeats_among_rising_ones_or_never_changes_is_refused() {
     for first in [0, 1] {
         let wire = [record(HANDSHAKE, first, 16), record(DATA, 1, 1), record(DATA, 1, 1)].concat();
-        refused(Received::new(&wire, super::statement().server_iv, Vec::new()), Kind::Tag, "nonce twice");
+        refused(
+            Received::new(&wire, World::new().fetch("/").recording.statement.server_iv, Vec::new()),
+            Kind::Tag,
+            "nonce twice",
+        );
     }
 }
 
 #[test]
 fn the_borrower_knows_a_proofs_length_before_making_it() {
     let (proof, _) = World::new().exchange(GET, ok("", b"1")).disclose(&Disclosure::body()).unwrap();
-    let format::Parsed { claim, zero_knowledge, .. } = format::Parsed::new(&proof).unwrap();
+    let file::Parsed { claim, zero_knowledge, .. } = Claim::parse(&proof).unwrap();
     assert_eq!(claim.read().unwrap().relations.proof_len(), zero_knowledge.len());
-    let unsigned = Unsigned::new(&claim);
+    let unsigned = claim.unsigned();
     let room = MAX_FILE - blindnotary_trust::canonical::encode(&claim).len() - 8 - (64 << 10);
     assert!(unsigned.check_room(room).is_ok() && unsigned.check_room(room + 1).is_err());
     assert_eq!(MAX_FILE - blindnotary_tls::MAX_RESPONSE_WIRE, 64 * 1024 * 1024);

@@ -4,7 +4,7 @@ use blindnotary_tls::Mode;
 use serde_json::{Value, json};
 
 use super::{fixture::*, stored::sample};
-use crate::{Disclosure, Kind, Policy, Roots, Statement, Verified, error::Result, format::Parsed, verify};
+use crate::{Disclosure, Kind, Policy, Roots, Statement, Verified, error::Result, old::claim::Claim, verify};
 
 const URL: &str = "https://harbor.test/page";
 
@@ -67,7 +67,7 @@ fn a_ticket_is_reported_in_a_statement_of_version_2_and_refused_in_one_of_versio
     refused(stored("v2", "template.proof", strict), Kind::Policy, "ticket");
     assert!(at_url(&World::in_mode(Mode::default(), "--tickets"), json!({"refuseTlsTickets": true})).is_ok());
 
-    let mut transcript = Parsed::new(&sample("v2/aes256.proof")).unwrap().claim.transcripts()[0].clone();
+    let mut transcript = Claim::parse(&sample("v2/aes256.proof")).unwrap().claim.transcripts()[0].clone();
     let roots = Roots::from_pem(&sample("v2/ca.pem")).unwrap();
     assert!(transcript.check_handshake("api.harbor.test", &roots).is_ok());
     let Statement::V2(timed) = transcript.statement else { panic!("another version") };
@@ -85,7 +85,8 @@ fn a_cached_session_that_could_have_used_tls_13_is_reported_in_version_3_and_ref
     let strict = json!({"url": url, "refuseTlsTickets": true});
     refused(stored("v3-cached", "page.proof", strict), Kind::Policy, "caches TLS 1.2 sessions");
 
-    let mut transcript = Parsed::new(&sample("v3-cached/page.proof")).unwrap().claim.transcripts()[0].clone();
+    let mut transcript =
+        Claim::parse(&sample("v3-cached/page.proof")).unwrap().claim.transcripts()[0].clone();
     let roots = Roots::from_pem(&sample("v3-cached/ca.pem")).unwrap();
     let Statement::V3(timed) = transcript.statement else { panic!("another version") };
     transcript.statement = Statement::V4(timed);

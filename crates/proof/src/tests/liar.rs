@@ -7,11 +7,10 @@ use crate::{
     Capture, Disclosure, Verified,
     error::Result,
     evidence::{Evidence, Texts},
-    format::Unsigned,
-    legacy::{
-        claim::{Claim, Fields},
-        relation::{Direction, Relations, Side},
-    },
+    file::{PROOF, SEALED, Unsigned},
+    old::claim::Claim,
+    selection::Fields,
+    selection::relation::{Direction, Relations, Side},
     tape::Tape,
 };
 
@@ -35,14 +34,39 @@ pub fn claim(capture: &Capture, request: &str, response: &str, disclosure: &Disc
     Claim::Page { evidence, fields: disclosure.fields().unwrap() }
 }
 
-impl Claim {
-    pub fn evidence(&mut self) -> &mut Evidence {
+/// The parts of a claim that a liar alters.
+pub trait Parts {
+    fn evidence(&mut self) -> &mut Evidence;
+    fn fields(&mut self) -> &mut Fields;
+}
+
+impl Parts for Claim {
+    fn evidence(&mut self) -> &mut Evidence {
         &mut self.sessions_mut()[0]
     }
 
-    pub fn fields(&mut self) -> &mut Fields {
+    fn fields(&mut self) -> &mut Fields {
         let Self::Page { fields, .. } = self else { panic!("a template has no fields of the borrower's") };
         fields
+    }
+}
+
+/// What only a proof's maker can do to it.
+pub trait Remake {
+    /// The same bytes under another version of the format.
+    fn in_version(self, version: u8) -> Self;
+    /// Another claim under the same seal.
+    fn with_claim(self, claim: &Claim) -> Self;
+}
+
+impl Remake for Unsigned {
+    fn in_version(mut self, version: u8) -> Self {
+        self.bytes[PROOF.magic.len()] = version;
+        Self { seal: self.seal.filter(|_| version >= SEALED), ..self }
+    }
+
+    fn with_claim(self, claim: &Claim) -> Self {
+        Self { seal: self.seal, ..claim.unsigned() }
     }
 }
 
@@ -59,7 +83,7 @@ pub fn proof_of_all(captures: &[&Capture], claim: &Claim) -> Vec<u8> {
 
 /// The best proof of `claim` before it is sealed, and its zero-knowledge part.
 pub fn proved(captures: &[&Capture], claim: &Claim) -> (Unsigned, Vec<u8>) {
-    let unsigned = Unsigned::new(claim);
+    let unsigned = claim.unsigned();
     let keys = &Vec::from_iter(captures.iter().map(|capture| &capture.recording));
     let context = unsigned.context();
     let zero_knowledge = claim

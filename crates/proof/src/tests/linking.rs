@@ -1,7 +1,14 @@
 //! Hidden bytes of two sessions, proved equal.
 
-use super::{fixture::*, liar};
-use crate::{error::Result, legacy::relation::Relations, tape::Tape};
+use super::{
+    fixture::*,
+    liar::{self, Parts},
+};
+use crate::{
+    error::Result,
+    selection::{relation::Relations, tapes::Tapes},
+    tape::Tape,
+};
 
 /// Proves that what `«` and `»` mark in one session's request equals what they mark in another's response.
 fn link(in_request: &str, in_response: &str) -> Result<()> {

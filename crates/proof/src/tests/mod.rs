@@ -1,4 +1,4 @@
-//! Tests that need the crate's insides: a prover that lies, and the parsers beside other people's.
+//! Tests that need the layers' insides: a prover that lies, and the parsers beside other people's.
 
 mod cache_reports;
 #[path = "../../tests/fixture/mod.rs"]
@@ -18,8 +18,3 @@ mod shaped;
 mod stored;
 mod templates;
 mod verdicts;
-
-/// The statement of some real session.
-pub(crate) fn statement() -> crate::Statement {
-    fixture::World::new().fetch("/").recording.statement
-}

@@ -12,7 +12,12 @@ use crate::fixture::*;
 fn a_proof_is_made_and_checked_before_its_attestation_exists() {
     let world = World::new();
     let Capture { recording, attestation, .. } = world.fetch("/api/accounts");
-    let checked = || recording.disclose(&reveal(&["/name"])).unwrap().check(&world.roots).unwrap();
+    let checked = || {
+        Draft::of_page(Default::default(), &recording, &reveal(&["/name"]))
+            .unwrap()
+            .check(&world.roots)
+            .unwrap()
+    };
     let (proof, verified) = checked().attach(&[attestation], &world.policy().trust).unwrap();
     assert_eq!(world.verify(&proof).unwrap().to_string(), verified.to_string());
     refused(

@@ -5,7 +5,7 @@ pub mod list;
 pub mod skeleton;
 pub mod source;
 
-use blindnotary_page::charset;
+use blindnotary_http::charset;
 
 use self::source::{Object, Source};
 use crate::head::Head;
@@ -246,7 +246,7 @@ fn dialect(
 }
 
 /// Refuses a charset in which a character can have the byte of one of the body's delimiters.
-fn check_charset(content_type: &str, body: &Body) -> blindnotary_page::error::Result<()> {
+fn check_charset(content_type: &str, body: &Body) -> blindnotary_error::Result<()> {
     if matches!(body, Body::Document(_)) {
         return Ok(());
     }

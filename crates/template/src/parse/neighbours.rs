@@ -1,9 +1,7 @@
 //! Reading what a request's author has decided about the JSON beside its fields.
 
-use blindnotary_page::{
-    http::is_token,
-    neighbours::{Decision, HeaderPlace, Neighbours},
-};
+use blindnotary_http::is_token;
+use blindnotary_page::neighbours::{Decision, HeaderPlace, Neighbours};
 use serde_json::{Value, json};
 
 use super::object::Object;

@@ -154,7 +154,7 @@ pub(super) fn header(name: &str, text: &str) -> Result<Pattern> {
     }
     const WHOLE: &str = "the header's whole value, or follow only a scheme such as Bearer";
     let scheme = text.split_once(' ').map(|(scheme, _)| scheme);
-    let scheme = scheme.filter(|scheme| blindnotary_page::http::is_token(scheme.as_bytes()));
+    let scheme = scheme.filter(|scheme| blindnotary_http::is_token(scheme.as_bytes()));
     let (scheme, rest) = text.split_at(scheme.map_or(0, |scheme| scheme.len() + 1));
     let mut pattern = Pattern::default();
     pattern.text(scheme);

@@ -2,7 +2,8 @@
 
 use std::collections::HashSet;
 
-use blindnotary_page::{http, neighbours::Neighbours, tape::Tape};
+use blindnotary_http::{self as http, tape::Tape};
+use blindnotary_page::neighbours::Neighbours;
 
 use blindnotary_tls::MAX_INTERMEDIATES;
 

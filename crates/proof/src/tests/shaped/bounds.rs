@@ -3,11 +3,11 @@
 use blindnotary_template::shape::NewName;
 use blindnotary_trust::{Attestation, canonical};
 
-use super::*;
+use super::{lies::Parts, *};
 use crate::{
     evidence::{Decryption, Ending},
-    format::bounds::Few,
-    legacy::claim::TemplateClaim,
+    file::bounds::Few,
+    old::claim::TemplateClaim,
 };
 
 fn decodes<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> bool {

@@ -76,7 +76,8 @@ fn a_report_is_the_same_whether_or_not_a_bound_is_met() {
         let mut loan = Loan::new(&template);
         loan.fetch(&[0], &page(&FUNDED.replace("8200", balance)));
         // The second page is fetched in either case.
-        loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
+        crate::learn_from_session(&loan.sessions[0].1.recording, &loan.template, &[0], &mut loan.values)
+            .unwrap();
         loan.fetch(&[1], &page(&json!({"of": "c-17", key: "basic"}).to_string())).proof()
     };
     let [rich, poor] = ["8200", "12"].map(|balance| outcome(balance, "tier").unwrap_err().mismatch);
@@ -122,7 +123,7 @@ fn there_is_no_report_if_a_bound_picks_the_next_request() {
         "owner": {"type": "id", "pattern": "[0-9]+"}, "number": {"type": "id"},
         "funds": {"type": "amount", "like": "1234", "at_least": "5"}}}));
     loan.fetch(&[0], &page(r#"{"me":17,"rows":[{"no":1,"sum":4},{"no":2,"sum":6}]}"#));
-    loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
+    crate::learn_from_session(&loan.sessions[0].1.recording, &loan.template, &[0], &mut loan.values).unwrap();
     loan.fetch(&[1], &page(r#"{"me":17}"#)).assert_valid();
     loan.sessions.pop();
     let error = loan.fetch(&[1], &page("{}")).proof().unwrap_err();

@@ -107,7 +107,7 @@ fn a_right_guess_at_a_secret_fails_as_a_wrong_one_does() {
         let response = ok("Content-Type: text/html\r\n", format!("<p>{TOKEN}</p></html>").as_bytes());
         let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": {"it": {"type": "name"}}}));
         let late = loan.only(str::from_utf8(&response).unwrap()).proof().unwrap_err();
-        let early = loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap_err();
+        let early = crate::learn_from_session(&loan.sessions[0].1.recording, &loan.template, &[0], &mut loan.values).unwrap_err();
         format!("{late:?} {early:?}")
     });
     assert_eq!(right, wrong);

@@ -71,7 +71,7 @@ fn problem_of(mut loan: Loan, headers: &str, dictionary: &str, stream: &[u8]) ->
     let response = ok(&format!("Content-Type: application/pdf\r\n{headers}"), &pdf);
     let request = loan.template.fill_group(&[0], &loan.values, false).unwrap();
     let mut recording = loan.world.script(&request, response.chunks(16_000).map(data)).recording;
-    recording.binding = Binding::for_template(LOAN, &loan.template);
+    recording.binding = Binding::for_template(LOAN, loan.template.hash());
     recording.statement.binding = recording.binding.digest();
     loan.sessions.push((vec![0], loan.world.attest(recording)));
     let mut pages = crate::Pages::new(&loan.template).unwrap();

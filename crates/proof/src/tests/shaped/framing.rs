@@ -262,7 +262,8 @@ fn a_label_of_one_byte_for_each_character_does_not_excuse_utf_8() {
     let mut loan = on_csv("all", json!({"content_type": kind}));
     let cheating = cut_to_characters(kind, "Memo,Sum\nééééééé,20\nx,9000\n");
     assert_eq!(reason(loan.only(&cheating).proof()), "end");
-    let is_sure = |kind: &str| crate::page::Page::new(kind).sure_of_length(None).admits(b"caf\xe9,\xa320\n");
+    let is_sure =
+        |kind: &str| blindnotary_page::body::Page::new(kind).sure_of_length(None).admits(b"caf\xe9,\xa320\n");
     assert!(is_sure(kind) && !is_sure("text/csv; charset=shift_jis"));
 }
 

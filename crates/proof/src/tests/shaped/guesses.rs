@@ -394,7 +394,8 @@ fn a_secret_is_passed_on_only_to_a_hole_whose_alphabet_holds_no_guess() {
             "requests": [request("/", json!({"t": "{csrf}", "of": "{owner}"})), next],
             "fields": {"csrf": {"type": "id"}, "owner": {"type": "id", "pattern": "[0-9]+"}}}));
         loan.only(&page(&json!({"t": TOKEN, "of": 17}).to_string()));
-        let learned = loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values);
+        let learned =
+            crate::learn_from_session(&loan.sessions[0].1.recording, &loan.template, &[0], &mut loan.values);
         learned.map(|()| loan.values.get("csrf").unwrap().to_owned()).map_err(|error| format!("{error:?}"))
     };
     assert_eq!(passed_on("A-Za-z0-9").unwrap(), TOKEN);

@@ -79,7 +79,7 @@ fn known_issue_a_bank_that_always_compresses_gives_no_proof() {
     let mut loan = Loan::new(&funds());
     let request = loan.template.fill_group(&[0], &loan.values, false).unwrap();
     let mut recording = loan.world.script(&request, [data(&response)]).recording;
-    recording.binding = Binding::for_template(LOAN, &loan.template);
+    recording.binding = Binding::for_template(LOAN, loan.template.hash());
     recording.statement.binding = recording.binding.digest();
     loan.sessions.push((vec![0], loan.world.attest(recording)));
     loan.proof().unwrap();

@@ -5,13 +5,19 @@ use blindnotary_tls::{Mode, Version, record::ContentType};
 
 use super::*;
 use crate::{
+    evidence::Excerpt,
     evidence::{Decryption, Evidence},
-    excerpt::Excerpt,
     shaped::claim::VersionedEvidence,
 };
 
-impl Plan {
-    pub(super) fn evidence(&mut self) -> &mut Evidence {
+/// The parts of a plan's first session that a liar alters.
+pub(super) trait Parts {
+    fn evidence(&mut self) -> &mut Evidence;
+    fn headers(&mut self) -> &mut Vec<Header>;
+}
+
+impl Parts for Plan {
+    fn evidence(&mut self) -> &mut Evidence {
         let VersionedEvidence::V1(evidence) = &mut self.claim.sessions[0].evidence;
         evidence
     }
@@ -107,7 +113,7 @@ fn a_hole_keeps_to_its_alphabet() {
     let mut request = loan.template.fill(0, &loan.values).unwrap();
     request[hidden[0].clone()].copy_from_slice(b"Zk3xQ\r\nX-Demo: true0");
     let mut smuggling = loan.world.exchange(&*request, page(FUNDED)).recording;
-    smuggling.binding = Binding::for_template(LOAN, &loan.template);
+    smuggling.binding = Binding::for_template(LOAN, loan.template.hash());
     loan.sessions.clear();
     let recording = &loan.fetch_with(&[0], "", |recording| *recording = smuggling).sessions[0].1.recording;
     let texts = recording.decrypt().unwrap();
@@ -240,13 +246,8 @@ fn a_proof_has_one_encoding() {
 fn a_template_of_version_3_has_no_proof_in_an_older_format() {
     let mut loan = Loan::new(&funds());
     let capture = loan.only(&page("{}")).capture();
-    let (claim, _) = crate::legacy::plan_template::plan(
-        &loan.template,
-        &capture.recordings(),
-        &capture.groups,
-        &reviewed(),
-    )
-    .unwrap();
+    let (claim, _) =
+        crate::old::plan(&loan.template, &capture.recordings(), &capture.groups, &reviewed()).unwrap();
     let proof = crate::tests::liar::proof(&capture.captures[0], &claim);
     refused(loan.verify(&proof), Kind::Format, "older than its template");
 }

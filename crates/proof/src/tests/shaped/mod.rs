@@ -26,7 +26,6 @@ use super::fixture::*;
 use crate::{
     Binding, Capture, Choices, Contents, HeadStart, Kept, Kind, Policy, Recording, TemplateCapture, Verified,
     error::Result,
-    format::Unsigned,
     shaped::{
         claim::{Claim, ShownField},
         plan::{self, Plan},
@@ -113,7 +112,7 @@ impl Loan {
         let request = self.template.fill_group(group, &self.values, self.has_marker).unwrap();
         let records = responses.as_bytes().chunks(100).map(data).chain(self.closes.then_some(CLOSE_NOTIFY));
         let mut recording = self.world.script(&request, records).recording;
-        recording.binding = Binding::for_template(LOAN, &self.template);
+        recording.binding = Binding::for_template(LOAN, self.template.hash());
         change(&mut recording);
         recording.statement.binding = recording.binding.digest();
         self.sessions.push((group.to_vec(), self.world.attest(recording)));
@@ -188,7 +187,7 @@ impl Loan {
     /// Submits the best proof of `plan`: a true one if there is any, or else one of the right length.
     fn submit(&self, plan: &Plan) -> Result<Verified> {
         let capture = self.capture();
-        let unsigned = Unsigned::of_shaped(&plan.claim, &self.template);
+        let unsigned = plan.claim.unsigned(&self.template);
         let zero_knowledge = plan.claim.read(&self.template).map(|reading| {
             let proved =
                 reading.prove(HeadStart::default(), &capture.recordings(), &plan.picks, &unsigned.context());

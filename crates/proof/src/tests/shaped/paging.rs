@@ -136,7 +136,7 @@ fn a_hole_with_a_fields_name_has_that_fields_value() {
         "requests": [request("/me", json!({"customer": "{owner}", "checking": "{number}"})), account],
         "fields": {"owner": {"type": "id", "pattern": "[0-9]+"}, "number": {"type": "id"}}}));
     loan.fetch(&[0], &page(r#"{"customer":17,"checking":"A-100"}"#));
-    loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
+    crate::learn_from_session(&loan.sessions[0].1.recording, &loan.template, &[0], &mut loan.values).unwrap();
     assert_eq!(loan.values.get("number"), Some("A-100"));
     loan.fetch(&[1], &page(r#"{"customer":17}"#)).assert_valid();
     loan.sessions.pop();
@@ -201,7 +201,8 @@ fn no_bound_decides_whether_fetching_goes_on_after_a_skipped_row_with_an_odd_lis
                 "kind": {"type": "word", "take": ["PAY"], "skip": ["FEE"]},
                 "sum": {"type": "amount", "like": "1234"}}}));
             loan.only(&response);
-            loan.sessions[0].1.recording.learn(&loan.template, &[0], &mut loan.values).unwrap();
+            crate::learn_from_session(&loan.sessions[0].1.recording, &loan.template, &[0], &mut loan.values)
+                .unwrap();
             assert_eq!(loan.proof().err().map(|error| error.mismatch), (bound == "9").then_some(None));
         }
     }

@@ -1,7 +1,7 @@
 //! The limit on the work that one proof can ask of a verifier.
 
 use super::*;
-use crate::{format::Parsed, tape::Effort};
+use crate::tape::Effort;
 
 /// A proof of `count` fetches of one page, with these fields.
 fn fetched(count: usize, fields: Value, response: &str) -> (Loan, Vec<u8>) {
@@ -14,7 +14,7 @@ fn fetched(count: usize, fields: Value, response: &str) -> (Loan, Vec<u8>) {
 
 fn spent(proof: &[u8]) -> u64 {
     let effort = Effort::default();
-    Parsed::new(proof).unwrap().claim.read_within(&effort).unwrap();
+    Claim::parse(proof).unwrap().claim.read_within(&effort).unwrap();
     Effort::MAX - effort.left()
 }
 

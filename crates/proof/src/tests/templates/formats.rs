@@ -3,10 +3,7 @@
 use blindnotary_page::Edition;
 
 use super::{links::*, *};
-use crate::{
-    Statement,
-    format::{Parsed, Unsigned},
-};
+use crate::{Statement, file::Parsed};
 
 fn of_version(version: u8) -> Loan {
     let mut template: Value = serde_json::from_str(&by_field().template.to_json()).unwrap();
@@ -25,10 +22,10 @@ fn as_version_3(recording: &mut Recording) {
 /// Verifies the best proof of the sessions in format 3, after a `change` to its claim.
 fn in_format_3(loan: &mut Loan, change: fn(&mut Claim)) -> Result<Verified> {
     let recordings = Vec::from_iter(loan.sessions.iter().map(|(capture, _)| capture.recording.clone()));
-    let Parsed { claim, attestations, .. } = Parsed::new(&loan.lying_proof()).unwrap();
+    let Parsed { claim, attestations, .. } = Claim::parse(&loan.lying_proof()).unwrap();
     let mut claim = claim.of_edition(Edition::V3);
     change(&mut claim);
-    let unsigned = Unsigned::new(&claim).in_version(3);
+    let unsigned = claim.unsigned().in_version(3);
     let keys = Vec::from_iter(&recordings);
     let proved =
         claim.read().and_then(|it| it.relations.prove(Default::default(), &keys, &unsigned.context()));
@@ -69,7 +66,7 @@ fn a_proof_under_one_version_of_a_template_does_not_meet_the_other() {
 fn a_change_to_any_byte_fails_a_proof_of_a_strict_template() {
     let mut loan = of_version(2);
     let mut proof = loan.fetch(me("47110")).fetch(money("47110")).honest_proof(&reviewed()).unwrap();
-    let Parsed { zero_knowledge, attestations, .. } = Parsed::new(&proof).unwrap();
+    let Parsed { zero_knowledge, attestations, .. } = Claim::parse(&proof).unwrap();
     let end = proof.len() - blindnotary_trust::canonical::encode(&attestations).len();
     let (sampled, policy) = (end - zero_knowledge.len()..end, loan.policy());
     let stride = std::env::var("FLIP_STRIDE").map_or(29, |stride| stride.parse().unwrap());

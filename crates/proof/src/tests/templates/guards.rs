@@ -5,7 +5,7 @@ use std::io::Write;
 use flate2::write::GzEncoder;
 
 use super::*;
-use crate::{MAX_BODY, format::Parsed};
+use crate::MAX_BODY;
 
 fn of_a() -> Loan {
     of_fields(json!({"a": {"select": "/a"}}))
@@ -21,7 +21,7 @@ fn fetch_compressed(loan: &mut Loan, request: &str, body: &[u8]) {
     zipped.write_all(body).unwrap();
     let response = ok("Content-Type: text/json\r\nContent-Encoding: gzip\r\n", &zipped.finish().unwrap());
     let mut recording = loan.world.exchange(request, response).recording;
-    recording.binding = Binding::for_template(LOAN, &loan.template);
+    recording.binding = Binding::for_template(LOAN, loan.template.hash());
     recording.statement.binding = recording.binding.digest();
     loan.sessions.push((loan.world.attest(recording), Exchange::default()));
 }
@@ -31,7 +31,7 @@ fn every_session_and_every_field_has_a_pick() {
     let mut loan = of_a();
     let proof = loan.fetch(exchange()).lying_proof();
     for (picks, words) in [(vec![], "needs picks for 1 pages"), (vec![vec![]], "a pick for each field")] {
-        let Claim::Template(claim) = Parsed::new(&proof).unwrap().claim else { panic!("another claim") };
+        let Claim::Template(claim) = Claim::parse(&proof).unwrap().claim else { panic!("another claim") };
         refused(TemplateClaim { picks, ..claim }.read(None, &Default::default()), Kind::Format, words);
     }
 }

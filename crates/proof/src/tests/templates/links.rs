@@ -51,7 +51,7 @@ fn one_persons_pages_are_linked_unseen() {
         format!("HTTP/1.1 200 OK\r\nContent-Type: text/json\r\nTransfer-Encoding: chunked\r\n\r\n{chunks}");
     loan.fetch(me("\"customer-7\"")).fetch((money("").0, chunked));
     let mut values = Values::default();
-    loan.sessions[0].0.recording.learn(&loan.template, &[0], &mut values).unwrap();
+    crate::learn_from_session(&loan.sessions[0].0.recording, &loan.template, &[0], &mut values).unwrap();
     assert_eq!(values.get("customer"), Some("customer-7"));
     let proof = loan.honest_proof(&reviewed()).unwrap();
     assert!(!contains(&proof, "omer-7"));
@@ -276,7 +276,7 @@ fn splice_session(place: usize) {
     let [(mut first, captures), (second, _)] = [(); 2].map(|()| {
         loan.fetch(me("«1»")).fetch(money("«1»"));
         let captures = Vec::from_iter(loan.sessions.iter().map(|(capture, _)| capture.clone()));
-        (crate::format::Parsed::new(&loan.lying_proof()).unwrap(), captures)
+        (Claim::parse(&loan.lying_proof()).unwrap(), captures)
     });
     let (unsigned, zero_knowledge) = proved(&Vec::from_iter(&captures), &first.claim);
     first.claim.sessions_mut()[place] = second.claim.sessions()[place].clone();
@@ -449,7 +449,7 @@ fn a_hidden_link_is_compared_with_every_fetch_once_any_statement_is_of_version_3
         change_notary(&mut loan).fetch_with(exchange, as_version_2);
     }
     let old_sessions = loan.sessions.clone();
-    let old = crate::format::Parsed::new(&loan.lying_proof()).unwrap().claim;
+    let old = Claim::parse(&loan.lying_proof()).unwrap().claim;
     let through_first_fetch = old.read().unwrap().relations;
     for renewed in 0..4 {
         let mut claim = old.clone();

@@ -3,7 +3,7 @@
 use blindnotary_page::Edition;
 
 use super::*;
-use crate::format::{Parsed, Unsigned};
+use crate::file::Parsed;
 
 const LOANS: &str = r#"{"loans":[{"owed":8000},{"owed":9000}]}"#;
 
@@ -149,10 +149,10 @@ fn in_format_2(fields: Value, body: &str, is_new: bool) -> (Loan, Vec<u8>) {
     let mut loan = of_fields(fields);
     loan.fetch_with(get("/", "", body), if is_new { |_: &mut Recording| {} } else { as_version_2 });
     let recording = loan.sessions[0].0.recording.clone();
-    let Parsed { claim, attestations, .. } = Parsed::new(&loan.lying_proof()).unwrap();
+    let Parsed { claim, attestations, .. } = Claim::parse(&loan.lying_proof()).unwrap();
     let claim = claim.of_edition(Edition::V2);
-    let unsigned = Unsigned::new(&claim).in_version(2);
-    let prove = |reading: crate::legacy::reading::Reading| {
+    let unsigned = claim.unsigned().in_version(2);
+    let prove = |reading: crate::selection::Reading| {
         reading.relations.prove(Default::default(), &[&recording], &unsigned.context())
     };
     let zero_knowledge = claim.read().and_then(prove).unwrap_or_default();

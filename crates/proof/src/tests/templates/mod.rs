@@ -38,7 +38,7 @@ use crate::{
     Binding, Capture, Choices, Kept, Kind, Policy, Recording, TemplateCapture, Verified,
     error::Result,
     evidence::Texts,
-    legacy::claim::{Claim, TemplateClaim},
+    old::claim::{Claim, TemplateClaim},
     verify,
 };
 
@@ -72,7 +72,7 @@ impl Loan {
     /// Has a session, which is attested after `change`.
     fn fetch_with(&mut self, exchange: Exchange, change: impl FnOnce(&mut Recording)) -> &mut Self {
         let mut recording = self.world.exchange(marked(&exchange.0).0, marked(&exchange.1).0).recording;
-        recording.binding = Binding::for_template(LOAN, &self.template);
+        recording.binding = Binding::for_template(LOAN, self.template.hash());
         change(&mut recording);
         recording.statement.binding = recording.binding.digest();
         self.sessions.push((self.world.attest(recording), exchange));
@@ -87,7 +87,7 @@ impl Loan {
     fn fetch_closed(&mut self, exchange: Exchange) -> &mut Self {
         let records = [data(exchange.1.as_bytes()), CLOSE_NOTIFY];
         let closed = self.world.script(exchange.0.as_bytes(), records).recording;
-        let binding = Binding::for_template(LOAN, &self.template);
+        let binding = Binding::for_template(LOAN, self.template.hash());
         self.fetch_with(exchange, |recording| *recording = Recording { binding, ..closed })
     }
 

@@ -3,7 +3,7 @@
 use blindnotary_template::Values;
 
 use super::{links::*, *};
-use crate::{format::Parsed, marker};
+use crate::marker;
 
 const MARKERS_ANSWER: &str = "HTTP/1.1 404 Not Found\r\nSet-Cookie: «visit=1»\r\nContent-Length: 9\r\n\r\n";
 const CANNOT_SHARE: &str = "can't share a session";
@@ -55,7 +55,8 @@ fn one_session_proves_a_templates_requests_in_any_order() {
 
         let mut values = Values::default();
         loan.fetch(exchange.clone());
-        loan.sessions[0].0.recording.learn(&loan.template, &group, &mut values).unwrap();
+        crate::learn_from_session(&loan.sessions[0].0.recording, &loan.template, &group, &mut values)
+            .unwrap();
         assert_eq!(values.get("customer"), Some("7"));
         [("token", "ann"), ("session", "sid")].iter().for_each(|(name, value)| values.set(name, value));
         let has_marker = exchange.0.contains("HEAD");
@@ -352,7 +353,7 @@ fn each_request_has_its_own_count_of_notaries() {
 fn an_earlier_release_has_no_shared_session() {
     refused(shared().fetch_with(ann(), as_version_2).lie(), Kind::Request, "before 0.3.0");
     let proof = shared().fetch_with(ann(), as_version_2).lying_proof();
-    let claim = Parsed::new(&proof).unwrap().claim.of_edition(blindnotary_page::Edition::V2);
+    let claim = Claim::parse(&proof).unwrap().claim.of_edition(blindnotary_page::Edition::V2);
     refused(claim.read(), Kind::Format, "older than its shared sessions");
 }
 

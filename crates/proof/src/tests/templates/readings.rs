@@ -4,10 +4,7 @@
 use blindnotary_page::Edition;
 
 use super::{lists::fetched, *};
-use crate::{
-    Statement,
-    format::{Parsed, Unsigned},
-};
+use crate::{Statement, file::Parsed};
 
 impl Loan {
     /// The proof that hides what the exchanges mark, as if their sessions were of the release with this format.
@@ -22,9 +19,9 @@ impl Loan {
             *capture = self.world.attest(recording);
         }
         let recordings = Vec::from_iter(self.sessions.iter().map(|(capture, _)| capture.recording.clone()));
-        let Parsed { claim, attestations, .. } = Parsed::new(&self.lying_proof()).unwrap();
+        let Parsed { claim, attestations, .. } = Claim::parse(&self.lying_proof()).unwrap();
         let claim = claim.of_edition([Edition::V2, Edition::V3, Edition::V4][usize::from(version) - 2]);
-        let unsigned = Unsigned::new(&claim).in_version(version);
+        let unsigned = claim.unsigned().in_version(version);
         let keys = Vec::from_iter(&recordings);
         let proved =
             claim.read().and_then(|it| it.relations.prove(Default::default(), &keys, &unsigned.context()));
@@ -153,7 +150,7 @@ fn what_the_second_release_proved_still_opens() {
 
     // The page has a style that can't be decoded, which that release didn't read.
     let response = b"<html><p><i style='font:M\xe9tro'>Balance:</i> <b id=n>$6.00</b></p></html>";
-    let (page, selector) = (crate::page::Page::new("text/html"), "#n".parse().unwrap());
+    let (page, selector) = (blindnotary_page::body::Page::new("text/html"), "#n".parse().unwrap());
     let tape = &mut crate::tape::Tape::open(response);
     let mut reader = page.reader(tape, Edition::V2);
     assert_eq!(reader.get(&selector).unwrap().text, "$6.00");
@@ -224,7 +221,7 @@ fn two_fetches_must_agree_on_bytes_that_are_not_text() {
             let head =
                 [&b"HTTP/1.1 200 OK\r\nX-Name: M"[..], &[byte], b"\r\nContent-Length: 2\r\n\r\nM", &[byte]];
             let mut recording = world.exchange(get("/", "", "").0, head.concat()).recording;
-            recording.binding = Binding::for_template(LOAN, &template);
+            recording.binding = Binding::for_template(LOAN, template.hash());
             recording.statement.binding = recording.binding.digest();
             world.attest(recording)
         });
@@ -236,7 +233,7 @@ fn two_fetches_must_agree_on_bytes_that_are_not_text() {
     for select in ["body", "bytes:0-2", "header:x-name"] {
         let verdict = |bytes| {
             let verified = run(select, bytes);
-            crate::policy::check_sessions(verified.template().unwrap(), &verified, Default::default())
+            crate::old::check_sessions(verified.template().unwrap(), &verified)
         };
         refused(verdict([0xfc, 0xf6]), Kind::Policy, "disagree on the bytes");
         // One notary attested both.

@@ -67,7 +67,7 @@ fn each_samples_template_proves_its_pages() {
         [("token", "ann"), ("session", "sid")].iter().for_each(|(name, value)| values.set(name, value));
         let captures = responses.iter().enumerate().map(|(index, response)| {
             let mut recording = world.exchange(template.fill(index, &values).unwrap(), response).recording;
-            recording.binding = Binding::for_template(LOAN, &template);
+            recording.binding = Binding::for_template(LOAN, template.hash());
             recording.statement.binding = recording.binding.digest();
             world.attest(recording)
         });

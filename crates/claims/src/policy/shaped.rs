@@ -1,0 +1,63 @@
+//! What a lender requires of a proof of a shape, beyond what it requires of any template's.
+
+use std::collections::{HashMap, HashSet};
+
+use blindnotary_template::Template;
+
+use super::{
+    Policy,
+    doubts::{Doubt, check_key_pin},
+    expect,
+};
+use crate::{Verified, completeness::MAY_GO_ON, error::Result, view::in_quotes};
+
+/// Fails unless each whole set of pages came through notaries, and fleets, of its own. Sets are proved apart, so one
+/// must be wholly the work of honest notaries.
+pub(super) fn check_notaries(template: &Template, proof: &Verified) -> Result<()> {
+    let mut copy_of_notary = HashMap::new();
+    let mut root_of_copy = HashMap::new();
+    for view in proof.views() {
+        let witness = proof.witness(view);
+        let is_own = *copy_of_notary.entry(witness.attested.party).or_insert(view.copy) == view.copy;
+        let problem = format_args!(
+            "the template needs {} sets of the pages, and no notary may serve two",
+            template.fetches()
+        );
+        expect("notaries", is_own, problem)?;
+        let is_one_fleet = *root_of_copy.entry(view.copy).or_insert(witness.root) == witness.root;
+        expect(
+            "fleets",
+            is_one_fleet || template.fleets() == 1,
+            "a set of the pages came through two fleets",
+        )?;
+    }
+    let fleets = root_of_copy.values().map(ToString::to_string).collect::<HashSet<_>>().len();
+    let problem =
+        format_args!("the template needs {} different fleets, and the proof has {fleets}", template.fleets());
+    expect("fleets", fleets >= template.fleets(), problem)
+}
+
+impl Policy {
+    /// What keeps a proof of `template` from being valid. `changed` comes last, so that it is given only to a proof that
+    /// an amendment would make valid.
+    pub(super) fn doubts_of_shape(&self, template: &Template, proof: &Verified) -> Result<Vec<Doubt>> {
+        let mut doubts = Vec::new();
+        for view in proof.views() {
+            let pin = check_key_pin(template.request(view.fetch.request), view, &self.certificate)?;
+            doubts.extend(pin.err().map(|problem| Doubt::new("certificate", problem)));
+            doubts.extend(self.may_go_on(view).then(|| Doubt::new("end", MAY_GO_ON)));
+        }
+        doubts.extend(proof.check_documents().err().map(|error| Doubt::new("document", error.to_string())));
+        self.amendments.iter().try_for_each(|amendment| amendment.check(template))?;
+        let ignored = proof.established.iter().flat_map(|established| &established.ignored);
+        let unknown = ignored.filter(|name| !self.amendments.iter().any(|it| it.names().contains(name)));
+        let unknown = Vec::from_iter(unknown.map(|new| format!("{} at {}", in_quotes(&new.name), new.place)));
+        let problem = format!(
+            "the bank's page has changed, and the proof ignores {}. With its author's amendment of the template, \
+             --amendment makes this same proof valid",
+            unknown.join(", ")
+        );
+        doubts.extend((!unknown.is_empty()).then(|| Doubt::new("changed", problem)));
+        Ok(doubts)
+    }
+}

@@ -1,0 +1,126 @@
+//! What a proof of a shape establishes, for reports and terminals.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use blindnotary_template::{
+    Template,
+    shape::{Declared, Fields, NewName, Shape},
+};
+use serde::Serialize;
+
+use crate::{
+    Finding, FindingKind, Report, escape,
+    view::{Scope, in_quotes},
+};
+
+/// What a proof's pages have, besides the template's shape.
+pub struct Established {
+    /// The text of each value of each shown field.
+    fields: BTreeMap<String, Vec<String>>,
+    pub ignored: BTreeSet<NewName>,
+    /// A shown field that format 5 [may have misread](Shape::may_misread).
+    pub misread: Option<String>,
+}
+
+/// A key, class or word that the pages may have, and that the template doesn't know. The borrower supplies it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
+pub struct IgnoredName {
+    /// A JSON pointer into the template.
+    pub place: String,
+    /// The name. It isn't escaped.
+    pub name: String,
+}
+
+/// Each field's values as people read them.
+pub(super) fn texts_of(shape: &Shape, fields: &Fields) -> BTreeMap<String, Vec<String>> {
+    let texts = |name: &str| fields[name].iter().map(|found| shape.text_of(name, found)).collect();
+    fields.keys().map(|name| (name.clone(), texts(name))).collect()
+}
+
+impl Established {
+    pub fn new(shape: &Shape, shown: &Fields, ignored: BTreeSet<NewName>) -> Self {
+        let misread =
+            shown.keys().find(|name| shown[*name].iter().any(|found| shape.may_misread(name, found)));
+        Self { fields: texts_of(shape, shown), ignored, misread: misread.cloned() }
+    }
+
+    /// The text of each value of a shown field.
+    pub fn texts(&self, name: &str) -> Option<&[String]> {
+        self.fields.get(name).map(Vec::as_slice)
+    }
+
+    fn about(&self, template: &Template, field: &Declared) -> Vec<Finding> {
+        let names = (field.name.as_str(), template.label(&field.name));
+        let picked = field.is_picked;
+        let texts = self.texts(&field.name);
+        let matches = texts.map_or(usize::from(!field.in_list), <[_]>::len);
+        let shown = texts.into_iter().flatten().enumerate().map(|(index, text)| {
+            let by = if picked { " that the borrower picked" } else { "" };
+            let row = field.in_list.then(|| format!("row {} of {matches}", index + 1));
+            let row = row.or(picked.then(|| "in one row".to_owned()));
+            let words = row.map(|row| format!("{row}{by}{}", field.ties));
+            Finding::new(names, FindingKind::Shown, text, Scope { words, matches, picked, is_whole: false })
+        });
+        let scope = || Scope {
+            words: picked.then(|| "picked by the borrower".to_owned()),
+            matches,
+            picked,
+            is_whole: false,
+        };
+        let absent = texts.filter(|texts| texts.is_empty());
+        let absent = absent.map(|_| {
+            if !picked {
+                return Finding::new(names, FindingKind::Absent, "", Scope::default());
+            }
+            let sentence = format!("{} is absent, in the picked rows", field.name);
+            Finding::of_test(names, FindingKind::Absent, &sentence, scope())
+        });
+        let has = |tests: [&str; 3]| tests.iter().any(|test| field.tests.contains_key(test));
+        let kind = match () {
+            _ if has(["at_least", "sum_at_least", "from"]) => FindingKind::AtLeast,
+            _ if has(["at_most", "sum_at_most", "to"]) => FindingKind::AtMost,
+            _ if field.is_id => FindingKind::Linked,
+            _ => FindingKind::Equals,
+        };
+        let tested = (field.is_tested() || !field.show)
+            .then(|| Finding::of_test(names, kind, &field.sentence, scope()));
+        shown.chain(absent).chain(tested).collect()
+    }
+
+    /// Adds the fields to the report of a proof of `template`.
+    pub fn fill(&self, template: &Template, report: &mut Report) {
+        let Some(shape) = template.shape() else { return };
+        for field in shape.fields() {
+            let name = || field.name.clone();
+            report.findings.extend(self.about(template, &field));
+            report.labels.insert(name(), template.label(&field.name).to_owned());
+            if let Some(texts) = self.texts(&field.name) {
+                report
+                    .fields
+                    .insert(name(), if field.in_list { texts.into() } else { texts.concat().into() });
+            }
+            let bound =
+                |tests: [&str; 2]| Some((name(), tests.iter().find_map(|it| field.tests.get(it))?.concat()));
+            let is_reached = !field.may_have_none || field.tests.contains_key("sum_at_least");
+            report.at_least.extend(bound(["sum_at_least", "at_least"]).filter(|_| is_reached));
+            report.at_most.extend(bound(["sum_at_most", "at_most"]));
+        }
+        let ignored = self.ignored.iter().cloned();
+        report.ignored = ignored.map(|NewName { place, name }| IgnoredName { place, name }).collect();
+    }
+
+    /// Writes a line for each finding, each after a line break.
+    pub fn write(&self, template: &Template, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for field in template.shape().iter().flat_map(|shape| shape.fields()) {
+            self.about(template, &field).iter().try_for_each(|finding| write!(f, "\n{finding}"))?;
+        }
+        for NewName { place, name } in &self.ignored {
+            write!(f, "\nIgnored   {}, which is new at {}", in_quotes(name), escape(place))?;
+        }
+        Ok(())
+    }
+}

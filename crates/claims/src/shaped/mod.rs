@@ -1,0 +1,33 @@
+//! Proofs of formats 5 and 6: that hidden pages have the shape which a template of version 3 declares.
+//!
+//! A verifier reads a [claim](claim::Claim) in layers, and each passes only bytes of a relation to the next:
+//!
+//! | Layer | From | To |
+//! |---|---|---|
+//! | [evidence](crate::evidence) | attested records | two plaintexts for each session |
+//! | [requests], [framing] | plaintexts | holes, heads and bodies |
+//! | [reading] | those | the shape's readers and checks |
+//!
+//! The prover reads its [pages] in the clear, and then [plans](plan) the claim that a verifier needs. Nothing here
+//! uses a selector, a tape's questions or an edition. `docs/spec/shaped-proofs.md` is the specification.
+
+mod caches;
+pub mod claim;
+mod consent;
+pub(crate) mod documents;
+mod explain;
+mod findings;
+pub mod framing;
+mod pages;
+pub mod plan;
+pub(crate) mod reading;
+mod requests;
+mod sharing;
+mod trial;
+mod unmet;
+
+pub use documents::DocumentReport;
+pub(crate) use findings::Established;
+pub use findings::IgnoredName;
+pub use pages::Pages;
+pub use trial::Trial;

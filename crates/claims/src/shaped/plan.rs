@@ -1,0 +1,152 @@
+//! The prover's side: from sessions to a claim, and to the proof of it.
+
+use std::collections::BTreeSet;
+
+use blindnotary_template::{
+    Template,
+    shape::{Fields, Pick, Shown},
+};
+
+use super::{
+    Pages,
+    claim::{Claim, Session, ShownField, VersionedEvidence, fetches},
+    consent,
+    reading::{Reading, compiled},
+};
+use crate::{
+    Choices, Contents, Draft, HeadStart, Recording, Redirected,
+    consent::SentValues,
+    error::{Kind, Result},
+};
+
+/// A claim, and what only its prover knows.
+pub struct Plan {
+    pub claim: Claim,
+    /// Those of each fetch.
+    pub picks: Vec<Vec<Pick>>,
+    /// Every field of each fetch, shown or not.
+    pub fields: Vec<Fields>,
+    pub secrets: SentValues,
+}
+
+/// Makes all of a proof but its attestations. `preview` is given what it will show, before the slow part.
+pub(crate) fn draft(
+    head_start: HeadStart,
+    template: &Template,
+    (recordings, groups): (&[&Recording], &[Vec<usize>]),
+    (earlier, choices): (&[Redirected], &Choices),
+    preview: impl FnOnce(&Contents),
+) -> Result<Draft> {
+    choices.check_picks(template)?;
+    let plan = Plan::new(template, (recordings, groups), earlier, &choices.show_credentials)?;
+    let mut reading = plan.claim.read(template)?;
+    consent::check(&mut reading.contents, (template, &plan), choices.given())?;
+    reading.contents.check_documents()?;
+    preview(&reading.contents);
+    let unsigned = plan.claim.unsigned(template);
+    unsigned.check_room(reading.proof_len())?;
+    let zero_knowledge = reading.prove(head_start, recordings, &plan.picks, &unsigned.context())?;
+    Ok(Draft::proved(&plan.claim.transcripts(), reading.contents, unsigned, zero_knowledge))
+}
+
+impl Plan {
+    pub fn new(
+        template: &Template,
+        (recordings, groups): (&[&Recording], &[Vec<usize>]),
+        earlier: &[Redirected],
+        no_secrets: &[String],
+    ) -> Result<Self> {
+        let mut secrets = SentValues::default();
+        let (sessions, fetches) = sessions(template, recordings, groups, &mut secrets)?;
+        let mut fetches = Vec::from_iter(fetches.into_iter().map(|pages| pages.showing(no_secrets)));
+        secrets.add_set_cookies(earlier);
+        fetches.iter_mut().for_each(|pages| pages.add_earlier(earlier));
+
+        // Every fetch is read with one shape, which ignores what any of them needs.
+        let mut ignored = BTreeSet::new();
+        for pages in &fetches[1..] {
+            ignored = pages.meet(ignored)?.ignored;
+        }
+        let (mut picks, mut fields) = (Vec::new(), Vec::new());
+        for pages in &fetches {
+            let met = pages.meet(ignored)?;
+            picks.push(met.picks);
+            fields.push(met.fields);
+            ignored = met.ignored;
+        }
+
+        let compiled = compiled(template, &ignored, Kind::Usage)?;
+        let picks = fetches
+            .iter()
+            .zip(picks)
+            .map(|(pages, picks)| compiled.picks(&pages.in_order(), &picks))
+            .collect();
+        let shown: Shown = compiled.shown(&fields[0]);
+        let agree = fields.iter().all(|other| compiled.shown(other) == shown);
+        Kind::Selector.unless(agree, "two fetches of the pages disagree on what is shown")?;
+        let claim = Claim {
+            template: template.to_json(),
+            sessions,
+            shown: shown.into_iter().map(|(name, values)| ShownField { name, values }).collect(),
+            ignored: ignored.into_iter().collect(),
+        };
+        Ok(Self { claim, picks, fields, secrets })
+    }
+}
+
+/// Each session with all hidden that a verifier can do without, and the pages of each fetch. What was sent joins
+/// `secrets`.
+pub fn sessions<'t>(
+    template: &'t Template,
+    recordings: &[&Recording],
+    groups: &[Vec<usize>],
+    secrets: &mut SentValues,
+) -> Result<(Vec<Session>, Vec<Pages<'t>>)> {
+    let problem = format_args!("the template needs {} sessions, not {}", groups.len(), recordings.len());
+    Kind::Usage.unless(groups.len() == recordings.len(), problem)?;
+    let fetches = fetches(template, &Vec::from_iter(groups.iter().map(Vec::as_slice)), Kind::Usage)?;
+    let empty = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
+    let mut pages = vec![empty; fetches.len()];
+    let mut sessions = Vec::new();
+    for (index, (recording, group)) in recordings.iter().zip(groups).enumerate() {
+        let fetch = fetches.iter().position(|it| it.contains(&index)).expect("each session is of one fetch");
+        let texts = recording.decrypt()?;
+        let (located, mut layout) = pages[fetch].add(group, &texts.request, (texts.data(), texts.closed))?;
+        layout.check_stop(texts.data())?;
+        for (response, &request) in layout.responses.iter_mut().zip(group) {
+            response.admit_reports(texts.data(), &pages[fetch].shape, template.request(request));
+        }
+        let fillings = located.fillings.concat();
+        secrets.add_session(template, (&located, &texts.request), layout.heads(texts.data()));
+        let hidden = fillings.into_iter().filter(|filling| filling.hole.is_none_or(|hole| !hole.shown));
+        let in_request = Vec::from_iter(hidden.map(|filling| filling.range));
+        let evidence = recording.evidence(&texts, &in_request, &layout.hidden(texts.data_len))?;
+        sessions.push(Session {
+            evidence: VersionedEvidence::V1(evidence),
+            requests: group.clone(),
+            heads: layout.responses.into_iter().map(|response| response.stated).collect(),
+        });
+    }
+    Ok((sessions, pages))
+}
+
+impl Reading {
+    /// Proves each fetch's relation, with that fetch's `picks`.
+    pub fn prove(
+        &self,
+        mut head_start: HeadStart,
+        recordings: &[&Recording],
+        picks: &[Vec<Pick>],
+        context: &[u8; 32],
+    ) -> Result<Vec<u8>> {
+        let mut proofs = Vec::new();
+        for ((relation, sessions), picks) in self.relations.iter().zip(picks) {
+            let keys = Vec::from_iter(sessions.iter().flat_map(|&session| recordings[session].write_keys()));
+            let proof = relation.prove_picking(&mut head_start, &keys, picks, context);
+            proofs.extend(
+                proof.map_err(|error| Kind::Disclosure.error(error).about("the proof can't be made"))?,
+            );
+        }
+        Ok(proofs)
+    }
+}

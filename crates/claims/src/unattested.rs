@@ -1,0 +1,71 @@
+//! Making a proof, which can be done before its attestations exist.
+
+use blindnotary_tls::Roots;
+use blindnotary_trust::{Attestation, Trust};
+
+use crate::{
+    Contents, HandshakeRules, Verified,
+    error::Result,
+    evidence::Transcript,
+    evidence::check_attestations,
+    file::Unsigned,
+    policy::{FormatRules, check_sessions},
+};
+
+/// A proof that lacks only its attestations.
+pub struct Draft {
+    /// Without the server's records, which `unsigned` holds.
+    transcripts: Vec<Transcript>,
+    contents: Contents,
+    unsigned: Unsigned,
+    zero_knowledge: Vec<u8>,
+    /// What its format adds to the checks of a template's sessions.
+    #[doc(hidden)]
+    pub rules: Option<Box<dyn FormatRules + Send + Sync>>,
+}
+
+impl Draft {
+    /// A draft whose zero-knowledge part has been made.
+    pub(crate) fn proved(
+        transcripts: &[&Transcript],
+        contents: Contents,
+        unsigned: Unsigned,
+        zero_knowledge: Vec<u8>,
+    ) -> Self {
+        let transcripts = transcripts.iter().map(|&it| Transcript { records: Vec::new(), ..it.clone() });
+        Self { transcripts: transcripts.collect(), contents, unsigned, zero_knowledge, rules: None }
+    }
+
+    /// Checks, as a lender will, that the proof is genuine, except for its attestations. Its
+    /// zero-knowledge part was checked as it was made.
+    pub fn check(mut self, roots: &Roots) -> Result<Checked> {
+        self.contents.check_handshakes(&Vec::from_iter(&self.transcripts), roots)?;
+        Ok(Checked(self))
+    }
+
+    #[doc(hidden)]
+    pub fn complete(self, attestations: &[Attestation]) -> Result<(Vec<u8>, Contents)> {
+        for (transcript, attestation) in self.transcripts.iter().zip(attestations) {
+            transcript.check_subject(attestation)?;
+        }
+        Ok((self.unsigned.complete(&self.zero_knowledge, attestations), self.contents))
+    }
+}
+
+/// A [`Draft`] that a lender will accept once it has valid attestations.
+pub struct Checked(Draft);
+
+impl Checked {
+    /// Checks each session's attestation, and completes the proof with them.
+    pub fn attach(mut self, attestations: &[Attestation], trust: &[Trust]) -> Result<(Vec<u8>, Verified)> {
+        let witnesses = check_attestations(&Vec::from_iter(&self.0.transcripts), attestations, trust)?;
+        let rules = self.0.rules.take();
+        let (proof, contents) = self.0.complete(attestations)?;
+        let verified = Verified::new(contents, witnesses);
+        if let Some(template) = verified.template() {
+            check_sessions(template, &verified, HandshakeRules::default())?;
+            rules.map_or(Ok(()), |rules| rules.check_sessions(template, &verified))?;
+        }
+        Ok((proof, verified))
+    }
+}
