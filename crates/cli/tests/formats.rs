@@ -2,6 +2,8 @@
 
 #[path = "formats/fleets.rs"]
 mod fleets;
+#[path = "formats/last_release.rs"]
+mod last_release;
 mod rig;
 
 use std::fs;
