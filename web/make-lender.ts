@@ -31,10 +31,11 @@ async function make(): Promise<void> {
   if (!values.fleet || !values.output) throw new Error(USAGE);
   const builtIn: BuiltIn = {
     fleets: [],
-    templates: await Promise.all(values.template.map(async (file) => (await readTemplate(read(file))).hash)),
+    templates: {},
     templateKeys: values["template-key"],
     testAuthority: values["test-authority"] && read(values["test-authority"]),
   };
+  for (const text of values.template.map(read)) builtIn.templates[(await readTemplate(text)).hash] = text;
   for (const fleet of values.fleet) {
     const [, name, file] = /^([^=]+)=(.+)$/.exec(fleet) ?? [];
     if (!name || !file) throw new Error(USAGE);
@@ -50,7 +51,7 @@ async function make(): Promise<void> {
     page.replace(PLACE, () => json),
   );
   for (const { name, root } of builtIn.fleets) console.log(`${values.output} accepts the fleet ${name}, root ${root}`);
-  if (builtIn.templates.length + builtIn.templateKeys.length === 0) {
+  if (values.template.length + builtIn.templateKeys.length === 0) {
     console.log("It accepts no template. Give yours with --template, or the key that signs them with --template-key");
   }
 }

@@ -15,8 +15,8 @@ export interface Fleet extends TrustFile {
 /** What make-lender.ts writes into the page. */
 export interface BuiltIn {
   fleets: Fleet[];
-  /** The hash of each of the lender's templates. */
-  templates: string[];
+  /** The text of each of the lender's templates, by its hash. */
+  templates: Record<string, string>;
   /** The keys that sign the lender's other templates. */
   templateKeys: string[];
   /** PEM certificates to trust in place of the public authorities. */

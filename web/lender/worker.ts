@@ -32,11 +32,18 @@ async function add(file: File, fleets: Fleet[]): Promise<void> {
   throw new Error(`the trust file ${file.name} is of another fleet, and this page accepts only ${names}`);
 }
 
-/** The options for a template. Whoever writes one can make any proof pass, so it must be built in or signed. */
+/**
+ * The options for a template. Whoever writes one can make any proof pass, so it must be built in or signed. Whoever signs
+ * one can amend it, and its hash leaves out the signature. So any signature but a built-in key's gives way to the
+ * built-in file's.
+ */
 async function ownTemplate(file: File, { templates, templateKeys }: BuiltIn) {
   const template = await file.text();
-  if (templates.includes((await readTemplate(template)).hash)) return { template };
-  if (templateKeys.length > 0) return { template, templateKeys };
+  const { hash, signer, inputs } = await readTemplate(template);
+  const own = templates[hash];
+  const isSigned = templateKeys.some((key) => key.toLowerCase() === signer);
+  if (own !== undefined && !isSigned) return { options: { template: own }, inputs: [] };
+  if (templateKeys.length > 0) return { options: { template, templateKeys }, inputs: own === undefined ? inputs : [] };
   throw new Error(`the template isn't known to be yours: this page wasn't built with ${file.name}`);
 }
 
@@ -59,9 +66,10 @@ async function read(builtIn: BuiltIn, files: Files, demands: Demands) {
   const [crl, amendments] = [await textsOf(files.crl), await textsOf(files.amendments)];
   const template = files.template[0] && (await ownTemplate(files.template[0], builtIn));
   const server = demands.inspect ? (demands.server ?? (await namedServer(proof, trust))) : undefined;
-  const all = Object.entries({ ...demands, ...template, server, crl, amendments, cacert: builtIn.testAuthority });
+  const cacert = builtIn.testAuthority;
+  const all = Object.entries({ ...demands, ...template?.options, server, crl, amendments, cacert });
   const options = { ...Object.fromEntries(all.filter(([, value]) => value !== undefined)), trust };
-  return { proof, options, inputs: template?.templateKeys ? (await readTemplate(template.template)).inputs : [] };
+  return { proof, options, inputs: template?.inputs ?? [] };
 }
 
 /** What the last verification was about. */

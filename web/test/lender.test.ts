@@ -345,6 +345,23 @@ for (const brand of BRANDS) {
       await look(page, `${brand}-lender-amended`);
     });
 
+    test("a built-in template can be amended by its own signer, and not by whoever signs a copy", async () => {
+      const { privateKey } = generateKeyPairSync("ed25519");
+      writeFileSync(demo.file("borrower.pem"), privateKey.export({ type: "pkcs8", format: "pem" }));
+      demo.run("template", "sign", "changed.json", "--key=borrower.pem", "-ocopy.json");
+      demo.run("template", "amend", "copy.json", "--ignore=/requests/0/json=visit", "--key=borrower.pem", "-oself.json");
+      const address = makePage("keyless", "Ledgerlight=old/trust.json", "ca.pem", "--template", "changed.json");
+      const page = await open("template", "changed", address);
+      await choose(page, "#template", demo.file("copy.json"));
+      await choose(page, "#amendments", demo.file("self.json"));
+      assert.match(await verdict(page, "It couldn't be checked"), /must be signed by one key/);
+
+      const honest = await open("template", "changed", address);
+      await choose(honest, "#template", demo.file("changed.json"));
+      await choose(honest, "#amendments", demo.file("visit.json"));
+      await verdict(honest, "Met");
+    });
+
     /** A proof that an earlier release made, with its template. */
     async function openStored(folder: string, proof: string, template: string, bind: string): Promise<Page> {
       const [fleet, own] = [`Old=${join(folder, "trust.json")}`, join(folder, template)];

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub struct Template<'a> {
     /// In hexadecimal, as `blindnotary template check` prints it.
     pub hash: String,
+    /// The key whose signature it has. The hash leaves that out, so anybody can sign a copy, and then amend it.
+    pub signer: Option<String>,
     pub title: Option<&'a str>,
     pub login: Option<&'a str>,
     pub link: Option<&'a str>,

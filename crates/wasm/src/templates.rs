@@ -58,6 +58,10 @@ pub fn read_template(text: &str) -> Result<String, Failure> {
     });
     let described = shapes::Template {
         hash: hex::encode(template.hash()),
+        signer: template
+            .signer()
+            .filter(|&key| template.check_signature(&[key]).is_ok())
+            .map(|it| it.to_string()),
         title: template.title(),
         login: template.login(),
         link: template.link(),
