@@ -1,6 +1,6 @@
 //! The one check of what a proof discloses, with or without a template.
 //!
-//! A proof never shows or tests a [secret](sent) that the borrower sent. Whatever else may surprise the borrower
+//! A proof never shows or tests a secret that the borrower sent. Whatever else may surprise the borrower
 //! is a [`ConsentItem`], and there is no proof until they have agreed to each. Only a prover makes this check.
 
 pub(crate) mod codes;

@@ -5,11 +5,11 @@
 //! | Layer | From | To |
 //! |---|---|---|
 //! | [evidence](crate::evidence) | attested records | two plaintexts for each session |
-//! | [requests], [framing] | plaintexts | holes, heads and bodies |
-//! | [reading] | those | the shape's readers and checks |
+//! | `requests`, [framing] | plaintexts | holes, heads and bodies |
+//! | `reading` | those | the shape's readers and checks |
 //!
-//! The prover reads its [pages] in the clear, and then [plans](plan) the claim that a verifier needs. Nothing here
-//! uses a selector, a tape's questions or an edition. `docs/spec/shaped-proofs.md` is the specification.
+//! The prover reads its [`Pages`] in the clear, and then [plans](plan) the claim that a verifier needs. Nothing here
+//! uses a selector or a tape's questions. `docs/spec/shaped-proofs.md` is the specification.
 
 mod caches;
 pub mod claim;
