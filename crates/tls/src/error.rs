@@ -213,9 +213,18 @@ pub enum CertificateError {
     /// It, or one above it, is on one of the user's revocation lists.
     #[error("has been revoked")]
     Revoked,
-    /// The user gave revocation lists, but none of its issuer's that was still current at the given time.
-    #[error("is covered by none of the given revocation lists that was still current")]
+    /// The user gave revocation lists, but it is outside the scope or the time of each.
+    #[error(
+        "is covered by none of the given revocation lists. It needs the one that it names, issued before the \
+         certificate expired, and still current at the session"
+    )]
     NoRevocationList,
+    /// The user gave lists of an intermediate's issuer, but that intermediate is outside the scope or the time of each.
+    #[error(
+        "has an intermediate that is covered by none of the given revocation lists of its issuer. It needs the one \
+         that it names, issued before the intermediate expired, and still current at the session"
+    )]
+    NoRevocationListForIssuer,
     /// Any other fault, in words.
     #[error("is invalid: {0}")]
     Other(String),

@@ -1,11 +1,7 @@
-//! What a path's validation leaves out: key usage, and revocation by a user's own lists.
+//! What a path's validation leaves out of a certificate, such as its key usage.
 
 use der::asn1::{AnyRef, BitStringRef};
 use der::{Decode, Reader, SliceReader, Tagged};
-use webpki::{
-    CertRevocationList, ExpirationPolicy, RevocationCheckDepth, RevocationOptions, RevocationOptionsBuilder,
-    UnknownStatusPolicy,
-};
 
 /// The object identifier 2.5.29.15.
 const KEY_USAGE: &[u8] = &[0x55, 0x1d, 0x0f];
@@ -33,9 +29,14 @@ pub(crate) fn key_identifier(content: &[u8]) -> Option<&[u8]> {
     (first.tag().number().0 == 0).then(|| first.value())
 }
 
-fn extension<'a>(certificate: &'a [u8], wanted: &[u8]) -> der::Result<Option<&'a [u8]>> {
-    let parts = items(AnyRef::from_der(certificate)?)?;
-    let fields = parts.into_iter().next().map_or(Ok(Vec::new()), items)?;
+/// The fields that the signature of a certificate, or of a revocation list, covers.
+pub(crate) fn signed_fields(signed: &[u8]) -> der::Result<Vec<AnyRef<'_>>> {
+    items(AnyRef::from_der(signed)?)?.into_iter().next().map_or(Ok(Vec::new()), items)
+}
+
+/// The content of a certificate's extension.
+pub(crate) fn extension<'a>(certificate: &'a [u8], wanted: &[u8]) -> der::Result<Option<&'a [u8]>> {
+    let fields = signed_fields(certificate)?;
     let is_extensions = |field: &AnyRef| field.tag().is_context_specific() && field.tag().number().0 == 3;
     let Some(extensions) = fields.into_iter().find(is_extensions) else { return Ok(None) };
     for extension in items(AnyRef::from_der(extensions.value())?)? {
@@ -55,38 +56,6 @@ pub(crate) fn items(sequence: AnyRef<'_>) -> der::Result<Vec<AnyRef<'_>>> {
         items.push(reader.decode()?);
     }
     Ok(items)
-}
-
-/// Fails if any of `lists` revokes a certificate of the chain, or if none is a current list of the leaf's
-/// issuer. `validate` checks the chain under one of them. Each comes with whether it may be passed over if it bears an
-/// issuer's name but not its signature.
-pub(crate) fn check_revocation<'a>(
-    lists: impl Iterator<Item = (&'a CertRevocationList<'a>, bool)>,
-    validate: impl Fn(Option<RevocationOptions<'_>>) -> Result<(), webpki::Error>,
-) -> Result<(), webpki::Error> {
-    // A validation reads only an issuer's first list. Each gets a turn, so that an old one hides no newer one.
-    let mut covered = Err(webpki::Error::UnknownRevocationStatus);
-    for (list, may_be_anothers) in lists {
-        let alone = [list];
-        let list = RevocationOptionsBuilder::new(&alone).expect("there is a list");
-        match validate(Some(list.with_status_policy(UnknownStatusPolicy::Allow).build())) {
-            Err(error) if may_be_anothers && is_signed_by_another(&error) => continue,
-            outcome => outcome?,
-        }
-        let current = list
-            .with_depth(RevocationCheckDepth::EndEntity)
-            .with_expiration_policy(ExpirationPolicy::Enforce);
-        if covered.is_err() && validate(Some(current.build())).is_ok() {
-            covered = Ok(());
-        }
-    }
-    covered
-}
-
-/// Whether a validation failed because a list doesn't have the signature of the issuer that it names.
-pub(crate) fn is_signed_by_another(error: &webpki::Error) -> bool {
-    use webpki::Error::*;
-    matches!(error, InvalidCrlSignatureForPublicKey | UnsupportedCrlSignatureAlgorithmForPublicKeyContext(_))
 }
 
 #[cfg(test)]

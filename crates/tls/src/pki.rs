@@ -16,9 +16,9 @@ use crate::authorities::{FORMER, Former};
 use crate::error::{CertificateError, Error, Lack};
 use crate::hello::{Caching, Extensions, extension};
 use crate::intermediate::Intermediate;
-use crate::issuers::{SIGNS_CERTIFICATES, SIGNS_HANDSHAKES, allows, check_revocation, is_signed_by_another};
+use crate::issuers::{SIGNS_CERTIFICATES, SIGNS_HANDSHAKES, allows};
 use crate::mode::{Signer, Version};
-use crate::revocation::RevocationList;
+use crate::revocation::{NO_LIST_FOR_ISSUER, RevocationList, check_revocation, is_signed_by_another};
 
 const MAX_CERTIFICATES: usize = 64;
 /// The path builder has no error for an issuer's key usage, so the nearest one stands for it.
@@ -67,7 +67,7 @@ pub struct Roots {
     /// The user's own certificates, any of which a server may present as its own.
     pinned: Vec<CertificateDer<'static>>,
     intermediates: Vec<Intermediate>,
-    revocation_lists: Vec<Arc<RevocationList>>,
+    pub(crate) revocation_lists: Vec<Arc<RevocationList>>,
     /// Lists that the user's files no longer have. Nobody could mend one, so it counts only if its signature holds.
     kept_lists: Vec<Arc<RevocationList>>,
     checks_key_usage: bool,
@@ -109,7 +109,8 @@ impl Roots {
     }
 
     /// Adds the certificate revocation lists in a PEM text. Once there is one, a server's own certificate
-    /// needs a current list of its issuer's, and no certificate of its chain may be on any list.
+    /// needs a list that covers it, by scope and by time. So does an intermediate, if any list is of its issuer's. No
+    /// certificate of the chain may be on any list.
     pub fn add_revocation_lists(&mut self, pem: &[u8]) -> Result<(), Error> {
         self.revocation_lists.extend(RevocationList::all_in(pem)?.into_iter().map(Arc::new));
         Ok(())
@@ -185,12 +186,9 @@ impl Roots {
             };
             search(others, None, &note).or_else(|error| if gave_up(&error) { Err(error) } else { Ok(()) })?;
             paths.into_inner().iter().try_for_each(|path| {
-                let is_foreign =
-                    |list: &RevocationList| path.iter().chain([own]).all(|it| list.is_foreign_to(it));
-                let given = self.revocation_lists.iter().map(|list| (&list.parsed, is_foreign(list)));
-                let kept = self.kept_lists.iter().map(|list| (&list.parsed, true));
-                check_revocation(given.chain(kept), |revocation| {
-                    search(path, revocation, &|found| found == *path)
+                let chain = Vec::from_iter([own].into_iter().chain(path));
+                check_revocation(&chain, (&self.revocation_lists, &self.kept_lists), time_ms, |list| {
+                    search(path, Some(list), &|found| found == *path)
                 })
             })
         };
@@ -244,7 +242,8 @@ fn describe(error: webpki::Error, name: &ServerName) -> CertificateError {
         UnknownIssuer | CaUsedAsEndEntity => return CertificateError::UnknownRoot,
         error if error == BAD_KEY_USAGE => return CertificateError::IssuerKeyUsage,
         CertRevoked => return CertificateError::Revoked,
-        UnknownRevocationStatus | CrlExpired { .. } => return CertificateError::NoRevocationList,
+        UnknownRevocationStatus => return CertificateError::NoRevocationList,
+        error if error == NO_LIST_FOR_ISSUER => return CertificateError::NoRevocationListForIssuer,
         EndEntityUsedAsCa => return CertificateError::IssuerIsNotAuthority,
         error if gave_up(&error) => "its chain has too many paths to search",
         CertDistrusted => "its authority is no longer trusted",
