@@ -2,10 +2,10 @@
 
 use blindnotary_client::{Config, Error, Party, vet_template};
 use blindnotary_template::Template;
+pub use blindnotary_tls::site_of;
 use blindnotary_trust::{self as trust, OtherFleet, PublicKey, Trust};
-use public_suffix::{DEFAULT_PROVIDER, EffectiveTLDProvider};
 use serde::{Deserialize, Serialize};
-use url::{Host, Url};
+use url::Url;
 
 use crate::{Asked, HostSettings, Start};
 
@@ -77,14 +77,6 @@ pub fn read_ask(
     let configs = [first].into_iter().chain(ask.other_fleets).zip(tickets).map(config);
     let config = configs.collect::<Result<_, _>>()?;
     Ok((Ask { template: ask.template, bind: ask.bind, config, relay: ask.relays }, template))
-}
-
-/// The registered domain of a host, or the host itself if it has none.
-pub fn site_of(host: &str) -> &str {
-    match Host::parse(host) {
-        Ok(Host::Domain(_)) => DEFAULT_PROVIDER.effective_tld_plus_one(host).unwrap_or(host),
-        _ => host,
-    }
 }
 
 /// The site of an address, if that is one and has a host.

@@ -10,8 +10,8 @@ use blindnotary_proof::{
     Choices, Template, Values, shell_word,
     template::{Observed, Place, Request, Url},
 };
+pub(crate) use blindnotary_tls::site_of;
 use percent_encoding::percent_decode_str;
-use public_suffix::{DEFAULT_PROVIDER, EffectiveTLDProvider};
 
 use crate::{
     error::{Error, Party},
@@ -158,14 +158,6 @@ fn allowed_hosts(choices: &Choices) -> impl Iterator<Item = &str> {
         !allowed.contains(' ')
             && ![ALLOW_READS, ALLOW_BODIES, ALLOW_REPEATS].iter().any(|it| allowed.eq_ignore_ascii_case(it))
     })
-}
-
-/// The registered domain of a host, or the host itself if it has none.
-pub(crate) fn site_of(host: &str) -> &str {
-    if host.parse::<std::net::IpAddr>().is_ok() {
-        return host;
-    }
-    DEFAULT_PROVIDER.effective_tld_plus_one(host).unwrap_or(host)
 }
 
 fn url_of(request: &Request) -> Url {

@@ -4,7 +4,7 @@ use blindnotary_template::Template;
 use serde_json::{Value, json};
 
 use super::sim::*;
-use crate::{Action, Choice, Event, ScreenKind, Start, Trouble, machine::Order, site_of};
+use crate::{Action, Choice, Event, ScreenKind, Start, Trouble, machine::Order};
 
 #[track_caller]
 fn is_refused(start: Start, why: &str) {
@@ -189,19 +189,6 @@ fn only_the_fleets_sites_are_dialled_and_never_a_banks() {
         sim.machine.check_dial(url).unwrap();
     }
     sim.press("No, thanks").machine.check_dial("wss://fleet.test").unwrap_err();
-}
-
-#[test]
-fn a_site_is_a_registered_domain() {
-    for (host, site) in [
-        ("www.bank.co.uk", "bank.co.uk"),
-        ("api.bank.github.io", "bank.github.io"),
-        ("localhost", "localhost"),
-        ("10.0.0.1", "10.0.0.1"),
-        ("[::1]", "[::1]"),
-    ] {
-        assert_eq!(site_of(host), site);
-    }
 }
 
 #[test]
