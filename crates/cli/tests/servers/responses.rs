@@ -137,3 +137,49 @@ fn known_issue_a_bot_filter_that_spares_the_home_page_is_blamed_on_the_login() {
     let error = Stage::new(1, &[]).prove("/blocked", &["--fail"]).failed(1, "server");
     assert_eq!(error["kind"], "client_refused", "the login is blamed");
 }
+
+/// Probes a server that agrees to HTTP/1.1 in its handshake, gives `answer` to a connection's first bytes, and closes.
+fn probe_of(stage: &Stage, answer: fn(&[u8]) -> &'static [u8]) -> crate::rig::Ran {
+    use std::io::{Read, Write};
+
+    let own = rcgen::generate_simple_self_signed(["bank.test".to_owned()]).unwrap();
+    stage.write("ca.pem", &own.cert.pem());
+    let key = own.signing_key.serialize_der().try_into().unwrap();
+    #[allow(deprecated, reason = "the product is built with ring")]
+    let config = rustls::ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let mut config = config.with_single_cert(vec![own.cert.der().clone()], key).unwrap();
+    config.alpn_protocols = vec![b"http/1.1".into()];
+    let config = std::sync::Arc::new(config);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("https://bank.test:{}/accounts", listener.local_addr().unwrap().port());
+    let serve = move |socket| {
+        let mut stream = rustls::StreamOwned::new(rustls::ServerConnection::new(config).unwrap(), socket);
+        let mut request = [0; 1024];
+        let len = stream.read(&mut request)?;
+        stream.write_all(answer(&request[..len]))?;
+        stream.conn.send_close_notify();
+        stream.flush()
+    };
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let serve = serve.clone();
+            std::thread::spawn(move || serve(socket));
+        }
+    });
+    stage.probe_url(&url)
+}
+
+#[test]
+fn probe_passes_only_a_server_that_answers_in_http_1() {
+    const SETTINGS: &[u8] = &[0, 0, 0, 4, 0, 0, 0, 0, 0];
+    const PAGE: &[u8] = b"HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n";
+    let stage = Stage::simulated(1, &[]);
+    probe_of(&stage, |first| if first.starts_with(b"PRI ") { SETTINGS } else { b"" })
+        .refused(1, "only in HTTP/2");
+    probe_of(&stage, |_| SETTINGS).refused(1, "answers in HTTP/2");
+    probe_of(&stage, |_| b"HTTP/1.1 505 No\r\nContent-Length: 0\r\n\r\n").refused(1, "lacks HTTP/1.1");
+    probe_of(&stage, |_| b"* BAD no such command\r\n").refused(1, "no answer in HTTP/1.1");
+    probe_of(&stage, |_| PAGE).ok();
+    probe_of(&stage, |first| if first.starts_with(b"GET /accounts ") { PAGE } else { b"" }).ok();
+}
