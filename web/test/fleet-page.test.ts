@@ -24,11 +24,13 @@ for (const brand of BRANDS) {
       "Content-Security-Policy": real.headers.get("Content-Security-Policy")!,
     };
     let visits = 0;
+    let die = (): void => {};
+    const dead = new Promise<void>((resolve) => (die = resolve));
     const once = createServer((request, response) => {
       if (request.url !== "/") return void response.writeHead(404).end();
       const page = visits++ === 0 ? pages.pop() : pages[0];
       if (page) response.writeHead(200, headers).end(page);
-      else response.destroy();
+      else void dead.then(() => response.destroy());
     });
     const browser = await Browser.launch(brand, demo);
     t.after(() => browser.driver.close());
@@ -50,7 +52,9 @@ for (const brand of BRANDS) {
     await page.setViewport({ width: 375, height: 553 });
     await until("the page to scroll", () => page.evaluate("scrollTo(0, 10_000), scrollY > 200"));
     assert.ok(await page.$eval(".stale", (warning) => warning.getBoundingClientRect().top >= 0));
-    await until("a visit that fails", () => visits > 1);
+    assert.doesNotMatch(await textAfter(0), /out of date/);
+    die();
+    await see(page, "This page is out of date");
     pages.push((await (await fetch(url)).text()).replace("Counts are since", "Later counts are since"));
     await see(page, "Later counts are since");
   });

@@ -24,6 +24,7 @@ use crate::others::Others;
 use crate::places::Places;
 use crate::readiness::Readiness;
 use crate::session::{Admitted, Services, Session};
+use crate::status::Seen;
 use crate::transport::{Link, Transport, Visitor, farewell};
 
 /// How long a connection may take to join the queue or be answered.
@@ -65,6 +66,7 @@ pub(crate) struct Door {
     pub transport: Transport,
     pub readiness: Readiness,
     pub others: Arc<Others>,
+    pub seen: Arc<Seen>,
     pub lookups: Lookups,
     pub places: Places,
     pub services: Arc<Services>,
@@ -211,7 +213,10 @@ impl Door {
     fn check_ticket(&self, token: &str, time_ms: u64) -> Result<Ticket, Reason> {
         let log = &self.services.log;
         match Ticket::verify(token, &self.certificate.cluster().root, time_ms) {
-            Ok(ticket) if !log.is_revoked(&ticket.issuer) => Ok(ticket),
+            Ok(ticket) if !log.is_revoked(&ticket.issuer) => {
+                self.seen.note_issuer(&ticket.issuer);
+                Ok(ticket)
+            }
             Err(trust::Error::TicketExpired) => Err(Reason::TicketExpired),
             _ => Err(Reason::TicketInvalid),
         }

@@ -28,7 +28,7 @@ use crate::readiness::Readiness;
 use crate::report::Reporter;
 use crate::room::Room;
 use crate::session::Services;
-use crate::status;
+use crate::status::{self, Expected};
 use crate::transport::Transport;
 
 /// The most connections without a session.
@@ -111,6 +111,7 @@ impl Notary {
                 draining: draining.clone(),
             },
             others: Arc::new(Others::new(config.region.clone())),
+            seen: Arc::default(),
             lookups: Lookups::default(),
             places: Places::new(credentials.clone()),
             running: TaskTracker::new(),
@@ -208,8 +209,7 @@ fn routes(door: &Door) -> axum::Router {
         gauges
     });
     let readiness = door.readiness.clone();
-    let page = status::page(door.services.log.clone(), door.certificate.cluster().name.clone(), || {
-        Ok(Default::default())
-    });
+    let name = door.certificate.cluster().name.clone();
+    let page = status::page(door.services.log.clone(), name, Expected::Seen(door.seen.clone()));
     http::probes(Arc::new(registry), move || readiness.ready()).merge(page)
 }

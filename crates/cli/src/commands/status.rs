@@ -4,8 +4,8 @@ use std::fmt::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use blindnotary_net::{FleetDir, http};
-use blindnotary_notary::status::{self, Enrolled, Overview};
+use blindnotary_net::http;
+use blindnotary_notary::status::{self, Expected, Overview};
 
 use crate::failure::Failure;
 use crate::operator::{Desk, FleetArgs};
@@ -38,10 +38,8 @@ async fn serve(desk: Desk, dir: PathBuf, addr: SocketAddr, output: &Output) -> R
     let url = format!("http://{addr}/");
     let stop = service::terminated();
     output.result(&serde_json::json!({ "url": url }), &url)?;
-    let enrolled =
-        move || FleetDir::load(&dir).map(|dir| Enrolled::from(&dir)).map_err(|error| error.to_string());
     tokio::select! {
-        () = http::serve(listener, status::page(desk.log.clone(), desk.dir.name.clone(), enrolled)) => {}
+        () = http::serve(listener, status::page(desk.log.clone(), desk.dir.name.clone(), Expected::Enrolled(dir))) => {}
         () = stop => {}
     }
     Ok(())

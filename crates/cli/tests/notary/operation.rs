@@ -233,6 +233,51 @@ async fn a_notarys_own_page_leads_with_the_margin_and_names_the_dead() {
     assert!(metrics.contains("blindnotary_notary_refused_total{reason=\"busy\"} 0\n"), "{metrics}");
 }
 
+/// Waits until the notary's own page has these words.
+async fn page_says(stage: &Stage, words: &str) {
+    until(words, async || stage.get(NOTARY, "/").contains(words)).await;
+}
+
+const GREEN: &str = r#"class="margin">The log can lose"#;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notarys_own_page_misses_the_nodes_that_have_left_until_they_are_revoked() {
+    let mut stage = Stage::with_relays(2, &[], 1);
+    page_says(&stage, "2 of 2").await;
+    page_says(&stage, GREEN).await;
+    stage.cluster.terminate("notary-1").unwrap();
+    page_says(&stage, "No notary reports from: ").await;
+    stage.run(&["revoke", "--dir", ".", "--name", "notary-1", "--retired"]).ok();
+    page_says(&stage, GREEN).await;
+
+    stage.cluster.kill("relay-0").unwrap();
+    page_says(&stage, r#"class="margin bad">No relay serves"#).await;
+    page_says(&stage, "No relay reports from: ").await;
+    // A new process has never seen that relay.
+    stage.cluster.kill(NOTARY).unwrap();
+    stage.cluster.restart(NOTARY).unwrap();
+    stage.until_ready(NOTARY).await;
+    stage.proved().await;
+    page_says(&stage, r#"class="margin unsure">The log can lose"#).await;
+    stage.cluster.restart("relay-0").unwrap();
+    page_says(&stage, GREEN).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notarys_own_page_is_red_from_its_issuers_revocation_until_it_meets_another() {
+    let mut stage = Stage::with_relays(1, &[], 1);
+    stage.proved().await;
+    page_says(&stage, GREEN).await;
+    stage.run(&["revoke", "--dir", ".", "--name", "issuer", "--retired"]).ok();
+    page_says(&stage, r#"class="margin bad">Perhaps every ticket issuer is revoked"#).await;
+
+    stage.run(&["enroll", "--dir", ".", "--role", "ticket-issuer", "--name", "next"]).ok();
+    let signed = stage.run(&["ticket", "--dir", ".", "--tenant", "acme", "--issuer", "nodes/next"]).ok();
+    stage.config.ticket = signed["ticket"].as_str().unwrap().into();
+    stage.proved().await;
+    page_says(&stage, GREEN).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_that_a_thief_registers_and_retires_at_once_is_noticed() {
     let stage = Stage::new(1, &[]);

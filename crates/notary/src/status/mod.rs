@@ -1,6 +1,7 @@
 //! The fleet at a glance, from what its nodes last told the log.
 
 mod page;
+mod seen;
 mod summary;
 
 use std::collections::BTreeSet;
@@ -12,7 +13,8 @@ use blindnotary_trust::{Certificate, Role};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-pub use self::page::page;
+pub use self::page::{Expected, page};
+pub use self::seen::Seen;
 pub use self::summary::{CLOCK_TOLERANCE_MS, Row, Table, spell_time};
 use crate::report::Report;
 
@@ -72,6 +74,12 @@ pub struct Overview {
     pub caller_revoked: bool,
     /// Where replicas keep entries that the log may have lost, a sentence each.
     pub lost_entries: Vec<String>,
+    /// Whether a notary, which has no list of members, can't rule out that every ticket issuer is revoked.
+    #[serde(skip)]
+    issuers_in_doubt: bool,
+    /// Whether no relay reports, and such a notary can't tell if the fleet has any.
+    #[serde(skip)]
+    relays_in_doubt: bool,
     /// This machine's clock, when the log answered.
     #[serde(skip)]
     own_clock_ms: u64,
@@ -168,6 +176,8 @@ impl Overview {
             issuers_revoked: enrolled.issuers.iter().map(|issuer| log.is_revoked(issuer)).min() == Some(true),
             caller_revoked,
             lost_entries: Vec::new(),
+            issuers_in_doubt: false,
+            relays_in_doubt: false,
             own_clock_ms: WallClock::default().now_ms(),
         })
     }

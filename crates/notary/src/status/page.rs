@@ -1,5 +1,6 @@
 //! The read-only page. It is plain HTML that keeps itself up to date.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,39 +8,37 @@ use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::response::Html;
 use axum::routing::get;
-use blindnotary_log::{LogClient, LogError};
-use blindnotary_net::http::NO_SCRIPTS;
+use blindnotary_log::LogClient;
+use blindnotary_net::{FleetDir, http::NO_SCRIPTS};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Enrolled, Overview, Row, explain};
+use super::{Enrolled, Overview, Row, Seen, explain};
 
 /// How long one survey serves every reader, so that readers can't load the log.
 const FRESH: Duration = Duration::from_secs(1);
 
 type Page = (StatusCode, [(header::HeaderName, String); 1], Html<String>);
 
+/// How a page knows which members the fleet should have.
+#[derive(Clone)]
+pub enum Expected {
+    /// From an operator's folder. It is read for each survey, since nodes are enrolled while the page is served.
+    Enrolled(PathBuf),
+    /// From what a notary has seen.
+    Seen(Arc<Seen>),
+}
+
 /// Serves, at `/`, the page of the fleet called `name`.
-///
-/// `enrolled` is asked before each survey, since nodes are enrolled while the page is served. Its error is shown.
-pub fn page(
-    log: LogClient,
-    name: String,
-    enrolled: impl Fn() -> Result<Enrolled, String> + Clone + Send + Sync + 'static,
-) -> Router {
+pub fn page(log: LogClient, name: String, expected: Expected) -> Router {
     let latest = Arc::new(Mutex::new(None::<(Instant, Page)>));
     let show = async move || {
         let mut latest = latest.lock().await;
         if let Some((_, response)) = latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
             return response.clone();
         }
-        let fleet = match enrolled() {
-            Ok(enrolled) => survey(&log, &enrolled)
-                .await
-                .map_err(|error| format!("No proofs can be issued from here: {error}")),
-            Err(error) => Err(format!("The list of enrolled nodes can't be read: {error}")),
-        };
+        let fleet = survey(&log, &expected).await;
         let status = if fleet.is_ok() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         let nonce = format!("{:032x}", rand::random::<u128>());
         let policy = format!("{NO_SCRIPTS}; script-src 'nonce-{nonce}'; connect-src 'self'");
@@ -51,17 +50,29 @@ pub fn page(
 }
 
 /// Ends early if the log is lost, since a browser shows the last page for as long as it waits for the next.
-async fn survey(log: &LogClient, enrolled: &Enrolled) -> Result<Overview, LogError> {
+async fn survey(log: &LogClient, expected: &Expected) -> Result<Overview, String> {
+    let enrolled = match expected {
+        Expected::Enrolled(dir) => Enrolled::from(
+            &FleetDir::load(dir)
+                .map_err(|error| format!("The list of enrolled nodes can't be read: {error}"))?,
+        ),
+        Expected::Seen(_) => Enrolled::default(),
+    };
     let lost = async {
         sleep(2 * FRESH).await;
         while log.is_reachable() {
             sleep(FRESH / 10).await;
         }
     };
-    tokio::select! {
-        fleet = Overview::take(log, enrolled) => fleet,
+    let fleet = tokio::select! {
+        fleet = Overview::take(log, &enrolled) => fleet,
         () = lost => Err(explain(log, log.lost()).await),
+    };
+    let mut fleet = fleet.map_err(|error| format!("No proofs can be issued from here: {error}"))?;
+    if let Expected::Seen(seen) = expected {
+        seen.complete(&mut fleet, log);
     }
+    Ok(fleet)
 }
 
 fn document(name: &str, nonce: &str, fleet: &Result<Overview, String>) -> Markup {
@@ -92,7 +103,10 @@ fn document(name: &str, nonce: &str, fleet: &Result<Overview, String>) -> Markup
 
 fn contents(fleet: &Overview) -> Markup {
     html! {
-        p.margin.bad[!fleet.is_healthy()] { (fleet.headline()) }
+        p.margin.bad[!fleet.is_healthy()].unsure[fleet.relays_in_doubt] { (fleet.headline()) }
+        @if fleet.relays_in_doubt {
+            p { "No relay reports, so browsers can't make proofs. " code { "blindnotary status" } " knows whether one is enrolled." }
+        }
         @for problem in fleet.problems() { p.bad { (problem) } }
         dl { @for (name, value) in fleet.totals() { div { dt { (name) } dd { (value) } } } }
         @for table in fleet.tables() {

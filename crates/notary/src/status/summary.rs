@@ -36,6 +36,9 @@ impl Overview {
             ..0 => "Too few log replicas serve: no proofs are issued.".into(),
             _ if self.notaries_serving() == 0 => "No notary serves: no proofs are issued.".into(),
             _ if self.issuers_revoked => "Every ticket issuer is revoked: no proofs are issued.".into(),
+            _ if self.issuers_in_doubt => {
+                "Perhaps every ticket issuer is revoked, so that no proofs are issued.".into()
+            }
             _ if has_relays && self.relays.iter().all(|relay| relay.state != "serving") => {
                 "No relay serves: browsers can't make proofs.".into()
             }
@@ -63,6 +66,10 @@ impl Overview {
         problems.extend(self.lost_entries.iter().map(|kept| format!("The replica in {kept}.")));
         if self.issuers_revoked {
             problems.push("Enroll a new ticket issuer, and sign tickets with it.".into());
+        }
+        if self.issuers_in_doubt {
+            let why = "A member is revoked, and this notary has had no ticket from an issuer that isn't.";
+            problems.push(format!("{why} `blindnotary status` knows which issuers are enrolled."));
         }
         if self.caller_revoked {
             problems.push("The credentials that asked for this are revoked. Enroll new ones.".into());
