@@ -236,6 +236,29 @@ async fn a_rotation_retires_the_key_of_a_frozen_notary_which_then_signs_with_ano
     assert_ne!(stage.proved().await.capture.attestation.key.id(), old);
 }
 
+/// The log hasn't heard of this revocation, so the notary serves on, as a thief's copy of it would.
+#[tokio::test]
+async fn a_borrower_tells_a_revoked_notary_nothing() {
+    let stage = Stage::new(2, &[]);
+    let prove_from = |notary: usize| {
+        stage.run(&["ticket", "--dir", ".", "--tenant", "acme", "-o", "client.toml"]).ok();
+        let text = fs::read_to_string(stage.cluster.path("client.toml")).unwrap();
+        let mut config = blindnotary_client::Config::from_toml(&text).unwrap();
+        config.notaries = vec![stage.notary(notary).to_string()];
+        stage.write("client.toml", &config.to_toml());
+        (stage.prove("/api/accounts", &[]), config.revoked.len())
+    };
+    revoke(&stage, &format!("--name {NOTARY} --compromised-since always --offline")).ok();
+    assert_eq!(prove_from(0).0.refused(1, "notary-0, has been revoked")["kind"], "untrusted_notary");
+    prove_from(1).0.ok();
+    assert_eq!(stage.metric("admitted_total"), 0.0);
+
+    // A marketplace's copy of the folder has no trust file, and learns of it from the log.
+    revoke(&stage, "--publish").ok();
+    fs::remove_file(stage.cluster.path("trust.json")).unwrap();
+    assert_eq!(prove_from(1).1, 1);
+}
+
 #[tokio::test]
 async fn status_and_ticket_say_when_no_issuer_is_left() {
     let stage = Stage::new(1, &[]);

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use blindnotary_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
@@ -21,6 +22,9 @@ pub struct Config {
     /// Relays, as URLs, through which a browser reaches servers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<String>,
+    /// The keys of revoked members. A notary that has one, or has its lease from one, is told nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<PublicKey>,
     /// The marketplace's ticket.
     pub ticket: String,
 }
@@ -33,7 +37,7 @@ pub struct ConfigError(String);
 impl Config {
     /// A configuration in the current format.
     pub fn new(root: String, notaries: Vec<String>, replicas: Vec<String>, ticket: String) -> Self {
-        Self { version: VERSION, root, notaries, replicas, relays: Vec::new(), ticket }
+        Self { version: VERSION, root, notaries, replicas, relays: Vec::new(), revoked: Vec::new(), ticket }
     }
 
     /// Parses the text of `client.toml`.

@@ -69,10 +69,13 @@ pub fn read_ask(
     let first = OtherFleet { root: own.root(), notaries: ask.notaries };
     let tickets = [signed.ticket].into_iter().chain(signed.other_tickets.unwrap_or_default());
     let config = |(OtherFleet { root, notaries }, ticket)| {
-        if !fleets.iter().any(|trusted| trusted.root() == root) {
+        let Some(trust) = fleets.iter().find(|trusted| trusted.root() == root) else {
             return Err(refused("ask", "the ask names a fleet that this build doesn't trust"));
-        }
-        Ok(Config::new(root.to_string(), notaries, Vec::new(), ticket).to_toml())
+        };
+        let mut config = Config::new(root.to_string(), notaries, Vec::new(), ticket);
+        config.revoked = trust.revocations().iter().map(|revocation| revocation.key).collect();
+        config.revoked.extend(&ask.revoked);
+        Ok(config.to_toml())
     };
     let configs = [first].into_iter().chain(ask.other_fleets).zip(tickets).map(config);
     let config = configs.collect::<Result<_, _>>()?;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::jwt::{self, LAST_S, Purpose};
-use crate::{Error, Identity, RootKey, Trust};
+use crate::{Error, Identity, PublicKey, RootKey, Trust};
 
 const VERSION: u64 = 1;
 /// Room for the largest template, escaped and in Base64.
@@ -28,6 +28,9 @@ pub struct Ask {
     /// For a template that needs several fleets.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_fleets: Vec<OtherFleet>,
+    /// The keys of revoked members of any of these fleets. The reader's own trust files may be older.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<PublicKey>,
     /// When it stops working, in seconds since the Unix epoch.
     #[serde(rename = "exp")]
     pub expires_s: u64,
@@ -114,6 +117,7 @@ mod tests {
             notaries: vec!["wss://notary.example".into()],
             relays: vec!["wss://relay.example".into()],
             other_fleets: Vec::new(),
+            revoked: Vec::new(),
             expires_s: 1000,
         }
     }

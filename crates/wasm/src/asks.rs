@@ -32,13 +32,16 @@ pub fn sign_ask(settings: &str) -> Result<String, Failure> {
     if template.signer().is_none() {
         return Err(usage("an extension runs only signed templates; see `blindnotary template sign`"));
     }
-    sign(unsigned).map_err(usage)
+    let fleets = settings::fleets(unsigned.trust.as_deref().unwrap_or_default())?;
+    let revoked = fleets.iter().flat_map(|fleet| fleet.revocations()).map(|revocation| revocation.key);
+    sign(unsigned, revoked.collect()).map_err(usage)
 }
 
-fn sign(unsigned: AskOptions) -> Result<String, trust::Error> {
+fn sign(unsigned: AskOptions, revoked: Vec<PublicKey>) -> Result<String, trust::Error> {
     let AskOptions { template, bind, origin, notaries, relays, .. } = unsigned;
     let expires_s = now_ms() / 1000 + unsigned.valid_for_seconds.map_or(LIFETIME_S, u64::from);
-    let mut ask = Ask { template, bind, origin, notaries, relays, other_fleets: Vec::new(), expires_s };
+    let mut ask =
+        Ask { template, bind, origin, notaries, relays, other_fleets: Vec::new(), revoked, expires_s };
     let mut other_tickets = Vec::new();
     for IssuingFleet { issuer, tenant, notaries } in unsigned.other_fleets.unwrap_or_default() {
         let issuer = issuer.identity()?;

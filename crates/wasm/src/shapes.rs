@@ -251,6 +251,9 @@ pub struct AskOptions {
     pub origin: String,
     /// Relays' URLs. The next is tried when one fails.
     pub relays: Vec<String>,
+    /// The text of each fleet's latest trust.json. The borrower then shuns notaries that were revoked after the
+    /// extension or app was built.
+    pub trust: Option<Vec<String>>,
     /// For a template with `fleets`.
     pub other_fleets: Option<Vec<IssuingFleet>>,
     /// The default is 900, which includes the borrower's login.

@@ -96,7 +96,7 @@ export async function loadSite(file: string): Promise<Site> {
   const { origin } = settings;
   const issuer = { key: read(settings.issuer, "identity.key"), certificate: read(settings.issuer, "identity.cert") };
   const askFor: Site["askFor"] = (template, bind) =>
-    signAsk({ issuer, tenant: "ledgerlight", template, bind, origin, ...nodes() });
+    signAsk({ issuer, tenant: "ledgerlight", template, bind, origin, trust: [read(settings.trust)], ...nodes() });
 
   /** The lists as the file has them now, since a fleet that scales changes them. */
   function nodes(): Pick<Settings, "notaries" | "relays"> {

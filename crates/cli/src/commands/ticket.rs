@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindnotary_log::LogClient;
 use blindnotary_net::{Credentials, Endpoint, FleetDir, check_region};
 use blindnotary_notary::Report;
-use blindnotary_trust::Role;
+use blindnotary_trust::{Role, Trust};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -48,20 +48,17 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         return Err(Failure::usage("that issuer belongs to another fleet"));
     }
     // A marketplace's back end may hold only fleet.toml and its own key.
-    if args.dir.join(TRUST_FILE).exists() {
-        read_trust(&fleet)?.check_standing(issuer.certificate()).map_err(|error| {
-            Failure::local(
-                "revoked",
-                format!("{error}; enroll a new ticket issuer, and name it with --issuer"),
-            )
-        })?;
-    }
+    let mut trust =
+        if args.dir.join(TRUST_FILE).exists() { read_trust(&fleet)? } else { Trust::new(fleet.root) };
+    trust.check_standing(issuer.certificate()).map_err(|error| {
+        Failure::local("revoked", format!("{error}; enroll a new ticket issuer, and name it with --issuer"))
+    })?;
     let ticket = deploy::mint_ticket(&issuer, &args.tenant, args.valid_for)?;
     let Some(path) = args.output else {
         return output.result(&json!({ "ticket": ticket }), &ticket);
     };
     if !args.offline
-        && let Err(failure) = crate::block_on(list_those_in_service(&mut fleet))
+        && let Err(failure) = crate::block_on(list_those_in_service(&mut fleet, &mut trust))
     {
         if fleet.notaries.is_empty() && !fleet.registrars.is_empty() {
             return Err(failure);
@@ -73,16 +70,19 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             "a client.toml needs a notary to start from; enroll one first, or start one",
         ));
     }
-    files::write_secret(&path, deploy::client_config(&fleet, &fleet.notaries, ticket).as_bytes())?;
+    files::write_secret(&path, deploy::client_config(&fleet, trust.revocations(), ticket).as_bytes())?;
     let [notaries, relays] = [&fleet.notaries, &fleet.relays].map(|addresses| fleet.listed(addresses));
     let result = json!({ "config": path.to_string_lossy(), "notaries": notaries, "relays": relays });
     output.result(&result, format_args!("Wrote {}.", path.display()))
 }
 
 /// Puts the nodes that take borrowers now in place of the enrolled ones. If a role has none, its enrolled ones stay.
-async fn list_those_in_service(fleet: &mut FleetDir) -> Result<(), Failure> {
+/// Adds the log's revocations to `trust`.
+async fn list_those_in_service(fleet: &mut FleetDir, trust: &mut Trust) -> Result<(), Failure> {
     let log = LogClient::anonymous(&fleet.replicas, crate::memory::fleets_epochs(fleet));
     let mut live = log.notaries(Instant::now() + PATIENCE).await.map_err(log_failure)?;
+    let status = log.status(Instant::now() + PATIENCE).await.map_err(log_failure)?;
+    trust.add_revocations(status.revocations).map_err(|error| Failure::local("trust", error))?;
     live.retain(|node| node.load.accepting && Endpoint::parse(&node.load.address).is_ok());
     for (role, listed) in [(Role::Notary, &mut fleet.notaries), (Role::Relay, &mut fleet.relays)] {
         let of_role = live.iter().filter(|node| node.role == role);

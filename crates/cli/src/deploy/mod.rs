@@ -16,7 +16,7 @@ use blindnotary_client::Config;
 use blindnotary_log::LogClient;
 use blindnotary_net::{Credentials, FileError, FleetDir};
 use blindnotary_relay::RelayConfig;
-use blindnotary_trust::Ticket;
+use blindnotary_trust::{Revocation, Role, Ticket};
 use rand::seq::IndexedRandom;
 
 use crate::failure::Failure;
@@ -74,12 +74,21 @@ pub fn mint_ticket(issuer: &Credentials, tenant: &str, lifetime: Duration) -> Re
     Ticket::mint(issuer.identity(), tenant, expires.as_secs()).map_err(Failure::usage)
 }
 
-/// The text of a `client.toml` that starts from a sample of `notaries`.
-pub fn client_config(fleet: &FleetDir, notaries: &[String], ticket: String) -> String {
-    let mut sample = fleet.listed(notaries.sample(&mut rand::rng(), STARTING_ADDRESSES));
+/// The text of a `client.toml` that starts from a sample of the fleet's notaries, and shuns those that `revocations` name.
+pub fn client_config(fleet: &FleetDir, revocations: &[Revocation], ticket: String) -> String {
+    let mut sample = fleet.listed(fleet.notaries.sample(&mut rand::rng(), STARTING_ADDRESSES));
     sample.sort();
     let mut config = Config::new(fleet.root.to_string(), sample, fleet.replicas.clone(), ticket);
     config.relays = fleet.listed(&fleet.relays);
+    // No notary's certificate rests on one of these.
+    let others = fleet.certificates(|member| {
+        matches!(member.role(), Role::Replica | Role::Operator | Role::TicketIssuer | Role::Relay)
+    });
+    for Revocation { key, .. } in revocations {
+        if !config.revoked.contains(key) && others.iter().all(|other| other.key() != *key) {
+            config.revoked.push(*key);
+        }
+    }
     config.to_toml()
 }
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_trust::{MAX_TICKET_LEN, Role, RootKey, Ticket, Trust};
+use blindnotary_trust::{MAX_TICKET_LEN, PublicKey, Role, RootKey, Ticket, Trust};
 use blindnotary_wire::Reason;
 use futures_rustls::TlsConnector;
 
@@ -15,6 +15,8 @@ use crate::{
 pub struct Access {
     pub connector: TlsConnector,
     pub trust: Trust,
+    /// The keys of members that are known to be revoked.
+    pub revoked: Vec<PublicKey>,
     pub ticket: String,
     /// Notaries to start from, each perhaps with its region.
     pub addresses: Vec<String>,
@@ -32,6 +34,7 @@ impl Access {
         Ok(Self {
             connector: Arc::new(blindnotary_net::tls::client_config(root, Role::Notary)).into(),
             trust: Trust::new(root),
+            revoked: config.revoked.clone(),
             ticket: config.ticket.trim().to_owned(),
             addresses: config.notaries.clone(),
             reach: Reach::new(&config.notaries),

@@ -94,14 +94,14 @@ impl Fleet {
         address: &str,
         is_listed: bool,
     ) -> Result<(Notary<P>, Reply), DialError> {
-        let Access { connector, reach, .. } = &*self.access;
+        let reach = &self.access.reach;
         let resolved = Mutex::new(Vec::new());
         let allowed = |ip| {
             resolved.lock().extend(ip);
             is_listed || reach.allows(address, ip)
         };
         let dialled =
-            Notary::dial(&context.platform, connector, [&self.meter, &context.meter], address, allowed)
+            Notary::dial(&context.platform, &self.access, [&self.meter, &context.meter], address, allowed)
                 .await?;
         if is_listed {
             reach.note(resolved.into_inner());

@@ -18,10 +18,11 @@ use blindnotary_session::{
 use blindnotary_trust::SessionId;
 use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Side};
 use futures::FutureExt;
-use futures_rustls::{TlsConnector, client::TlsStream};
+use futures_rustls::client::TlsStream;
 use parking_lot::Mutex;
 
 use super::{
+    access::Access,
     dialling::DialError,
     pulse::{DIAL, DOUBT, Pulse, until},
 };
@@ -84,7 +85,7 @@ impl<P: Platform> Notary<P> {
     /// Connects to `address`, at an IP address that is `allowed`, and reads the greeting.
     pub async fn dial(
         platform: &Arc<P>,
-        connector: &TlsConnector,
+        Access { connector, revoked, .. }: &Access,
         meters: [&Arc<Meter>; 2],
         address: &str,
         allowed: impl Fn(Option<IpAddr>) -> bool,
@@ -123,6 +124,10 @@ impl<P: Platform> Notary<P> {
             let certificate = tls::peer(stream.get_ref().1);
             let certificate =
                 certificate.ok_or_else(|| failure(Kind::UntrustedNotary, false, &"it has no certificate"))?;
+            if certificate.chain().any(|key| revoked.contains(&key)) {
+                let cause = format!("its certificate, as {}, has been revoked", certificate.name());
+                return Err(failure(Kind::UntrustedNotary, false, &cause));
+            }
             let (link, pump) = Connection::new(stream, Side::Borrower);
             platform.spawn(pump);
             match link.recv_message().await {

@@ -57,6 +57,24 @@ fn a_changed_or_malformed_ask_is_refused() {
 }
 
 #[test]
+fn a_flow_shuns_the_notaries_that_its_build_or_the_ask_knows_to_be_revoked() {
+    use blindnotary_trust::{Ask, Role, Root, Scope, SecretKey, Trust};
+
+    let fleet = Root::new(SecretKey::generate(), "fleet", 3).unwrap();
+    let issuer = fleet.enroll("issuer", Role::TicketIssuer, None).unwrap();
+    let [earlier, later] = [(); 2].map(|()| SecretKey::generate().public());
+    let mut trust = Trust::new(issuer.root());
+    trust.add_revocation(fleet.revoke_key("notary", earlier, Scope::Retired)).unwrap();
+
+    let mut signed = start(&template(json!({}))).asked.unwrap().signed;
+    let ask = Ask::verify(signed["ask"].as_str().unwrap(), &Trust::new(KEYS.issuer.root()), ORIGIN, START_MS);
+    signed["ask"] = json!(Ask { revoked: vec![later], ..ask.unwrap() }.sign(&issuer).unwrap());
+    let built = (&[trust.to_json()][..], &[KEYS.template.public().to_string()][..]);
+    let (ask, _) = crate::read_ask(&signed, built, ORIGIN, START_MS).unwrap();
+    assert_eq!(blindnotary_client::Config::from_toml(&ask.config[0]).unwrap().revoked, [earlier, later]);
+}
+
+#[test]
 fn a_post_needs_to_be_repeatable() {
     is_refused(
         start(&template(with(post("/pay"), json!({ "repeatable": false })))),

@@ -94,6 +94,7 @@ pub fn start_at(template: String, now_ms: u64) -> Start {
         notaries: vec!["wss://notary.fleet.test".into()],
         relays: vec!["wss://relay.fleet.test".into()],
         other_fleets: Vec::new(),
+        revoked: Vec::new(),
         expires_s: now_ms / 1000 + 900,
     };
     let ticket = trust::Ticket::mint(&KEYS.issuer, "market", ask.expires_s).unwrap();

@@ -84,7 +84,8 @@ impl LocalCluster {
         cluster.wait_until_serving(&fleet).await?;
 
         let ticket = super::mint_ticket(&issuer, "local", TICKET_LIFETIME)?;
-        let config = super::client_config(&fleet, &fleet.notaries, ticket);
+        let config =
+            super::client_config(&fleet, super::authority::read_trust(&fleet)?.revocations(), ticket);
         files::write_secret(&cluster.dir.join(CLIENT_FILE), config.as_bytes())?;
         let listing = cluster.dir.join(NODES_FILE);
         let json = serde_json::to_string_pretty(&cluster.nodes).map_err(FileError::at(&listing))?;

@@ -227,6 +227,7 @@ fn start(stage: &Stage, template: &Value, counts: Counts) -> Start {
     let issuer = Identity::new(secret, read("issuer/identity.cert").trim().parse().unwrap()).unwrap();
     let key = SecretKey::generate();
     let ask = trust::Ask {
+        revoked: Vec::new(),
         template: Template::parse(&template.to_string()).unwrap().signed(&key).to_json(),
         bind: BIND.into(),
         origin: ORIGIN.into(),
