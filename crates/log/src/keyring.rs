@@ -11,7 +11,7 @@ use std::{
 };
 
 use blindnotary_net::{Credentials, FileError, disk};
-use blindnotary_trust::{Identity, Role, Roster};
+use blindnotary_trust::{Identity, PublicKey, Role, Roster};
 use parking_lot::Mutex;
 
 use crate::raft::plan::Seats;
@@ -78,6 +78,12 @@ impl Keyring {
     /// Its key in the roster of this number.
     pub fn key(&self, roster: u32) -> Option<Credentials> {
         self.keys.lock().iter().map(|(key, _)| key).find(|key| roster_of(key) == roster).cloned()
+    }
+
+    /// Its keys other than the newest.
+    pub fn earlier_keys(&self) -> Vec<PublicKey> {
+        let newest = self.newest.certificate().key();
+        self.keys.lock().iter().map(|(key, _)| key.certificate().key()).filter(|key| *key != newest).collect()
     }
 
     /// Whether it has the key of a roster before this one.

@@ -40,7 +40,7 @@ mod store;
 pub use audit::{Audit, AuditError, audit, audit_from};
 pub use client::{
     LogClient,
-    gone::{GoneError, Survey},
+    gone::{GoneError, Survey, check_abandoned},
     reader::{Located, Reader},
 };
 pub use config::ReplicaConfig;
@@ -60,6 +60,7 @@ pub use store::{
     compare::{Comparison, compare},
     folder::create,
     ledger::losses::LostInterval,
+    leftovers::{Leftovers, check_leftovers},
     lost::read_lost,
     lost_source::{LostPart, LostSource, LostSourceError},
     signers::Signers,

@@ -13,6 +13,7 @@ use crate::{
     clones, damage,
     faults::{change, close_port, cut, hang_disk, heal, machines, partition, send_malformed},
     fleet::{Ending, Fleet, Seat},
+    leftovers,
     notary::Work,
     promises::{Promise, broken},
     reseats, restores, rollbacks,
@@ -74,6 +75,8 @@ pub enum Case {
     ReseatRollbacks,
     /// The log is restored into more seats before the added ones have joined.
     RestoredGrowth,
+    /// The log is restored into more seats, and a majority of the earlier ones keep their folders and start first.
+    LeftoverVoters,
     /// A seat is in the middle of a catch-up when all lose power, and the other disks are rolled back.
     CutCatchUp,
 }
@@ -85,7 +88,9 @@ impl Case {
         event(format_args!("case: {self:?}"));
         let sites = match self {
             Rollbacks if chance(12) => &[0, 0, 0, 1, 1, 2, 2][..],
-            Restores | Rollbacks | Forward | Damage | Clones | SlowDisks | SlowStart if chance(60) => {
+            Restores | Rollbacks | Forward | Damage | Clones | SlowDisks | SlowStart | LeftoverVoters
+                if chance(60) =>
+            {
                 &[0, 0, 1, 1, 2][..]
             }
             LateSnapshotReply | OverwrittenRoster | EmptyWitness | TwoOldDisks => &[0, 0, 1, 1, 2][..],
@@ -99,7 +104,7 @@ impl Case {
         };
         lay_out(distance_percent, pick(&[0, 3, 20]));
         let mut fleet = Fleet::found(&folder, sites, pick(&[0, 2, 10]));
-        if matches!(self, Reseats | ReseatRollbacks | RestoredGrowth) {
+        if matches!(self, Reseats | ReseatRollbacks | RestoredGrowth | LeftoverVoters) {
             fleet.add_spare_machines();
         }
         let work = Work { gap_ms: 150, varied: false };
@@ -118,6 +123,7 @@ impl Case {
             Reseats => reseats::under_load(&mut run).await,
             ReseatRollbacks => reseats::roll_back(&mut run).await,
             RestoredGrowth => reseats::restore_in_growth(&mut run).await,
+            LeftoverVoters => leftovers::play(&mut run).await,
             CutCatchUp => rollbacks::cut_catch_up(&mut run).await,
             Damage => damage::play(&mut run).await,
             Clones => clones::play(&mut run).await,

@@ -11,7 +11,10 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{Description, Reader, Replica, ReplicaConfig, ReplicaError, State, Status, WallClock};
+use blindnotary_log::{
+    Description, Leftovers, Reader, Replica, ReplicaConfig, ReplicaError, State, Status, WallClock,
+    check_leftovers,
+};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Certificate, Epoch, EpochId, Identity, Role, Root, SecretKey};
 use parking_lot::Mutex;
@@ -188,6 +191,16 @@ impl Fleet {
     /// Puts `backup` on the stopped `seats`, and has the root sign the next epoch for them. The operator's clock is
     /// `ahead_ms` ahead.
     pub async fn sign_restore(&self, backup: &Path, seats: &[&Seat], ahead_ms: u64) -> Epoch {
+        self.try_restore(backup, seats, ahead_ms).await.unwrap_or_else(|why| broken(Promise::Sound, why))
+    }
+
+    /// Like [`sign_restore`](Self::sign_restore), unless the other hosts could go on. Keys on no host count as retired.
+    pub async fn try_restore(
+        &self,
+        backup: &Path,
+        seats: &[&Seat],
+        ahead_ms: u64,
+    ) -> Result<Epoch, Leftovers> {
         let mut copies = Vec::new();
         for seat in seats {
             copy_folder(backup, &seat.data_dir()).expect("the folder can be copied");
@@ -195,6 +208,9 @@ impl Fleet {
             let copy = seat.describe().await;
             copies.push(copy.unwrap_or_else(|error| broken(Promise::Sound, error)));
         }
+        let keys = self.seats.iter().flat_map(Seat::key_files);
+        let read = |key: PathBuf| Credentials::read_certificate(&key.with_extension("cert"));
+        check_leftovers(&copies, &Vec::from_iter(keys.map(|key| read(key).expect("each key has one"))))?;
         let restore = copies[0].to_restore(world(|world| world.true_time_ms()) + ahead_ms);
         let folders = copies.iter().map(|copy| copy.folder).collect();
         let epoch = self
@@ -202,7 +218,7 @@ impl Fleet {
             .sign_restore(self.epochs.fetch_add(1, Relaxed) + 1, restore, folders)
             .expect("the number is not 0");
         *self.epoch.lock() = Some(epoch.id());
-        epoch
+        Ok(epoch)
     }
 
     pub fn leader(&self) -> Option<&Seat> {

@@ -27,6 +27,7 @@ mod faults;
 mod fleet;
 mod last_copies;
 mod late_status;
+mod leftovers;
 mod network;
 mod notary;
 mod operator;

@@ -124,8 +124,14 @@ pub async fn from_the_furthest(fleet: &Fleet, seats: &[&Seat]) {
     // A restore completes any change of seats that has been prepared.
     fleet.drop_left_seats();
     let seats = Vec::from_iter(seats.iter().copied().filter(|seat| !seat.has_left()));
-    let stragglers = draw(0..=seats.len() / 2);
-    let epoch = fleet.sign_restore(&copy, &seats[stragglers..], 0).await;
+    let mut stragglers = draw(0..=seats.len() / 2);
+    let epoch = loop {
+        match fleet.try_restore(&copy, &seats[stragglers..], 0).await {
+            Ok(epoch) => break epoch,
+            Err(why) if stragglers == 0 => broken(Promise::Sound, why),
+            Err(_) => stragglers -= 1,
+        }
+    };
     for (place, seat) in seats.iter().enumerate() {
         // Its folder, or a backup that a later fault puts back, is of a history that has ended.
         if place < stragglers || seat.latest_backup().is_some() {

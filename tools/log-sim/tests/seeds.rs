@@ -119,6 +119,11 @@ fn seats_that_a_restore_adds_are_found_and_their_empty_folders_are_no_copies() {
 }
 
 #[test]
+fn the_earlier_voters_never_go_on_beside_a_restore_into_more_seats() {
+    play("leftover-voters");
+}
+
+#[test]
 fn the_segments_of_an_unfinished_catch_up_are_kept_if_the_log_loses_them() {
     play("cut-catch-up");
 }

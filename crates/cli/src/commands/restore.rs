@@ -1,10 +1,13 @@
 //! `blindnotary restore`
 
-use std::{collections::HashSet, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    path::PathBuf,
+    time::Duration,
+};
 
-use blindnotary_log::{Description, EpochMemory, Reader, write_epoch};
-use blindnotary_net::disk;
-use blindnotary_trust::{FolderNonce, Trust, registrar_in};
+use blindnotary_log::{Description, EpochMemory, Reader, check_leftovers, write_epoch};
+use blindnotary_trust::{Trust, registrar_in};
 use futures::future::join_all;
 use serde_json::json;
 use tokio::time::timeout;
@@ -42,7 +45,8 @@ pub struct Args {
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let authority = Authority::open(&args.location)?;
     let trust = authority.trust()?;
-    let (copy, folders) = read_descriptions(&args.descriptions, &trust)?;
+    let copies = read_descriptions(&args.descriptions, &trust)?;
+    let copy = &copies[0];
     let fleet = &authority.fleet;
     if copy.root != fleet.root {
         return Err(Failure::local("description", "that is a copy of another fleet's log"));
@@ -56,14 +60,12 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         );
         return Err(Failure::local("description", why));
     }
-    // The folder may be from a backup, so the root key's own folder and the user's keep count too.
-    let others = [disk::parent(&args.location.root_key()).to_owned()].into_iter().chain(memory::user_state());
-    let others: Vec<_> = others.filter(|place| place != fleet.path()).collect();
-    let seen = EpochMemory::open(fleet.root, others.iter().cloned().chain([fleet.path().to_owned()]));
+    let seen = memory::roots_epochs(&args.location, fleet);
     if !args.offline {
         crate::block_on(check_stopped(&fleet.replicas, &seen))?;
     }
-    let number = next_number(seen.highest_number(), &copy, args.abandon)?;
+    let number = next_number(seen.highest_number(), &copies, args.abandon)?;
+    let folders = Vec::from_iter(BTreeSet::from_iter(copies.iter().map(|copy| copy.folder)));
     let quorum = usize::from(authority.root().seats()) / 2 + 1;
     if folders.len() < quorum {
         return Err(Failure::usage(format!(
@@ -71,6 +73,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             folders.len()
         )));
     }
+    check_earlier_hosts(&authority, &trust, &copies)?;
     let epoch = authority
         .root()
         .sign_restore(number, copy.to_restore(crate::now().as_millis() as u64), folders)
@@ -79,7 +82,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     // The copy may lack a revocation, and the command that publishes it again may run without the root key's copies.
     mend_trust(fleet, &authority.register)?;
     // Nobody sees the record before it is counted, so a crash wastes a number at worst.
-    EpochMemory::open(fleet.root, others).keep_signed(&epoch);
+    EpochMemory::open(fleet.root, memory::places_beside(&args.location, fleet)).keep_signed(&epoch);
     // A key that the folder doesn't know may be a replica's, unless it was leased. Those are left to `revoke --publish`,
     // which looks for the name's other keys only while the log lacks the revocation.
     let others: HashSet<_> = fleet.certificates(|it| it.seat().is_none()).iter().map(|it| it.key()).collect();
@@ -96,12 +99,11 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     )
 }
 
-/// The one copy that all of `paths` describe, with the highest epoch that any of them has seen, and the folders that hold it.
-fn read_descriptions(paths: &[PathBuf], trust: &Trust) -> Result<(Description, Vec<FolderNonce>), Failure> {
+/// Reads the files at `paths`, which must all describe one copy.
+fn read_descriptions(paths: &[PathBuf], trust: &Trust) -> Result<Vec<Description>, Failure> {
     let read = |path: &PathBuf| files::parse(path, "description", |text| serde_json::from_str(text));
     let copies: Vec<Description> = paths.iter().map(read).collect::<Result<_, _>>()?;
-    let mut copy = copies[0];
-    let mut folders = Vec::new();
+    let copy = &copies[0];
     for (path, other) in paths.iter().zip(&copies) {
         if (other.root, other.epoch, other.to_restore(0)) != (copy.root, copy.epoch, copy.to_restore(0)) {
             let why = format!(
@@ -122,12 +124,19 @@ fn read_descriptions(paths: &[PathBuf], trust: &Trust) -> Result<(Description, V
             );
             return Err(Failure::local("description", why));
         }
-        copy.highest_epoch = copy.highest_epoch.max(other.highest_epoch);
-        if !folders.contains(&other.folder) {
-            folders.push(other.folder);
-        }
     }
-    Ok((copy, folders))
+    Ok(copies)
+}
+
+/// Fails if the hosts that gave none of `copies` could carry on the earlier history.
+fn check_earlier_hosts(authority: &Authority, trust: &Trust, copies: &[Description]) -> Result<(), Failure> {
+    let fleet = &authority.fleet;
+    // The folder may be from a backup, and lack the certificate of a later host.
+    authority.register.regain_replicas(fleet, ..=authority.root().roster().number)?;
+    fleet.check_certificates()?;
+    let revoked: HashSet<_> = trust.revocations().iter().map(|it| it.key).collect();
+    let live = fleet.certificates(|member| member.seat().is_some() && !revoked.contains(&member.key()));
+    check_leftovers(copies, &live).map_err(|error| Failure::local("earlier_hosts", error))
 }
 
 /// Asking also adds the replicas' epochs to `seen`.
@@ -147,8 +156,10 @@ async fn check_stopped(replicas: &[String], seen: &EpochMemory) -> Result<(), Fa
 }
 
 /// The number after all that are known. `signed` is the highest for which a record is at hand.
-fn next_number(signed: u32, copy: &Description, abandon: Option<u32>) -> Result<u32, Failure> {
-    let highest = signed.max(copy.highest_epoch).max(copy.epoch).max(abandon.unwrap_or(0));
+fn next_number(signed: u32, copies: &[Description], abandon: Option<u32>) -> Result<u32, Failure> {
+    let copy = &copies[0];
+    let seen = copies.iter().map(|copy| copy.highest_epoch).fold(copy.epoch, u32::max);
+    let highest = signed.max(seen).max(abandon.unwrap_or(0));
     if highest - signed > MAX_LEAP {
         return Err(Failure::usage(format!(
             "epoch {highest} is far beyond {signed}, the last that is known here; put its file into DIR/epochs"

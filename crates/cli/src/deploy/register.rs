@@ -8,10 +8,10 @@
 //! signed/ROOT_KEY/trust.json     the file that was last published
 //! ```
 
-use std::{fs, path::PathBuf};
+use std::{fs, ops::RangeBounds, path::PathBuf};
 
 use blindnotary_net::{Credentials, FileError, FleetDir, disk};
-use blindnotary_trust::{Certificate, Revocation, Roster, Trust};
+use blindnotary_trust::{Certificate, Revocation, Trust};
 
 use super::authority::{Location, TRUST_FILE, merge_copy, recover_record};
 use crate::memory;
@@ -67,10 +67,10 @@ impl Register {
         self.regain_some(fleet, &format!("{name}+"), |_| true)
     }
 
-    /// Gives the operator's folder each certificate of a replica that it lacks, in the rosters before `roster`.
-    pub fn regain_replicas(&self, fleet: &FleetDir, roster: Roster) -> Result<(), FileError> {
+    /// Gives the operator's folder each certificate of a replica that it lacks, in the rosters with these `numbers`.
+    pub fn regain_replicas(&self, fleet: &FleetDir, numbers: impl RangeBounds<u32>) -> Result<(), FileError> {
         self.regain_some(fleet, "", |member| {
-            member.seat().is_some() && member.roster().number < roster.number
+            member.seat().is_some() && numbers.contains(&member.roster().number)
         })
     }
 

@@ -22,6 +22,8 @@ const MAX_SKEW_MS: u64 = 60_000;
 pub struct Survey {
     replicas: Vec<(Reader, Needs)>,
     patience: Duration,
+    epochs: EpochMemory,
+    abandoned: Option<u32>,
 }
 
 /// Why the word can't be given.
@@ -39,9 +41,42 @@ pub enum GoneError {
     /// The other seats are too few to go on.
     #[error("without {} there is no quorum; bring a seat back, or restore the log", name_seats(.0))]
     NoQuorum(Vec<u8>),
+    /// A restore has been signed, and would drop whatever the log confirmed on the word.
+    #[error(
+        "epoch {0} has been signed, and would drop all that the log confirms from now on. Finish that restore: adopt \
+         its file on the seats that you described. To give it up instead, empty every data folder that has adopted it, \
+         and pass --abandon {0}"
+    )]
+    Signed(u32),
+    /// A seat runs on a folder that has adopted a later epoch.
+    #[error(
+        "seat {seat} has adopted epoch {epoch}, which would drop all that the log confirms from now on. Finish that \
+         restore. To give it up instead, empty every data folder that has adopted it, and pass --abandon {epoch}"
+    )]
+    Pledged {
+        /// The seat.
+        seat: u8,
+        /// The epoch's number.
+        epoch: u32,
+    },
+    /// A restore has ended the history that waits.
+    #[error("a restore has begun epoch {0}, and no word revives an earlier one; start the restored folders")]
+    Ended(u32),
     /// No replica has taken the word, for these reasons.
     #[error("no replica has taken the word{0}")]
     Unheeded(String),
+}
+
+/// Checks that the root has signed no epoch after `epoch`, or that the operator has `abandoned` the highest.
+pub fn check_abandoned(epoch: u32, seen: &EpochMemory, abandoned: Option<u32>) -> Result<(), GoneError> {
+    let (latest, highest) = (seen.latest_number(), seen.highest_number());
+    if latest > epoch {
+        Err(GoneError::Ended(latest))
+    } else if highest > epoch && abandoned != Some(highest) {
+        Err(GoneError::Signed(highest))
+    } else {
+        Ok(())
+    }
 }
 
 impl Survey {
@@ -53,7 +88,26 @@ impl Survey {
             let needs = timeout(patience, reader.needs()).await.ok()?.ok()?;
             Some((reader, needs))
         };
-        Self { replicas: join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect(), patience }
+        let replicas = join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect();
+        Self { replicas, patience, epochs, abandoned: None }
+    }
+
+    /// Notes that the operator has given up the restore with this number, and will never let it begin.
+    pub fn abandoning(self, abandoned: Option<u32>) -> Self {
+        Self { abandoned, ..self }
+    }
+
+    /// Checks that no restore is under way which would end `epoch`.
+    fn check_no_restore(&self, epoch: u32) -> Result<(), GoneError> {
+        for (reader, needs) in &self.replicas {
+            if let Some(pledged) = reader.pledged_epoch()
+                && pledged.number > epoch
+                && pledged.verify(&self.epochs.root()).is_ok()
+            {
+                return Err(GoneError::Pledged { seat: needs.seat, epoch: pledged.number });
+            }
+        }
+        check_abandoned(epoch, &self.epochs, self.abandoned)
     }
 
     /// What each replica has said.
@@ -85,6 +139,7 @@ impl Survey {
     /// What the root must sign for the log to go on without `seats`. `now_ms` is this machine's clock.
     pub fn propose(&self, seats: &[u8], now_ms: u64) -> Result<GoneSeats, GoneError> {
         let waiter = self.least_needy().ok_or(GoneError::NobodyWaits)?;
+        self.check_no_restore(waiter.epoch)?;
         let seats = Vec::from_iter(BTreeSet::from_iter(seats.iter().copied()));
         if seats != waiter.missing {
             return Err(GoneError::OtherSeats(waiter.missing.clone()));
@@ -124,6 +179,7 @@ impl Survey {
 
     /// Hands `word` to every replica, and gives the seats that have taken it.
     pub async fn deliver(&self, word: &GoneWord) -> Result<Vec<u8>, GoneError> {
+        self.check_no_restore(word.gone.epoch)?;
         let hand = async |(reader, needs): &(Reader, Needs)| {
             let answer = timeout(self.patience, reader.declare_gone(word)).await;
             (needs.seat, answer.unwrap_or_else(|_| Err("it didn't answer".into())))

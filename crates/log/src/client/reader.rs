@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, GoneWord, Origin, SessionId};
+use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, Epoch, GoneWord, Origin, SessionId};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -204,6 +204,11 @@ impl Reader {
             Reply::Needs(needs) => Ok(needs),
             _ => Err(self.failed(unexpected())),
         }
+    }
+
+    /// The epoch that the replica had adopted, and was waiting to begin, when it last answered. It is not verified.
+    pub(crate) fn pledged_epoch(&self) -> Option<Epoch> {
+        self.remote.greeting()?.own.clone().filter(|own| !own.has_begun()).map(|own| own.epoch)
     }
 
     /// Whether the replica knows that its roster has begun, and no key of an earlier one is left in its folder.

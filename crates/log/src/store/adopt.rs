@@ -41,7 +41,7 @@ use crate::{
 pub(super) const NO_LOG: &str = "it holds no log: its replica never joined, or its backup never finished";
 
 /// How far a copy of a data folder goes. A restore from it gives up whatever the log confirmed later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Description {
     /// The fleet's root key.
@@ -50,6 +50,12 @@ pub struct Description {
     pub folder: FolderNonce,
     /// The newest key of the replica that described it. Descriptions of release 0.4.0 have none.
     pub key: Option<PublicKey>,
+    /// That replica's keys in earlier rosters. Descriptions of releases up to 0.5.0 list none.
+    #[serde(default)]
+    pub earlier_keys: Vec<PublicKey>,
+    /// The latest roster that the copy knows to have signed a checkpoint, or 0 if it can't tell.
+    #[serde(default)]
+    pub begun_roster: u32,
     /// The epoch that the copy is in.
     pub epoch: u32,
     /// The highest epoch that the copy or its host knows the root to have signed.
@@ -71,13 +77,19 @@ impl Description {
     pub fn to_restore(&self, signed_ms: u64) -> Restore {
         Restore { checkpoint: self.checkpoint, copy: self.copy, copy_ends_ms: self.ends_ms, signed_ms }
     }
+
+    /// The keys of the replica that described the copy.
+    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.key.iter().chain(&self.earlier_keys).copied()
+    }
 }
 
 /// Checks every file of a data folder, and says how far it goes. The folder stays in its history.
 pub async fn describe(config: &ReplicaConfig) -> Result<Description, ReplicaError> {
-    let (credentials, _) = config.identify()?;
-    let copy = Checked::open_own(config, credentials.certificate()).await;
-    copy.map(|copy| copy.description).map_err(|error| folder::refusal(&config.data_dir, error))
+    let (keyring, _) = config.load_keys()?;
+    let copy = Checked::open_own(config, keyring.newest.certificate()).await;
+    let copy = copy.map_err(|error| folder::refusal(&config.data_dir, error))?;
+    Ok(Description { earlier_keys: keyring.earlier_keys(), ..copy.description })
 }
 
 /// Checks every file of a data folder, and makes it this replica's part in `epoch`, which must name that folder.
@@ -99,7 +111,7 @@ pub async fn adopt(config: &ReplicaConfig, epoch: &Epoch) -> Result<Description,
     }
     let refusal = |error| folder::refusal(&config.data_dir, error);
     let copy = Checked::open_own(config, credentials.certificate()).await.map_err(refusal)?;
-    let description = copy.description;
+    let description = copy.description.clone();
     copy.check_fits(epoch).map_err(ReplicaError::Epoch)?;
     copy.claim(config, seat, epoch).await.map_err(refusal)?;
     Ok(description)
@@ -164,7 +176,8 @@ impl Checked {
         let stored = StorageHelper::new(&mut folder.raft_log, &mut folder.machine).get_membership().await;
         let members = Members::clone(stored.map_err(io::Error::other)?.effective());
         let closing = reseat(&members, Seats::of(replica)).or_else(|| end_swap(&members));
-        let roster = Plan::of(&members).seats.roster;
+        let plan = Plan::of(&members);
+        let roster = plan.seats.roster;
         let members = closing.clone().map_or(members, |closed| Members::new(None, closed));
         let closing = last.zip(closing).map(|(end, membership)| RaftEntry {
             log_id: LogId::new(end.leader_id, end.index + 1),
@@ -192,6 +205,9 @@ impl Checked {
             root,
             folder: nonce::draw(path)?,
             key: Some(replica.key()),
+            earlier_keys: Vec::new(),
+            // Adopting has put the next roster into the plan of a folder whose restore never began.
+            begun_roster: if folder.lineage.has_begun() { plan.begun } else { 0 },
             epoch,
             highest_epoch: config.epoch_memory(root).highest_number().max(epoch),
             term: end.map_or(0, |(term, ..)| term),
@@ -209,7 +225,7 @@ impl Checked {
     }
 
     fn check_fits(&self, epoch: &Epoch) -> Result<(), String> {
-        let (number, Description { highest_epoch, checkpoint, .. }) = (epoch.number, self.description);
+        let (number, &Description { highest_epoch, checkpoint, .. }) = (epoch.number, &self.description);
         // A run that was cut off may be repeated.
         let is_repeated = self.folder.lineage == Lineage::Pending && self.folder.epoch() == Some(epoch);
         if number < highest_epoch || number == highest_epoch && !is_repeated {

@@ -90,7 +90,7 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
     with_more.retain(|path| damaged.iter().all(|(named, _)| named != path));
     Ok(Comparison {
         best: best.path.to_owned(),
-        description: best.checked.description,
+        description: best.checked.description.clone(),
         with_more,
         since_ms: times_ms.into_iter().min(),
         damaged,

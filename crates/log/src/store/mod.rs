@@ -21,6 +21,7 @@ mod label;
 pub(crate) mod lacked;
 pub(crate) mod leaves;
 pub(crate) mod ledger;
+pub(crate) mod leftovers;
 pub(crate) mod lost;
 pub(crate) mod lost_source;
 pub(crate) mod machine;

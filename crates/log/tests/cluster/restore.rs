@@ -20,7 +20,7 @@ pub async fn sign_for(cluster: &Cluster, seats: Range<usize>) -> Epoch {
     for node in &cluster.nodes[seats.clone()] {
         copies.push(blindnotary_log::describe(&node.config).await.unwrap());
     }
-    let (node, copy) = (&cluster.nodes[seats.start], copies[0]);
+    let (node, copy) = (&cluster.nodes[seats.start], &copies[0]);
     let folders = copies.iter().map(|copy| copy.folder).collect();
     let operator = EpochMemory::open(copy.root, [cluster.path("operator")]);
     let restore = copy.to_restore(node.clock().now_ms());

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{GoneError, LogClient, Needs, Reader, Survey};
+use blindnotary_log::{GoneError, LogClient, Needs, Reader, Survey, check_abandoned};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{GoneSeats, GoneWord};
 use serde::de::DeserializeOwned;
@@ -47,24 +47,27 @@ pub struct Args {
     /// Go on though the replicas' clocks disagree with this machine's, which you have checked. Log time may follow it
     #[arg(long, conflicts_with_all = ["sign", "deliver"])]
     clock_is_right: bool,
+    /// Go on though this later epoch was signed. No data folder that has adopted it may ever start again
+    #[arg(long, value_name = "NUMBER")]
+    abandon: Option<u32>,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     if let Some(path) = &args.sign {
         let gone: GoneSeats = read(path)?;
         output.note(format_args!("This gives up whatever only the disks of seats {:?} hold.", gone.seats));
-        return output.json_line(&Authority::open(&args.location)?.root().declare_gone(gone));
+        return output.json_line(&sign(&args, gone)?);
     }
     let fleet = FleetDir::load(&args.location.dir)?;
     let signed: Option<GoneWord> = args.deliver.as_deref().map(read).transpose()?;
     let epochs = crate::memory::fleets_epochs(&fleet);
     crate::block_on(async {
         let replicas = Reader::follow_moves(&fleet.replicas, &epochs).await.seats;
-        let survey = Survey::take(&replicas, &epochs, PATIENCE).await;
+        let survey = Survey::take(&replicas, &epochs, PATIENCE).await.abandoning(args.abandon);
         let word = match signed {
             Some(word) => word,
             None if args.describe => return output.json_line(&propose(&args, &survey).await?),
-            None => Authority::open(&args.location)?.root().declare_gone(propose(&args, &survey).await?),
+            None => sign(&args, propose(&args, &survey).await?)?,
         };
         let taken_by = survey.deliver(&word).await.map_err(refused)?;
         let log = LogClient::anonymous(&replicas, &epochs);
@@ -85,6 +88,14 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         );
         output.result(&json!({ "gone": word.gone.seats, "taken_by": taken_by, "entries": status.size }), text)
     })
+}
+
+/// The root key's own folder may know of a restore that the operator's folder lacks.
+fn sign(args: &Args, gone: GoneSeats) -> Result<GoneWord, Failure> {
+    let authority = Authority::open(&args.location)?;
+    let seen = crate::memory::roots_epochs(&args.location, &authority.fleet);
+    check_abandoned(gone.epoch, &seen, args.abandon).map_err(refused)?;
+    Ok(authority.root().declare_gone(gone))
 }
 
 /// What the root must sign, dated by this machine's clock.

@@ -144,7 +144,7 @@ fn sign(Args { count, location, after, .. }: &Args) -> Result<Option<SignedChang
     };
     let root = latest.for_roster(roster, *count).map_err(Failure::usage)?;
     // The folder may be from a backup, and a host that is down has shown no certificate.
-    authority.register.regain_replicas(&authority.fleet, roster)?;
+    authority.register.regain_replicas(&authority.fleet, ..roster.number)?;
     let change = SignedChange::sign(&authority.fleet, &root, &fleets_epochs(&fleet))?;
     authority.register.keep_certificates(&authority.fleet);
     Ok(Some(change))
