@@ -12,6 +12,6 @@
 
 **Cost.** About 35 bytes for each revocation, in each list.
 
-**Open.** A list that an earlier release wrote has no such record, and is judged as before.
+**Lists of an earlier release** have no such record, so they still move no date. The command used to exit with 0 all the same. Now it names each session that a date may refuse, and exits with 1 until it is given those proofs. Only such lists, and folders without a snapshot, pay that price.
 
-**Tests,** in `crates/cli/tests/recover.rs`: `a_list_whose_history_lacked_a_retirement_moves_that_replicas_date`, `a_list_whose_history_knew_of_a_retirement_leaves_that_replicas_date` and `known_issue_an_earlier_releases_list_moves_no_date_of_a_retirement_that_it_lacked`. They use `overwritten/`, since in two attempts to stage `lost/` the returning seat set its whole folder aside. `lists_keep_what_all_their_histories_knew_and_damage_to_that_is_noticed` follows the record into `lost/`.
+**Tests,** in `crates/cli/tests/recover.rs`: `a_list_whose_history_lacked_a_retirement_moves_that_replicas_date`, `a_list_whose_history_knew_of_a_retirement_leaves_that_replicas_date` and `an_earlier_releases_list_moves_no_date_and_names_the_proofs_that_a_date_may_refuse`. They use `overwritten/`, since in two attempts to stage `lost/` the returning seat set its whole folder aside. `lists_keep_what_all_their_histories_knew_and_damage_to_that_is_noticed` follows the record into `lost/`.

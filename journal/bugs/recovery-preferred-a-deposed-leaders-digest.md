@@ -10,6 +10,8 @@
 
 **Cost.** The unconfirmed entries of all sources are held in memory. An honest notary has one digest for a session, so it loses nothing.
 
-**What has no fix.** Suppose that only the deposed leader's folder is named. Its bytes are the same whether the notary gave the next leader the same digest or another. In the first case the folder has the last copy of a confirmed entry, so leaving it out loses honest entries. Replacing it later would give a session two commitments in one log, which is what the log exists to prevent. The later run does report the conflict, which exposes the notary.
+**What seemed to have no fix.** Suppose that only the deposed leader's folder is named. Its bytes are the same whether the notary gave the next leader the same digest or another. In the first case the folder has the last copy of a confirmed entry, so leaving it out loses honest entries. Replacing it later would give a session two commitments in one log, which is what the log exists to prevent. The later run does report the conflict, which exposes the notary.
 
-**Tests,** in `crates/cli/tests/recover.rs`: `a_digest_that_one_folder_saw_confirmed_comes_before_a_deposed_leaders`, `neither_of_two_digests_is_taken_until_a_source_shows_which_was_confirmed` and `known_issue_a_deposed_leaders_folder_alone_gives_a_cheating_notarys_other_digest`.
+**Second fix.** The mistake was to treat all unconfirmed entries alike. A bare commitment has no proof, so leaving it out loses nothing, and it is now never taken. An unconfirmed attestation may have one, so the command names its session and exits with 1. It takes it only under `--unconfirmed`, which puts the one guess that can't be undone after the proofs. The cost is a second run for most folders of a killed replica.
+
+**Tests,** in `crates/cli/tests/recover.rs`: `a_digest_that_one_folder_saw_confirmed_comes_before_a_deposed_leaders`, `neither_of_two_digests_is_taken_until_a_source_shows_which_was_confirmed` and `a_deposed_leaders_folder_alone_gives_no_commitment_that_lacks_an_attestation`, and the two whose names begin with `an_unconfirmed_attestation`.

@@ -137,7 +137,7 @@ async fn a_lenders_proof_brings_its_entries_back_and_every_command_says_so() {
     stop_and_copy(&mut stage, "twice").await;
     adopt_everywhere(&stage.cluster, &stage.cluster.path("backup-0"), &["--abandon", "1"]);
     start_log(&mut stage).await;
-    assert_eq!(counts(&recover(&stage, "twice-0").ok()), [1, 1]);
+    assert_eq!(counts(&recover(&stage, "twice-0 --unconfirmed").ok()), [1, 1]);
     assert_eq!(log(&stage, "list --notary notary-0").ok()["former_index"], lost.receipt.index);
 }
 
@@ -158,7 +158,7 @@ async fn a_folder_brings_back_its_sessions_and_its_revocations() {
     recover(&stage, running.to_str().unwrap()).refused(1, "another process");
     recover(&stage, "client.toml").refused(1, "client.toml");
     assert_eq!(counts(&recover(&stage, "backup-1").ok()), [0, 0]);
-    let report = recover(&stage, "certificates lost-0").json(1);
+    let report = recover(&stage, "certificates lost-0 --unconfirmed").json(1);
     assert!(counts(&report) == [2, 2] && report.to_string().contains("certificates: it holds no log"));
     assert_eq!(counts(&recover(&stage, "lost-1 one.proof").ok()), [0, 0]);
     ["one", "two"].iter().for_each(|name| _ = log(&stage, &format!("check {name}.proof")).ok());
@@ -323,7 +323,7 @@ async fn what_only_a_seat_that_was_declared_gone_held_is_recovered_when_it_retur
     // A copy of the whole data folder is a source of what lies aside in it, too.
     stop_and_copy(&mut stage, "returned").await;
     start_log(&mut stage).await;
-    assert_eq!(counts(&recover(&stage, "returned-2").ok()), [1, 1]);
+    assert_eq!(counts(&recover(&stage, "returned-2 --unconfirmed").ok()), [1, 1]);
     let again = recover(&stage, kept.to_str().unwrap()).ok();
     assert!(counts(&again) == [0, 0] && again["already_logged"].as_u64() >= Some(2), "{again}");
     assert_eq!(stage.kinds(lost.session), ["recovered_commitment", "recovered_attestation"]);
@@ -499,8 +499,11 @@ async fn an_entry_whose_last_copy_is_a_deposed_leaders_outlives_the_next_leader(
     // Any change of leader may leave such an entry. So it raises no alarm, and fails no recovery of another time.
     assert!(stage.get(REPLICAS[deposed], "/metrics").contains("\nblindnotary_log_keeps_lost_entries 0"));
     assert_eq!(counts(&recover(&stage, &format!("later-{deposed}")).ok()), [0, 0]);
-    recover(&stage, &format!("later-{deposed} --since 2001-01-01 --until {}", now())).ok();
-    assert_eq!(stage.kinds(session), ["recovered_commitment"]);
+    let kept = recover(&stage, &format!("later-{deposed} --since 2001-01-01 --until {}", now())).ok();
+    assert!(kept["unneeded"].as_u64() > Some(0), "{kept}");
+    let overwritten =
+        blindnotary_log::read_lost(&stage.cluster.path(&format!("later-{deposed}/overwritten")));
+    assert!(overwritten.unwrap().contains(&Entry::Commitment { session, digest: [7; 32] }));
 }
 
 /// A notary has a second digest refused for a session that gave a proof, and damage then wipes out the first.
@@ -532,7 +535,7 @@ async fn a_damaged_folder_gives_no_refused_attestation_and_still_gives_an_honest
         bytes[at..at + 64].fill(0);
     }
     fs::write(journal, bytes).unwrap();
-    recover(&stage, "lost-0").refused(1, "from proofs");
+    recover(&stage, "lost-0 --unconfirmed").refused(1, "from proofs");
     assert_eq!(stage.kinds(session), [""; 0], "the refused entries are left out");
     assert_eq!(stage.kinds(honest), ["recovered_commitment", "recovered_attestation"]);
     assert_eq!(counts(&recover(&stage, "page.proof").ok()), [1, 1]);
@@ -545,7 +548,7 @@ async fn a_folder_without_its_mark_gives_its_entries_and_is_not_called_complete(
     prove(&stage, "page.proof").await;
     restore(&mut stage, "backup-0").await;
     fs::remove_file(stage.cluster.path("lost-0/confirmed")).unwrap();
-    let unmarked = recover(&stage, "lost-0");
+    let unmarked = recover(&stage, "lost-0 --unconfirmed");
     unmarked.refused(1, "lost-0/confirmed");
     assert_eq!(counts(&unmarked.json(1)), [1, 1]);
     recover(&stage, "lost-1").ok();
@@ -613,12 +616,44 @@ async fn neither_of_two_digests_is_taken_until_a_source_shows_which_was_confirme
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the confirmed digest comes back")]
-async fn known_issue_a_deposed_leaders_folder_alone_gives_a_cheating_notarys_other_digest() {
+async fn a_deposed_leaders_folder_alone_gives_no_commitment_that_lacks_an_attestation() {
     let (stage, session, _routes) = lose_a_session_with_two_digests().await;
-    recover(&stage, "deposed");
-    recover(&stage, "lost-0");
+    for line in ["deposed", "deposed --unconfirmed"] {
+        recover(&stage, line).ok();
+        assert_eq!(committed(&stage, session).await, None);
+    }
+    recover(&stage, "lost-0").ok();
     assert_eq!(committed(&stage, session).await.unwrap(), CONFIRMED, "the confirmed digest comes back");
+}
+
+/// A fleet whose log has lost the proof `page.proof`, which the folder `lost-0` holds and doesn't know to be confirmed.
+async fn lose_a_proof_in_the_last_batches() -> (Stage, SessionId) {
+    let mut stage = backed_up().await;
+    let session = prove(&stage, "page.proof").await.session;
+    restore(&mut stage, "backup-0").await;
+    // A power cut can take this file. On a slow machine a snapshot may have covered the batches.
+    fs::remove_file(stage.cluster.path("lost-0/seen")).ok();
+    copy_folder(&stage.cluster.path("backup-0/entries"), &stage.cluster.path("lost-0/entries")).unwrap();
+    let asked = recover(&stage, "lost-0");
+    asked.refused(1, &session.to_string());
+    assert_eq!((counts(&asked.json(1)), &asked.json(1)["unconfirmed"]), ([0, 0], &json!([session])));
+    assert!(stage.kinds(session).is_empty());
+    (stage, session)
+}
+
+#[tokio::test]
+async fn an_unconfirmed_attestation_is_taken_from_its_proof() {
+    let (stage, _) = lose_a_proof_in_the_last_batches().await;
+    assert_eq!(counts(&recover(&stage, "lost-0 page.proof").ok()), [1, 1]);
+    recover(&stage, "lost-0").ok();
+}
+
+#[tokio::test]
+async fn an_unconfirmed_attestation_is_taken_with_its_commitment_if_the_operator_asks() {
+    let (stage, session) = lose_a_proof_in_the_last_batches().await;
+    recover(&stage, "lost-0 --unconfirmed").ok();
+    assert_eq!(stage.kinds(session), ["recovered_commitment", "recovered_attestation"]);
+    log(&stage, "check page.proof").ok();
 }
 
 /// Whether a retired replica's date still refuses a session, once that is recovered from a list that a replica kept.
@@ -670,7 +705,13 @@ async fn is_refused_after_recovery_from_a_list(is_forgotten: bool, is_of_earlier
         fs::write(list.path(), &bytes[..12 + u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize])
             .unwrap();
     }
-    recover(&stage, &lists);
+    let recovered = recover(&stage, &format!("{lists} --unconfirmed"));
+    if is_of_earlier_release {
+        recovered.refused(1, &session.to_string());
+        assert_eq!(recovered.json(1)["undated"], json!([session]));
+    } else {
+        recovered.ok();
+    }
     assert_eq!(stage.kinds(session), ["commitment", "recovered_attestation"]);
     trust().allow_for(session, |_| true)
 }
@@ -686,7 +727,24 @@ async fn a_list_whose_history_knew_of_a_retirement_leaves_that_replicas_date() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "its date still refuses the session")]
-async fn known_issue_an_earlier_releases_list_moves_no_date_of_a_retirement_that_it_lacked() {
-    assert!(!is_refused_after_recovery_from_a_list(true, true).await, "its date still refuses the session");
+async fn an_earlier_releases_list_moves_no_date_and_names_the_proofs_that_a_date_may_refuse() {
+    assert!(is_refused_after_recovery_from_a_list(true, true).await);
+}
+
+/// Without its snapshot, a folder can't tell who signed either.
+#[tokio::test]
+async fn a_source_without_signers_asks_for_no_proof_that_was_named_or_that_no_date_refuses() {
+    let mut stage = backed_up().await;
+    let session = prove(&stage, "page.proof").await.session;
+    restore(&mut stage, "backup-0").await;
+    fs::write(stage.cluster.path("lost-0/entries/snapshot"), "torn").unwrap();
+    let undated = |stage: &Stage, line: &str| recover(stage, line).json(1)["undated"].take();
+    assert_eq!(undated(&stage, "lost-0 --unconfirmed"), json!([]));
+
+    // Such a folder leaves the date of a later roster as it is.
+    let mut trust = Trust::from_json(&fs::read_to_string(stage.cluster.path("trust.json")).unwrap()).unwrap();
+    trust.note_roster(blindnotary_trust::Roster::draw(1), session.time_ms() - 5 * 3_600_000);
+    stage.write("trust.json", &trust.to_json());
+    assert_eq!(undated(&stage, "lost-0 --unconfirmed"), json!([session]));
+    assert_eq!(undated(&stage, "lost-0 page.proof --unconfirmed"), json!([]));
 }

@@ -231,7 +231,8 @@ async fn what_hosts_from_before_a_restore_log_after_it_is_recovered_from_a_proof
     for (source, proof) in [("one.proof", "one.proof"), ("stray", "two.proof")] {
         log(&stage, &["check", proof]).refused(1, "log recover");
         stage.run(&["log", "recover", "--dir", ".", source]).refused(1, "--until");
-        let report = stage.run(&["log", "recover", "--dir", ".", source, "--until", &now]).ok();
+        let report =
+            stage.run(&["log", "recover", "--dir", ".", source, "--until", &now, "--unconfirmed"]).ok();
         assert_eq!(report["recovered_attestations"], 1, "{report}");
         assert_eq!(log(&stage, &["check", proof]).ok()["sessions"][0]["recovered"], true);
     }
@@ -321,7 +322,9 @@ async fn a_restore_keeps_both_sides_of_a_rollback_that_nobody_noticed() {
     start(&mut stage).await;
     let rest = Vec::from_iter(choice["recover"].as_array().unwrap().iter().map(|it| it.as_str().unwrap()));
     let since = choice["since"].as_str().unwrap();
-    answered(&stage, &format!("log recover --dir . {} --since {since}", rest.join(" "))).await.ok();
+    answered(&stage, &format!("log recover --dir . {} --since {since} --unconfirmed", rest.join(" ")))
+        .await
+        .ok();
     for proof in ["page.proof", "later.proof"] {
         answered(&stage, &format!("log check {proof} --config client.toml")).await.ok();
     }

@@ -314,7 +314,7 @@ async fn added_seats_that_were_declared_gone_count_in_the_status_and_bring_their
     until("the proof is back", async || {
         let kept = ADDED.map(|name| ["forked", "lost"].map(|it| stage.cluster.node(name).data_dir.join(it)));
         for folder in kept.iter().flatten().filter(|folder| folder.exists()) {
-            stage.run(&["log", "recover", "--dir", ".", folder.to_str().unwrap()]);
+            stage.run(&["log", "recover", "--dir", ".", folder.to_str().unwrap(), "--unconfirmed"]);
         }
         run(&stage, "log check lost.proof --config client.toml").code == 0
     })

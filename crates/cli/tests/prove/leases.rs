@@ -374,7 +374,7 @@ async fn a_recovered_folder_reopens_a_revocation_that_missed_a_lost_key_which_at
     adopt_everywhere(&stage.cluster, &stage.cluster.path("backup"), &[]);
     replicas.iter().for_each(|name| stage.cluster.restart(name).unwrap());
     let revoke = async || stage.line("revoke --dir . --name pod-0@east --compromised-since always").code == 0;
-    let recover = || stage.line("log recover --dir . replica-0 replica-1 replica-2");
+    let recover = || stage.line("log recover --dir . replica-0 replica-1 replica-2 --unconfirmed");
     until("the revocation", revoke).await;
     recover().refused(1, "another key has that name");
     until("the second revocation", revoke).await;

@@ -71,6 +71,8 @@ pub(crate) fn read_unchecked(folder: &Path, term: u64) -> io::Result<Vec<Uncheck
 pub(super) struct Lists {
     pub entries: Vec<Entry>,
     pub signers: Option<Signers>,
+    /// Whether any list doesn't say who may have signed, as one of an earlier release doesn't.
+    pub lacks_signers: bool,
     /// The bytes of the lists that fail their checksums.
     pub scraps: Vec<u8>,
     /// What is damaged.
@@ -95,6 +97,7 @@ impl Lists {
         let mut unsound = Vec::new();
         for (_, file) in numbered(path)? {
             let signers = unless_damaged(Signers::of_list(&file), &mut all.harms)?.flatten();
+            all.lacks_signers |= signers.is_none();
             all.signers = Signers::of_any([all.signers, signers]);
             match unless_damaged(read(&file), &mut all.harms)? {
                 Some(entries) => all.entries.extend(entries),

@@ -52,6 +52,8 @@ pub struct LostPart {
     pub keyless: u64,
     /// Whether the folder knows that its log confirmed these entries.
     pub is_confirmed: bool,
+    /// Whether replicas other than the folder's [signers](LostSource::signers) may have signed their receipts.
+    pub has_unknown_signers: bool,
 }
 
 impl LostPart {
@@ -125,7 +127,7 @@ impl LostSource {
 
     /// Opens a replica's `lost/` or `overwritten/`, or a data folder on which no replica runs, and compares it with the `live` replica's log.
     ///
-    /// Batches count even if the folder doesn't know them to be committed: their receipts may have come from others.
+    /// It gives batches even if the folder doesn't know them to be committed: their receipts may have come from others.
     pub async fn open(path: &Path, root: RootKey, live: &Reader) -> Result<Self, LostSourceError> {
         let shares = async |tree: Checkpoint| Ok(live.root(tree.size).await? == Some(tree.root));
         let fetch = async |range: Range<u64>| {
@@ -232,8 +234,9 @@ impl LostSource {
 
     /// The next few thousand entries, or `None` after the last. If damage may hide any, it ends with an error instead.
     pub async fn next(&mut self) -> Result<Option<LostPart>, LostSourceError> {
+        let is_confirmed = !self.unread.is_empty() || !self.remains.entries.is_empty();
+        let has_unknown_signers = self.signers().is_none() || !is_confirmed && self.remains.lacks_signers;
         let remains = &mut self.remains;
-        let is_confirmed = !self.unread.is_empty() || !remains.entries.is_empty();
         let entries = match &remains.ledger {
             Some(ledger) if !self.unread.is_empty() => {
                 read_next(ledger, &mut self.unread, &mut remains.harms)?
@@ -247,7 +250,8 @@ impl LostSource {
                 return Err(damaged(self.shadow.as_ref().map(|it| it.explain(&why)).unwrap_or(why)).into());
             }
         };
-        let mut part = LostPart { is_confirmed, ..LostPart::of(entries, |id| remains.key(id)) };
+        let mut part =
+            LostPart { is_confirmed, has_unknown_signers, ..LostPart::of(entries, |id| remains.key(id)) };
         if !remains.harms.is_empty() {
             part.add_implied_commitments();
         }

@@ -45,6 +45,8 @@ pub(super) struct Remains {
     pub roster: Option<u32>,
     /// Who may have signed for the entries of its lists.
     pub listed_signers: Option<Signers>,
+    /// Whether any of its lists doesn't say.
+    pub lacks_signers: bool,
     /// Those that it knows to be confirmed, in order, each with its index if that is known.
     pub entries: Vec<(Option<u64>, Entry)>,
     /// The others, which may be a deposed leader's.
@@ -63,6 +65,7 @@ impl Remains {
             sound: None,
             roster: None,
             listed_signers: None,
+            lacks_signers: false,
             entries: Vec::new(),
             unconfirmed: Vec::new(),
             keys: HashMap::new(),
@@ -205,12 +208,13 @@ impl Remains {
         self.add(None, vouched::entries(scraps, &self.root, |id| self.key(id)));
     }
 
-    fn add_lists(&mut self, Lists { entries, signers, scraps, harms }: Lists) {
+    fn add_lists(&mut self, Lists { entries, signers, lacks_signers, scraps, harms }: Lists) {
         let confirmed = self.entries.len();
         self.add(None, entries);
         self.add_vouched(&scraps);
         self.doubt_from(confirmed);
         self.listed_signers = signers;
+        self.lacks_signers = lacks_signers;
         self.harms.extend(harms);
     }
 

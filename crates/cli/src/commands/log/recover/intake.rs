@@ -1,16 +1,19 @@
 //! Decides which lost entries the root approves, and logs those.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use blindnotary_log::{LogClient, LogError, LostInterval, Refusal, Signers, Status};
+use blindnotary_log::{LogClient, LogError, LostInterval, LostPart, Refusal, Signers, Status};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{
-    Certificate, Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope, SessionId,
-    Trust,
+    Attestation, Certificate, Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope,
+    SessionId, Trust,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::tally::{Outcome, Tally};
+use super::{
+    tally::{Outcome, Tally},
+    unconfirmed::Unconfirmed,
+};
 use crate::{
     commands::revoke::deadline,
     deploy::{
@@ -36,9 +39,11 @@ pub struct Intake<'a> {
     /// Every revocation that is known, with the dates of former replicas.
     trust: Trust,
     /// Who may have signed for the folder that is being taken in, if it can tell.
-    pub folder: Option<Signers>,
-    /// The sessions on which the entries that are still to be taken disagree.
-    disputed: HashSet<SessionId>,
+    folder: Option<Signers>,
+    /// The sessions whose proofs this run has read, and whose signers it therefore knows.
+    proved: HashSet<SessionId>,
+    /// What holds for the entries that are still to be taken, once only unconfirmed ones are left.
+    pub unconfirmed: Option<Unconfirmed>,
     /// The time since which the root's holder has declared sessions lost.
     pub declared_ms: Option<u64>,
     pub tally: Tally,
@@ -62,14 +67,45 @@ impl<'a> Intake<'a> {
             size: status.size,
             trust,
             folder: None,
-            disputed: HashSet::new(),
+            proved: HashSet::new(),
+            unconfirmed: None,
             declared_ms: None,
             tally,
         }
     }
 
-    /// Logs those of `entries` that may be, commitments first. `receipt` is that of the proof which they come from.
-    pub async fn take(&mut self, entries: Vec<LostEntry>, receipt: Option<&Receipt>) -> Result<(), Failure> {
+    /// Logs both entries of a proof's session, if they may be.
+    pub async fn take_proof(&mut self, attestation: &Attestation) -> Result<(), Failure> {
+        self.proved.insert(attestation.session);
+        self.take(LostEntry::both_of(attestation).into(), Some(&attestation.receipt)).await.map(drop)
+    }
+
+    /// Logs those of a folder's entries that may be. `signers` are that folder's.
+    pub async fn take_part(&mut self, part: LostPart, signers: Option<Signers>) -> Result<(), Failure> {
+        self.folder = signers;
+        for session in self.take(part.entries, None).await? {
+            // Moving a date for a replica that may never have signed would let a forger use its key.
+            if part.has_unknown_signers && !self.proved.contains(&session) && self.may_be_refused(session) {
+                self.tally.undated.insert(session);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether lenders would refuse a proof of `session` for the date of some former replica or roster.
+    fn may_be_refused(&self, session: SessionId) -> bool {
+        let mut trust = self.trust.clone();
+        trust.allow_for(session, |_| true) || trust.allow_roster_for(session, |_| true)
+    }
+
+    /// Logs those of `entries` that may be, commitments first, and gives the sessions whose attestations are recovered.
+    /// `receipt` is that of the proof which they come from.
+    async fn take(
+        &mut self,
+        entries: Vec<LostEntry>,
+        receipt: Option<&Receipt>,
+    ) -> Result<Vec<SessionId>, Failure> {
+        let mut recovered = Vec::new();
         let (commitments, attestations): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|it| it.signed.is_none());
         for kind in [commitments, attestations] {
@@ -79,6 +115,7 @@ impl<'a> Intake<'a> {
                 if let Some(signed) = &lost.signed
                     && matches!(outcome, Outcome::Recovered(_) | Outcome::RecoveredBefore)
                 {
+                    recovered.push(lost.session);
                     self.move_dates(lost, receipt);
                     let earlier = self.revoked_before(lost).unwrap_or_default();
                     unfinished::note(self.fleet, self.missed_thefts(signed.key.node(), earlier))?;
@@ -86,23 +123,7 @@ impl<'a> Intake<'a> {
                 self.tally.count(lost, outcome);
             }
         }
-        Ok(())
-    }
-
-    /// Keeps out each session on which two of these `unconfirmed` entries disagree. Either may be the one with a proof.
-    pub fn note_disputes<'e>(&mut self, unconfirmed: impl Iterator<Item = &'e LostEntry>) {
-        let mut earlier = HashMap::<_, Vec<&LostEntry>>::new();
-        for lost in unconfirmed {
-            let agrees = |other: &&LostEntry| match lost.signed.is_some() == other.signed.is_some() {
-                true => lost.original().agrees_with(&other.original()),
-                false => lost.digest == other.digest,
-            };
-            let others = earlier.entry(lost.session).or_default();
-            if !others.iter().all(agrees) {
-                self.disputed.insert(lost.session);
-            }
-            others.push(lost);
-        }
+        Ok(recovered)
     }
 
     /// Whether the root may approve an entry of a folder.
@@ -124,8 +145,12 @@ impl<'a> Intake<'a> {
     }
 
     async fn settle(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Result<Outcome, LogError> {
-        let dispute = self.disputed.contains(&lost.session).then_some(Outcome::Conflict);
-        let held = match self.objection(lost, receipt).or(dispute) {
+        let objection = match self.unconfirmed.as_ref().and_then(|it| it.objection(lost)) {
+            // No proof needs it, so its date and its signer fail nothing.
+            Some(Outcome::Unneeded) => Some(Outcome::Unneeded),
+            doubt => self.objection(lost, receipt).or(doubt),
+        };
+        let held = match objection {
             None => self.log.recover(&self.root.recover(lost.clone()), deadline()).await,
             Some(objection) => return Ok(self.compare(lost).await?.unwrap_or(objection)),
         };

@@ -2,15 +2,16 @@
 
 mod intake;
 mod tally;
+mod unconfirmed;
 
 use std::path::{Path, PathBuf};
 
 use blindnotary_log::{LostInterval, LostSource, LostSourceError, Reader};
 use blindnotary_net::FleetDir;
 use blindnotary_proof::FleetAttestations;
-use blindnotary_trust::{LostEntry, Trust};
+use blindnotary_trust::Trust;
 
-use self::intake::Intake;
+use self::{intake::Intake, unconfirmed::Unconfirmed};
 use crate::{
     commands::revoke::{deadline, invalid, publish_to},
     deploy::{
@@ -37,6 +38,9 @@ pub struct Args {
     /// Take sessions up to this UTC date or time too, if the lost history went on that long or its clocks were ahead
     #[arg(long, value_name = "TIME", value_parser = utc::parse_end)]
     until: Option<u64>,
+    /// Take attestations that no source knows to be confirmed too. Name every proof first, since this can't be undone
+    #[arg(long)]
+    unconfirmed: bool,
 }
 
 /// Something that may hold lost entries.
@@ -81,12 +85,10 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
             Source::Proof(FleetAttestations { own, unchecked }) => {
                 intake.tally.unchecked.extend(unchecked.iter().map(|other| other.session));
                 for attestation in own {
-                    let entries = LostEntry::both_of(&attestation).into();
-                    intake.take(entries, Some(&attestation.receipt)).await?;
+                    intake.take_proof(&attestation).await?;
                 }
             }
             Source::Folder(mut folder) => {
-                intake.folder = folder.signers();
                 while let Some(mut found) = folder.next().await.unwrap_or_else(|error| {
                     failures.push(source_failure(&path, error));
                     None
@@ -96,21 +98,22 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
                     }
                     intake.tally.invalid += found.keyless;
                     intake.meet(&found.notaries).await?;
+                    let retired = std::mem::take(&mut found.retired);
                     if found.is_confirmed {
-                        intake.take(found.entries, None).await?;
+                        intake.take_part(found, folder.signers()).await?;
                     } else {
-                        unconfirmed.push((folder.signers(), found.entries));
+                        unconfirmed.push((found, folder.signers()));
                     }
-                    intake.retire(&found.retired).await?;
+                    intake.retire(&retired).await?;
                 }
             }
         }
     }
     // A cheating notary may have given a deposed leader another digest than the one that a later source saw confirmed.
-    intake.note_disputes(unconfirmed.iter().flat_map(|(_, entries)| entries));
-    for (signers, entries) in unconfirmed {
-        intake.folder = signers;
-        intake.take(entries, None).await?;
+    let entries = unconfirmed.iter().flat_map(|(part, _)| &part.entries);
+    intake.unconfirmed = Some(Unconfirmed::of(entries, args.unconfirmed));
+    for (part, signers) in unconfirmed {
+        intake.take_part(part, signers).await?;
     }
     let (trust, tally) = intake.finish();
     let published = if trust.revocations().is_empty() {

@@ -30,7 +30,14 @@ pub enum Outcome {
     Revoked,
     /// The lost history would have refused it too.
     Invalid,
+    /// No source knows that its session's attestation was confirmed, and the operator hasn't asked for those.
+    Unconfirmed,
+    /// A commitment that no source knows to be confirmed, and that no attestation follows.
+    Unneeded,
 }
+
+/// How many sessions a message names.
+const NAMED: usize = 20;
 
 /// Every count is of entries, of which a proof's session has two.
 #[derive(Default, Serialize)]
@@ -41,7 +48,13 @@ pub struct Tally {
     outside: u64,
     revoked: u64,
     pub invalid: u64,
+    /// Unconfirmed commitments that no attestation follows, which no proof needs.
+    unneeded: u64,
     conflicts: BTreeSet<SessionId>,
+    /// The sessions whose attestations were left out, because they may never have been confirmed.
+    unconfirmed: BTreeSet<SessionId>,
+    /// The recovered sessions whose proofs a date in `trust.json` may still refuse.
+    pub undated: BTreeSet<SessionId>,
     /// The sessions in proofs that are other fleets'.
     pub unchecked: BTreeSet<SessionId>,
     #[serde(rename = "dates_moved")]
@@ -78,10 +91,12 @@ impl Tally {
             }
             Outcome::Revoked => self.revoked += 1,
             Outcome::Invalid => self.invalid += 1,
+            Outcome::Unconfirmed => _ = self.unconfirmed.insert(lost.session),
+            Outcome::Unneeded => self.unneeded += 1,
         }
     }
 
-    /// Fails unless the log now holds every entry, and there are no other `failures`. A conflict comes before all else.
+    /// Fails unless the log now holds all that any proof needs, and there are no other `failures`. A conflict comes before all else.
     pub fn report(&self, failures: Vec<Failure>, output: &Output) -> Result<(), Failure> {
         let mut done = format!(
             "Recovered {} attestations and {} commitments. The log already held {} of the entries.",
@@ -96,7 +111,8 @@ impl Tally {
         if self.has_moved_dates {
             done += &format!(" Dates of retirements have moved: give lenders the new {TRUST_FILE}.");
         }
-        let mut failures = self.conflict().into_iter().chain(failures).chain(self.left_out());
+        let own = self.left_out().into_iter().chain(self.needed_proofs());
+        let mut failures = self.conflict().into_iter().chain(failures).chain(own);
         let Some(mut failure) = failures.next() else { return output.result(self, done) };
         let others: String = failures.map(|other| format!(" Also, {}.", other.message)).collect();
         failure.message = format!("{}.{others} {done}", failure.message);
@@ -113,6 +129,22 @@ impl Tally {
             first.node()
         );
         Some(Failure::new("conflict", Party::Notary, why))
+    }
+
+    fn needed_proofs(&self) -> impl Iterator<Item = Failure> {
+        let unconfirmed = name_sessions(&self.unconfirmed).map(|sessions| {
+            format!(
+                "no source knows that the log confirmed the attestations of {sessions}, so they were left out. Name \
+                 their proofs, and every other copy of the log. If you have no more of either, pass --unconfirmed"
+            )
+        });
+        let undated = name_sessions(&self.undated).map(|sessions| {
+            format!(
+                "lenders may still refuse the proofs of {sessions}, since their source doesn't say which replicas \
+                 signed, and some had retired by then. Name those proofs too, in the same run"
+            )
+        });
+        [unconfirmed, undated].into_iter().flatten().map(|why| Failure::local("needs_proofs", why))
     }
 
     fn left_out(&self) -> Option<Failure> {
@@ -141,4 +173,11 @@ impl Tally {
         let why = format!("some entries were left out: {}", reasons.join("; "));
         (!reasons.is_empty()).then(|| Failure::local("not_recovered", why))
     }
+}
+
+/// Counts `sessions` and names the first few, unless there are none.
+fn name_sessions(sessions: &BTreeSet<SessionId>) -> Option<String> {
+    let named = Vec::from_iter(sessions.iter().take(NAMED).map(SessionId::to_string));
+    let rest = if sessions.len() > NAMED { ", and others that --json lists" } else { "" };
+    (!named.is_empty()).then(|| format!("{} of the sessions ({}{rest})", sessions.len(), named.join(", ")))
 }
