@@ -207,6 +207,14 @@ fn known_issue_a_new_log_is_slow_to_recover_from_a_crash_while_every_sync_takes_
     }
 }
 
+/// In the first, two seats have quick disks and three slow ones. In the second, all start slowly, at different times.
+#[test]
+fn a_rival_does_not_unseat_a_winner_that_needed_slow_votes() {
+    for (seed, case) in [("9604429", "slow-disks"), ("9606794", "slow-start")] {
+        assert!(simulate(&["replay", seed, "--case", case]).contains("staged"), "{seed}");
+    }
+}
+
 #[test]
 fn a_running_log_goes_on_though_syncs_take_two_seconds() {
     play("slow-disks");

@@ -28,7 +28,7 @@ use openraft::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{peers::Peers, tempo::Tempo};
+use super::peers::Peers;
 use crate::{
     judge::Refusal,
     protocol::{
@@ -50,17 +50,16 @@ const WINDOW: usize = 64;
 /// The same while they are large, as when it catches up. All of them must cross its link within [`PATIENCE`].
 const BULK_WINDOW: usize = 16;
 const SLOW: Duration = Duration::from_millis(50);
-/// Used in place of openraft's `soft_ttl`, which for an append is three quarters of the heartbeat interval and so
-/// shorter than the way to another region. openraft takes a late reply as well, and ends an election by itself.
-const PATIENCE: Duration = Duration::from_secs(3);
-const BULK_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a reply is waited for. It outlasts several syncs of the slowest disk, which a leader with a quick one can't
+/// foresee. Unanswered greetings close a dead connection far sooner. openraft takes a late reply as well, and ends an
+/// election by itself, so its `soft_ttl` isn't used.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(crate) struct Network {
     pub peers: Arc<Peers>,
     pub ledger: Arc<Ledger>,
     pub log: RaftLog,
-    pub tempo: Arc<Tempo>,
     /// Where each voter's log ended when it last voted, until it has been sent entries.
     pub voters_ends: Arc<Mutex<HashMap<RaftId, LogId>>>,
 }
@@ -105,8 +104,7 @@ impl Channel {
 
     async fn send(&self, vote: Option<Vote>, message: RaftRequest) -> Result<PeerReply, Unreachable<Types>> {
         let request = self.address(vote, message);
-        let patience = self.network.tempo.stretch(PATIENCE);
-        self.network.peers.shared(self.to).call(request, patience).await.map_err(unreachable)
+        self.network.peers.shared(self.to).call(request, PATIENCE).await.map_err(unreachable)
     }
 
     /// How many appends may be under way. To a quick follower, more would only be smaller ones.
@@ -186,7 +184,7 @@ impl Channel {
         let size = saved.head.checkpoint.size;
         let mut chunk = PeerRequest::Stage(0, Vec::new());
         loop {
-            let PeerReply::Staged(from) = peer.call(chunk, BULK_PATIENCE).await? else {
+            let PeerReply::Staged(from) = peer.call(chunk, PATIENCE).await? else {
                 return Err(unexpected());
             };
             if from >= size {
@@ -200,7 +198,7 @@ impl Channel {
                     .await?,
             );
         }
-        match peer.call(self.address(Some(vote), RaftRequest::Install(vote, saved)), BULK_PATIENCE).await? {
+        match peer.call(self.address(Some(vote), RaftRequest::Install(vote, saved)), PATIENCE).await? {
             PeerReply::OwnVote(vote) => Ok(vote),
             _ => Err(unexpected()),
         }

@@ -39,6 +39,12 @@ impl Tempo {
         limit.max(self.sync() * SYNCS)
     }
 
+    /// Whether this replica began to save a vote less than `syncs` of its own disk's syncs ago.
+    pub fn has_voted_within(&self, syncs: f32) -> bool {
+        let pace = self.log.pace();
+        pace.voted.is_some_and(|voted| voted.elapsed() < pace.sync().mul_f32(syncs))
+    }
+
     /// How long a sync has lately taken, here or on a quorum.
     pub fn sync(&self) -> Duration {
         self.log.pace().measured().max(self.quorum.lock().measured()).unwrap_or_default()

@@ -5,8 +5,8 @@
 //! that each works out from the others' greetings. Nothing here bears on safety: a follower that stands first asks
 //! whether a quorum would vote for it, and the votes follow Raft's rules. The timer serves in all other cases.
 //!
-//! An election takes several syncs, and each new term adds more on every replica. So nobody stands while one that it has
-//! voted in may still succeed.
+//! An election takes several syncs, and each new term adds more on every replica. So while one that a replica has
+//! voted in may still succeed, that replica neither stands nor encourages another to.
 
 use std::{cmp::Reverse, ops::Range, sync::Arc, time::Duration};
 
@@ -54,6 +54,12 @@ impl Patience {
         let (_, syncs) = *self.drawn.get_or_insert_with(|| (voted, rand::random_range(SYNCS)));
         voted.elapsed() < pace.sync().mul_f32(syncs)
     }
+}
+
+/// Whether to tell a replica that asks for a quorum's support not to stand yet. That one may have a quick disk, and can't
+/// know that the election waits for this one's.
+pub(super) fn is_under_way(core: &Core) -> bool {
+    core.tempo.has_voted_within(SYNCS.start)
 }
 
 pub(super) async fn run(core: Arc<Core>, log: RaftLog) {

@@ -10,8 +10,8 @@ use openraft::{
 use parking_lot::Mutex;
 
 use super::{
-    core::Core, cosigning::Signer, gossip, issuer::Issuer, rosters, salvage::Salvage, seats::Seating,
-    snapshots, twin::Keeper, word,
+    core::Core, cosigning::Signer, election, gossip, issuer::Issuer, rosters, salvage::Salvage,
+    seats::Seating, snapshots, twin::Keeper, word,
 };
 use crate::{
     consensus::{counters, lineage::Lineage, reach::Reach, starts::Starts},
@@ -247,7 +247,10 @@ impl PeerDesk {
             }
             RaftRequest::PreVote(request) => {
                 let admitted = self.core.gate.lock().reaches_floor(&request.last_log_id);
-                voted(if admitted { raft.pre_vote(request).await.map_err(text)? } else { refusal() })
+                let response =
+                    if admitted { Some(raft.pre_vote(request).await.map_err(text)?) } else { None };
+                // Asked last, since the request may have waited for the sync of a vote.
+                voted(response.filter(|_| !election::is_under_way(&self.core)).unwrap_or_else(refusal))
             }
             RaftRequest::Vote(request) => {
                 let last = request.last_log_id;

@@ -186,7 +186,6 @@ async fn start_raft(core: &Core, mut log: RaftLog, machine: Machine, finding: &F
         peers: core.peers.clone(),
         ledger: core.ledger.clone(),
         log: log.clone(),
-        tempo: core.tempo.clone(),
         voters_ends: Arc::default(),
     };
     let raft =
