@@ -18,6 +18,7 @@ from blindnotary import (
     Prover,
     ProverSettings,
     Resolve,
+    disclose,
     verify,
 )
 
@@ -265,6 +266,18 @@ class Package(unittest.TestCase):
         self.assertEqual(self.refusal(proof, other), ("policy", "request"))
         with self.assertRaises(TypeError):
             verify(proof, Expected(trust=TRUST, cacert=CA, url=URL, bind=None))  # type: ignore[arg-type]
+
+    def test_a_refused_post_is_proved_from_its_capture(self) -> None:
+        url = f"https://harbor.test:{PORT}/rates.csv"
+        post = PageRequest(url=url, headers={}, method="POST")
+        with self.assertRaises(Failure) as caught:
+            PROVER.prove(post, Disclosure(reveal=["/missing"]))
+        capture = caught.exception.capture()
+        assert capture is not None
+        self.assertNotIn("capture", caught.exception.to_json())
+        proof = disclose(capture, Disclosure(reveal=["body"], will_review=True))
+        expected = Expected(trust=TRUST, cacert=CA, server="harbor.test", inspect=True)
+        self.assertEqual(verify(proof.file, expected).body, b"Account,Rate\r\nSavings,2.50\r\n")
 
     def test_a_pdf_comes_as_its_bytes_and_not_as_text(self) -> None:
         url = f"https://harbor.test:{PORT}/terms.pdf"

@@ -44,5 +44,8 @@ pub fn capture(proof: &Path, capture: &Kept, mut failure: Failure) -> Failure {
          and your flags for what the lender sees. That file holds your login, so delete it afterwards",
         shell_word(&path)
     );
+    if let Kept::Template(_) = capture {
+        failure.message += ". If its template can't be met, add --session 1, or a later number, to prove one page without it";
+    }
     failure.with("capture", path)
 }

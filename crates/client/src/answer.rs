@@ -10,6 +10,9 @@ use crate::error::{Advice, Error, Kind, Party, SOON};
 /// The wait suggested after a server says that it is busy or failing.
 const SERVERS_REST: Duration = Duration::from_secs(10);
 
+/// The statuses by which a server turns a login away.
+const LOGIN_REFUSED: [u16; 4] = [401, 403, 419, 440];
+
 /// What is known of a whole response before any field is read.
 #[derive(Clone, Copy)]
 pub struct ResponseSummary {
@@ -37,6 +40,11 @@ impl ResponseSummary {
     /// There is none unless the response is whole.
     pub fn of(response: &Plaintext, method: &str) -> Option<Self> {
         Self::new(&completeness(response, method).ok()?, &response.data)
+    }
+
+    /// Whether the server turned the login away, and so has given nothing that is worth storing that login for.
+    pub fn refuses_login(self) -> bool {
+        LOGIN_REFUSED.contains(&self.status)
     }
 
     /// Whether the server says that it is busy or failing.
@@ -120,7 +128,7 @@ pub fn remedy(status: u16) -> Option<(Advice, &'static str)> {
             "if the login has expired, log in again; otherwise ask for the address that it redirects to, as -L does \
              without a template",
         ),
-        401 | 403 | 419 | 440 => {
+        status if LOGIN_REFUSED.contains(&status) => {
             (Advice::LogInAgain, "the login may have expired, or the server may want a browser's headers")
         }
         429 | 500.. => (Advice::Retry(SERVERS_REST), "the server is busy or failing"),

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_proof::{Template, TemplateCapture};
+use blindnotary_proof::{Kept, Template, TemplateCapture};
 use blindnotary_session::{Mode, Plan};
 use blindnotary_tls::Roots;
 
@@ -30,6 +30,9 @@ use crate::{
 /// How long [`Client::prepare`] waits for room: long enough to ask twice. It can't tell when the login ends, and from then
 /// on a cold start would be served first.
 const PREPARING_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The most of a caller's time that is set aside for the commitment and the attestation.
+const TIME_TO_ATTEST: Duration = Duration::from_secs(5);
 
 /// A borrower's way to a fleet. It holds no connection, and may make any number of proofs at once, though
 /// only two sessions with one login run at a time.
@@ -59,7 +62,9 @@ impl<P: Platform> Client<P> {
             meter: Arc::default(),
             retry_for: crate::choice::PATIENCE,
             rest: crate::server::rehearsal::REST,
+            responses_due: None,
             observer: Box::new(|_, _| {}),
+            keeper: None,
             budgets: Budgets::default(),
             memory: Memory::default(),
             surveys: Surveys::default(),
@@ -106,6 +111,20 @@ impl<P: Platform> Client<P> {
     /// How long to wait for room in a fleet that refuses. The default is 60 seconds.
     pub fn retry_for(mut self, retry_for: Duration) -> Self {
         self.context.retry_for = retry_for;
+        self
+    }
+
+    /// Says that the caller will cancel its calls once this `limit` has passed from now. A request that can't be sent
+    /// again then stops waiting for a silent server while there is still time to attest its page.
+    pub fn cancelled_after(mut self, limit: Duration) -> Self {
+        self.context.responses_due = self.platform().now().checked_add(limit - TIME_TO_ATTEST.min(limit / 3));
+        self
+    }
+
+    /// Gives `keeper` the capture so far as soon as it holds an answer that can't be fetched again, and anew whenever it
+    /// grows. A failure [has it too](Error::kept), so this is for a caller that may cancel. It should return quickly.
+    pub fn on_irreplaceable(mut self, keeper: impl Fn(Kept) + Send + Sync + 'static) -> Self {
+        self.context.keeper = Some(Box::new(keeper));
         self
     }
 

@@ -2,6 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use blindnotary_proof::{HeadStart, Kept};
 use blindnotary_tls::{Roots, ServerName};
 use blindnotary_trust::SessionId;
 use parking_lot::Mutex;
@@ -32,7 +33,11 @@ pub struct Context<P> {
     pub retry_for: Duration,
     /// How long after a rehearsal a request may leave that can't be sent again.
     pub rest: Duration,
+    /// When to stop waiting for a silent server to end a response that can't be fetched again.
+    pub responses_due: Option<Duration>,
     pub observer: Box<Observer>,
+    /// Is given the sessions so far, whenever they hold an answer that can't be fetched again.
+    pub keeper: Option<Box<dyn Fn(Kept) + Send + Sync>>,
     pub budgets: Budgets,
     pub memory: Memory,
     pub surveys: Surveys,
@@ -60,6 +65,15 @@ impl<P: Platform> Context<P> {
         }
     }
 
+    /// Ends a call's use of the network, and gives what the lender's proof starts from. Every session must have ended.
+    ///
+    /// That proof takes longer if a hidden bound holds. So a notary or a relay would learn whether one does from anything
+    /// that waited for the proof, or that only shared a core with it.
+    pub fn conclude(&self) -> (HeadStart, Roots) {
+        self.platform.close_spares();
+        (self.idle_work.take(), self.roots.clone())
+    }
+
     /// An ordinary connection to a server. With no notary to tell the time, this machine's clock judges the chain.
     pub async fn connect_directly(&self, target: Target<'_>) -> Result<Direct<'_, P>, Error> {
         let time_ms = self.platform.wall_clock().as_millis() as u64;
@@ -81,6 +95,13 @@ impl<P> Context<P> {
 
     pub fn report(&self, progress: Progress<'_>) {
         (self.observer)(None, &progress);
+    }
+
+    /// Hands the keeper, if there is one, a copy of what can't be fetched again.
+    pub fn keep(&self, copy: impl FnOnce() -> Kept) {
+        if let Some(keeper) = &self.keeper {
+            keeper(copy());
+        }
     }
 
     pub fn report_in(&self, session: SessionId, progress: Progress<'_>) {

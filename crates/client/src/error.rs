@@ -256,7 +256,8 @@ impl Error {
         if let Some(Kept::Page(capture)) = self.kept() { Some(capture) } else { None }
     }
 
-    /// The same for a template, if all of its sessions were attested. Other choices may do better.
+    /// A template's attested sessions, if other choices may do better with them, or if one of them can't be fetched again.
+    /// In that case others may be missing.
     pub fn template_capture(&self) -> Option<&TemplateCapture> {
         if let Some(Kept::Template(capture)) = self.kept() { Some(capture) } else { None }
     }
@@ -266,12 +267,9 @@ impl Error {
         self.kept.as_ref().map(|sessions| &*sessions.0)
     }
 
-    pub(crate) fn with_template_capture(self, capture: TemplateCapture) -> Self {
-        Self { kept: Some(Sessions(Kept::Template(capture.into()).into())), ..self }
-    }
-
-    pub(crate) fn with_capture(self, capture: Capture) -> Self {
-        Self { kept: Some(Sessions(Kept::Page(capture.into()).into())), ..self }
+    /// Adds the sessions that had been attested when it came about.
+    pub fn keeping(self, capture: Kept) -> Self {
+        Self { kept: Some(Sessions(capture.into())), ..self }
     }
 
     /// Says that a retry can help.

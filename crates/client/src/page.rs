@@ -1,19 +1,18 @@
 //! The proof of one page, through any redirects.
 
-use std::{fmt::Display, slice, sync::Arc, time::Duration};
+use std::{fmt::Display, slice, time::Duration};
 
-use blindnotary_proof::{Binding, with_marker};
+use blindnotary_proof::{Binding, Draft, Kept, with_marker};
 
 use crate::{
     error::{Error, Kind, Party},
     fetch::{
-        Drafting, Expected, Fetch, Order,
+        Expected, Fetch, Order,
         budget::Budget,
         login::{AwaitedLogin, LoginSignal},
         retry::Attempts,
         secrets::Secrets,
     },
-    fleet::Fleet,
     options::{Options, Proved},
     platform::Platform,
     progress::{Progress, Stats},
@@ -78,7 +77,7 @@ async fn prove_since<P: Platform>(
                 }
             }
         };
-        hop.finish(&fetch.fleet, *fetched)
+        hop.finish(&mut fetch, *fetched).await
     };
     match outcome.await {
         Ok(proved) => {
@@ -119,7 +118,6 @@ impl Hop {
             disclosure.check_query_names(&request).map_err(Error::usage)?;
             disclosure.check_shown_body(&request)?;
         }
-        let disclosure = disclosure.clone();
         Ok(Order {
             name: self.request.host().parse()?,
             port: self.request.port(),
@@ -135,12 +133,6 @@ impl Hop {
             record: request,
             repeatable: self.request.is_repeatable(),
             binding: Box::new(|| Binding::new(bind.clone())),
-            drafting: Some(Drafting {
-                is_previewed: false,
-                draft: Arc::new(move |head_start, recording| {
-                    blindnotary_proof::Draft::of_page(head_start, recording, &disclosure)
-                }),
-            }),
             follow_redirects: *follow_redirects,
         })
     }
@@ -161,12 +153,21 @@ impl Hop {
         Ok(())
     }
 
-    fn finish(&self, fleet: &Fleet, fetched: Fetched) -> Result<Proved, Error> {
-        let Fetched { mut capture, answers, checked, .. } = fetched;
-        capture.earlier = self.options.disclosure.earlier.clone();
-        let attached = checked.expect("the order said how to prove it").and_then(|checked| {
-            checked.attach(slice::from_ref(&capture.attestation), slice::from_ref(&fleet.access.trust))
+    async fn finish<P: Platform>(&self, fetch: &mut Fetch<'_, P>, fetched: Fetched) -> Result<Proved, Error> {
+        let Fetched { mut capture, answers, .. } = fetched;
+        let (disclosure, trust) = (self.options.disclosure.clone(), fetch.fleet.access.trust.clone());
+        capture.earlier = disclosure.earlier.clone();
+        if fetch.attempts().effects().delivered.is_some() && !answers[0].refuses_login() {
+            fetch.context.keep(|| Kept::Page(capture.clone().into()));
+        }
+        let (head_start, roots) = fetch.context.conclude();
+        let proving = fetch.context.platform.compute(move || {
+            let attached = Draft::of_page(head_start, &capture.recording, &disclosure).and_then(|draft| {
+                draft.check(&roots)?.attach(slice::from_ref(&capture.attestation), &[trust])
+            });
+            (capture, attached)
         });
+        let (capture, attached) = proving.await;
         let stats = Stats {
             client_refused: answers[0].client_refused,
             retry_after: answers[0].retry_after,
@@ -174,7 +175,7 @@ impl Hop {
         };
         match attached.map_err(|error| answers[0].explain(error, self.options.wants_html())) {
             Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats }),
-            Err(error) => Err(error.with_capture(capture)),
+            Err(error) => Err(error.keeping(Kept::Page(capture.into()))),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindnotary_client::{ConfigError, Error, Party, RequestError};
+use blindnotary_client::{ConfigError, Error, Kept, Party, RequestError};
 use blindnotary_proof::Mismatch;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ struct Parts {
     retry_after_ms: Option<u64>,
     message: String,
     mismatch: Option<Mismatch>,
+    #[serde(skip)]
+    source: Option<Error>,
 }
 
 /// The failure that gave this text in `to_json`, perhaps in another process.
@@ -31,7 +33,7 @@ pub fn failure_from_json(text: String) -> Result<Arc<Failure>, Failure> {
 
 #[uniffi::export]
 impl Failure {
-    /// All of its parts.
+    /// All of its parts but the capture.
     pub fn to_json(&self) -> String {
         serde_json::json!(self).to_string()
     }
@@ -50,6 +52,14 @@ impl Failure {
     /// agrees.
     pub fn mismatch(&self) -> Option<String> {
         self.0.mismatch.as_ref().map(|mismatch| serde_json::json!(mismatch).to_string())
+    }
+
+    /// What had been fetched and attested, for [`disclose`](crate::disclose). It holds the login, so keep it secret.
+    pub fn capture(&self) -> Option<Vec<u8>> {
+        Some(match self.0.source.as_ref()?.kept()? {
+            Kept::Page(capture) => capture.to_bytes().to_vec(),
+            Kept::Template(capture) => capture.to_bytes().to_vec(),
+        })
     }
 
     /// `local`, `borrower`, `notary`, `log`, `server` or `relay`.
@@ -87,6 +97,7 @@ impl From<Error> for Failure {
             retry_after_ms: error.retry_after().map(|wait| wait.as_millis() as u64),
             message: error.to_string(),
             mismatch: error.mismatch().cloned(),
+            source: Some(error),
         }))
     }
 }

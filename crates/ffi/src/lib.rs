@@ -15,7 +15,7 @@ pub use budget::Budget;
 pub use failure::Failure;
 pub use flow::{BorrowerFlow, FlowHost, FlowSettings, HostError};
 pub use pending::PendingProof;
-pub use prove::{Disclosure, PageRequest, Proof, Prover, ProverSettings, Resolve};
+pub use prove::{Disclosed, Disclosure, PageRequest, Proof, Prover, ProverSettings, Resolve, disclose};
 pub use verify::{Expected, Verdict, verify};
 
 uniffi::setup_scaffolding!("blindnotary");

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_client::{
-    Choices, Client, Config, DiscloseOptions, Error, Login, Options, Platform, Proved, Request, Roots,
+    Choices, Client, Config, DiscloseOptions, Error, Kept, Login, Options, Platform, Proved, Request, Roots,
     Template, TemplateOptions, Tokio, Values,
 };
+
+use blindnotary_proof::Contents;
 
 use crate::budget::{Budget, declared};
 use crate::failure::Failure;
@@ -108,6 +110,52 @@ pub struct Disclosure {
     /// Your promise to show the borrower the proof's `needs_consent`, and to pass it on only if they agree.
     #[uniffi(default = false)]
     pub will_review: bool,
+}
+
+impl Disclosure {
+    fn of_page(self) -> Result<blindnotary_client::Disclosure, Error> {
+        let options = DiscloseOptions {
+            reveal: self.reveal,
+            at_least: self.at_least,
+            amount: self.amount,
+            reveal_query: self.reveal_query,
+            reveal_request_body: self.reveal_request_body,
+            show_credentials: self.show_credentials,
+            agree: self.agree,
+            will_review: self.will_review,
+            ..DiscloseOptions::default()
+        };
+        options.disclosure().map_err(Error::usage)
+    }
+}
+
+/// A proof that was made from a capture.
+#[derive(uniffi::Record)]
+pub struct Disclosed {
+    /// The file for the lender.
+    pub file: Vec<u8>,
+    /// What it shows only with the borrower's consent.
+    pub needs_consent: Vec<ConsentItem>,
+}
+
+/// Makes a proof from a [failure's capture](Failure::capture), and sends nothing. A template says by itself what the
+/// lender sees, so its capture takes only `show_credentials`, `agree` and `will_review`.
+#[uniffi::export]
+pub fn disclose(capture: Vec<u8>, disclosure: Disclosure) -> Result<Disclosed, Failure> {
+    on_own_stack(|| {
+        let made = match Kept::from_bytes(&capture).map_err(Error::from)? {
+            Kept::Page(capture) => capture.disclose(&disclosure.of_page()?),
+            Kept::Template(_) if !(disclosure.reveal.is_empty() && disclosure.at_least.is_empty()) => {
+                return Err(Error::usage("a template's capture takes no `reveal` or `at_least`").into());
+            }
+            Kept::Template(capture) => {
+                let Disclosure { show_credentials, agree, will_review, .. } = disclosure;
+                capture.disclose(&Choices { show_credentials, agree, will_review, ..Choices::default() })
+            }
+        };
+        let (file, contents) = made.map_err(Error::from)?;
+        Ok(Disclosed { file, needs_consent: consent_items(&contents) })
+    })
 }
 
 /// Something that a proof shows only if the borrower agrees. Its texts aren't escaped.
@@ -230,20 +278,9 @@ impl Prover {
         }
         let request = budget.map(|it| it.0.clone()).into_iter().fold(request, Request::budget);
         let request = declared(secrets)?.into_iter().fold(request, Request::secrets);
-        let disclosure = DiscloseOptions {
-            reveal: disclosure.reveal,
-            at_least: disclosure.at_least,
-            amount: disclosure.amount,
-            reveal_query: disclosure.reveal_query,
-            reveal_request_body: disclosure.reveal_request_body,
-            show_credentials: disclosure.show_credentials,
-            agree: disclosure.agree,
-            will_review: disclosure.will_review,
-            ..DiscloseOptions::default()
-        };
-        let disclosure = disclosure.disclosure().map_err(Error::usage)?;
+        let disclosure = disclosure.of_page()?;
         let options = Options { bind, disclosure, follow_redirects: page.follow_redirects };
-        on_own_stack(|| self.run(self.client.prove(&request, &options)))
+        on_own_stack(|| self.run(self.client.prove(&request, &options), Kept::Page))
     }
 }
 
@@ -260,20 +297,21 @@ impl Prover {
             values.await?.iter().for_each(|(name, value)| holes.set(name, value));
             Ok(Login { values: holes, budget: budget.map(|it| it.0.clone()) })
         };
-        self.run(self.client.prove_template(template, login, options))
+        self.run(self.client.prove_template(template, login, options), Kept::Template)
     }
 
     /// Each call has a runtime of its own, since a fork would copy none of an older one's threads.
-    fn run<Kept>(
+    fn run<C>(
         &self,
-        proving: impl Future<Output = Result<Proved<Kept>, Error>>,
+        proving: impl Future<Output = Result<Proved<C>, Error>>,
+        kept: fn(Box<C>) -> Kept,
     ) -> Result<Proof, Failure> {
         let _call = self.calls.enter()?;
         let runtime = stack::runtime().map_err(Error::usage)?;
         let proved = runtime.block_on(proving);
         // A name lookup that hangs must not hold up the call.
         runtime.shutdown_background();
-        proof(proved?)
+        proof(proved?.map_capture(|capture| kept(capture.into())))
     }
 
     fn template_and_options(
@@ -312,13 +350,18 @@ fn indexes(picks: Option<HashMap<String, u32>>) -> BTreeMap<String, usize> {
     picks.into_iter().flatten().map(|(field, index)| (field, index as usize)).collect()
 }
 
-fn proof<Kept>(proved: Proved<Kept>) -> Result<Proof, Failure> {
-    let advice = proved.stats.advice().map(|advice| advice.name().to_owned());
-    let shown = Verdict::of(&proved.verified).map_err(|error| proved.stats.effects.advise(error.into()))?;
-    let items = proved.verified.needs_consent().iter().map(|item| ConsentItem {
+fn proof(Proved { proof, verified, capture, stats }: Proved<Kept>) -> Result<Proof, Failure> {
+    let advice = stats.advice().map(|advice| advice.name().to_owned());
+    let shown =
+        Verdict::of(&verified).map_err(|error| stats.effects.advise(error.into()).keeping(capture))?;
+    Ok(Proof { shown, needs_consent: consent_items(&verified), file: proof, advice })
+}
+
+fn consent_items(contents: &Contents) -> Vec<ConsentItem> {
+    let items = contents.needs_consent().iter().map(|item| ConsentItem {
         kind: serde_json::json!(item.kind).as_str().unwrap_or_default().into(),
         about: item.about.clone(),
         text: item.text.clone(),
     });
-    Ok(Proof { shown, needs_consent: items.collect(), file: proved.proof, advice })
+    items.collect()
 }

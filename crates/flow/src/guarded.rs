@@ -95,6 +95,10 @@ impl<P: Platform> Platform for Guarded<P> {
         self.inner.leave_relay(&server.stream);
     }
 
+    fn close_spares(&self) {
+        self.inner.close_spares();
+    }
+
     async fn sleep(&self, duration: Duration) {
         self.inner.sleep(duration).await;
     }

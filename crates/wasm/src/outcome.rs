@@ -74,8 +74,12 @@ impl Outcome {
         let sessions_lost = budget.map(Budget::spent);
         let failed = |error| Self::failure(&error, FailureFacts { sessions_lost, ..facts_of(&error) });
         let Proved { proof, verified, capture, stats } = proved.map_err(failed)?;
+        let capture = file(&capture).as_ref().to_vec();
         let facts = ProofFacts {
-            view: verified.report().map_err(|error| failed(stats.effects.advise(error.into())))?,
+            view: verified.report().map_err(|error| Self {
+                capture: capture.clone(),
+                ..failed(stats.effects.advise(error.into()))
+            })?,
             session: verified.session().to_string(),
             log_index: verified.log_index(),
             attempts: stats.attempts,
@@ -86,7 +90,7 @@ impl Outcome {
             bytes_down: stats.bytes_down,
             seconds: stats.elapsed.as_secs_f64(),
         };
-        Ok(Self::new(json!(facts), proof, file(&capture).as_ref().to_vec()))
+        Ok(Self::new(json!(facts), proof, capture))
     }
 
     /// A verifier's refusal.

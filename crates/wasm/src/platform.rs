@@ -36,6 +36,8 @@ extern "C" {
     fn helper(this: &Transport, seeds: &[u8]) -> Result<Socket, Failure>;
     #[wasm_bindgen(method, js_name = beforeArithmetic)]
     fn before_arithmetic(this: &Transport) -> Promise;
+    #[wasm_bindgen(method, js_name = closeSpares)]
+    fn close_spares(this: &Transport);
     #[wasm_bindgen(method, js_name = lastFromNotaries)]
     fn last_from_notaries(this: &Transport) -> Option<Heard>;
 
@@ -285,6 +287,10 @@ impl Platform for JavaScript {
 
     fn spawn(&self, pump: Pump<Stream>) {
         spawn_local(pump);
+    }
+
+    fn close_spares(&self) {
+        self.transport.close_spares();
     }
 
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -40,7 +40,7 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
     let clock = shared.options.clock;
     let mut connection = Connection { socket, tls, resealer: None, shared };
     let client_random = timeout(clock, limit, connection.handshake(&log)).await??;
-    let mut received = Vec::new();
+    let (mut received, mut sent) = (Vec::new(), 0);
     let mut owes_tickets = connection.shared.options.late_tickets;
     loop {
         let request = timeout(clock, IDLE, connection.request(&mut received)).await??;
@@ -49,7 +49,8 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
         if options.browsers_only && !request.values("user-agent").any(|agent| agent.starts_with("Mozilla/")) {
             page = site::blocked();
         }
-        style.record = options.record.map_or(style.record, |most| most.min(style.record));
+        let most = options.record.filter(|_| options.small_records_until.is_none_or(|until| sent < until));
+        style.record = most.map_or(style.record, |most| most.min(style.record));
         let response = style.encode(&page, request.method == "HEAD");
         let end = match options.pipelined {
             Pipelined::Close if !received.is_empty() => End::Fin,
@@ -66,6 +67,7 @@ pub(crate) async fn serve(socket: TcpStream, shared: Arc<Shared>) -> io::Result<
         let body = page.body;
         let set_cookie = page.cookie.map(|(_, value)| value);
         let response_len = response.iter().map(Vec::len).sum();
+        sent += response_len;
         let exchange =
             Exchange { client_random, request: request.bytes, status, body, response_len, set_cookie };
         connection.shared.remember(|history| match is_rehearsal {

@@ -66,6 +66,9 @@ pub struct Options {
     /// Put at most so many bytes of any response in a record
     #[arg(long, value_name = "BYTES")]
     pub record: Option<std::num::NonZeroUsize>,
+    /// Obey --record only until a connection has carried this many bytes, as a server does that sizes records dynamically
+    #[arg(long, value_name = "BYTES")]
+    pub small_records_until: Option<usize>,
     /// After close_notify, keep the socket open until the client closes, as Python's asyncio does.
     #[arg(long)]
     pub linger: bool,

@@ -75,6 +75,7 @@ export function withFleet<Options extends FleetOptions, T>(
         },
         server: (host: string, port: number, relay?: string) => turn.watch(sockets.server(host, port, relay)),
         beforeArithmetic: () => turn.beforeArithmetic(),
+        closeSpares: () => sockets.spares?.close(),
       };
       const link = new rust.Link(encode({ configs, notaries, retrySeconds, cacert }), transport, listener, cancelled);
       const beforeFetching = () => Promise.race([cancelled, turn.beforeFetching()]);

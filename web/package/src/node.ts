@@ -43,14 +43,14 @@ class Direct extends Socket {
   }
 }
 
-/** How long a peer has to answer the closing of a WebSocket. */
-const CLOSING_MS = 1000;
-
-/** Node's own WebSocket can't be cut off, so one to a frozen peer would keep the program from ever ending. */
+/**
+ * Doesn't wait for the peer to answer its closing. A frozen peer would keep the program from ending, and a curious one
+ * could time the arithmetic that follows on this thread. Node's own WebSocket can't be cut off so.
+ */
 class Closable extends NodeWebSocket {
   override close(code?: number, reason?: string | Buffer): void {
     super.close(code, reason);
-    setTimeout(() => this.terminate(), CLOSING_MS).unref();
+    this.terminate();
   }
 }
 

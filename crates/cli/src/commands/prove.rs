@@ -15,6 +15,7 @@ use blindnotary_client::{
 };
 use blindnotary_proof::ConsentKind;
 use indicatif::ProgressBar;
+use parking_lot::Mutex;
 use serde_json::json;
 
 use super::template;
@@ -130,7 +131,8 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
                 (remark, true)
             }
             (None, _) => match is_unrepeatable.then(|| set_aside::proof(&args.proof, proof)).flatten() {
-                Some(remark) => (remark, true),
+                // The borrower may want to show less than that proof does.
+                Some(remark) => (remark, false),
                 None => (
                     ". If that changes with each fetch, add --keep FILE and give `disclose` the flag".into(),
                     false,
@@ -197,11 +199,13 @@ impl Args {
         let disclosure = self.disclosure.disclosure()?;
         let options = Options { bind: self.bind.clone(), disclosure, follow_redirects: self.location };
         let proved = self.drive(&sources, output, request.is_repeatable(), async |client, budget| {
-            client.prove(&budget.into_iter().fold(request.clone(), Request::budget), &options).await
+            let proved =
+                client.prove(&budget.into_iter().fold(request.clone(), Request::budget), &options).await?;
+            if self.fail {
+                proved.check_status()?;
+            }
+            Ok(proved)
         })?;
-        if self.fail {
-            proved.check_status()?;
-        }
         proved.warning().inspect(|warning| output.note(format_args!("warning: {warning}")));
         Ok(proved.map_capture(|capture| Kept::Page(capture.into())))
     }
@@ -248,16 +252,24 @@ impl Args {
         )?;
         let spinner = if self.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let reached = Arc::new(Reached::default());
-        let client = self.client()?.on_progress(observer(spinner.clone(), self.silent, reached.clone()));
+        let limit = self.max_time.filter(|limit| !limit.is_zero()).unwrap_or(Duration::MAX);
+        let answered = reached.clone();
+        let client = (self.client()?.cancelled_after(limit))
+            .on_progress(observer(spinner.clone(), self.silent, reached.clone()))
+            .on_irreplaceable(move |capture| *answered.irreplaceable.lock() = Some(capture));
 
         let run = async {
             let Some(path) = &self.budget else { return Ok(work(&client, None).await) };
             spinner
                 .set_message(format!("waiting for another run that has {}", escape(&path.to_string_lossy())));
             let (reached, is_json) = (reached.clone(), output.is_json());
+            let proof = self.proof.clone();
             // Only ending the process keeps the session's next message from leaving uncounted.
             let budget = BudgetFile::open(path).await?.into_budget(move |failure| {
                 let failure = failure.after(&reached.effects(repeatable));
+                let answered = reached.irreplaceable.lock();
+                let failure =
+                    answered.iter().fold(failure, |failure, it| set_aside::capture(&proof, it, failure));
                 Output::new(is_json).fail(&failure);
                 std::process::exit(failure.exit_code().into())
             });
@@ -268,7 +280,6 @@ impl Args {
         // Sessions run on this thread, and the others only move bytes. One for each core is slow to start and to end.
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let outcome = crate::block_on_with(runtime.worker_threads(2), async {
-            let limit = self.max_time.filter(|limit| !limit.is_zero()).unwrap_or(Duration::MAX);
             tokio::time::timeout(limit, run).await.unwrap_or_else(|_| {
                 let mut effects = reached.effects(repeatable);
                 // The file has counted the session, and the next run goes by that.
@@ -277,17 +288,19 @@ impl Args {
             })
         });
         spinner.finish_and_clear();
-        outcome?.map_err(|error| {
-            let mut failure = Failure::from(error.clone());
-            let Some(capture) = error.kept() else { return failure };
-            let kept = self.keep(capture, output);
-            if let Err(unkept) = &kept {
-                failure.message += &format!("; {}", unkept.message);
-            }
-            let is_irreplaceable = error.advice() == Advice::CheckOutcome && error.party() == Party::Local;
-            let is_lost = is_irreplaceable && (self.keep.is_none() || kept.is_err());
-            if is_lost { set_aside::capture(&self.proof, capture, failure) } else { failure }
-        })
+        let (mut failure, error) = match outcome {
+            Ok(Ok(proved)) => return Ok(proved),
+            Ok(Err(error)) => (Failure::from(error.clone()), Some(error)),
+            Err(failure) => (failure, None),
+        };
+        let irreplaceable = reached.irreplaceable.lock().take();
+        let capture = error.as_ref().and_then(Error::kept).or(irreplaceable.as_ref());
+        match capture.map(|capture| self.keep(capture, output)) {
+            Some(Ok(())) if self.keep.is_some() => return Err(failure),
+            Some(Err(unkept)) => failure.message += &format!("; {}", unkept.message),
+            _ => {}
+        }
+        Err(irreplaceable.iter().fold(failure, |failure, it| set_aside::capture(&self.proof, it, failure)))
     }
 
     fn client(&self) -> Result<Client<Tokio>, Failure> {
@@ -350,6 +363,8 @@ fn observer(spinner: ProgressBar, silent: bool, reached: Arc<Reached>) -> impl F
 struct Reached {
     server: AtomicBool,
     request: AtomicBool,
+    /// The sessions so far, once one has an answer that can't be fetched again.
+    irreplaceable: Mutex<Option<Kept>>,
 }
 
 impl Reached {

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
 
+use blindnotary_client::{Template, TemplateOptions, Values};
 use blindnotary_log::{Load, LogClient, REPORT_INTERVAL, Replica, ReplicaConfig, WallClock};
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope, SessionId, SigningKey, Trust};
 use blindnotary_wire::Reason;
+use serde_json::Value;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -127,6 +130,34 @@ async fn a_post_is_proved_though_log_time_leaps_while_the_bank_answers() {
         pause_the_machine(&stage, &skew_ms, 45_000).await;
     };
     tokio::join!(client.prove(&post, &shown), leap).0.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_post_is_kept_if_a_leap_of_log_time_takes_it_out_of_its_templates_minute() {
+    let mut stage = Stage::new(1, &[]);
+    let skew_ms = Arc::default();
+    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
+    let port = stage.bank.addr().port();
+    let text =
+        include_str!("../prove/template.json").replace("api.harbor.test", &format!("api.harbor.test:{port}"));
+    let mut template: Value = serde_json::from_str(&text.replace("/v2/me", "/v2/me?delay_ms=8000")).unwrap();
+    template["requests"][0]["repeatable"] = false.into();
+    let template = Template::parse(&template.to_string()).unwrap();
+    let mut options = TemplateOptions { bind: "loan 7".into(), ..TemplateOptions::default() };
+    (options.choices.allow, options.choices.will_review) = (vec![harbor::HOST.into(), "reads".into()], true);
+    let mut values = Values::default();
+    values.set("token", &stage.login.token);
+    let client = stage.client_on(stage.platform().resolve("*", port, vec![[127, 0, 0, 1].into()]));
+    let (client, earlier) = (client.retry_for(Duration::from_secs(1)), stage.bank.exchanges().len());
+    let leap = async {
+        until("the first request", async || stage.bank.exchanges().len() > earlier).await;
+        pause_the_machine(&stage, &skew_ms, 75_000).await;
+    };
+    let proving = client.prove_template(&template, async { Ok(values.into()) }, &options);
+    let error = tokio::join!(proving, leap).0.map(drop).unwrap_err();
+    let capture = error.template_capture().unwrap_or_else(|| panic!("the POST is lost: {error}"));
+    assert_eq!(capture.groups[0], [0]);
+    assert_eq!(capture.captures[0].disclose(&whole_body().disclosure).unwrap().1.status(), 200);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

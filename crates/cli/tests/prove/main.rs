@@ -40,5 +40,6 @@ mod slow_relay;
 mod spare;
 mod tap;
 mod template;
+mod timing;
 mod usage;
 mod waiting;

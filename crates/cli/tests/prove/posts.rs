@@ -18,7 +18,7 @@ use blindnotary_client::{Error, Party, Request};
 use serde_json::json;
 
 use crate::{
-    flow::site::Site,
+    flow::site::{Answer, Site},
     requests::{LOGIN, Scene, page},
     rig::{BALANCE, Stage},
 };
@@ -316,12 +316,87 @@ fn follow_up_page(line: &str, account: &str) -> String {
 }
 
 #[test]
-#[should_panic(expected = "nothing is left of the POST")]
-fn known_issue_a_post_is_lost_if_its_page_would_pass_a_secret_on_to_the_next_request() {
+fn a_post_is_kept_if_its_page_would_pass_a_secret_on_to_the_next_request() {
     let scene = post_and_follow_up(LOGIN, json!({"account": {"shown": true}}));
     scene.prove("/me", &[]).refused(1, "a part of the page that has your login");
     assert_eq!(scene.site.provers_requests(), ["GET /me"]);
-    assert_eq!(scene.stage.captures().len(), 1, "nothing is left of the POST");
+    scene.assert_kept_page_proves_its_id();
+}
+
+impl Scene {
+    fn assert_kept_page_proves_its_id(&self) {
+        let [capture] = &self.stage.captures()[..] else { panic!("nothing is left of the POST") };
+        let disclose = ["disclose", capture.to_str().unwrap(), "-o", "page.proof", "--will-review"];
+        let disclose = |flags: &[&str]| self.stage.run(&[&disclose[..], flags].concat());
+        assert_eq!(disclose(&[]).code, 1, "a part passed for the whole");
+        disclose(&["--session", "2", "--reveal", "/id"]).refused(2, "last session is number 1");
+        disclose(&["--session", "1", "--reveal", "/id"]).ok();
+        let verify =
+            ["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--bind", "loan 7"];
+        let report = self
+            .stage
+            .run(&[&verify[..], &["--url", &self.site.url("/me"), "--allow-header", "Cookie"]].concat())
+            .ok();
+        assert!(report.to_string().contains("48210937") && !self.stage.proof_holds(LOGIN));
+    }
+}
+
+#[test]
+fn a_post_is_kept_whatever_becomes_of_the_next_request() {
+    type Next = fn() -> Answer;
+    let stalls: Next = || loop {
+        thread::park();
+    };
+    let failures: [(Next, &[&str]); 3] =
+        [(|| None, &[]), (|| Some((503, "{}".into())), &[]), (stalls, &["-m", "20"])];
+    for (index, (next, flags)) in failures.into_iter().enumerate() {
+        let scene = post_and_follow_up("a177", json!({}));
+        scene.site.serve(move |visit| match &*visit.line {
+            "GET /me" => Some((200, follow_up_page(&visit.line, "a177"))),
+            _ => next(),
+        });
+        assert!(scene.prove("/me", flags).json(1)["capture"].is_string(), "case {index}");
+        // The session of a busy answer is kept too.
+        if index != 1 {
+            scene.assert_kept_page_proves_its_id();
+        }
+    }
+}
+
+#[test]
+fn a_posts_capture_is_set_aside_whatever_its_status_unless_its_login_was_refused() {
+    let stage = Stage::simulated(1, &[]);
+    let site = Site::start(&stage);
+    for (status, page, flags, captures) in [
+        (401, "{}", &["--fail"][..], 0),
+        (500, "{}", &["--fail"], 1),
+        (409, "{}", &["--reveal", "/missing"], 2),
+        (200, "<html>Done</html>", &["--reveal", "/missing"], 3),
+    ] {
+        site.serve(move |_| Some((status, page.into())));
+        stage.prove_url(&site.url("/me"), &[&["-d", "a=1"], flags].concat(), "").json(1);
+        assert_eq!(stage.captures().len(), captures, "{status}");
+    }
+}
+
+#[test]
+fn a_post_stops_waiting_for_a_silent_bank_before_its_time_is_up() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --ignore-close --pipelined drop");
+    stage.assert_proves("/api/accounts", &[&POST[..], &["-m", "30"]].concat());
+    stage.assert_proves("/api/accounts?pause_ms=15000", &[&POST[..], &["-m", "30"]].concat());
+}
+
+#[test]
+fn the_markers_answer_is_recognised_though_it_is_cut_otherwise_than_at_the_rehearsal() {
+    let mut stage = Stage::simulated(1, &[]);
+    for version in ["", "--only tls13"] {
+        stage.change_bank(&format!(
+            "--key p256 --ignore-close {version} --record 50 --small-records-until 3000"
+        ));
+        let seconds = stage.prove("/api/accounts?size=4000", &POST).ok()["seconds"].as_f64().unwrap();
+        assert!(seconds < 55.0, "it waited out its silence: {seconds} s");
+    }
 }
 
 /// Every relay goes down once the first request has left, and the clock moves on by `outage_ms` at the next dial.

@@ -4,6 +4,7 @@
 //! task, so after each step of the clock the client has done all that it could.
 
 use std::{
+    any::type_name,
     future::poll_fn,
     io,
     pin::Pin,
@@ -65,6 +66,10 @@ pub struct World {
     pub has_half_closed: bool,
     /// Whether the server never hears of that.
     pub drops_half_close: bool,
+    /// For each piece of long arithmetic on a session's pages: how many notaries were connected as it began.
+    pub lines_at_arithmetic: Vec<usize>,
+    /// Whether the client has had its spare connections closed.
+    pub has_closed_spares: bool,
     wakers: Vec<Waker>,
 }
 
@@ -274,7 +279,18 @@ impl Platform for Puppet {
     }
 
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let mut world = self.world();
+        if type_name::<T>().contains("Capture") || type_name::<T>().contains("Recording") {
+            let open = world.lines.iter().filter(|line| !line.dropped).count();
+            world.lines_at_arithmetic.push(open);
+        }
+        drop(world);
         work()
+    }
+
+    fn close_spares(&self) {
+        let mut world = self.world();
+        world.has_closed_spares = world.lines_at_arithmetic.is_empty();
     }
 }
 

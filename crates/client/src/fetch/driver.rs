@@ -255,14 +255,10 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
         let context = self.context;
         match &notice {
             Notice::Connecting => context.report(Progress::Connecting),
-            Notice::Resting(cause) => context.report(Progress::Retrying { cause }),
+            Notice::Resting(cause) | Notice::Retrying(cause) => context.report(Progress::Retrying { cause }),
             Notice::Preparing(link) => self.sessions[link].admitted.report(context),
             Notice::Prepared => context.report(Progress::Prepared),
             Notice::Ready => context.report(Progress::Ready),
-            Notice::Retrying(cause) => {
-                context.idle_work.restart();
-                context.report(Progress::Retrying { cause });
-            }
         }
     }
 }

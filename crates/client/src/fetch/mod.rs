@@ -24,10 +24,7 @@ use self::{
     retry::Attempts,
     work::Held,
 };
-pub use self::{
-    goal::Expected,
-    order::{Drafting, Order},
-};
+pub use self::{goal::Expected, order::Order};
 use crate::{
     context::Context,
     error::Error,

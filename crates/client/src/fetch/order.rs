@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_proof::{Binding, Draft, HeadStart, Recording, Template};
+use blindnotary_proof::{Binding, Template};
 use blindnotary_tls::{Intermediate, ServerName};
 use zeroize::Zeroizing;
 
@@ -16,27 +16,6 @@ use crate::{
         Target, habits::Habits, response::Expectation, set_cookies::SetCookies, silence::SharedSilence,
     },
 };
-
-/// What the lender's proof of a lone session is to show.
-#[derive(Clone)]
-pub struct Drafting {
-    /// Whether the caller waits to show the borrower what the proof will say, which drafting it tells.
-    pub is_previewed: bool,
-    pub draft: Arc<Drafter>,
-}
-
-/// Makes all of a proof but its attestation.
-type Drafter = dyn Fn(HeadStart, &Recording) -> Result<Draft, blindnotary_proof::Error> + Send + Sync;
-
-impl Drafting {
-    pub fn run(
-        &self,
-        head_start: HeadStart,
-        recording: &Recording,
-    ) -> Result<Draft, blindnotary_proof::Error> {
-        (self.draft)(head_start, recording)
-    }
-}
 
 /// The requests of one session as they will be sent, and what is wanted of their answers.
 pub struct Order<'a> {
@@ -66,8 +45,6 @@ pub struct Order<'a> {
     pub secrets: Secrets,
     /// Makes each session's binding. They differ, so that notaries can't link them.
     pub binding: Box<dyn Fn() -> Binding + Send + Sync + 'a>,
-    /// How to prove it, if it is a proof's only session.
-    pub drafting: Option<Drafting>,
     pub follow_redirects: bool,
 }
 

@@ -4,7 +4,7 @@ use std::{future::pending, time::Duration};
 
 use blindnotary_proof::HeadStart;
 use blindnotary_session::WARM_UPS;
-use futures::{channel::oneshot, future::join};
+use futures::future::join;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Platform, platform::race};
@@ -19,7 +19,6 @@ const TURN: Duration = Duration::from_millis(4);
 pub struct IdleWork {
     /// It is empty once that proof has begun.
     head_start: Mutex<Option<HeadStart>>,
-    restart: Mutex<Option<oneshot::Sender<()>>>,
 }
 
 impl IdleWork {
@@ -27,32 +26,17 @@ impl IdleWork {
     /// platform that does.
     pub async fn along<P: Platform, T>(&self, platform: &P, proof: impl Future<Output = T> + Unpin) -> T {
         let work = async {
-            if !P::WORKS_AHEAD {
-                platform.compute(|| WARM_UPS.into_iter().for_each(|build| build())).await;
-            }
-            let mut is_wanted = P::WORKS_AHEAD;
-            while is_wanted {
-                let (restart, restarted) = oneshot::channel();
-                *self.restart.lock() = Some(restart);
+            if P::WORKS_AHEAD {
                 let seeds = self.head_start().get_or_insert_default().seeds();
                 let accept = |piece: &[u8]| self.head_start().as_mut().is_some_and(|it| it.accept(piece));
                 join(platform.work_elsewhere(&seeds, accept), warm_up(platform)).await;
                 self.fill_pauses(platform).await;
-                is_wanted = restarted.await.is_ok();
+            } else {
+                platform.compute(|| WARM_UPS.into_iter().for_each(|build| build())).await;
             }
             pending().await
         };
         race(proof, work).await
-    }
-
-    /// Begins a new head start, if a proof took the last one and was then lost with its session.
-    pub fn restart(&self) {
-        if self.head_start().is_some() {
-            return;
-        }
-        if let Some(restart) = self.restart.lock().take() {
-            _ = restart.send(());
-        }
     }
 
     /// Does on this thread whatever is left.

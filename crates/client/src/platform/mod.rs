@@ -97,6 +97,10 @@ pub trait Platform: 'static {
     /// Gives up the silent relay under this connection, whose reads then fail as [`Relays::lost`](crate::Relays::lost) says.
     fn leave_relay(&self, _server: &Self::Stream) {}
 
+    /// Closes any connection that the platform has opened ahead of need, since the call's last session has ended.
+    /// Left until the call ends, that would tell a relay how long the lender's proof took.
+    fn close_spares(&self) {}
+
     /// Waits.
     async fn sleep(&self, duration: Duration);
 

@@ -148,7 +148,6 @@ impl<P: Platform> Context<P> {
             (End::Closed, _) => Habits::Closes,
             // A session can't tell close_notify from two bytes of a page, so a server that then keeps its socket is open.
             (End::Quiet, Some(marker_answer)) => Habits::StaysOpen { marker_answer },
-            (End::Quiet, _) if answering.plaintext()?.close_notify() => Habits::Closes,
             (End::Quiet, None) => Habits::OneAtATime,
         })
     }

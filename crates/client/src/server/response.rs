@@ -25,7 +25,7 @@ use super::expectation::{LONG, STALL};
 use crate::{
     Error, Kind, Party, Platform,
     platform::{race, within},
-    server::{Server, silence::SharedSilence},
+    server::{Server, marker::Cut, silence::SharedSilence},
 };
 
 /// The silence that ends a response which can be asked for again, on a fast link.
@@ -48,6 +48,8 @@ pub struct Response<'a, P: Platform> {
     pub longest_pause: Duration,
     /// What may stretch a long silence, if the request shares that with others.
     pub shared_silence: Option<Arc<SharedSilence>>,
+    /// From when a longer wait would lose the page for certain, since the caller is about to give up.
+    pub due: Option<Duration>,
 }
 
 impl<'a, P: Platform> Response<'a, P> {
@@ -64,6 +66,7 @@ impl<'a, P: Platform> Response<'a, P> {
             seen: None,
             longest_pause: Duration::ZERO,
             shared_silence: None,
+            due: None,
         }
     }
 
@@ -123,10 +126,8 @@ impl<'a, P: Platform> Response<'a, P> {
             let may_end = can_end(&self.collector, self.seen);
             // A page's own head is the likeliest thing to look like the answer, and nothing comes before that.
             let marked = (expectation.marker_answer)
-                .filter(|answer| {
-                    sure_length > answer.len + ALERT_LEN && answer.ends(self.collector.records())
-                })
-                .filter(|_| !self.collector.may_all_be_tickets());
+                .filter(|answer| sure_length > answer.len + ALERT_LEN && !self.collector.may_all_be_tickets())
+                .and_then(|answer| answer.ends(self.collector.records()));
             let mut shared = None;
             let limit = match may_end {
                 false => STALL,
@@ -138,7 +139,7 @@ impl<'a, P: Platform> Response<'a, P> {
                     patience.min(self.longest_silence())
                 }
                 // A server that splits the answer splits pages too, and a part of one may end alike.
-                true if marked.is_some_and(|answer| answer.is_split) => BRIEF_AT_MOST,
+                true if marked == Some(Cut::Split) => BRIEF_AT_MOST,
                 // Slow start and lost packets pause a stream for a round trip or two.
                 true => (self.server.round_trip * 5 / 2).clamp(BRIEF, BRIEF_AT_MOST),
             };
@@ -163,11 +164,17 @@ impl<'a, P: Platform> Response<'a, P> {
                     pending().await
                 }
             };
-            let silence = race(silence, closed);
+            let due = self.due.filter(|_| may_end && sure_length > 0);
+            let overdue = async {
+                let Some(due) = due else { return pending().await };
+                platform.sleep(due.saturating_sub(platform.now()).max(BRIEF_AT_MOST)).await;
+            };
+            let silence = race(race(silence, closed), overdue);
             // After the marker's answer, a pause is far less likely than that another request needs the time.
             let longest =
                 if marked.is_some() && self.shared_silence.is_some() { LONG } else { self.longest_silence() };
             let latest = platform.now() + longest.min(expectation.longest_silence());
+            let latest = due.map_or(latest, |due| due.min(latest));
             let (began, others) = (self.began, self.shared_silence.as_deref());
             let time_to_close = || {
                 let until = others.map_or(latest, |others| latest.min(others.close_due(began)));

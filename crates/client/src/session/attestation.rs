@@ -11,7 +11,6 @@ use futures::{
     FutureExt,
     channel::oneshot,
     future::{Either, maybe_done, select},
-    try_join,
 };
 
 use super::{Fetched, Session, handshake::SentRecords};
@@ -60,35 +59,17 @@ pub fn recording(
 }
 
 impl<P: Platform> Session<'_, P> {
-    /// Gets the attestation. The lender's proof needs none, so it is mostly made meanwhile.
+    /// Gets the attestation. The lender's proof must not be begun meanwhile: see [`Context::conclude`](crate::context::Context::conclude).
     pub(super) async fn attest(
         &self,
         released: borrower::Released,
         recording: Recording,
         answers: Vec<ResponseSummary>,
     ) -> Result<Fetched, Error> {
-        let Self { context, order, .. } = *self;
-        context.report_in(self.admitted.id, Progress::Proving);
-        let proving = async {
-            let Some(drafting) = order.drafting.clone() else { return Ok((recording, None)) };
-            let (head_start, roots) = (context.idle_work.take(), context.roots.clone());
-            let prove = move || {
-                let checked = drafting.run(head_start, &recording).and_then(|draft| draft.check(&roots));
-                (recording, Some(checked))
-            };
-            Ok(context.platform.compute(prove).await)
-        };
-        let attesting = self.prove_honesty(released);
-        let is_previewed = order.drafting.as_ref().is_some_and(|it| it.is_previewed);
-        let ((attestation, caught), (recording, checked)) = match (P::WORKS_AHEAD, is_previewed) {
-            // Were the notary lost now, that arithmetic would keep the only thread from the spare.
-            (true, false) => (attesting.await?, proving.await?),
-            (true, true) => try_join!(attesting, proving)?,
-            // The proof goes to another thread first, since this one computes before it waits for the notary.
-            (false, _) => try_join!(proving, attesting).map(|(proved, attestation)| (attestation, proved))?,
-        };
+        self.context.report_in(self.admitted.id, Progress::Proving);
+        let (attestation, caught) = self.prove_honesty(released).await?;
         let notary = self.admitted.notary.name.clone();
-        Ok(Fetched { capture: Capture::new(recording, attestation), notary, answers, caught, checked })
+        Ok(Fetched { capture: Capture::new(recording, attestation), notary, answers, caught })
     }
 
     /// Proves to the notary that the borrower computed honestly, which it answers with the attestation.

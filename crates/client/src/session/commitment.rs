@@ -33,6 +33,7 @@ impl<P: Platform> Session<'_, P> {
         expectation: Expectation,
     ) -> Result<End, Error> {
         response.shared_silence = self.order.shared_silence.clone();
+        response.due = self.context.responses_due.filter(|_| !self.order.repeatable);
         self.order.shared_silence.as_deref().inspect(|shared| shared.began());
         let grew = |bytes| self.context.report(Progress::Receiving { bytes });
         // A guess at close_notify is worth its risk only where waiting would cost other pages their minute.

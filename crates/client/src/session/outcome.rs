@@ -1,6 +1,6 @@
 //! How a session can end.
 
-use blindnotary_proof::{Capture, Checked};
+use blindnotary_proof::Capture;
 
 use crate::{Error, answer::ResponseSummary, server::response::Expectation};
 
@@ -20,8 +20,6 @@ pub struct Fetched {
     pub answers: Vec<ResponseSummary>,
     /// How the notary misbehaved, if its attestation had to come from the log for that reason.
     pub caught: Option<Error>,
-    /// The lender's proof, if the order says how to make it.
-    pub checked: Option<Result<Checked, blindnotary_proof::Error>>,
 }
 
 /// The server's whole answer.

@@ -14,9 +14,9 @@ mod trial;
 mod values;
 mod vetting;
 
-use std::{cmp::Reverse, collections::BTreeSet, pin::pin, time::Duration};
+use std::{collections::BTreeSet, pin::pin, time::Duration};
 
-use blindnotary_proof::{Template, TemplateCapture, Values};
+use blindnotary_proof::{Kept, Template, TemplateCapture, Values};
 use blindnotary_trust::Trust;
 use futures::{
     FutureExt,
@@ -50,7 +50,7 @@ use crate::{
     platform::{Platform, along_with, output, race, within},
     progress::{Progress, Stats},
     server::habits::Habits,
-    session::{Fetched, Served},
+    session::Served,
 };
 
 /// How long a cold start waits for its lookups before it sets sessions up beside them.
@@ -154,14 +154,14 @@ pub async fn prove<P: Platform>(
 
     let mut run = Run::new((template, options), values, foreseen, attempts, context.platform.now());
     let proved = async {
-        let mut stats = sessions.finish(&mut run, failure).await?;
+        let mut stats = sessions.finish(context, &mut run, failure).await?;
         loop {
             let shares = Box::pin(run.further_shares(context)).await?;
             if shares.is_empty() {
                 break;
             }
             sessions.open_further(shares, &run);
-            stats.add(sessions.finish(&mut run, None).await?);
+            stats.add(sessions.finish(context, &mut run, None).await?);
         }
         let proved = disclose(context, trust, options, &mut run).await;
         let proved = proved.map_err(|error| run.knowing_ends(error))?;
@@ -262,37 +262,17 @@ async fn disclose<P: Platform>(
     options: &TemplateOptions,
     run: &mut Run<'_>,
 ) -> Result<Proved<TemplateCapture>, Error> {
-    // A first session makes the proof early, in case it is the only one.
-    let checked = run.fetched[0].1.checked.take().filter(|_| run.fetched.len() == 1);
-    let capture = run.take_capture();
-    let options = options.clone();
-    let roots = context.roots.clone();
-    let head_start = checked.is_none().then(|| {
+    if run.fetched.len() > 1 {
         context.report(Progress::Proving);
-        context.idle_work.take()
-    });
+    }
+    let (capture, options) = (run.capture(), options.clone());
+    let (head_start, roots) = context.conclude();
     let work = move || {
-        let sessions = (&capture.recordings()[..], &capture.groups[..]);
-        let check = || {
-            options
-                .draft(head_start.unwrap_or_default(), &capture.template, sessions, capture.earlier())?
-                .check(&roots)
-        };
-        match checked.unwrap_or_else(check).and_then(|it| it.attach(&capture.attestations(), &trust)) {
+        let draft = options.draft(head_start, &capture);
+        match draft.and_then(|draft| draft.check(&roots)?.attach(&capture.attestations(), &trust)) {
             Ok((proof, verified)) => Ok(Proved { proof, verified, capture, stats: Stats::default() }),
-            Err(error) => Err(Error::from(error).with_template_capture(capture)),
+            Err(error) => Err(Error::from(error).keeping(Kept::Template(capture.into()))),
         }
     };
     context.platform.compute(work).await
-}
-
-fn capture_of(template: &Template, mut fetched: Vec<(Share, Box<Fetched>)>) -> TemplateCapture {
-    fetched.sort_by_key(|(share, _)| (share.group[0], share.fetch));
-    // A session counts for the first fetch that lacks its pages, so a fetch with more pages must come earlier.
-    let mut pages = vec![0; template.fetches()];
-    fetched.iter().for_each(|(share, _)| pages[share.fetch] += share.group.len());
-    fetched.sort_by_key(|(share, _)| (Reverse(pages[share.fetch]), share.fetch));
-    let (groups, captures) =
-        fetched.into_iter().map(|(share, fetched)| (share.group, fetched.capture)).unzip();
-    TemplateCapture { template: template.clone(), captures, groups }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindnotary_proof::{Choices, Contents, Draft, HeadStart, Recording, Redirected, Template};
+use blindnotary_proof::{Choices, Contents, Draft, HeadStart, Template, TemplateCapture};
 
 use super::sending;
 use crate::fetch::{login::LoginSignal, secrets::Secrets};
@@ -19,8 +19,8 @@ pub struct TemplateOptions {
     pub secrets: Option<Secrets>,
     /// Keep a clone, and tell it whenever the borrower submits a login.
     pub signal: LoginSignal,
-    /// Is given all that the proof will show, as soon as the pages can be read and before the proof is made.
-    /// The session may yet fail, and another may show something else. Compare the finished proof before sharing it.
+    /// Is given all that the proof will show, once its sessions have ended and before the proof is made.
+    /// Making it may yet fail, so share only the finished proof.
     pub preview: Option<Preview>,
 }
 
@@ -34,15 +34,20 @@ impl TemplateOptions {
         template.repeating_only(|request| sending::may_repeat(request, &self.choices))
     }
 
-    /// Makes all of the proof but its attestations, from each session and the indexes of its requests.
+    /// Makes all of the proof but its attestations.
     pub(crate) fn draft(
         &self,
         head_start: HeadStart,
-        template: &Template,
-        sessions: (&[&Recording], &[Vec<usize>]),
-        earlier: &[Redirected],
+        capture: &TemplateCapture,
     ) -> Result<Draft, blindnotary_proof::Error> {
         let preview = |contents: &Contents| self.preview.iter().for_each(|listener| listener(contents));
-        Draft::of_template(head_start, template, sessions, (earlier, &self.choices), preview)
+        let sessions = (&capture.recordings()[..], &capture.groups[..]);
+        Draft::of_template(
+            head_start,
+            &capture.template,
+            sessions,
+            (capture.earlier(), &self.choices),
+            preview,
+        )
     }
 }

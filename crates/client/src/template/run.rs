@@ -1,14 +1,14 @@
 //! What a template's login and responses have given so far, and the requests that can be made of that.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use blindnotary_proof::{Binding, Kind, Pages, Template, TemplateCapture, Values, WINDOW_MS};
+use blindnotary_proof::{Binding, Kept, Kind, Pages, Template, TemplateCapture, Values, WINDOW_MS};
 
-use super::{Share, TemplateOptions, capture_of, lookup::Foreseen, paging, requests::explain, secrets};
+use super::{Share, TemplateOptions, lookup::Foreseen, paging, requests::explain, secrets};
 use crate::{
     context::Context,
-    error::{Error, Party},
-    fetch::{Drafting, Order, retry::Attempts, secrets::Secrets},
+    error::Error,
+    fetch::{Order, retry::Attempts, secrets::Secrets},
     platform::Platform,
     server::silence::SharedSilence,
     session::Fetched,
@@ -146,23 +146,6 @@ impl<'a> Run<'a> {
         let is_only_session =
             (0..template.requests().len()).all(|it| group.contains(&it)) && template.fetches() == 1;
         let shares_silence = !first.repeatable() && !is_only_session && first.ends_after_silence().is_none();
-        // Drafting takes longer if the tests pass, which the start of any later session would show.
-        let has_all_pages = is_only_session && group.len() == template.all_requests().count();
-        let drafting = || {
-            let (template, groups, options) = (template.clone(), [group.clone()], options.clone());
-            let set_cookies = self.foreseen.set_cookies.clone();
-            Drafting {
-                is_previewed: options.preview.is_some(),
-                draft: Arc::new(move |head_start, recording| {
-                    options.draft(
-                        head_start,
-                        &template,
-                        (&[recording], &groups),
-                        &set_cookies.outside(&[recording]),
-                    )
-                }),
-            }
-        };
         let secrets_of = |&index: &usize| {
             secrets::of_request((template, template.request(index)), (values, &self.login), options.secrets)
         };
@@ -181,7 +164,6 @@ impl<'a> Run<'a> {
             set_cookies: Some(self.foreseen.set_cookies.clone()),
             secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
             binding: Box::new(|| Binding::for_template(&options.bind, template.hash())),
-            drafting: has_all_pages.then(drafting),
             follow_redirects: false,
         }))
     }
@@ -199,26 +181,37 @@ impl<'a> Run<'a> {
             .find_map(|origin| self.refused.get(&origin)?.refusal());
         let remark = "that was its answer for a later page of a list, and the pages before it aren't enough";
         let error = refusal.map_or_else(|| own.into(), |refusal| refusal.noting(remark).because("next_page"));
-        error.with_template_capture(capture)
+        error.keeping(Kept::Template(capture.into()))
     }
 
-    /// Adds the capture to an `error` about a secret, or to any local one after a request that can't be sent again.
-    /// Every request must have been answered.
-    pub fn keeping_capture(&mut self, error: Error) -> Error {
+    /// Whether a session has an answer that can't be fetched again.
+    pub fn is_irreplaceable(&self) -> bool {
+        let is_once = |share: &Share| !self.template.request(share.group[0]).repeatable();
+        self.fetched.iter().any(|(share, fetched)| is_once(share) && !fetched.answers[0].refuses_login())
+    }
+
+    /// Adds the capture to any `error` if it is irreplaceable, and to one about a secret if every request was answered.
+    pub fn keeping_capture(&self, error: Error) -> Error {
         let answered = self.fetched.iter().flat_map(|(share, _)| &share.group);
         let declared = self.template.requests().len();
         let is_whole =
             answered.filter(|&&index| index < declared).count() == declared * self.template.fetches();
-        let is_irreplaceable = error.party() == Party::Local && self.attempts.effects().delivered.is_some();
-        if !is_whole || !(is_irreplaceable || error.kind() == "credential") {
-            return error;
+        match self.is_irreplaceable() || (is_whole && error.kind() == "credential") {
+            true => error.keeping(Kept::Template(self.capture().into())),
+            false => error,
         }
-        error.with_template_capture(self.take_capture())
     }
 
-    /// Takes out all sessions so far.
-    pub fn take_capture(&mut self) -> TemplateCapture {
-        let mut capture = capture_of(self.template, std::mem::take(&mut self.fetched));
+    /// All sessions so far, of which there must be one.
+    pub fn capture(&self) -> TemplateCapture {
+        // A session counts for the first fetch that lacks its pages, so a fetch with more pages must come earlier.
+        let mut pages = vec![0; self.template.fetches()];
+        self.fetched.iter().for_each(|(share, _)| pages[share.fetch] += share.group.len());
+        let mut fetched = Vec::from_iter(&self.fetched);
+        fetched.sort_by_key(|(share, _)| (Reverse(pages[share.fetch]), share.fetch, share.group[0]));
+        let (groups, captures) =
+            fetched.iter().map(|(share, it)| (share.group.clone(), it.capture.clone())).unzip();
+        let mut capture = TemplateCapture { template: self.template.clone(), captures, groups };
         capture.captures[0].earlier = self.foreseen.set_cookies.outside(&capture.recordings());
         capture
     }
@@ -323,7 +316,8 @@ impl<'a> Run<'a> {
                 let was_looked_up = self.foreseen.sources.values().any(|&source| source == index);
                 let remark = "the request was first sent to look a value up. If the bank allows only one call, the \
                               template must give it \"repeatable\": false";
-                return Err(if was_looked_up && answer.status == 429 { error.noting(remark) } else { error });
+                let error = if was_looked_up && answer.status == 429 { error.noting(remark) } else { error };
+                return Err(self.refuse(share, fetched, error));
             }
         }
         if kept != share.group {
@@ -349,12 +343,8 @@ impl<'a> Run<'a> {
             }
             let culprit = pages().find(|(request, answer)| request.status() != answer.status);
             let (request, answer) = culprit.or(pages().next()).expect("a session has a request");
-            let is_about_secret = error.kind == Kind::Credential;
             let error = explain(request, *answer, error);
-            // The borrower may yet choose otherwise, and then needs these pages.
-            let is_kept = is_about_secret || error.party() == Party::Local;
-            self.fetched.extend(is_kept.then(|| (share.clone(), fetched)));
-            return Err(error);
+            return Err(self.refuse(share, fetched, error));
         }
         for _ in share.group.iter().filter(|&&index| template.request(index).repeatable()) {
             self.silence.answered(Duration::ZERO);
@@ -362,6 +352,12 @@ impl<'a> Run<'a> {
         self.values[share.fetch] = values;
         self.fetched.push((share.clone(), fetched));
         Ok(Vec::new())
+    }
+
+    /// Keeps a session whose pages gave this `error`. The borrower may yet choose otherwise, or be unable to fetch them again.
+    fn refuse(&mut self, share: &Share, fetched: Box<Fetched>, error: Error) -> Error {
+        self.fetched.push((share.clone(), fetched));
+        error
     }
 
     /// Checks a session's pages, keeps them, and adds what they give to `values`.

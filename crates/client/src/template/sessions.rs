@@ -2,10 +2,11 @@
 
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
-use blindnotary_proof::Template;
+use blindnotary_proof::{Kept, Template};
 
 use super::{run::Run, sharing::Sharing};
 use crate::{
+    context::Context,
     error::Error,
     fetch::{Order, retry::Attempts},
     platform::race,
@@ -116,7 +117,12 @@ where
 
     /// Runs every session to its end, and returns what they cost. After a `failure` those under way are seen
     /// through. Dropped, each would cost the login a session.
-    pub async fn finish(&mut self, run: &mut Run<'a>, mut failure: Option<Error>) -> Result<Stats, Error> {
+    pub async fn finish<P>(
+        &mut self,
+        context: &Context<P>,
+        run: &mut Run<'a>,
+        mut failure: Option<Error>,
+    ) -> Result<Stats, Error> {
         let mut total = Stats::default();
         let mut may_renew = true;
         loop {
@@ -136,6 +142,9 @@ where
                 Some(fetched) => run.note(&share, fetched),
                 None => Ok(run.apart(&share)),
             });
+            if run.is_irreplaceable() {
+                context.keep(|| Kept::Template(run.capture().into()));
+            }
             match heirs {
                 Ok(groups) if failure.is_none() && !groups.is_empty() => {
                     // Its heir reports them.
