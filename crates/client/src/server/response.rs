@@ -70,6 +70,11 @@ impl<'a, P: Platform> Response<'a, P> {
         }
     }
 
+    /// Closes the connection, and returns what came over it.
+    pub fn hang_up(self) -> Collector {
+        self.collector
+    }
+
     /// How long ago the server was last heard.
     pub fn silence(&self) -> Duration {
         self.server.platform.now() - self.last_heard

@@ -1,15 +1,14 @@
 //! The response: collecting it encrypted, committing to it, and seeing what it was.
 
-use blindnotary_proof::{Binding, Completeness, Pipeline, completeness_of_each};
+use blindnotary_proof::{Completeness, Pipeline, completeness_of_each};
 use blindnotary_session::borrower;
-use blindnotary_tls::{Collector, Keys, Plaintext, record::ContentType};
+use blindnotary_tls::{Collector, Keys, Plaintext};
 
-use super::{Passed, Redirect, Sending, Session, handshake::SentRecords};
+use super::{Passed, Redirect, Session};
 use crate::{
     Error, Party, Platform, Progress,
     answer::ResponseSummary,
     fleet::notary::Phase,
-    platform::random,
     server::response::{End, Expectation, Response, truncated},
 };
 
@@ -100,7 +99,7 @@ impl<P: Platform> Session<'_, P> {
     }
 
     /// Opens the server's records, and notes the cookies that they set.
-    fn decrypt(&self, collector: &Collector, keys: &Keys) -> Result<Plaintext, Error> {
+    pub(super) fn decrypt(&self, collector: &Collector, keys: &Keys) -> Result<Plaintext, Error> {
         let plaintext = collector.open(keys)?;
         self.order.set_cookies.as_deref().inspect(|it| it.note(Some(self.admitted.id), &plaintext.data));
         Ok(plaintext)
@@ -134,56 +133,6 @@ impl<P: Platform> Session<'_, P> {
                 Completeness::Incomplete { .. } => {}
             }
         }
-    }
-
-    /// For a session whose relay was lost. The relay may be hiding a failed guess, so the session costs the login
-    /// nothing only if the release shows that the server got an honest request, and that nobody changed its records.
-    pub(super) async fn excuse(
-        &self,
-        sent: borrower::Sent,
-        (sending, records): (&Sending<'_>, &SentRecords),
-        collector: &Collector,
-        failure: &Error,
-    ) -> Result<Passed, Error> {
-        let released = self.commit_after(failure, sent, collector, random()).await;
-        self.admitted.notary.leave();
-        let keys = released?.keys;
-        let version = keys.server_iv.version();
-        let honest =
-            keys.client_cipher().seal(ContentType::ApplicationData, version.first_data_seq(), sending.record);
-        let is_unchanged = collector.records().is_empty() || self.decrypt(collector, &keys).is_ok();
-        (honest == records.request && is_unchanged).then_some(Passed(())).ok_or_else(|| failure.clone())
-    }
-
-    /// Commits to whatever came before a `failure`, to get the keys and so check the notary.
-    async fn commit_after(
-        &self,
-        failure: &Error,
-        sent: borrower::Sent,
-        collector: &Collector,
-        binding: [u8; 32],
-    ) -> Result<borrower::Released, Error> {
-        let released = self.commit(sent, collector, binding).await;
-        released.map_err(|error| error.noting(format_args!("before that, {failure}")))
-    }
-
-    /// For a server that seems to have failed before any of its response came. A notary can bring that about with
-    /// false keys, and the release shows whether it did. The session goes on if what passed for tickets holds data.
-    pub(super) async fn find_fault(
-        &self,
-        sent: borrower::Sent,
-        collector: &Collector,
-        binding: &Binding,
-        failure: Error,
-    ) -> Result<borrower::Released, Error> {
-        let released = self.commit_after(&failure, sent, collector, binding.digest()).await;
-        let answered = released.and_then(|released| match collector.open(&released.keys) {
-            Ok(plaintext) if !plaintext.data.is_empty() => Ok(released),
-            // In TLS 1.3 the server's reason is encrypted.
-            Err(reason) if collector.finished() => Err(reason.into()),
-            _ => Err(failure),
-        });
-        answered.inspect_err(|_| self.admitted.notary.leave())
     }
 }
 

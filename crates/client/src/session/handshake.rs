@@ -163,14 +163,6 @@ impl<'a, P: Platform> Session<'a, P> {
         Ok((sent, SentRecords { finished, request }))
     }
 
-    /// Fails if the request can't be repeated and its relay has frozen. Sent into that, it would be lost for good.
-    pub(super) async fn check_relay(&self, server: &mut Server<'a, P>) -> Result<(), Error> {
-        if self.order.repeatable {
-            return Ok(());
-        }
-        server.hear_relay(self.may_be_excused || !self.is_last).await
-    }
-
     /// Lets the request leave.
     pub(super) async fn send_request(
         &self,
@@ -190,6 +182,9 @@ impl<'a, P: Platform> Session<'a, P> {
             server.becomes_irreplaceable();
         }
         server.send(&[&held_back[..], &records.request].concat()).await?;
+        if !self.order.repeatable {
+            *self.context.unrepeatable_left.lock() = Some(self.context.platform.now());
+        }
         Ok(Response::new(server, collector, notary.dial_time))
     }
 }

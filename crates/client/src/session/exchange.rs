@@ -1,0 +1,190 @@
+//! Sending the request and collecting its response, through a relay or a server that may fail meanwhile.
+//!
+//! A notary can make a failed guess look like either one's failure. So such a session still runs to the release of its
+//! keys, which shows whose doing it was.
+
+use blindnotary_proof::Binding;
+use blindnotary_session::borrower;
+use blindnotary_tls::{Collector, record::ContentType, v13::TicketLengths};
+
+use super::{
+    Passed, Sending, Session,
+    handshake::{Keyed, SentRecords},
+    ready,
+};
+use crate::{
+    Error, Kind, Party, Platform,
+    fetch::budget::Exposure,
+    platform::{on_heap, random},
+    server::{
+        Server,
+        response::{End, Response},
+    },
+};
+
+/// How a response ended, in a session that goes on to commit to it.
+pub enum Ending {
+    Sound(End),
+    /// The server seemed to fail before any of it came.
+    Unanswered(Error),
+    /// The relay failed. The page may have come whole, and its framing will tell, as after any close.
+    RelayFailed(Error),
+}
+
+impl Ending {
+    pub fn end(&self) -> End {
+        if let Self::Sound(end) = *self { end } else { End::Closed }
+    }
+
+    /// Puts a page that was cut short down to the relay, if that failed.
+    pub fn blame(self, error: Error) -> Error {
+        match self {
+            Self::RelayFailed(failure) if error.cause() == Kind::Truncated => failure,
+            _ => error,
+        }
+    }
+}
+
+/// A failure that leaves no page to prove.
+pub struct Breakdown {
+    error: Error,
+    /// What had come by then, if the relay was lost and the session may yet be excused.
+    excusable: Option<Box<Collector>>,
+}
+
+impl<'a, P: Platform> Session<'a, P> {
+    /// Sends the request, and collects the response until it seems to have ended.
+    pub(super) async fn exchange(
+        &self,
+        mut keyed: Keyed<'a, P>,
+        (sending, records): (&Sending<'_>, &SentRecords),
+        tickets: TicketLengths,
+        exposure: &mut Exposure,
+    ) -> Result<(Response<'a, P>, Ending), Breakdown> {
+        let breakdown = |error: Error, may_excuse: bool, heard: Collector| Breakdown {
+            excusable: (may_excuse && error.cause() == Kind::RelayLost).then(|| heard.into()),
+            error,
+        };
+        if let Err(error) =
+            self.check_relay(&mut keyed.server).await.and_then(|()| keyed.expect_tickets(tickets))
+        {
+            return Err(breakdown(error, self.may_be_excused, keyed.collector));
+        }
+        let response = on_heap(|| self.send_request(keyed, records, exposure)).await;
+        let mut response = response.map_err(|error| Breakdown { error, excusable: None })?;
+        let received = on_heap(|| self.receive(&mut response, sending.expectation)).await;
+        let has_begun = response.collector.data_len() > 0;
+        let ending = match received {
+            Ok(end) => Ending::Sound(end),
+            Err(error) if error.party() == Party::Server && !has_begun => Ending::Unanswered(error),
+            Err(error) if error.cause() == Kind::RelayLost && self.may_repeat() => {
+                return Err(breakdown(error, true, response.collector));
+            }
+            Err(error) if error.party() == Party::Relay && has_begun => Ending::RelayFailed(error),
+            Err(error) => return Err(Breakdown { error, excusable: None }),
+        };
+        Ok((response, ending))
+    }
+
+    /// Fails if the request can't be repeated and its relay has frozen. Sent into that, it would be lost for good.
+    async fn check_relay(&self, server: &mut Server<'a, P>) -> Result<(), Error> {
+        if self.order.repeatable {
+            return Ok(());
+        }
+        server.hear_relay(self.may_be_excused || !self.is_last).await
+    }
+
+    /// Ends a session that broke down, at no cost to the login if it can be excused.
+    pub(super) async fn abandon(
+        &self,
+        Breakdown { error, excusable }: Breakdown,
+        sent: borrower::Sent,
+        request: (&Sending<'_>, &SentRecords),
+        exposure: Exposure,
+    ) -> Error {
+        let Some(heard) = excusable else { return error };
+        match self.excuse(sent, request, &heard, &error).await {
+            Ok(passed) => exposure.clear(passed),
+            Err(graver) => return graver,
+        }
+        error
+    }
+
+    /// Commits to the response, however it ended, and gets the keys. `was_ready` says whether the session had waited
+    /// for its request.
+    pub(super) async fn release(
+        &self,
+        sent: borrower::Sent,
+        collector: &Collector,
+        binding: &Binding,
+        (ending, was_ready): (&Ending, bool),
+    ) -> Result<borrower::Released, Error> {
+        let released = match ending {
+            Ending::Unanswered(failure) => {
+                on_heap(|| self.find_fault(sent, collector, binding, failure.clone())).await.map_err(
+                    |error| {
+                        let hung_up =
+                            was_ready && matches!(error.cause(), Kind::KeysRefused | Kind::Truncated);
+                        if hung_up { ready::hung_up() } else { error }
+                    },
+                )?
+            }
+            _ => on_heap(|| self.commit(sent, collector, binding.digest())).await?,
+        };
+        // Another notary can do better only if another session may follow.
+        if self.order.repeatable && !self.is_last {
+            self.admitted.check_times(self.context, &released.statement)?;
+        }
+        Ok(released)
+    }
+
+    /// For a session whose relay was lost. The relay may be hiding a failed guess, so the session costs the login
+    /// nothing only if the release shows that the server got an honest request, and that nobody changed its records.
+    async fn excuse(
+        &self,
+        sent: borrower::Sent,
+        (sending, records): (&Sending<'_>, &SentRecords),
+        collector: &Collector,
+        failure: &Error,
+    ) -> Result<Passed, Error> {
+        let released = self.commit_after(failure, sent, collector, random()).await;
+        self.admitted.notary.leave();
+        let keys = released?.keys;
+        let version = keys.server_iv.version();
+        let honest =
+            keys.client_cipher().seal(ContentType::ApplicationData, version.first_data_seq(), sending.record);
+        let is_unchanged = collector.records().is_empty() || self.decrypt(collector, &keys).is_ok();
+        (honest == records.request && is_unchanged).then_some(Passed(())).ok_or_else(|| failure.clone())
+    }
+
+    /// Commits to whatever came before a `failure`, to get the keys and so check the notary.
+    async fn commit_after(
+        &self,
+        failure: &Error,
+        sent: borrower::Sent,
+        collector: &Collector,
+        binding: [u8; 32],
+    ) -> Result<borrower::Released, Error> {
+        let released = self.commit(sent, collector, binding).await;
+        released.map_err(|error| error.noting(format_args!("before that, {failure}")))
+    }
+
+    /// For a server that seems to have failed before any of its response came. A notary can bring that about with
+    /// false keys, and the release shows whether it did. The session goes on if what passed for tickets holds data.
+    async fn find_fault(
+        &self,
+        sent: borrower::Sent,
+        collector: &Collector,
+        binding: &Binding,
+        failure: Error,
+    ) -> Result<borrower::Released, Error> {
+        let released = self.commit_after(&failure, sent, collector, binding.digest()).await;
+        let answered = released.and_then(|released| match collector.open(&released.keys) {
+            Ok(plaintext) if !plaintext.data.is_empty() => Ok(released),
+            // In TLS 1.3 the server's reason is encrypted.
+            Err(reason) if collector.finished() => Err(reason.into()),
+            _ => Err(failure),
+        });
+        answered.inspect_err(|_| self.admitted.notary.leave())
+    }
+}
