@@ -4,12 +4,12 @@
 
 **Cause.** A lone session made the lender's proof while it waited for its attestation, and hung up once it had both. A page that misses its bound fails before the slow part of that proof. So the time from the attestation to the hang-up told a notary the answer, with no cheating at all.
 
-**Measured** at a TCP proxy in front of a real notary, from the notary's last message to the borrower's close. The template had one `at_least`, and each cell is the range of five alternated runs. The machine's load average was over 100, so all times are high.
+**Measured** at a TCP proxy in front of a real notary, from the notary's last message to the borrower's close. The template had one `at_least`, and each cell is the range of five alternated runs. The machine's load average was 110 for 0.5.0's release build, and 60 for the test build that has the fix, so all times are high.
 
 | Page | 0.5.0, met | 0.5.0, unmet | Now, met | Now, unmet |
 |---|--:|--:|--:|--:|
-| 32 KB | 277–530 ms | 1–6 ms | A | B |
-| 1 MiB | 2,561–3,350 ms | 4–24 ms | C | D |
+| 32 KB | 277–530 ms | 1–6 ms | 1–2 ms | 1–4 ms |
+| 1 MiB | 2,561–3,350 ms | 4–24 ms | 1–4 ms | 1–5 ms |
 
 | Option | Verdict |
 |---|---|
