@@ -320,17 +320,17 @@ fn a_post_is_kept_if_its_page_would_pass_a_secret_on_to_the_next_request() {
     let scene = post_and_follow_up(LOGIN, json!({"account": {"shown": true}}));
     scene.prove("/me", &[]).refused(1, "a part of the page that has your login");
     assert_eq!(scene.site.provers_requests(), ["GET /me"]);
-    scene.assert_kept_page_proves_its_id();
+    scene.assert_kept_page_is_provable();
 }
 
 impl Scene {
-    fn assert_kept_page_proves_its_id(&self) {
+    fn assert_kept_page_is_provable(&self) {
         let [capture] = &self.stage.captures()[..] else { panic!("nothing is left of the POST") };
         let disclose = ["disclose", capture.to_str().unwrap(), "-o", "page.proof", "--will-review"];
         let disclose = |flags: &[&str]| self.stage.run(&[&disclose[..], flags].concat());
         assert_eq!(disclose(&[]).code, 1, "a part passed for the whole");
         disclose(&["--session", "2", "--reveal", "/id"]).refused(2, "last session is number 1");
-        disclose(&["--session", "1", "--reveal", "/id"]).ok();
+        disclose(&["--session", "1", "--reveal", "body"]).ok();
         let verify =
             ["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--bind", "loan 7"];
         let report = self
@@ -358,7 +358,7 @@ fn a_post_is_kept_whatever_becomes_of_the_next_request() {
         assert!(scene.prove("/me", flags).json(1)["capture"].is_string(), "case {index}");
         // The session of a busy answer is kept too.
         if index != 1 {
-            scene.assert_kept_page_proves_its_id();
+            scene.assert_kept_page_is_provable();
         }
     }
 }
