@@ -13,3 +13,5 @@
 **A gap in the first fix.** A restarted leader missed the strict keys of leased notaries that had all been idle since the last sealed file, so an old replica could return. The leader now reads the last 1,024 registrations wherever they lie, before it sends an old replica a snapshot. `an_idle_leased_notarys_strict_key_is_found_after_a_restart` shows that. An idle notary is still missed if notaries of the earlier release have made all of those registrations.
 
 **Tests.** `a_strict_notary_sends_a_leader_of_an_earlier_release_no_commitment` in `crates/log/tests/cluster/liars.rs`. The withheld snapshot was checked only with the earlier release's own program.
+
+**Since 0.6.0** no replica or client talks to a replica of release 0.4.0, so the guards for that mix and their tests are gone.

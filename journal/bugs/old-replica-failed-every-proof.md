@@ -11,3 +11,5 @@
 **Cost.** The old replica stays behind until it is upgraded.
 
 **Test.** `a_replica_that_returns_with_an_older_release_fails_no_session` in `crates/log/tests/cluster/peers.rs`.
+
+**Since 0.6.0** no replica or client talks to a replica of release 0.4.0, so the guards for that mix and their tests are gone.

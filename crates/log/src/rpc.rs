@@ -98,7 +98,7 @@ async fn send_all(stream: impl AsyncWrite + Unpin, mut queue: mpsc::Receiver<Vec
     Ok(())
 }
 
-/// Sends the frame that comes before all replies. Release 0.4.0 can't read it, and needs none in epoch 0.
+/// Sends the frame that comes before all replies. A replica that knows only epoch 0 sends none.
 pub(crate) async fn greet(stream: &mut (impl AsyncWrite + Unpin), greeting: &Greeting) -> io::Result<()> {
     if *greeting == Greeting::default() {
         return Ok(());

@@ -136,8 +136,6 @@ impl Keys {
             return Err(LogError::Unavailable("the notary is stopping".into()));
         }
         if !history.inherited {
-            // With no key it admits nobody, so no borrower spends a request on a session that can't be logged.
-            self.log.check_key_digests(Instant::now() + APPEND_TIME).await?;
             let active = self.log.active_keys(Instant::now() + APPEND_TIME).await?;
             history.spent = active.into_iter().map(|id| (id, None)).collect();
             history.inherited = true;

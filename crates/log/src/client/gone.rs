@@ -80,7 +80,7 @@ pub fn check_abandoned(epoch: u32, seen: &EpochMemory, abandoned: Option<u32>) -
 }
 
 impl Survey {
-    /// Asks the replicas at `addresses`. Those that don't answer within `patience`, or run release 0.4.0, are left out.
+    /// Asks the replicas at `addresses`. Those that don't answer within `patience` are left out.
     pub async fn take(addresses: &[String], fleet: impl Into<EpochMemory>, patience: Duration) -> Self {
         let epochs = fleet.into();
         let ask = async |address: &String| {

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use super::LogClient;
 use crate::{
     error::LogError,
-    judge::{Refusal, Subject},
+    judge::Subject,
     protocol::{
         lost::{LostReply, LostRequest},
         message::{Reply, Request},
@@ -32,13 +32,7 @@ impl LogClient {
     ) -> Result<Option<(Entry, Receipt)>, LogError> {
         let fits = |entry: &Entry| Subject::of(entry).session_key() == Some((session, is_attestation));
         let request = Request::Lost(LostRequest::Find { session, is_attestation });
-        match self.ask(request, deadline, |reply| self.logged(reply, fits)).await {
-            // A log that release 0.4.0 leads has recovered nothing.
-            Err(LogError::Refused(Refusal::Outdated)) if is_attestation => {
-                Ok(self.attestation(session, deadline).await?.map(|found| (found.entry(), found.receipt)))
-            }
-            outcome => outcome,
-        }
+        self.ask(request, deadline, |reply| self.logged(reply, fits)).await
     }
 
     /// Logs a lost entry again, unless the log has it. Returns it as the log holds it, with a verified receipt.

@@ -8,15 +8,7 @@ mod route;
 mod seats;
 mod tracker;
 
-use std::{
-    collections::HashSet,
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::HashSet, io, sync::Arc, time::Duration};
 
 use blindnotary_net::Credentials;
 use blindnotary_trust::{
@@ -25,7 +17,6 @@ use blindnotary_trust::{
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use reader::Reader;
 use route::Route;
 use tokio::{
     sync::Semaphore,
@@ -41,7 +32,7 @@ use crate::{
     protocol::{
         load::{Load, NotaryLoad, Pool, Sampled, Sender},
         message::{Obstacle, Reply, Request},
-        status::{Holder, Seat, State, Status},
+        status::{State, Status},
     },
     rpc::anonymous,
 };
@@ -66,8 +57,6 @@ struct Inner {
     tracking: AbortHandle,
     window: Semaphore,
     credentials: Option<Credentials>,
-    /// Whether it has asked to register a strict key.
-    is_strict: AtomicBool,
     /// Tells this process's reports from those of another with the same key.
     process: u64,
     verifier: Mutex<ReceiptVerifier>,
@@ -108,7 +97,6 @@ impl LogClient {
             tracker,
             tracking,
             credentials: credentials.cloned(),
-            is_strict: AtomicBool::new(false),
             process: rand::random(),
             replicas: replicas.to_vec(),
             window: Semaphore::new(WINDOW),
@@ -205,11 +193,6 @@ impl LogClient {
         self.covers(&attestation.receipt, &entry).then_some(Some(attestation))
     }
 
-    /// Fails with [`Refusal::Outdated`] until every live replica can read an attestation that has a key digest.
-    pub async fn check_key_digests(&self, deadline: Instant) -> Result<(), LogError> {
-        self.ask(Request::KeyDigests, deadline, |reply| matches!(reply, Reply::Reminded).then_some(())).await
-    }
-
     /// The calling notary's keys that are not retired, among the last 256 that it registered.
     pub async fn active_keys(&self, deadline: Instant) -> Result<Vec<KeyId>, LogError> {
         self.ask(
@@ -279,23 +262,7 @@ impl LogClient {
             }
             self.leaders_status(Reply::Status(status))
         };
-        match self.ask(Request::Holders, deadline, with_holders).await {
-            Err(LogError::Refused(Refusal::Outdated)) => {
-                let mut status =
-                    self.ask(Request::Census, deadline, |reply| self.leaders_status(reply)).await?;
-                let epochs = &self.0.tracker.epochs;
-                let ask = |seat: &Seat| {
-                    let reader = Reader::new(&seat.address, epochs);
-                    async move { timeout(REACHABLE, reader.certificate()).await.ok()?.ok() }
-                };
-                let shown = join_all(Vec::from_iter(status.members.iter().map(ask))).await;
-                for (seat, certificate) in status.members.iter_mut().zip(shown) {
-                    seat.holder = certificate.map(Holder::showing);
-                }
-                Ok(status)
-            }
-            outcome => outcome,
-        }
+        self.ask(Request::Holders, deadline, with_holders).await
     }
 
     /// Up to 4,096 of the signing keys that were registered before the index `end` and aren't retired, and the log's size
@@ -340,11 +307,7 @@ impl LogClient {
             }
             _ => None,
         };
-        let time_ms = match self.ask(request, deadline, time_of).await {
-            // A replica of an earlier release has taken over.
-            Err(LogError::Refused(Refusal::Outdated)) => self.ask(Request::Status, deadline, time_of).await?,
-            answer => answer?,
-        };
+        let time_ms = self.ask(request, deadline, time_of).await?;
         if self.now_ms().is_some_and(|own_ms| time_ms.saturating_sub(own_ms) > REACHABLE.as_millis() as u64) {
             // The last poll is older than it seems, so the next is due.
             self.0.tracker.suspect();
@@ -402,7 +365,7 @@ impl LogClient {
         let show = async |[direct, _]: &[Arc<Route>; 2]| {
             let mut is_news = false;
             for request in revocations.iter().map(|it| Request::Shun(it.clone().into())) {
-                if direct.last_level() < request.level() {
+                if !direct.has_answered() {
                     break;
                 }
                 let Ok(reply) = direct.remote.call(&request, route::PATIENCE).await else { break };
@@ -440,22 +403,9 @@ impl LogClient {
         self.0.tracker.nearer_than(leader)?.call(&Request::AwaitReceipt(entry.clone()), PATIENCE).await.ok()
     }
 
-    /// A strict notary sends nothing unsigned. A leader of an earlier release would take that, and no later follower would.
-    async fn call_once(&self, route: &Route, request: &Request) -> io::Result<Reply> {
-        if matches!(request, Request::RegisterAfter(..) | Request::AppendSigned(Entry::KeyRegistered(_), _)) {
-            self.0.is_strict.store(true, Relaxed);
-        } else if matches!(request, Request::AppendSigned(..))
-            && route.last_level() < request.level()
-            && self.0.is_strict.load(Relaxed)
-        {
-            return Err(io::Error::other(Refusal::Outdated));
-        }
-        route.call_at_level(request, PATIENCE).await
-    }
-
     /// The reply on `route`. One that no quorum has signed fails if the other seats contradict it.
     async fn call(&self, route: &Arc<Route>, request: &Request, deadline: Instant) -> io::Result<Reply> {
-        let reply = self.call_once(route, request).await?;
+        let reply = route.call(request, PATIENCE).await?;
         let is_routine =
             matches!(request, Request::Report(..) | Request::ReportInPool(..) | Request::Poll(_));
         // Seats that are silent mustn't cost the caller its answer.
@@ -480,7 +430,7 @@ impl LogClient {
         let tracker = &self.0.tracker;
         let ask = |[_, other]: [Arc<Route>; 2]| async move {
             tracker.ask(&other, false).await?;
-            self.call_once(&other, request).await
+            other.call(request, PATIENCE).await
         };
         loop {
             let mut replies = FuturesUnordered::from_iter(tracker.ways_beside(detour).into_iter().map(ask));

@@ -151,9 +151,6 @@ impl Reader {
     /// The certificate with which the replica signs checkpoints now, if it has one that counts.
     pub async fn signer(&self) -> Result<Option<Certificate>, LogError> {
         let shown = self.certificate().await?;
-        if self.status().await?.level < Request::Holder.level() {
-            return Ok(Some(shown));
-        }
         let is_own = |signer: &Certificate| {
             signer.seat() == shown.seat() && signer.verify_issuer(&shown.cluster().root).is_ok()
         };
@@ -186,7 +183,7 @@ impl Reader {
         }
     }
 
-    /// The replica's status, which even a recovering one gives. One of a release before 0.4.0 is refused.
+    /// The replica's status, which even a recovering one gives. One of a release before 0.5.0 is refused.
     pub async fn status(&self) -> Result<Status, LogError> {
         match self.ask(Request::Status).await? {
             Reply::Status(status) if status.level < level::OLDEST => Err(Refusal::Outdated.into()),
@@ -195,11 +192,10 @@ impl Reader {
         }
     }
 
-    /// What the replica needs from the operator, which even a recovering one says. One of release 0.4.0 isn't asked.
+    /// What the replica needs from the operator, which even a recovering one says.
     pub async fn needs(&self) -> Result<Needs, LogError> {
-        if self.status().await?.level < Request::Needs.level() {
-            return Err(Refusal::Outdated.into());
-        }
+        // This fails for a replica that serves a history which has ended.
+        self.status().await?;
         match self.ask(Request::Needs).await? {
             Reply::Needs(needs) => Ok(needs),
             _ => Err(self.failed(unexpected())),
@@ -235,11 +231,8 @@ impl Reader {
         }
     }
 
-    /// What a backup needs besides the entries. It is not verified, and release 0.4.0 has none.
+    /// What a backup needs besides the entries. It is not verified.
     pub(crate) async fn restore_point(&self) -> Result<RestorePoint, LogError> {
-        if self.status().await?.level < Request::RestorePoint.level() {
-            return Err(Refusal::Outdated.into());
-        }
         match self.ask(Request::RestorePoint).await? {
             Reply::RestorePoint(point) => Ok(*point),
             _ => Err(self.failed(unexpected())),

@@ -12,7 +12,6 @@ use super::{
 };
 use crate::{
     protocol::{
-        level,
         message::{Reply, Request},
         status::{State, Status},
     },
@@ -43,10 +42,9 @@ impl Tracker {
 
     /// The seat of `witness`, and whether it follows `leader`, unless that is the seat of `claimant` too.
     async fn opinion(&self, witness: &Arc<Route>, claimant: &Route, leader: u8) -> Option<(u8, bool)> {
-        if witness.last_level() == 0 {
+        if !witness.has_answered() {
             self.ask(witness, false).await.ok()?;
         }
-        (witness.last_level() >= level::RIVALS).then_some(())?;
         let Reply::Leader(followed) = witness.remote.call(&Request::Leader, PATIENCE).await.ok()? else {
             return None;
         };

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_trust::{Certificate, Receipt, Revocation, Signature, canonical};
+use blindnotary_trust::{Certificate, Receipt, Revocation, canonical};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -45,13 +45,10 @@ pub(super) struct Route {
 pub(super) struct Confirmed(Arc<Mutex<Option<(Signed, Instant)>>>);
 
 impl Confirmed {
-    /// The request that shows it to a replica of this `level`, once there has been a receipt.
-    fn request(&self, level: u8) -> Option<Request> {
+    /// The request that shows it to a replica, once there has been a receipt.
+    fn request(&self) -> Option<Request> {
         let (signed, at) = self.0.lock().clone()?;
-        Some(match level >= level::CONFIRMED_AGO {
-            true => Request::ConfirmedAgo(signed.into(), at.elapsed().as_millis() as u64),
-            false => Request::Confirmed(signed.into()),
-        })
+        Some(Request::ConfirmedAgo(signed.into(), at.elapsed().as_millis() as u64))
     }
 
     /// Notes a receipt that has been verified.
@@ -73,24 +70,21 @@ impl Confirmed {
 /// between two leaders, so once in each term is enough.
 #[derive(Clone, Copy, Default)]
 struct Showing {
-    /// That replica's term, if it can read the request and has ever led. Retries go to a former leader too.
+    /// That replica's term, if it has ever led. Retries go to a former leader too.
     term: Option<u64>,
     shown_in: Option<u64>,
-    /// That replica's level and seat.
-    level: u8,
+    /// That replica's seat.
     seat: u8,
 }
 
 /// What one address has told this client, on either route.
 #[derive(Default)]
 struct Heard {
-    level: u8,
-    /// Whether the last poll ended with the connection.
-    was_dropped: bool,
+    /// Whether it has given its own status. The first is asked for in a way that no replica holds back.
+    has_answered: bool,
     /// The last term in which it was taking over.
     stood_in: u64,
     known: Cursor,
-    last: Option<Signature>,
     /// The revocations that come into force at a later index.
     pending: Vec<Revocation>,
 }
@@ -144,18 +138,16 @@ impl Route {
     /// Why the leader hasn't acknowledged the checkpoint, if it hasn't. A detour hides the leader's restarts, so there
     /// each call asks.
     async fn objection(&self, patience: Duration) -> io::Result<Option<Obstacle>> {
-        let Some(term) = self.judging_term() else { return Ok(None) };
+        let Some(term) = self.showing.lock().term else { return Ok(None) };
         let occasion = Some((term, self.remote.connection_number().await?));
         let mut acknowledged = if self.detour { None } else { Some(self.acknowledged.lock().await) };
         if acknowledged.as_deref() == Some(&occasion) {
             return Ok(None);
         }
-        if let Some(request) = self.confirmed.request(self.level()) {
+        if let Some(request) = self.confirmed.request() {
             match self.remote.call(&self.routed(&request), patience).await? {
-                // A detour has come to end at another leader.
-                Reply::Refused(Refusal::Outdated) => return Ok(Some(Obstacle::NotLeader)),
                 // The log takes no checkpoint from a stranger, or from a node that it has revoked.
-                Reply::Reminded | Reply::Refused(_) => {}
+                Reply::Noted | Reply::Refused(_) => {}
                 Reply::Retry(obstacle) => return Ok(Some(obstacle)),
                 _ => return Err(unexpected()),
             }
@@ -165,20 +157,9 @@ impl Route {
         Ok(None)
     }
 
-    /// The term of the replica at the end, if it has ever led and can judge a checkpoint.
-    fn judging_term(&self) -> Option<u64> {
-        let term = self.showing.lock().term;
-        term.filter(|_| self.level() >= level::CONFIRMED)
-    }
-
-    /// The level of the replica at the end, as far as that is known since its last failure.
-    fn level(&self) -> u8 {
-        if self.detour { self.showing.lock().level } else { self.heard.lock().level }
-    }
-
-    /// The level in the last status that came this way.
-    pub fn last_level(&self) -> u8 {
-        self.showing.lock().level
+    /// Whether the replica at this address has given its own status.
+    pub fn has_answered(&self) -> bool {
+        self.heard.lock().has_answered
     }
 
     /// The certificate of the replica that was last reached.
@@ -196,14 +177,6 @@ impl Route {
         if self.detour { Some(self.showing.lock().seat) } else { self.seat() }
     }
 
-    /// [Calls](Self::call) with the form of `request` that the replica at the end can read.
-    pub async fn call_at_level(&self, request: &Request, patience: Duration) -> io::Result<Reply> {
-        match request.for_level(self.last_level()) {
-            Some(request) => self.call(&request, patience).await,
-            None => Ok(Reply::Refused(Refusal::Outdated)),
-        }
-    }
-
     fn routed<'a>(&self, request: &'a Request) -> Cow<'a, Request> {
         if self.detour {
             Cow::Owned(Request::Forward(canonical::encode(request)))
@@ -214,11 +187,11 @@ impl Route {
 
     /// Sends a new leader the checkpoint with the next poll, so that a client which makes no calls shows a rollback too.
     async fn show_confirmed(&self) -> io::Result<()> {
-        let term = self.judging_term();
+        let term = self.showing.lock().term;
         if term.is_none() || term == self.showing.lock().shown_in {
             return Ok(());
         }
-        if let Some(request) = self.confirmed.request(self.level()) {
+        if let Some(request) = self.confirmed.request() {
             self.remote.send(&self.routed(&request)).await?;
         }
         self.showing.lock().shown_in = term;
@@ -244,18 +217,19 @@ impl Route {
             self.show_confirmed().and_then(|()| self.remote.probe(&request, PATIENCE)).await
         };
         match &reply {
+            Ok(Reply::Status(status)) if status.level < level::OLDEST => {
+                return Err(io::Error::other(Refusal::Outdated));
+            }
             Ok(Reply::Status(status) | Reply::ShortStatus(status)) => {
                 let leads = status.taking_over || status.state == State::Leader;
-                let Showing { term, level, seat, .. } = &mut *self.showing.lock();
-                *level = status.level;
+                let Showing { term, seat, .. } = &mut *self.showing.lock();
                 *seat = status.seat;
-                *term =
-                    ((leads || term.is_some()) && status.level >= level::CONFIRMED).then_some(status.term);
+                *term = (leads || term.is_some()).then_some(status.term);
             }
             _ => self.forget_shown(),
         }
         let mut heard = self.heard.lock();
-        let (known, mut status) = match reply.inspect_err(|error| heard.note_failure(error))? {
+        let (known, mut status) = match reply? {
             Reply::Status(status) => {
                 heard.pending.clear();
                 (Cursor::default(), status)
@@ -264,13 +238,11 @@ impl Route {
             Reply::Retry(obstacle) => return Err(io::Error::other(obstacle)),
             _ => return Err(unexpected()),
         };
-        heard.was_dropped = false;
         if !self.detour {
-            heard.level = status.level;
+            heard.has_answered = true;
             heard.stood_in = if status.taking_over { status.term } else { heard.stood_in };
         }
         heard.known = status.revocations.iter().fold(known, Cursor::then);
-        heard.last = status.revocations.last().map(|last| last.signature).or(heard.last);
         status.revocations.append(&mut heard.pending);
         heard.pending =
             status.revocations.iter().filter(|it| !it.bars(it.key, status.size)).cloned().collect();
@@ -287,24 +259,8 @@ const MAX_PENDING: usize = 256;
 
 impl Heard {
     fn request(&self, seeks: bool, is_detour: bool) -> Request {
-        match self.last {
-            _ if self.level >= level::POLLS => Request::Poll(Poll {
-                known: self.known,
-                seeks: (seeks && !is_detour).then_some(self.stood_in),
-            }),
-            Some(last) if !is_detour => Request::StatusUnless(self.known.count as u64, last),
-            _ => Request::Status,
-        }
-    }
-
-    /// After a failure the replica may be another. One of release 0.4.0 drops each connection that brings it a poll, and
-    /// can't check a cursor.
-    fn note_failure(&mut self, error: &io::Error) {
-        let is_dropped = error.kind() == io::ErrorKind::ConnectionAborted;
-        let was_dropped = std::mem::replace(&mut self.was_dropped, is_dropped);
-        if self.level < level::POLLS || was_dropped && is_dropped {
-            *self = Self::default();
-        }
+        let poll = Poll { known: self.known, seeks: (seeks && !is_detour).then_some(self.stood_in) };
+        if self.has_answered { Request::Poll(poll) } else { Request::Status }
     }
 }
 
@@ -338,7 +294,7 @@ mod tests {
             };
             std::future::ready(match request {
                 Request::ConfirmedAgo(..) if turns_away.load(Relaxed) => Reply::Retry(Obstacle::Busy),
-                Request::ConfirmedAgo(..) => Reply::Reminded,
+                Request::ConfirmedAgo(..) => Reply::Noted,
                 _ => Reply::Count(1),
             })
         };
@@ -347,8 +303,7 @@ mod tests {
             rpc::serve(stream, 1 << 16, 8, answer).await
         });
         for route in Route::both(remote.into(), &confirmed) {
-            route.heard.lock().level = level::CURRENT;
-            *route.showing.lock() = Showing { term: Some(1), shown_in: None, level: level::CURRENT, seat: 0 };
+            *route.showing.lock() = Showing { term: Some(1), shown_in: None, seat: 0 };
             for busy in [true, true, false] {
                 is_busy.store(busy, Relaxed);
                 let reply = route.call(&Request::KeysRegistered, Duration::from_secs(90)).await.unwrap();

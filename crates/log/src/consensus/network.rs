@@ -30,9 +30,7 @@ use tokio::time::Instant;
 
 use super::peers::Peers;
 use crate::{
-    judge::Refusal,
     protocol::{
-        level,
         message::MAX_READ,
         peer::{PeerReply, PeerRequest, RaftRequest},
     },
@@ -173,14 +171,6 @@ impl Channel {
     /// Sends the entries that the follower lacks, one chunk at a time, and then the snapshot that covers them.
     async fn transfer(&self, vote: Vote, saved: Saved) -> io::Result<Vote> {
         let peer = self.network.peers.separate(self.to);
-        let health = match self.network.peers.health_within(self.to, Duration::MAX) {
-            Some(health) => health,
-            None => peer.greet(PATIENCE).await?.health,
-        };
-        // A snapshot would take it past the batches that it can't read, and it would then judge by other rules.
-        if health.level < level::SIGNED_REQUESTS && self.network.ledger.run(Ledger::has_strict_key).await? {
-            return Err(io::Error::other(Refusal::Outdated));
-        }
         let size = saved.head.checkpoint.size;
         let mut chunk = PeerRequest::Stage(0, Vec::new());
         loop {

@@ -171,7 +171,6 @@ impl Peer {
         match reply {
             Reply::Peer(reply) => match *reply {
                 PeerReply::Declined(why) => Err(io::Error::other(why)),
-                PeerReply::Superseded(_) => Err(io::Error::other("it has heard of a later history")),
                 PeerReply::Outsider(outsider) => {
                     *self.outsider.lock() = Some((outsider.clone(), Instant::now()));
                     Err(io::Error::other(outsider))
@@ -435,11 +434,6 @@ impl Peers {
     pub fn health_within(&self, id: RaftId, age: Duration) -> Option<Health> {
         let known = self.known.lock();
         known.heard.get(&id).filter(|heard| heard.at.elapsed() < age).map(|heard| heard.health.clone())
-    }
-
-    /// The level that `id` last showed, or the oldest.
-    pub fn level(&self, id: RaftId) -> u8 {
-        self.known.lock().heard.get(&id).map_or(level::OLDEST, |heard| heard.health.level)
     }
 
     /// The round trip within which `count` other replicas answer.

@@ -1,6 +1,6 @@
 //! The requests that a replica answers, and its replies.
 
-use std::{borrow::Cow, sync::Arc};
+use std::sync::Arc;
 
 use blindnotary_trust::{
     Certificate, Checkpoint, Digest, Entry, GoneWord, KeyCertificate, KeyId, Receipt, RequestSignature,
@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     backup::RestorePoint,
-    bookmark::Bookmark,
-    level,
     load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
     lost::{LostReply, LostRequest},
     needs::Needs,
@@ -63,11 +61,10 @@ pub(crate) enum Request {
     ReportInPool(Load, Sender, Pool),
     /// Asks any replica for the receipt of a session's entry that is on its way to the leader.
     AwaitReceipt(Entry),
-    /// Asks for the status without its revocations, if they are this many and the last has this signature. It is
-    /// release 0.4.0's [`Self::Poll`].
+    /// [`Self::Status`], as a client of release 0.5.0 may ask for it before its first direct answer.
     StatusUnless(u64, Signature),
-    /// The leader's status, in which a seat is alive only if it has answered since this request came.
-    Census,
+    /// Never sent. It keeps the numbers of the variants below, as do the next two such.
+    Unused17,
     /// Every key that the log knows under this name.
     Namesakes(String),
     /// The hash of the replica's tree at this size, if it has that many entries.
@@ -75,10 +72,8 @@ pub(crate) enum Request {
     /// [`Self::Peer`] with its sender's lineage and the claims that it knows. A replica whose log has been restored
     /// sends no other, and any sends it for a request that [bears on a quorum](PeerRequest::bears_on_quorum).
     Introduced(Lineage, Starts, PeerRequest),
-    /// How far the replica knows the log to be committed. Only clients of release 0.4.0 ask, for its replicas' sake.
-    Bookmark,
-    /// How far a client of release 0.4.0 has seen the log go. It is ignored.
-    Remind(Bookmark),
+    Unused21,
+    Unused22,
     /// [`Self::Lookup`] for the attested session with the latest date, be it recovered or not.
     LookupLatest,
     /// What the replica needs from the operator.
@@ -89,10 +84,10 @@ pub(crate) enum Request {
     Epochs(Box<Known>),
     /// About entries that the log has lost.
     Lost(LostRequest),
-    /// Asks whether the log takes attestations that have a key digest.
+    /// A notary of release 0.5.0 asks whether the log takes attestations that have a key digest. It always does.
     KeyDigests,
     Poll(Poll),
-    /// The checkpoint of the caller's latest receipt. If the log has lost it, the replica stops confirming.
+    /// A checkpoint that another replica has found to be lost. If this one lacks it too, it stops confirming.
     Confirmed(Box<Signed>),
     /// What a backup needs besides the entries.
     RestorePoint,
@@ -106,11 +101,11 @@ pub(crate) enum Request {
     HasErased,
     /// The replica's keys, and the seats that have answered it since this request came.
     Holder,
-    /// [`Self::Census`], with the answer of each seat to [`Self::Holder`].
+    /// The leader's status, with the answer of each seat to [`Self::Holder`]. Only those seats are alive in it.
     Holders,
     /// Some of the signing keys that were registered before this index, and aren't retired.
     UnretiredKeys(u64),
-    /// [`Self::Confirmed`], with the milliseconds since that receipt.
+    /// [`Self::Confirmed`] for the caller's latest receipt, with the milliseconds since that.
     ConfirmedAgo(Box<Signed>, u64),
     /// [`Self::Append`], with its caller's signature.
     AppendSigned(Entry, Box<RequestSignature>),
@@ -127,38 +122,6 @@ impl Request {
     pub fn session_entry(&self) -> Option<&Entry> {
         let (Self::Append(entry) | Self::AppendSigned(entry, _)) = self else { return None };
         matches!(entry, Entry::Commitment { .. } | Entry::Attestation { .. }).then_some(entry)
-    }
-
-    /// The level that a replica needs to read it.
-    pub fn level(&self) -> u8 {
-        match self {
-            Self::Needs | Self::Gone(_) | Self::Epochs(_) => 5,
-            Self::Lost(_) => level::LOSSES,
-            Self::RestorePoint => level::BACKUPS,
-            Self::KeyDigests => level::KEY_DIGESTS,
-            Self::Append(Entry::Attestation { signature, .. }) if signature.key_digest.is_some() => {
-                level::KEY_DIGESTS
-            }
-            Self::Poll(_) => level::POLLS,
-            Self::Confirmed(_) => level::CONFIRMED,
-            Self::ConfirmedAgo(..) => level::CONFIRMED_AGO,
-            Self::Reseated(..) | Self::Roster(_) | Self::Reseat(_) | Self::HasErased => level::ROSTERS,
-            Self::Holder | Self::Holders => level::HOLDERS,
-            Self::UnretiredKeys(_) => level::UNRETIRED_KEYS,
-            Self::AppendSigned(..) | Self::RegisterAfter(..) => level::SIGNED_REQUESTS,
-            Self::Leader | Self::Shun(_) => level::RIVALS,
-            _ => level::OLDEST,
-        }
-    }
-
-    /// The form in which a replica of this `level` can take it, if there is one.
-    pub fn for_level(&self, level: u8) -> Option<Cow<'_, Self>> {
-        match self {
-            _ if level >= self.level() => Some(Cow::Borrowed(self)),
-            Self::AppendSigned(Entry::KeyRegistered(_), _) => None,
-            Self::AppendSigned(entry, _) => Some(Cow::Owned(Self::Append(entry.clone()))),
-            _ => None,
-        }
     }
 }
 
@@ -183,8 +146,9 @@ pub(crate) enum Reply {
     ShortStatus(#[serde(with = "status::wire")] Status),
     Namesakes(Vec<Certificate>),
     Root(Option<Digest>),
-    Bookmark(Bookmark),
-    Reminded,
+    /// Never sent. It keeps the numbers of the variants below.
+    Unused17,
+    Noted,
     Needs(Needs),
     /// Whether it has taken the word, or why not.
     Taken(Result<(), String>),
@@ -219,16 +183,4 @@ pub(crate) enum Obstacle {
 impl Obstacle {
     pub const ALL: [Self; 6] =
         [Self::Recovering, Self::NotLeader, Self::NoQuorum, Self::Busy, Self::NewLeader, Self::Stopping];
-}
-
-#[test]
-fn only_an_attestation_without_a_key_digest_is_sent_as_release_0_4_0_would_read_it() {
-    use blindnotary_trust::{SigningKey, testing::Fleet};
-
-    let fleet = Fleet::new();
-    let key = SigningKey::generate(&fleet.notary);
-    let entries = [None, Some([2; 32])].map(|it| key.attest_with(fleet.session(1), [1; 32], it));
-    // That release knows the tags up to 5.
-    assert_eq!(entries.each_ref().map(|entry| entry.to_leaf()[1]), [1, 9]);
-    assert_eq!(entries.map(|entry| Request::Append(entry).level()), [level::OLDEST, level::KEY_DIGESTS]);
 }

@@ -1,7 +1,6 @@
 //! All that is said to a replica, and by it.
 
 pub(crate) mod backup;
-pub(crate) mod bookmark;
 pub(crate) mod level;
 pub(crate) mod load;
 pub(crate) mod lost;

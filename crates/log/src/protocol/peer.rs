@@ -4,16 +4,9 @@ use blindnotary_trust::{Checkpoint, Cosignature, Entry, Signature};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    bookmark::Sighting,
-    status::{Signed, State},
-};
+use super::status::{Signed, State};
 use crate::{
-    consensus::{
-        counters,
-        lineage::{Lineage, Outsider},
-        starts::Starts,
-    },
+    consensus::{counters, lineage::Outsider, starts::Starts},
     raft::{
         format,
         types::{LogId, Members, RaftEntry, RaftId, Types, Vote},
@@ -139,14 +132,14 @@ pub(crate) enum PeerReply {
     Unused,
     Done,
     Leaves(Leaves),
-    /// A testimony, what it is worth, a list that only release 0.4.0 fills, and the claims that it knows.
+    /// A testimony, what it is worth, a list that is always empty, and the claims that it knows.
     Testified(Testimony, Standing, Vec<Sighting>, Starts),
     /// The answer to any request from a replica of another lineage.
     Outsider(Outsider),
     /// The request was not acted on, since its sender has missed one of these claims.
     Behind(Starts),
-    /// What release 0.4.0 answers a replica of the same lineage, once it has heard of another that it takes to be later.
-    Superseded(Lineage),
+    /// Never sent. It keeps the number of the variant below.
+    Unused16,
     /// The request was not acted on, since its sender has missed the roster that signed this.
     Roster(Signed),
 }
@@ -215,6 +208,14 @@ impl Testimony {
     pub fn is_voter(&self) -> bool {
         self.members.voter_ids().any(|id| id == self.id)
     }
+}
+
+/// Keeps the bytes of [`PeerReply::Testified`]. Nothing reads it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    pub id: RaftId,
+    #[serde(with = "format")]
+    pub reached: Option<LogId>,
 }
 
 /// What a witness knows of its own data folder.

@@ -10,10 +10,9 @@ use openraft::{
 };
 
 use super::{
-    bookmark::{Bookmark, Sighting},
     load::{Load, NotaryLoad, Sender},
     message::{Reply, Request},
-    peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest, Standing, Testimony},
+    peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest, Sighting, Standing, Testimony},
     status::{Seat, State, Status},
 };
 use crate::{
@@ -95,9 +94,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
     let testimony = Testimony { id: c, vote: leader, last: Some(id(13)), members: members.clone() };
     let starts = Starts([(c, Claim { number: 2, token: 8 })].into());
     let sightings = vec![Sighting { id: a, reached: Some(id(13)) }];
-    let bookmark = Bookmark { lineage: lineage.clone(), committed: Some(id(13)) };
     let requests = vec![
-        ("remind", Request::Remind(bookmark.clone())),
         ("ask-leaves", Request::Peer(PeerRequest::Leaves(9))),
         (
             "restored-testify",
@@ -121,8 +118,6 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         ("committed", peer(PeerReply::Committed(id(13)))),
         ("testified", peer(PeerReply::Testified(testimony, Standing::Original, sightings, starts.clone()))),
         ("behind", peer(PeerReply::Behind(starts))),
-        ("bookmark", Reply::Bookmark(bookmark)),
-        ("superseded", peer(PeerReply::Superseded(lineage.clone()))),
         ("outsider-adopted", outsider(Lineage::Adopted { copy: 7, token: 5 })),
         ("outsider-restored", outsider(lineage)),
         ("leaves", peer(PeerReply::Leaves(Leaves::of(&[entry]).unwrap()))),

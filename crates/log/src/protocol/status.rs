@@ -56,11 +56,6 @@ pub struct Holder {
 }
 
 impl Holder {
-    /// What has to be assumed of a replica of an earlier release, which only shows its `certificate`.
-    pub(crate) fn showing(certificate: Certificate) -> Self {
-        Self { shown: certificate.key(), signer: Some(certificate), reaches: (0..MAX_REPLICAS).collect() }
-    }
-
     /// Whether it would stop serving without `key`.
     pub fn needs(&self, key: PublicKey) -> bool {
         self.shown == key || self.signer.as_ref().is_some_and(|signer| signer.key() == key)

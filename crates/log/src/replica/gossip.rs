@@ -15,7 +15,6 @@ use crate::{
     judge::Refusal,
     platform,
     protocol::{
-        level,
         message::{Reply, Request},
         peer::Hello,
         status::{Holder, Seat, Status},
@@ -122,9 +121,6 @@ fn own_holder<'a>(core: &Core, hellos: impl Iterator<Item = &'a Hello>) -> Holde
 /// What another replica says in a census. One that stops answering halfway counts as silent.
 async fn interview(peer: Arc<Peer>) -> Option<(Hello, Holder)> {
     let hello = greet_now(&peer).await?;
-    if hello.health.level < level::HOLDERS {
-        return Some((hello, Holder::showing(peer.certificate()?)));
-    }
     let Reply::Holder(holder) = peer.ask(Request::Holder, PATIENCE).await.ok()? else { return None };
     Some((hello, *holder))
 }

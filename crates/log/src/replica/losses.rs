@@ -14,7 +14,6 @@ use super::{
 use crate::{
     judge::{History, ID_LEAD, Refusal, Subject},
     protocol::{
-        level,
         lost::{LostReply, LostRequest},
         message::Obstacle,
     },
@@ -119,11 +118,6 @@ pub(super) async fn answer(
 async fn recover(core: &Core, issuer: &Issuer, recovered: Box<Recovered>) -> Result<u64, No> {
     let (session, entry) = (recovered.lost.session, Entry::Recovered(recovered));
     check_form(&entry, &core.credentials.root())?;
-    // A log that has noted a loss is beyond release 0.4.0 already, and needn't wait for a seat that is silent.
-    let is_read_by_all = core.peers.others().iter().all(|peer| core.peers.level(peer.id) >= level::LOSSES);
-    if !is_read_by_all && core.read(Ledger::lost_intervals).await?.is_empty() {
-        return Err(Refusal::Outdated.into());
-    }
     let (_, verdict) = issuer.submit(Some(entry.clone())).await?;
     let verdict = verdict.ok_or(Obstacle::NoQuorum)?;
     let agrees = move |ledger: &Ledger| {

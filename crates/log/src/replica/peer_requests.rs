@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::{
     core::Core, cosigning::Signer, election, gossip, issuer::Issuer, rosters, salvage::Salvage,
-    seats::Seating, snapshots, twin::Keeper, word,
+    seats::Seating, snapshots, twin::Keeper,
 };
 use crate::{
     consensus::{counters, lineage::Lineage, reach::Reach, starts::Starts},
@@ -207,11 +207,6 @@ impl PeerDesk {
             self.salvage.guard(&message).await?;
         }
         match message {
-            RaftRequest::PreVote(request) | RaftRequest::Vote(request)
-                if !word::is_heeded_by(&self.core, request.vote.leader_id.node_id) =>
-            {
-                voted(refusal())
-            }
             RaftRequest::Append(mut request) => {
                 let leader = request.vote;
                 request.leader_commit = self.salvage.held_commit(&request);

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_trust::{
-    Certificate, Entry, RequestSignature, Requester, Role, RootKey, Scope, SessionId, Signature, canonical,
+    Certificate, Entry, RequestSignature, Requester, Role, RootKey, Scope, SessionId, canonical,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -26,8 +26,6 @@ use crate::{
     consensus::{lineage::Lineage, reach::Reach},
     judge::{History, Refusal, Subject},
     protocol::{
-        bookmark::Bookmark,
-        level,
         load::REPORT_INTERVAL,
         message::{MAX_READ, Obstacle, Reply, Request},
         needs::Needs,
@@ -142,11 +140,11 @@ impl Desk {
             }
             Request::Roster(proof) => {
                 self.core.peers.epochs.rosters().note(&proof.checkpoint, &proof.cosignatures);
-                Ok(Reply::Reminded)
+                Ok(Reply::Noted)
             }
             Request::Epochs(known) => {
                 self.core.peers.epochs.learn(&Vec::from_iter(known.records())).await;
-                Ok(Reply::Reminded)
+                Ok(Reply::Noted)
             }
             Request::Status | Request::StatusUnless(..) | Request::Poll(_) => {
                 self.answer(caller, request).await
@@ -176,12 +174,9 @@ impl Desk {
     async fn forward(&self, caller: Option<&Certificate>, bytes: Vec<u8>) -> Result<Reply, No> {
         let core = &self.core;
         let leader = core.leader().ok_or(Obstacle::NotLeader)?;
-        let (bytes, patience) = match canonical::decode(&bytes) {
-            Ok(Request::Poll(_)) if core.peers.level(leader) < level::POLLS => {
-                (canonical::encode(&Request::Status), STATUS_PATIENCE)
-            }
-            Ok(Request::Poll(_) | Request::Status) => (bytes, STATUS_PATIENCE),
-            _ => (bytes, core.tempo.stretch(PATIENCE)),
+        let patience = match canonical::decode(&bytes) {
+            Ok(Request::Poll(_) | Request::Status) => STATUS_PATIENCE,
+            _ => core.tempo.stretch(PATIENCE),
         };
         let request = Request::Forwarded(caller.cloned().map(Box::new), bytes);
         let _place = self.forwarding.try_acquire().map_err(|_| Obstacle::Busy)?;
@@ -199,19 +194,18 @@ impl Desk {
             | Request::Epochs(_)
             | Request::Forward(_)
             | Request::Forwarded(..) => Err(Refusal::NotYours.into()),
-            Request::Status => Ok(self.with_revocations(core.status(), None)),
-            Request::StatusUnless(count, last) => {
-                Ok(self.with_revocations(core.status(), Some((count, last))))
+            Request::Unused17 | Request::Unused21 | Request::Unused22 => Err(Refusal::Outdated.into()),
+            Request::Status | Request::StatusUnless(..) => {
+                Ok(Reply::Status(self.with_revocations(core.status())))
             }
             Request::Poll(poll) => Ok(self.polls.answer(poll).await),
-            Request::Remind(_) => Ok(Reply::Reminded),
             Request::Needs => {
                 let (shared, folder) = (self.core.clone(), self.folder.clone());
                 let kept = core.read(move |_| Ok(scrub::kept(&shared, &folder))).await?;
                 Ok(Reply::Needs(Needs { kept, ..word::needs(core) }))
             }
             Request::Confirmed(signed) => {
-                // Another replica shows only what it has found to be lost. A notary of an earlier release gives no age.
+                // Another replica shows only what it has found to be lost. Any other caller's may be of any age.
                 let age_ms = if self.member(caller)?.role() == Role::Replica { 0 } else { u64::MAX };
                 Ok(Box::pin(rollback::answer(core, &self.issuer, &self.folder, *signed, age_ms)).await?)
             }
@@ -243,10 +237,6 @@ impl Desk {
             }
             _ if core.caught_up.get().is_none() => Err(Obstacle::Recovering.into()),
             Request::Leader => Ok(Reply::Leader(core.leader().map(|id| id.seat()))),
-            Request::Bookmark => {
-                let committed = core.progress.borrow().applied;
-                Ok(Reply::Bookmark(Bookmark { lineage: core.peers.lineage.clone(), committed }))
-            }
             Request::Heads | Request::Read(_) | Request::Attested { .. } | Request::Root(_)
                 if core.checkpoints.is_disputed() =>
             {
@@ -297,10 +287,8 @@ impl Desk {
                 let session = core.read(Ledger::latest_attested).await?;
                 Box::pin(self.look_up(session, true)).await
             }
-            Request::Census => Ok(self.with_revocations(Box::pin(gossip::census(core)).await, None)),
             Request::Holders => {
-                let mut status = Box::pin(gossip::census(core)).await;
-                status.revocations = core.progress.borrow().head.revocations.to_vec();
+                let mut status = self.with_revocations(Box::pin(gossip::census(core)).await);
                 let holders = status.members.iter_mut().map(|seat| seat.holder.take()).collect();
                 Ok(Reply::Holders(status, holders))
             }
@@ -310,7 +298,7 @@ impl Desk {
             }
             Request::Namesakes(_) if caller.is_none() => Err(Refusal::NotYours.into()),
             Request::Namesakes(name) => Ok(Reply::Namesakes(Box::pin(self.namesakes(name)).await?)),
-            Request::KeyDigests => Ok(self.check_key_digests().map(|()| Reply::Reminded)?),
+            Request::KeyDigests => Ok(Reply::Noted),
             Request::ActiveKeys => {
                 Ok(Reply::Keys(core.ledger.active_keys(self.in_role(caller, &[Role::Notary])?.key())))
             }
@@ -338,16 +326,9 @@ impl Desk {
         }
     }
 
-    /// `known` is how many revocations the caller has, and the signature of the last.
-    fn with_revocations(&self, status: Status, known: Option<(u64, Signature)>) -> Reply {
-        // Read second, so that none under the status's size is missing.
-        let revocations = self.core.progress.borrow().head.revocations.clone();
-        match revocations.last() {
-            Some(last) if known == Some((revocations.len() as u64, last.signature)) => {
-                Reply::ShortStatus(status)
-            }
-            _ => Reply::Status(Status { revocations: revocations.to_vec(), ..status }),
-        }
+    /// The revocations are read second, so that none under the status's size is missing.
+    fn with_revocations(&self, status: Status) -> Status {
+        Status { revocations: self.core.progress.borrow().head.revocations.to_vec(), ..status }
     }
 
     /// Fails until every live node has had time to report to this leader.
@@ -400,46 +381,6 @@ impl Desk {
         let of_session = request.session_entry().is_some();
         // In this order, since the one ends as the other begins.
         of_session && self.core.is_taking_over() || self.core.state() == State::Leader
-    }
-
-    /// Fails while a live replica couldn't read a key digest. A notary asks this before its first key.
-    fn check_key_digests(&self) -> Result<(), Refusal> {
-        if self.outdated_seats(level::KEY_DIGESTS) == 0 { Ok(()) } else { Err(Refusal::Outdated) }
-    }
-
-    /// How many live replicas are below `level`.
-    fn outdated_seats(&self, level: u8) -> usize {
-        let peers = &self.core.peers;
-        let live = peers.others().into_iter().filter_map(|peer| peers.health(peer.id));
-        live.filter(|health| health.level < level).count()
-    }
-
-    /// Fails if the log would stall without the replicas that are below `level`. A session that gets here has
-    /// had its page, so one that returns with an older release refuses none, and stays behind until it is upgraded.
-    fn check_outdated_are_spare(&self, level: u8) -> Result<(), Refusal> {
-        let (outdated, core) = (self.outdated_seats(level), &self.core);
-        let is_spare = outdated == 0 || core.peers.others().len() + 1 >= core.quorum() + outdated;
-        if is_spare { Ok(()) } else { Err(Refusal::Outdated) }
-    }
-
-    /// Whether the signature of a request for `entry` goes into the batch, which no earlier release can then read.
-    async fn keeps_signature(&self, entry: &Entry) -> Result<bool, No> {
-        let (core, peers) = (&self.core, &self.core.peers);
-        if peers.others().iter().all(|peer| peers.level(peer.id) >= level::SIGNED_REQUESTS) {
-            return Ok(true);
-        }
-        if let Entry::KeyRegistered(key) = entry {
-            let node = key.node().node_id();
-            let mut healths = peers.others().into_iter().filter_map(|peer| peers.health(peer.id));
-            let would_stall =
-                healths.any(|it| it.level < level::SIGNED_REQUESTS && it.state != State::Recovering);
-            if would_stall && core.read(move |ledger| ledger.strict_identity(node)).await?.is_none() {
-                return Err(Refusal::Outdated.into());
-            }
-            self.check_outdated_are_spare(level::SIGNED_REQUESTS)?;
-        }
-        let entry = entry.clone();
-        Ok(core.read(move |ledger| ledger.required_signer(&entry)).await?.is_some())
     }
 
     async fn count_append(
@@ -496,22 +437,9 @@ impl Desk {
             return Err(Refusal::NotYours.into());
         }
         check_form(&entry, &core.credentials.root())?;
-        // Leases came with the same level as key digests.
-        let is_leased = matches!(&entry, Entry::KeyRegistered(key) if key.node().lease().is_some());
-        if is_leased
-            || matches!(entry, Entry::Attestation { signature, .. } if signature.key_digest.is_some())
-        {
-            self.check_outdated_are_spare(level::KEY_DIGESTS)?;
-        }
         losses::await_date(core, &entry).await;
         let commits = matches!(entry, Entry::Commitment { .. });
-        let drops_signature = signature.is_some() && !self.keeps_signature(&entry).await?;
-        let (_, verdict) =
-            self.issuer.submit_signed(Some(entry), signature.filter(|_| !drops_signature)).await?;
-        // Its notary's first strict key was ahead of it, and not yet applied.
-        if drops_signature && verdict == Some(Err(Refusal::NotYours)) {
-            return Err(Obstacle::NewLeader.into());
-        }
+        let (_, verdict) = self.issuer.submit_signed(Some(entry), signature).await?;
         // Its revocation may have been ahead of it, and not yet applied.
         if commits {
             self.member(caller)?;

@@ -27,7 +27,6 @@ use super::{
 use crate::{
     judge::{History, Subject},
     protocol::{
-        level,
         message::{Obstacle, Reply, Request},
         needs::ROLLED_BACK,
         peer::{PeerReply, PeerRequest},
@@ -77,7 +76,7 @@ pub(super) async fn answer(
 ) -> Result<Reply, Obstacle> {
     let now_ms = core.batch_time().unwrap_or_else(|| core.clock.now_ms()).max(core.ledger.time_ms());
     hear(core, issuer, folder, shown, now_ms.saturating_sub(age_ms)).await;
-    if core.rollback.is_noticed() { Err(Obstacle::NoQuorum) } else { Ok(Reply::Reminded) }
+    if core.rollback.is_noticed() { Err(Obstacle::NoQuorum) } else { Ok(Reply::Noted) }
 }
 
 /// Judges a checkpoint that was signed at about the log time `signed_ms`.
@@ -129,8 +128,7 @@ pub(super) async fn watch(core: Arc<Core>, issuer: Issuer, folder: PathBuf, kept
     loop {
         let lacked = core.rollback.lacked.lock().clone();
         if let Some(lacked) = lacked {
-            let mut peers = core.peers.others();
-            peers.retain(|peer| core.peers.level(peer.id) >= level::CONFIRMED);
+            let peers = core.peers.others();
             let request = Request::Confirmed(Box::new(lacked.clone()));
             join_all(peers.iter().map(|peer| peer.ask(request.clone(), AGAIN))).await;
             if !is_lost(&core, &issuer, &lacked, LATELY).await {

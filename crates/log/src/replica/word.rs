@@ -1,17 +1,12 @@
 //! The seats that a recovery waits for, and the operator's word that they are gone.
 
-use std::time::Duration;
-
 use blindnotary_trust::{GoneWord, StartNonce};
 
 use super::{core::Core, witnesses};
 use crate::{
     consensus::counters,
-    protocol::{
-        level,
-        needs::{Needs, name_seats},
-    },
-    raft::types::{LeaderId, RaftId},
+    protocol::needs::{Needs, name_seats},
+    raft::types::LeaderId,
 };
 
 /// One second's worth of terms. No log resumes, confirms an entry and is rolled back within that.
@@ -84,26 +79,10 @@ pub(super) fn hear(core: &Core, word: GoneWord) -> Result<(), String> {
     if !witnesses::hears_quorum(core) {
         return Err(format!("without {} there is no quorum", name_seats(&gone.seats)));
     }
-    let is_older = |id: &RaftId| {
-        core.peers.health_within(*id, Duration::MAX).is_some_and(|health| health.level < level::LOSSES)
-    };
-    let mut older = core.peers.others().into_iter().map(|peer| peer.id).filter(is_older).map(RaftId::seat);
-    if let Some(seat) = older.find(|seat| !gone.seats.contains(seat)) {
-        return Err(format!(
-            "release 0.4.0 can't note a loss, so upgrade the replica in seat {seat}, and then give the word again"
-        ));
-    }
     tracing::info!(seats = ?gone.seats, "the operator has declared seats gone");
     core.timekeeper.lock().hear_operator(counters::time_of(gone.term));
     waiting.word = Some(word);
     Ok(())
-}
-
-/// Whether `candidate` would note the loss that a word may have caused. Release 0.4.0 would go on without, and could
-/// give a lost session a second commitment.
-pub(super) fn is_heeded_by(core: &Core, candidate: RaftId) -> bool {
-    let has_word = core.peers.register.lock().latest_word().is_some();
-    !has_word || core.peers.level(candidate) >= level::LOSSES
 }
 
 /// What it needs, but for [`Needs::kept`], which takes a look at the disk.

@@ -12,9 +12,10 @@ use tokio::task::JoinSet;
 
 use crate::harness::{CLIENTS, Cluster, Notary, deadline, until};
 
-/// The requests for a replica's own status, and for its leader's.
-const STATUS: &[u8] = &[0];
-const LEADERS_STATUS: &[u8] = &[9, 1, 0];
+/// The kinds of request that ask for a status, and the one that is for the leader.
+const STATUS: u8 = 0;
+const POLL: u8 = 29;
+const FORWARD: u8 = 9;
 /// The refusal that another entry is logged, the advice to wait, and an empty list of keys.
 const CONFLICT: [u8; 2] = [0, 0];
 const BUSY: [u8; 2] = [1, 3];
@@ -35,12 +36,12 @@ fn liar(
     let told = lies.clone();
     let status = |seat: usize, leads: bool| {
         let (now_ms, state, none) = (WallClock::default().now_ms(), 3 + u8::from(leads), 0u8);
-        let more = Some((4u8, state, now_ms, none, false));
+        let more = Some((7u8, state, now_ms, none, false));
         canonical::encode(&(2u8, "liar", seat, state, none, now_ms, u64::MAX, none, none, more))
     };
     let answer = move |request: &[u8]| match request {
-        STATUS => status(seat, behind.is_none()),
-        LEADERS_STATUS => status(behind.unwrap_or(seat), true),
+        [STATUS | POLL, ..] => status(seat, behind.is_none()),
+        [FORWARD, _, STATUS | POLL, ..] => status(behind.unwrap_or(seat), true),
         _ => {
             told.fetch_add(1, Relaxed);
             lie.into()
@@ -107,22 +108,6 @@ async fn a_refusal_that_a_follower_passes_on_needs_a_second_ones_word() {
     (0..5).filter(|&seat| seat != leader).for_each(|seat| cluster.guard(seat, leader, |_| false));
     let (_liar, lies) = liar(&mut cluster, follower, Some(leader), CONFLICT);
     outlast(&cluster, &notary, &lies).await;
-}
-
-/// The stand-in has an earlier release's level, and would answer an unsigned request with its refusal.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_strict_notary_sends_a_leader_of_an_earlier_release_no_commitment() {
-    let mut cluster = Cluster::start(1).await;
-    let strict = cluster.notary().await;
-    let _older = liar(&mut cluster, 0, None, CONFLICT);
-    let strict = strict.restarted(&cluster);
-    assert_eq!(
-        strict.log.register(strict.key.certificate(), 0, deadline()).await,
-        Err(Refusal::Outdated.into())
-    );
-    strict.expect_halt().await;
-    let lax = strict.restarted(&cluster);
-    assert_eq!(lax.try_issue(deadline()).await.err(), Some(Refusal::Conflict.into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -116,26 +116,6 @@ async fn a_peers_word_that_a_replica_is_revoked_ends_nothing() {
     cluster.verify(&notary.issue(1).await).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_replica_that_returns_with_an_older_release_fails_no_session() {
-    let mut cluster = Cluster::start(3).await;
-    let notary = cluster.notary().await;
-    cluster.crash(2);
-    // The greeting of a replica that recovers, with level 4.
-    let none = 0u8;
-    let health = (4u8, "0.4.0", none, none, 0u64, true, none);
-    let now_ms = blindnotary_log::WallClock::default().now_ms();
-    let _stand_in = stand_in(&cluster, 2, (9u8, 2u8, (2u64, 0u64, now_ms, [none; 3], none, true, health)));
-    until("it is heard", async || {
-        let outcome = notary.log.check_key_digests(deadline()).await;
-        (outcome == Err(blindnotary_log::Refusal::Outdated.into())).then_some(())
-    })
-    .await;
-    let session = notary.session(0);
-    notary.log.commit(session, [1; 32], deadline()).await.unwrap();
-    notary.log.append(&notary.key.attest_with(session, [1; 32], Some([2; 32])), deadline()).await.unwrap();
-}
-
 const HOUR: i64 = 3_600_000;
 
 /// Seats 0 and 1 of so many `seats`, after an outage of three hours. The clock of seat 1 is off by `skew_ms`.
@@ -213,9 +193,9 @@ async fn one_slow_clock_of_two_does_not_hold_log_time_at_the_start_of_an_outage(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_from_before_the_last_release_is_not_read() {
     let cluster = Cluster::enroll(1).await;
-    // A leader's status, with level 3.
+    // A leader's status, with level 4.
     let (leader, none) = (4u8, 0u8);
-    let more = Some((3u8, leader, 0u64, none, false));
+    let more = Some((4u8, leader, 0u64, none, false));
     let _stand_in = stand_in(&cluster, 0, (2u8, "replica-0", 0u8, leader, [0u64; 3], none, none, more));
     assert_eq!(cluster.reader(0).status().await, Err(blindnotary_log::Refusal::Outdated.into()));
 }

@@ -49,3 +49,19 @@ async fn a_replica_that_cannot_lead_holds_a_seekers_poll_for_a_second() {
     // A slow machine only makes it longer.
     assert!(asked.elapsed() >= Duration::from_secs(1));
 }
+
+/// Its client asks so if a detour has answered before the replica itself, and would never give up on a refusal.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_only_the_last_release_asks_is_answered() {
+    const STATUS_UNLESS: u8 = 16;
+    const KEY_DIGESTS: u8 = 28;
+    const STATUS: u8 = 2;
+    const NOTED: u8 = 18;
+    let cluster = Cluster::start(1).await;
+    cluster.await_leader().await;
+    let (caller, _) = cluster.node("caller", Role::Notary);
+    let last = cluster.root.revoke(caller.certificate(), Scope::Retired).signature;
+    let kind = |reply: Option<Vec<u8>>| reply.unwrap()[0];
+    assert_eq!(kind(ask_raw(&cluster.addresses[0], &caller, (STATUS_UNLESS, 1u64, last)).await), STATUS);
+    assert_eq!(kind(ask_raw(&cluster.addresses[0], &caller, KEY_DIGESTS).await), NOTED);
+}

@@ -1,6 +1,6 @@
 //! Which notaries sign their requests. That follows from the latest key that each has registered.
 
-use std::{collections::BTreeSet, io};
+use std::io;
 
 use blindnotary_trust::{Entry, KeyCertificate, NodeId, PublicKey};
 
@@ -13,34 +13,7 @@ use crate::{
     },
 };
 
-/// How many of the last registrations are searched for any strict key.
-const RECENT: usize = 1024;
-
 impl Ledger {
-    /// Whether a strict key is in use, as far as the active keys and the last registrations show.
-    pub fn has_strict_key(&self) -> io::Result<bool> {
-        let mut nodes: BTreeSet<NodeId> = {
-            let tip = self.tip.read();
-            if tip.strict.values().any(Option::is_some) {
-                return Ok(true);
-            }
-            tip.active.holders().map(|(identity, _)| identity.node_id()).collect()
-        };
-        // No leased notary is among those.
-        let indexes =
-            BTreeSet::from_iter(self.key_rows(&[REGISTRATION])?.into_iter().map(|(_, index)| index));
-        for index in indexes.into_iter().rev().take(RECENT) {
-            let key = registered(self.leaves(index..index + 1)?.entry(0)?);
-            nodes.extend(key.filter(|key| key.strict_identity().is_some()).map(|key| key.node().node_id()));
-        }
-        for node in nodes {
-            if self.find_strict_identity(node)?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// See [`History::strict_identity`](crate::judge::History::strict_identity).
     pub(super) fn find_strict_identity(&self, node: NodeId) -> io::Result<Option<PublicKey>> {
         let (recent, archived) = {

@@ -501,7 +501,6 @@ fn a_notarys_latest_key_says_whether_it_is_strict_in_a_segment_of_any_age() {
         apply_all(&ledger, &[registered(&generate(notary))]);
         apply_all(&ledger, &commitments(&fleet, turn % 5));
         expected[number] = is_strict.then(|| notary.certificate().key());
-        assert_eq!(ledger.has_strict_key().unwrap(), turn > 0);
         if turn % 20 == 19 {
             save(&ledger);
             let found =
@@ -511,7 +510,7 @@ fn a_notarys_latest_key_says_whether_it_is_strict_in_a_segment_of_any_age() {
     }
 }
 
-/// A leased notary's key is on no list of active ones. A leader that missed it would let a replica of an earlier release return.
+/// A leased notary's key is on no list of active ones.
 #[test]
 fn an_idle_leased_notarys_strict_key_is_found_after_a_restart() {
     for is_strict in [false, true] {
@@ -523,6 +522,7 @@ fn an_idle_leased_notarys_strict_key_is_found_after_a_restart() {
         apply_all(&ledger, &commitments(&fleet, 100));
         save(&ledger);
         drop(ledger);
-        assert_eq!(open(&fleet, dir.path(), 4).has_strict_key().unwrap(), is_strict);
+        let found = open(&fleet, dir.path(), 4).strict_identity(pod.certificate().node_id()).unwrap();
+        assert_eq!(found.is_some(), is_strict);
     }
 }
