@@ -154,7 +154,15 @@ async fn one_mistaken_adoption_displaces_nothing_even_in_a_power_cut() {
     cluster.verify(&issued).await;
     adopt(&mut cluster, 0, 0..1).await;
     (0..3).for_each(|seat| cluster.boot(seat));
+    let is_refused = async || {
+        let refusal = cluster.survey().await.propose(&[0], 0);
+        (refusal == Err(blindnotary_log::GoneError::Pledged { seat: 0, epoch: 1 })).then_some(())
+    };
+    until("its pledge bars the word", is_refused).await;
+    cluster.crash(0);
     cluster.declare_gone(&[0]).await;
+    cluster.await_leader().await;
+    cluster.boot(0);
     cluster.verify(&issued).await;
     assert!(is_kept_aside(&cluster, 0, &issued[0]));
 }
