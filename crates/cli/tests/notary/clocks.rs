@@ -255,7 +255,9 @@ async fn recovering_a_folder_that_never_had_a_replicas_retirement_moves_that_rep
     assert!(publish(&stage).await.allow_for(session, |_| true), "its date refuses the session at first");
     let until = blindnotary_notary::status::spell_time(session.time_ms() + 1000);
     let folders = folders.each_ref().map(|folder| folder.to_str().unwrap());
-    stage.run(&[&["log", "recover", "--dir", ".", "--until", &until], &folders[..]].concat()).ok();
+    stage
+        .run(&[&["log", "recover", "--dir", ".", "--until", &until, "--unconfirmed"], &folders[..]].concat())
+        .ok();
     assert!(!publish(&stage).await.allow_for(session, |_| true), "its date still refuses the session");
 }
 
@@ -350,8 +352,9 @@ async fn publish_after_a_proof_dated_ahead(lost: Lost) {
 async fn recover_ahead(stage: &Stage, session: SessionId) {
     let folders = REPLICAS.map(|name| stage.cluster.node(name).data_dir.with_extension("copy"));
     let folders = folders.each_ref().map(|folder| folder.to_str().unwrap());
-    let recover =
-        |flags: &[&str]| stage.run(&[&["log", "recover", "--dir", "."], &folders[..], flags].concat());
+    let recover = |flags: &[&str]| {
+        stage.run(&[&["log", "recover", "--dir", ".", "--unconfirmed"], &folders[..], flags].concat())
+    };
     let dates = async || {
         serde_json::from_str::<serde_json::Value>(&publish(stage).await.to_json()).unwrap()["shut_out"].take()
     };
