@@ -330,13 +330,10 @@ impl Scene {
         let disclose = |flags: &[&str]| self.stage.run(&[&disclose[..], flags].concat());
         assert_eq!(disclose(&[]).code, 1, "a part passed for the whole");
         disclose(&["--session", "2", "--reveal", "/id"]).refused(2, "last session is number 1");
-        disclose(&["--session", "1", "--reveal", "body"]).ok();
+        disclose(&["--session", "1", "--reveal", "/id"]).ok();
         let verify =
             ["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--bind", "loan 7"];
-        let report = self
-            .stage
-            .run(&[&verify[..], &["--url", &self.site.url("/me"), "--allow-header", "Cookie"]].concat())
-            .ok();
+        let report = self.stage.run(&[&verify[..], &["--server", harbor::HOST, "--inspect"]].concat()).ok();
         assert!(report.to_string().contains("48210937") && !self.stage.proof_holds(LOGIN));
     }
 }
