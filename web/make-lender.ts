@@ -10,7 +10,7 @@ import type { BuiltIn } from "./lender/fleets.js";
 
 const USAGE =
   "usage: npm run lender -- --fleet NAME=TRUST.json [--template FILE] [--template-key KEY] " +
-  "[--test-authority CA.pem] -o PAGE.html. Repeat the first three as needed";
+  "[--allow-open-template] [--test-authority CA.pem] -o PAGE.html. Repeat the first three as needed";
 /** What lender/index.html has in place of the fleets. */
 const PLACE = /(?<=<script type="application\/json" id="built-in">)\s*null\s*/;
 
@@ -24,6 +24,7 @@ async function make(): Promise<void> {
       fleet: { type: "string", multiple: true },
       template: { type: "string", multiple: true, default: [] },
       "template-key": { type: "string", multiple: true, default: [] },
+      "allow-open-template": { type: "boolean" },
       "test-authority": { type: "string" },
       output: { type: "string", short: "o" },
     },
@@ -45,7 +46,8 @@ async function make(): Promise<void> {
   await checkMarketplace({ trust: [], templateKeys: builtIn.templateKeys }, builtIn.testAuthority);
   // Inside a script element, only "<" can end the data.
   const json = JSON.stringify(builtIn).replaceAll("<", "\\u003c");
-  const page = readFileSync(join(import.meta.dirname, "dist/lender/index.html"), "utf8");
+  const blank = readFileSync(join(import.meta.dirname, "dist/lender/index.html"), "utf8");
+  const page = values["allow-open-template"] ? blank.replace('id="allowOpenTemplate"', "$& checked") : blank;
   writeFileSync(
     path(values.output),
     page.replace(PLACE, () => json),

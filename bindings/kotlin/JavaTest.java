@@ -45,7 +45,8 @@ class JavaTest {
             same(Unsigned.sessionsLost(budget), 0L);
         }
 
-        Supplier<ExpectedBuilder> expected = () -> new ExpectedBuilder(trust).template(template).bind("loan 1").cacert(ca);
+        Supplier<ExpectedBuilder> expected =
+            () -> new ExpectedBuilder(trust).template(template).bind("loan 1").cacert(ca).allowOpenTemplate(true);
         Verdict verdict = verify(proof, expected.get().build());
         same(verdict.getValid(), true);
         same(verdict.getFields(), Map.of("holder", read("ann.name")));

@@ -17,4 +17,4 @@
 
 **What to do.** Read the page, which `--url` always discloses whole, or use a template.
 
-**Test.** `known_issue_a_page_that_was_sent_unasked_is_valid_by_its_url`.
+**Test.** `the_report_on_a_page_that_was_sent_unasked_says_that_it_may_have_been`.

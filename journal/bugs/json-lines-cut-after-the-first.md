@@ -12,4 +12,4 @@
 
 **What has no fix.** Take two banks that both say `application/json`. One counts bytes and sends one record with 16 accents. The other counts characters and sends a second line of 16 bytes, which its proxy drops. The two sessions have the same bytes, so refusing the second refuses all JSON that isn't in English. The second bank breaks two standards, and none of its uncut lists is valid, so a lender who has tried one knows.
 
-**Tests.** `one_line_of_json_shows_its_end_only_if_its_type_promises_one_value`, seen to fail before the fix, and `known_issue_json_lines_that_call_themselves_json_pass_for_whole_after_the_first`.
+**Tests.** `one_line_of_json_shows_its_end_only_if_its_type_promises_one_value`, seen to fail before the fix, and `the_report_on_one_line_of_json_says_that_it_rests_on_the_stated_length`.

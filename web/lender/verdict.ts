@@ -29,6 +29,8 @@ const UNMET: Record<string, string> = {
   v1_session: "it was made by release 0.1.0",
   v1_template: "your template doesn't say what the page must look like",
   v2_template: "a true page can get this wrong",
+  open_template: "your template leaves part of the page unread",
+  holder: "it doesn't say whose account it is",
   format_5: "its format can misread a true page",
   bound: "an amount needs a template",
   part: "it shows only a part of the page",
@@ -94,6 +96,8 @@ export function verdict(
 const INSTEAD: Record<string, string> = {
   v1_template: "Get a template of version 3 from whoever wrote yours, and ask for a new proof that is made with it.",
   v2_template: "Ask for a new proof with a template of version 3, or accept the risk under “More settings”.",
+  open_template: "A new proof won't help. Accept the risk under “More settings”, or get a template that reads it all.",
+  holder: "Get a template that takes the holder from elsewhere, and ask for a new proof that is made with it.",
   format_5: "Ask for a new proof. First mend any mistake that `template check` names.",
   part: "Get a template for this bank, and ask for a new proof that is made with it.",
   bound: "Get a template for this bank and amount, and ask for a new proof that is made with it.",

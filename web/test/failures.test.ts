@@ -127,7 +127,8 @@ for (const brand of BRANDS) {
       assert.deepEqual(await textsOf(flow, ".values dd"), ["Eve Evans", "Is at least 5,000.00 (in one row)"]);
       await press(flow, "Share");
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
-      const verified = await verify((await answer()).proof!, { ...lender, template: demo.read("harbor-app.json") });
+      const template = demo.read("harbor-app.json");
+      const verified = await verify((await answer()).proof!, { ...lender, template, allowOpenTemplate: true });
       const pieces = verified.sessions.flatMap(({ response }) => response.body);
       assert.deepEqual([verified.valid, verified.also_shown, pieces.filter((it) => "text" in it)], [true, [], []]);
     });

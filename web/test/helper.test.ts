@@ -79,7 +79,7 @@ for (const brand of BRANDS) {
         session,
         waits,
       );
-      const lender = { ...shared, template, trust: demo.read("trust.json") };
+      const lender = { ...shared, template, trust: demo.read("trust.json"), allowOpenTemplate: true };
       assert.ok((await blindnotary.verify(Uint8Array.from(proof), lender)).valid);
       return Number(await page.evaluate("pieces"));
     }

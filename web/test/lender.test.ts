@@ -176,7 +176,7 @@ function pageAt(name: string): string {
 
 /** Runs the command that a lender would. */
 function makePage(name: string, fleet: string, authority = "ca.pem", ...more: string[]): string {
-  const flags = [...more, "--fleet", fleet, "--test-authority", authority, "-o", `${name}.html`];
+  const flags = [...more, "--allow-open-template", "--fleet", fleet, "--test-authority", authority, "-o", `${name}.html`];
   execFileSync("npm", ["run", "--silent", "--prefix", web, "lender", "--", ...flags], { cwd: demo.dir, stdio: "pipe" });
   return pageAt(name);
 }
@@ -285,6 +285,15 @@ for (const brand of BRANDS) {
       await type(page, "#bind", LOAN);
       await choose(page, "#proof", demo.file("ann.proof"));
       await see(page, /^Not met/m);
+    });
+
+    test("a template that leaves part of the page unread is met only while that is accepted", async () => {
+      const page = await open("template", "template");
+      await choose(page, "#template", demo.file("harbor-app.json"));
+      assert.match(await verdict(page, "Met"), /Weaker than usual[^]*could stand there unseen/);
+      await pressByKeyboard(page, "More settings");
+      await press(page, "Accept a template that leaves");
+      assert.doesNotMatch(await verdict(page, "Not met: your template leaves part of the page unread"), /--\w/);
     });
 
     test("a template that the borrower wrote is never met, and the lender's signed one is", async () => {

@@ -204,7 +204,8 @@ fn a_capture_of_a_template_of_version_2_gives_new_proofs_with_any_pick() {
     let dir = copy("v4-template");
     succeed(&dir, "disclose template.capture --will-review -o first.proof");
     succeed(&dir, "disclose template.capture --will-review --pick cents=2 -o second.proof");
-    let lender = "--trust trust.json --cacert ca.pem --template template.json --bind loan-7 --max-age any";
+    let lender = "--trust trust.json --cacert ca.pem --template template.json --bind loan-7 --max-age any \
+                  --allow-open-template";
     let [stored, first, second] =
         ["template", "first", "second"].map(|name| succeed(&dir, &format!("verify {name}.proof {lender}")));
     assert!([&stored, &first, &second].iter().all(|report| report["valid"] == true));
@@ -248,7 +249,8 @@ fn a_restored_logs_proof_and_capture_verify_under_the_first_days_trust_file() {
 fn a_template_of_version_3_and_its_amendment_pass_a_stored_proof_and_one_from_its_capture() {
     let dir = copy("v5");
     succeed(&dir, "disclose template.capture --will-review -o new.proof");
-    let lender = "--trust trust.json --cacert ca.pem --template template.json --max-age any";
+    let lender =
+        "--trust trust.json --cacert ca.pem --template template.json --max-age any --allow-open-template";
     for proof in ["page.proof", "new.proof"] {
         let flags = format!("verify {proof} {lender} --amendment amendment.json --json --bind");
         let report = rig::Ran::new(&dir, &Vec::from_iter(flags.split(' ').chain(["loan 7"])), "").ok();

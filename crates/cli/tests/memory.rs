@@ -11,8 +11,8 @@ use tempfile::TempDir;
 use testbed::Verifier;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_blindnotary");
-const LENDER: &str =
-    "--trust trust.json --cacert ca.pem --template template.json --max-age any --amendment amendment.json";
+const LENDER: &str = "--trust trust.json --cacert ca.pem --template template.json --max-age any \
+                     --amendment amendment.json --allow-open-template";
 /// A stated header of the stored proof, and its shown value.
 const TEXTS: [&str; 2] = [" chunked", "Amara Haddad"];
 const SEAL_LEN: usize = 96;

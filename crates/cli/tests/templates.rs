@@ -14,7 +14,8 @@ use blindnotary_proof::{Template, Values};
 use fixture::{World, guides_template};
 use serde_json::json;
 
-const LENDER: &str = "verify proof --trust trust.json --cacert ca.pem --template template.json";
+const LENDER: &str =
+    "verify proof --trust trust.json --cacert ca.pem --template template.json --allow-open-template";
 
 /// A folder with the template, a capture of a customer with this balance, and what a lender has.
 fn desk(balance: &str) -> tempfile::TempDir {

@@ -40,7 +40,7 @@ pub fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) -
         let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
         interview.fields[name][key] = match key {
             "take" | "skip" | "months" => text.split('|').collect(),
-            "show" | "longest" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+            "show" | "longest" | "unique" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
             _ => text.into(),
         };
     }

@@ -122,6 +122,16 @@ impl Shape {
         constants
     }
 
+    /// What the readers pass over in some page, in English, if anything. Rows that aren't taken don't count.
+    pub fn unread(&self) -> Option<&'static str> {
+        self.requests.iter().find_map(|request| match &request.body {
+            Body::Markup(_) => Some("the markup outside its rows"),
+            Body::Csv(_) => Some("the free cells and lines of CSV"),
+            Body::Json(node) => node.has_free_part().then_some("whatever JSON has at each {any}"),
+            Body::Document(_) => None,
+        })
+    }
+
     /// Whether a body of the request with this index is refused if it is cut short.
     pub fn shows_end(&self, request: usize) -> bool {
         match &self.requests[request].body {
@@ -213,6 +223,16 @@ impl Node {
             (Form::Bare(ours), Form::Bare(theirs)) => ours != theirs,
             _ => false,
         }
+    }
+
+    /// Whether any value in it is free, or the keys of any rows are.
+    fn has_free_part(&self) -> bool {
+        let mut has_any = false;
+        self.clone().visit(&mut |node| {
+            has_any |=
+                node.is_free() || matches!(&node.form, Form::Rows { key: Some(key), .. } if key.is_free());
+        });
+        has_any
     }
 
     pub fn constants(&self) -> Vec<(String, String)> {

@@ -25,6 +25,8 @@ pub struct Shape {
     pub(crate) end_flags: Vec<String>,
     /// What it was parsed from.
     pub(crate) text: Arc<serde_json::Value>,
+    /// Whether all requests send the same secrets.
+    pub(crate) has_one_login: bool,
     /// Whether the interpreter compares values of JSON and headers with their constants.
     pub(crate) has_tests: bool,
     /// What the interpreter must not read. Only a prover has any.
@@ -60,9 +62,14 @@ impl Shape {
         (0..self.fields.len()).filter(|&index| self.fields[index].is_link)
     }
 
+    /// Whether it has a link, of which its author says that the bank gives no two customers one value.
+    pub fn has_unique_link(&self) -> bool {
+        self.links().any(|link| self.fields[link].is_unique)
+    }
+
     /// Whether a placeholder in the link could pair two people. One request's pages have one login.
     pub(crate) fn link_may_be_shared(&self) -> bool {
-        self.requests.len() > 1 && self.links().any(|link| !self.fields[link].is_unique)
+        self.requests.len() > 1 && !self.has_one_login && !self.has_unique_link()
     }
 
     /// Whether the link needs a digit other than 0, since a word such as `unknown` could fit its pattern.

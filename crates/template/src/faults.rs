@@ -17,9 +17,13 @@ use crate::{
 };
 
 impl Template {
-    /// Fails if it is of version 2, and contradicts itself or leaves a field's form or markup open.
+    /// Fails if it is of version 2, and contradicts itself or leaves a field's form or markup open. One of version 3 fails
+    /// if its link could pair two people.
     pub fn check_faults(&self) -> Result<(), Mistakes> {
         let mut mistakes = Mistakes::default();
+        if self.shape().is_some() {
+            mistakes.note("link", self.check_link_is_unique());
+        }
         for (index, request) in self.requests.iter().enumerate().filter(|_| self.is_strict) {
             check_decisions(request.neighbours(), &format!("requests[{index}].neighbours"), &mut mistakes);
             for field in &request.fields {
@@ -44,17 +48,11 @@ impl Template {
     /// Each reason why a lender with default settings may find its proofs only genuine, as far as it tells by itself.
     pub fn obstacles(&self) -> Vec<String> {
         if !self.is_strict {
-            let shows_pages = self
-                .requests
-                .iter()
-                .all(|request| request.fields.iter().any(|it| it.selector.part == Part::Body));
-            let part =
-                (!shows_pages).then(|| "it is of version 1, and shows only a part of a page".to_owned());
-            return part.into_iter().chain(self.open_questions()).collect();
+            return self.open_questions().into_iter().chain(self.unread()).collect();
         }
         let faults =
             [self.check_shape(), self.check_faults(), self.check_pins()].into_iter().filter_map(Result::err);
-        faults.map(|it| it.to_string()).chain(self.withdrawn()).collect()
+        faults.map(|it| it.to_string()).chain(self.withdrawn()).chain(self.unread()).collect()
     }
 
     /// For each field on which version 2 can't give a verdict of valid, the reason. A field that may be absent is

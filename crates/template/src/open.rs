@@ -1,5 +1,6 @@
-//! What a template of version 1 leaves open. It doesn't say what the page must look like, so a true page can mislead.
+//! What a template leaves open. Where it doesn't say what the page must look like, a true page can mislead.
 
+use blindnotary_page::selector::Part;
 use serde::de::IgnoredAny;
 use serde_json::{Map, Value};
 
@@ -10,6 +11,20 @@ use crate::{
 };
 
 impl Template {
+    /// Why it is *open*, if it is: its proofs leave a part of a page unread, which could change what a field means.
+    pub fn unread(&self) -> Option<String> {
+        let is_whole = |field: &Field| matches!(field.selector.part, Part::Body | Part::Response);
+        let selects = self.fields().any(|field| field.selector.is_in_body())
+            || self.requests.iter().any(|request| !request.fields.iter().any(is_whole));
+        let part = match self.shape() {
+            Some(shape) => shape.unread()?,
+            None => selects.then_some("all that its selectors don't name")?,
+        };
+        Some(format!(
+            "the template doesn't read {part}, so a notice, a currency or a debt could stand there unseen"
+        ))
+    }
+
     /// For each claim that it makes without saying what the page must look like, what version 2 adds. There are none
     /// if it is of version 2, or only shows and compares plain values of pages that no hole chooses.
     pub fn open_questions(&self) -> Vec<String> {

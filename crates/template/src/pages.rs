@@ -5,7 +5,13 @@ use std::sync::{Arc, OnceLock};
 
 use blindnotary_shape::{Compiled, Edition, Shape, ShapeError};
 
-use crate::{hole::Secret, mistakes::Mistakes, request::Request, template::Template};
+use crate::{
+    hole::{Place, Secret},
+    logins::is_browsers_header,
+    mistakes::Mistakes,
+    request::Request,
+    template::Template,
+};
 
 /// A template's shape, with its readers once somebody has needed them.
 pub(crate) struct Pages {
@@ -99,17 +105,43 @@ impl Template {
 
     /// Whether all requests send the same secrets of the borrower's. Their pages are then one customer's without any link.
     fn has_one_login(&self) -> bool {
+        self.logins().len() == 1
+    }
+
+    /// Fails if its pages may be fetched with two people's logins, and its author doesn't say that no two have one link.
+    ///
+    /// Of two secrets that both go with two requests, each request's server may heed another.
+    pub fn check_link_is_unique(&self) -> Result<(), String> {
+        let Some(link) = self.link().filter(|_| self.all_requests().count() > 1) else { return Ok(()) };
+        let is_unique = match self.shape() {
+            Some(shape) => shape.has_unique_link(),
+            // A link by login compares no value of the pages.
+            None => self.hole(link).unique || !self.requests.iter().all(|request| request.answers(link)),
+        };
+        let mut secrets = BTreeSet::from_iter(self.logins().into_iter().flatten());
+        let is_browsers = |place: &Place| matches!(place, Place::Header(name) if is_browsers_header(name));
+        let holes = || self.requests.iter().flat_map(Request::holes);
+        secrets.retain(|&secret| holes().any(|(name, place)| name == secret && !is_browsers(place)));
+        let is_one_login = self.has_one_login()
+            && (secrets.len() <= 1 || self.requests.len() == 1)
+            && !secrets.iter().any(|name| self.hole(name).fresh);
+        (is_unique || is_one_login).then_some(()).ok_or_else(|| {
+            format!(
+                "the pages may come from two logins, and a bank can give two people the same {link}. If this one never \
+                 does, the template's author must say so, with \"unique\": true on {link}"
+            )
+        })
+    }
+
+    /// Each different set of the borrower's secrets that a request sends.
+    fn logins(&self) -> BTreeSet<BTreeSet<&str>> {
         let may_be_login = |name: &&str| {
             let hole = self.hole(name);
             !hole.shown
                 && hole.secret != Some(Secret::Public)
                 && !self.requests.iter().any(|it| it.answers(name))
         };
-        let logins = self
-            .requests
-            .iter()
-            .map(|it| BTreeSet::from_iter(it.holes().map(|it| it.0).filter(may_be_login)));
-        BTreeSet::from_iter(logins).len() == 1
+        self.requests.iter().map(|it| it.holes().map(|it| it.0).filter(may_be_login).collect()).collect()
     }
 
     /// The readers of its shape. They are built at the first call, and clones of the template share them.

@@ -29,6 +29,8 @@ pub struct Template<'a> {
     pub login_places: Vec<String>,
     /// Each reason why `verify` finds its proofs only genuine by default, and not valid.
     pub open_questions: Vec<String>,
+    /// The one among those that `allowOpenTemplate` lifts: what it leaves unread of a page.
+    pub unread: Option<String>,
     pub requests: Vec<TemplateRequest<'a>>,
     /// The fields of a template of version 3. An older one has them under its requests.
     pub fields: Vec<ShapeField>,

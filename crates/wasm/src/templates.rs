@@ -71,6 +71,7 @@ pub fn read_template(text: &str) -> Result<String, Failure> {
         shown_holes: shown.collect(),
         login_places: login_parts(&template, &Values::default()).into_iter().map(|it| it.place).collect(),
         open_questions: template.obstacles(),
+        unread: template.unread(),
         requests: template.requests().iter().map(describe_request).collect(),
     };
     Ok(json!(described).to_string())

@@ -61,6 +61,8 @@ async function check({ settings, amended, read }: Site, { template, reference }:
   const options = {
     trust: read(settings.trust),
     bind: reference,
+    // The test bank's templates leave parts of its pages unread. The officer sees that among the cautions.
+    allowOpenTemplate: true,
     ...(await amended(template)),
     ...(settings.testAuthority && { cacert: read(settings.testAuthority) }),
   };

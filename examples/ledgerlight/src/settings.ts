@@ -145,13 +145,14 @@ export async function loadSite(file: string): Promise<Site> {
 }
 
 async function readBank(name: string, template: string, tryAsk: (template: string) => Promise<void>) {
-  const { title, hash, fields, openQuestions } = await readTemplate(template);
+  const { title, hash, fields, openQuestions, unread } = await readTemplate(template);
   if (fields.length === 0) refuse(`${name} must be of version 3: run blindnotary template upgrade`);
   const holder = fields.find((field) => field.name === "holder");
   if (!holder?.show || holder.inList) {
     refuse(`${name} must show one text in a field named holder, or anyone's account would get the loan`);
   }
-  if (openQuestions.length > 0) refuse(`no proof of ${name} would be valid, since ${openQuestions.join("; ")}`);
+  const faults = openQuestions.filter((it) => it !== unread);
+  if (faults.length > 0) refuse(`no proof of ${name} would be valid, since ${faults.join("; ")}`);
   await tryAsk(template).catch((error: Error) => refuse(`no borrower could use ${name}: ${error.message}`));
   return { title: title ?? "A bank", template, hash };
 }

@@ -14,8 +14,7 @@ use testbed::{Verifier, procfs};
 
 const ROUNDS: usize = 5;
 const PROOFS_A_ROUND: usize = 96;
-const FLAGS: &str =
-    "--trust trust.json --cacert ca.pem --max-age any --allow-v1-template --allow-v2-template";
+const FLAGS: &str = "--trust trust.json --cacert ca.pem --max-age any --allow-v1-template --allow-v2-template --allow-open-template";
 const TARGET: f64 = 0.8;
 /// The folder, the name and the reference of each stored proof.
 const SAMPLES: [(&str, &str, &str); 3] = [
@@ -42,6 +41,7 @@ fn main() -> Result<()> {
             max_age: Some("any".to_owned()),
             allow_v1_template: true,
             allow_v2_template: true,
+            allow_open_template: true,
             ..VerifyOptions::default()
         })?;
         let flags = format!("{FLAGS} --template {name}.json");

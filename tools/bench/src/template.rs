@@ -60,7 +60,7 @@ impl TemplateJob {
             let shown =
                 (0..count).map(|index| (format!("shown{index}"), json!({"type": "name", "show": true})));
             let mut fields = Value::from_iter(shown);
-            fields["customer"] = json!({"type": "id", "pattern": "c-[0-9]{10}"});
+            fields["customer"] = json!({"type": "id", "pattern": "c-[0-9]{10}", "unique": true});
             Template::parse(
                 &json!({"version": 3, "link": "customer", "holes": holes, "requests": requests, "fields": fields}).to_string(),
             )
@@ -92,7 +92,7 @@ impl TemplateJob {
     pub fn check(&self, stage: &Stage, login: &Login, proof: &[u8]) -> Result<()> {
         let policy = Policy::template(stage.trust.clone(), self.template.clone(), BIND);
         let now_ms = crate::report::now_ms() as u64;
-        let policy = Policy { roots: stage.roots.clone(), ..policy };
+        let policy = Policy { roots: stage.roots.clone(), allow_open_template: true, ..policy };
         let verified = verify(proof, &policy, now_ms)?;
         ensure!(verified.field("shown0")? == std::slice::from_ref(&login.name), "the name is wrong");
         ensure!(memchr::memmem::find(proof, login.token.as_bytes()).is_none(), "the proof holds the token");

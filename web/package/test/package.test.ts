@@ -454,7 +454,9 @@ test("a template is prepared while its login is awaited, proved and verified", a
   };
   const { proof, view } = await api.proveTemplate(template, { ...fleet, login, onProgress, onSessionsLost });
   assert.deepEqual([Math.max(...counts), counts.at(-1)], [2, 1]);
-  const options = { trust: lender.trust, cacert, template, bind: "loan 7" };
+  const byDefault = { trust: lender.trust, cacert, template, bind: "loan 7" };
+  await assert.rejects(api.verify(proof, byDefault), { kind: "policy", reason: "open_template" });
+  const options = { ...byDefault, allowOpenTemplate: true };
   const verified = await api.verify(proof, options);
   assert.deepEqual(
     [verified.valid, Object.values(verified.at_least), verified.fields],

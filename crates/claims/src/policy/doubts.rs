@@ -3,7 +3,7 @@
 //! These checks only look at what the readers have established, so none changes a relation or stops a stored proof
 //! from opening.
 
-use blindnotary_template::{MaxAge, Pins, Request};
+use blindnotary_template::{MaxAge, Pins, Request, Template};
 use serde::de::IgnoredAny;
 
 use super::{Form, Policy};
@@ -26,6 +26,11 @@ impl Doubt {
         Self { reason, problem: problem.into() }
     }
 
+    /// The doubt about every proof of a template that leaves part of a page unread.
+    pub(super) fn if_open(template: &Template) -> Option<Self> {
+        template.unread().map(|problem| Self::new("open_template", problem))
+    }
+
     /// The sentence for a report of a proof that was accepted all the same.
     pub fn caution(&self) -> String {
         format!("Don't lend on this proof alone: {}.", crate::escape(&self.problem))
@@ -37,6 +42,7 @@ impl Policy {
     pub(super) fn doubts(&self, proof: &Verified) -> Result<Vec<Doubt>> {
         match &self.form {
             Form::Template(template) if template.shape().is_some() => self.doubts_of_shape(template, proof),
+            Form::Template(template) => Ok(Vec::from_iter(Doubt::if_open(template))),
             Form::Url(_) if !self.at_least.is_empty() || proof.has_bounds() => {
                 let problem = "a bound needs a template, since nothing else says which currency and which sign the page \
                                must have";
@@ -53,7 +59,7 @@ impl Policy {
                 }));
                 Ok(doubts)
             }
-            _ => Ok(Vec::new()),
+            Form::Inspect { .. } => Ok(Vec::new()),
         }
     }
 
@@ -86,11 +92,13 @@ impl Policy {
 
     /// The flag that accepts a proof in spite of `doubt`, if there is one, and whether it is set.
     pub(super) fn excuse(&self, doubt: &Doubt) -> Option<(&'static str, bool)> {
-        match &self.form {
-            Form::Template(template) if template.is_strict() => {
-                (doubt.reason == "v2_template").then_some(("--allow-v2-template", self.allow_v2_template))
-            }
-            _ => Some(("--allow-v1-template", self.allow_v1_template)),
+        let is_strict = matches!(&self.form, Form::Template(template) if template.is_strict());
+        // Whoever accepts version 1 has accepted a template that says nothing of the rest of the page.
+        let allows_open = self.allow_open_template || (self.allow_v1_template && !is_strict);
+        match doubt.reason {
+            "open_template" => Some(("--allow-open-template", allows_open)),
+            "v2_template" => Some(("--allow-v2-template", self.allow_v2_template)),
+            _ => (!is_strict).then_some(("--allow-v1-template", self.allow_v1_template)),
         }
     }
 }

@@ -32,6 +32,9 @@ use crate::{
 };
 
 const UNREADABLE_DATE: &str = "The page's Date can't be read, so only the notary's clock says how old it is.";
+/// TLS gives no sign that a request arrived, and a proxy leaves none of what it cut off beyond a page's stated length.
+const WITHOUT_TEMPLATE: &str = "This shows only that the server sent this page in a session with this request. Check \
+    that it is the customer's own and complete: a server that breaks HTTP can send a page unasked, or misstate its length.";
 
 /// What a lender requires of a proof. Each constructor sets the defaults of its form.
 #[derive(Clone)]
@@ -57,6 +60,9 @@ pub struct Policy {
     /// Whether to accept what a template of version 2 can't check: a sum, a whole list, an absence, an index, JSON in a
     /// script, or text after a page's JSON. A true page can then mislead, as one does that lists an account twice.
     pub allow_v2_template: bool,
+    /// Whether to accept a template that [leaves part of a page unread](Template::unread). A true page can then mislead,
+    /// as one does whose footer names another currency.
+    pub allow_open_template: bool,
     /// The author's amendments of the template. Without them, a proof that ignores a new name is refused with the reason
     /// `changed`.
     pub amendments: Vec<Amendment>,
@@ -103,6 +109,7 @@ impl Policy {
             length_counts_bytes: false,
             allow_v1_template: false,
             allow_v2_template: false,
+            allow_open_template: false,
             amendments: Vec::new(),
             inspect: false,
             certificate: Pins::default(),
@@ -154,6 +161,7 @@ impl Policy {
                 let problem = "the proof was made from a template; give yours with --template";
                 expect("template", proof.template().is_none(), problem)?;
                 page.check(proof)?;
+                cautions.push(WITHOUT_TEMPLATE.to_owned());
             }
             Form::Inspect { server, method, status } => {
                 check_server(proof, &server.to_string())?;

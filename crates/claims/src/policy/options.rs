@@ -116,6 +116,7 @@ impl Policy {
         policy.length_counts_bytes = options.length_counts_bytes;
         policy.allow_v1_template = options.allow_v1_template;
         policy.allow_v2_template = options.allow_v2_template;
+        policy.allow_open_template = options.allow_open_template;
         policy.inspect = options.inspect;
         policy.bind = options.bind.clone();
         policy.max_age = options.max_age()?.unwrap_or(policy.max_age);

@@ -48,6 +48,10 @@ impl Policy {
             doubts.extend(self.may_go_on(view).then(|| Doubt::new("end", MAY_GO_ON)));
         }
         doubts.extend(proof.check_documents().err().map(|error| Doubt::new("document", error.to_string())));
+        doubts.extend(template.check_link_is_unique().err().map(|problem| Doubt::new("link", problem)));
+        let holder = proof.established.as_ref().and_then(|it| it.check_holder(template).err());
+        doubts.extend(holder.map(|error| Doubt::new("holder", error.to_string())));
+        doubts.extend(Doubt::if_open(template));
         self.amendments.iter().try_for_each(|amendment| amendment.check(template))?;
         let ignored = proof.established.iter().flat_map(|established| &established.ignored);
         let unknown = ignored.filter(|name| !self.amendments.iter().any(|it| it.names().contains(name)));

@@ -12,7 +12,9 @@ use blindnotary_template::{
 use serde::Serialize;
 
 use crate::{
-    Finding, FindingKind, Report, escape,
+    Finding, FindingKind, Report,
+    error::{Kind, Result},
+    escape,
     view::{Scope, in_quotes},
 };
 
@@ -51,6 +53,22 @@ impl Established {
     /// The text of each value of a shown field.
     pub fn texts(&self, name: &str) -> Option<&[String]> {
         self.fields.get(name).map(Vec::as_slice)
+    }
+
+    /// Fails if `template` shows whose the pages are, and these name nobody, as an empty list doesn't. Its holder is each
+    /// shown name, or without one any shown text or id.
+    pub fn check_holder(&self, template: &Template) -> Result<()> {
+        let fields = Vec::from_iter(template.shape().into_iter().flat_map(Shape::fields));
+        let shown = || fields.iter().filter(|it| it.show && matches!(it.kind, "name" | "text" | "id"));
+        let is_absent = |field: &Declared| self.texts(&field.name).is_none_or(<[_]>::is_empty);
+        let names_nobody = shown().all(is_absent);
+        let lacking = shown().find(|field| is_absent(field) && (field.kind == "name" || names_nobody));
+        let Some(Declared { name, .. }) = lacking else { return Ok(()) };
+        let problem = format_args!(
+            "no row gives {name}, so the pages could be anybody's. The template must take the holder from outside a list \
+             that can be empty"
+        );
+        Err(Kind::Policy.error(problem).because("holder"))
     }
 
     fn about(&self, template: &Template, field: &Declared) -> Vec<Finding> {

@@ -12,7 +12,7 @@ use super::{
     Pages,
     consent::{self, Told},
     documents::{self, summary},
-    findings::texts_of,
+    findings::{Established, texts_of},
     framing::{Head, Layout, Stream, status_of},
     pages::Met,
     reading::check_blocks,
@@ -94,6 +94,11 @@ impl Pages<'_> {
         let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
         let met = met.and_then(|met| self.unsure_end.clone().map_or(Ok(met), Err));
         let met = met.and_then(|met| documents::check(self.documents()).map(|()| met));
+        let met = met.and_then(|met| {
+            Established::new(&self.shape, &met.fields, BTreeSet::new())
+                .check_holder(self.template)
+                .map(|()| met)
+        });
         let len = self.len_up_to(usize::MAX) + self.documents().map(|(_, file)| file.len()).sum::<usize>();
         // Even a full record has 22 bytes around its text, and a block for its tag.
         let blocks = (len + len.div_ceil(1 << 14) * (22 + 16)) / 16 * self.template.fetches();

@@ -85,7 +85,11 @@ components:
       properties:
         valid: { type: boolean, description: Always false. }
         genuine: { type: boolean, description: True if the proof is genuine but isn't what you expect. }
-        reason: { type: string, description: "The unmet expectation, such as `bind`, `age`, `changed` or `revoked`." }
+        reason:
+          type: string
+          description: >-
+            The unmet expectation, such as `bind`, `age`, `changed`, `link`, `holder` or `revoked`. It is `open_template`
+            if the template leaves part of a page unread, and the service wasn't started with `--allow-open-template`.
         error: { $ref: "#/components/schemas/Problem" }
     Problem:
       type: object

@@ -26,8 +26,13 @@ fn each_templates_proof_and_capture_say_what_they_did() {
     for (name, flags, key, bound) in [
         ("paging", "", "at_most", json!({"debt": "1000.00"})),
         ("unique", "", "at_least", json!({"pay": "5000.00"})),
-        ("drafted", "", "at_least", json!({"funds": "5000.00"})),
-        ("amended", "--amendment amendment.json", "at_least", json!({"funds": "5000.00"})),
+        ("drafted", "--allow-open-template", "at_least", json!({"funds": "5000.00"})),
+        (
+            "amended",
+            "--amendment amendment.json --allow-open-template",
+            "at_least",
+            json!({"funds": "5000.00"}),
+        ),
     ] {
         for report in reports(name, flags) {
             assert_eq!(

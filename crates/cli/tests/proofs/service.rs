@@ -14,7 +14,7 @@ use testbed::Verifier;
 
 use crate::{Desk, World, rig};
 
-const STORED: &str = "--trust trust.json --cacert ca.pem --allow-v2-template";
+const STORED: &str = "--trust trust.json --cacert ca.pem --allow-v2-template --allow-open-template";
 const LIST: &str = "template=list&bind=loan+7";
 
 /// Two stored proofs, with their templates in the folder `templates`. Only `list` is valid.

@@ -53,7 +53,11 @@ fn an_author_is_told_of_each_fault_and_cannot_sign_it() {
             assert_eq!(ran.json(1)["mistakes"][0]["at"], format!("requests[0].{at}"), "{faulty}");
         }
         for ran in run(&mended) {
-            assert_eq!(ran.json(0)["only_genuine"], json!([]), "{mended}");
+            let left = ran.json(0)["only_genuine"].take();
+            assert!(
+                left[0].as_str().unwrap().contains("its selectors") && left[1].is_null(),
+                "{mended}: {left}"
+            );
         }
     }
 }
@@ -76,7 +80,9 @@ fn a_total_is_genuine_and_valid_only_at_the_lenders_risk() {
     run("disclose capture -o proof --will-review --json").json(0);
 
     let verify = |flags| {
-        run(&format!("verify proof --trust trust.json --cacert ca.pem --template t.json --json {flags}"))
+        run(&format!(
+            "verify proof --trust trust.json --cacert ca.pem --template t.json --allow-open-template --json {flags}"
+        ))
     };
     let verdict = |report: &Value| json!([report["genuine"], report["valid"], report["reason"]]);
     assert_eq!(verdict(&verify("--bind loan-7").json(1)), json!([true, false, "v2_template"]));

@@ -154,7 +154,7 @@ fn check_service_takes_amendment(stage: &Stage) {
     for name in ["templates/harbor.v3.json", "templates/other.json"] {
         std::fs::copy(at("template.json"), at(name)).unwrap();
     }
-    let flags = "--trust trust.json --cacert ca.pem --templates templates".split(' ');
+    let flags = "--trust trust.json --cacert ca.pem --templates templates --allow-open-template".split(' ');
     let service =
         testbed::Verifier::start(env!("CARGO_BIN_EXE_blindnotary"), stage.cluster.dir(), flags).unwrap();
     let bind = stage.verify_template(&["--inspect"]).ok()["bind"].as_str().unwrap().replace(' ', "+");

@@ -59,8 +59,13 @@ impl Stage {
 
     pub fn verify_template(&self, flags: &[&str]) -> Ran {
         self.run(
-            &[&["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem"][..], &BIND, flags]
-                .concat(),
+            &[
+                &["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem"][..],
+                &["--allow-open-template"],
+                &BIND,
+                flags,
+            ]
+            .concat(),
         )
     }
 

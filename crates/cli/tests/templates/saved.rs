@@ -302,3 +302,48 @@ fn an_amendment_is_checked_against_all_pages_together() {
     amend("ann2.json").refused(1, "only some rows have");
     amend("ann1.json").ok();
 }
+
+#[test]
+fn an_author_is_told_at_each_step_if_lenders_must_accept_an_open_template() {
+    for (answers, is_open) in
+        [("--hold accounts.kind --free rest", true), ("--hold accounts.kind,accounts.no", false)]
+    {
+        let desk = Desk::new();
+        for step in [
+            &format!("{DRAFT} -o t.json {answers} {CUSTOMERS}"),
+            "try t.json --response ann.json",
+            "check t.json",
+        ] {
+            let ran = rig::blindnotary(&desk.0, &format!("template {step}"));
+            assert_eq!(
+                (ran.code, ran.stdout.contains("--allow-open-template")),
+                (0, is_open),
+                "{step}: {}",
+                ran.stderr
+            );
+            assert_eq!(desk.run(step).ok()["only_genuine"] != json!([]), is_open, "{step}");
+        }
+    }
+}
+
+#[test]
+fn a_link_between_two_logins_is_drafted_only_with_the_authors_word_that_it_is_unique() {
+    let desk = Desk::new();
+    desk.run("new https://bank.test/ -b T=hush --hole T --offline --add -o request.json").ok();
+    for (name, id, sum) in [("Ann", "24681357", "6000.00"), ("Bob", "13572468", "70.00")] {
+        desk.write(&format!("{name}1.json"), &json!({"name": name, "id": id}).to_string());
+        desk.write(&format!("{name}2.json"), &json!({"of": id, "sum": sum}).to_string());
+    }
+    let line = format!("{DRAFT} -o t.json --id owner=24681357 --link owner --set owner.pattern=[0-9]{{8}}");
+    let pages = "--response Ann1.json --response Ann2.json --next --response Bob1.json --response Bob2.json";
+    desk.run(&format!("{line} {pages}")).refused(1, "\"unique\": true on owner");
+    assert_eq!(desk.read("t.json"), None);
+    assert_eq!(desk.run(&format!("{line} --set owner.unique=true {pages}")).ok()["only_genuine"], json!([]));
+
+    desk.write("t.json", &desk.read("t.json").unwrap().replace("\"unique\": true", "\"unique\": false"));
+    for step in
+        ["check t.json", "sign t.json --key key", "try t.json --response Ann1.json --response Ann2.json"]
+    {
+        desk.run(step).refused(1, "two logins");
+    }
+}

@@ -1,7 +1,7 @@
 //! What keeps a genuine proof under a template of version 1 or 2 from being valid.
 
 use blindnotary_claims::policy::doubts::{Doubt, check_key_pin, of_whole_page, shows_end};
-use blindnotary_template::{Request, Template};
+use blindnotary_template::{Request, Template, TextForm};
 
 use super::placeholders;
 use crate::{Policy, View, completeness::MAY_GO_ON, error::Result, findings::Findings, selector::Part};
@@ -40,6 +40,12 @@ pub(super) fn of_version_2(
         Vec::from_iter(faults.map(|it| Doubt::new("template", format!("the template is unsafe: {it}"))));
     let mut withdrawn =
         Vec::from_iter(template.fields().filter_map(|it| it.withdrawn(findings.texts(&it.name))));
+    withdrawn.extend(template.check_link_is_unique().err());
+    let names = template.fields().filter(|field| field.form == Some(TextForm::Name));
+    let absent = names.filter(|field| findings.texts(&field.name).is_none_or(<[_]>::is_empty));
+    doubts.extend(
+        absent.map(|it| Doubt::new("holder", format!("the page lacks {}, and could be anybody's", it.name))),
+    );
     for view in views {
         let request = &template.requests()[view.fetch.request];
         let has_language = !view.header_starts("content-language").is_empty();

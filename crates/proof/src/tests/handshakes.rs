@@ -38,8 +38,10 @@ fn a_server_that_never_agreed_to_http_is_refused_unless_the_lender_allows_it() {
         let silent = World::in_mode(mode, &format!("{flags} --no-alpn"));
         refused(at_url(&silent, json!({})), Kind::Policy, "didn't agree to HTTP/1.1");
         let report = at_url(&silent, json!({"allowNoAlpn": true})).unwrap().report().unwrap();
-        assert!(!report.first.tls.unwrap().alpn && report.cautions[0].contains("didn't agree"));
-        assert!(at_url(&World::in_mode(mode, flags), json!({})).unwrap().cautions().is_empty());
+        assert!(!report.first.tls.unwrap().alpn && report.cautions.concat().contains("didn't agree"));
+        assert!(
+            !at_url(&World::in_mode(mode, flags), json!({})).unwrap().cautions().concat().contains("agree")
+        );
     }
 }
 
@@ -99,7 +101,9 @@ fn a_server_that_has_only_tls_12_is_valid_and_its_cache_is_reported() {
     assert!(at_url(&cached, json!({})).unwrap().cautions().concat().contains("caches TLS 1.2 sessions"));
     refused(at_url(&cached, json!({"refuseTlsTickets": true})), Kind::Policy, "caches TLS 1.2 sessions");
     let uncached = World::in_mode(Mode::default(), "--also-tls13");
-    assert!(at_url(&uncached, json!({"refuseTlsTickets": true})).unwrap().cautions().is_empty());
+    assert!(
+        !at_url(&uncached, json!({"refuseTlsTickets": true})).unwrap().cautions().concat().contains("TLS")
+    );
 }
 
 #[test]

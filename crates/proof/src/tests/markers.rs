@@ -202,12 +202,16 @@ fn a_whole_page_is_valid_only_if_its_text_or_a_sure_length_shows_its_end() {
 
 /// The reason for which a proof of this whole `response` is refused by its URL, if it is.
 fn refusal_by_url(world: &World, response: &str) -> Option<&'static str> {
+    by_url(world, response).err().map(|error| error.reason.unwrap())
+}
+
+fn by_url(world: &World, response: &str) -> Result<Verified, Error> {
     const GET: &str = "GET / HTTP/1.1\r\nHost: harbor.test\r\nConnection: close\r\n\r\n";
     let policy = Policy::url(world.trust.clone(), "https://harbor.test/").unwrap();
     let policy = Policy { roots: world.roots.clone(), ..policy };
     let capture = world.script(GET.as_bytes(), [data(response.as_bytes()), CLOSE_NOTIFY]);
     let (proof, _) = capture.disclose(&reveal(&["body"])).unwrap();
-    verify(&proof, &policy, world.now_ms).err().map(|error| error.reason.unwrap())
+    verify(&proof, &policy, world.now_ms)
 }
 
 /// The first of two lines. Its memo has an accent for each byte of the second.
@@ -246,11 +250,11 @@ fn one_line_of_json_shows_its_end_only_if_its_type_promises_one_value() {
     }
 }
 
+/// A bank that counts characters, and whose proxy drops a second line, sends the very bytes of an honest one.
 #[test]
-#[should_panic(expected = "a second line may have been cut off")]
-fn known_issue_json_lines_that_call_themselves_json_pass_for_whole_after_the_first() {
-    let refusal = refusal_by_url(&World::new(), &page("application/json", FIRST_LINE));
-    assert!(refusal.is_some(), "a second line may have been cut off");
+fn the_report_on_one_line_of_json_says_that_it_rests_on_the_stated_length() {
+    let verified = by_url(&World::new(), &page("application/json", FIRST_LINE)).unwrap();
+    assert!(verified.is_valid() && verified.cautions().concat().contains("misstate its length"));
 }
 
 #[test]

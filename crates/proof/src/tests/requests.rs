@@ -255,7 +255,7 @@ fn a_bound_is_valid_only_under_a_template() {
         assert!(allowed.is_valid() && allowed.cautions().concat().contains("The bound has no template"));
     }
     let shown = judge(&reveal(&["body", "/balance"]), &options(&world)).unwrap();
-    assert!(shown.is_valid() && shown.cautions().is_empty());
+    assert!(shown.is_valid() && !shown.cautions().concat().contains("bound"));
 }
 
 #[test]

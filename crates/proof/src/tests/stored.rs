@@ -19,6 +19,7 @@ pub fn stored_policy(folder: &str, name: &str, bind: &str) -> Policy {
     Policy {
         roots: Roots::from_pem(text("ca.pem").as_bytes()).unwrap(),
         allow_v1_template: true,
+        allow_open_template: true,
         inspect: is_strict,
         ..policy
     }
@@ -83,8 +84,8 @@ fn stored_proofs_of_hidden_links_still_meet_their_templates() {
     };
     assert!(verdict("link-1", false).unwrap().is_valid());
     refused(verdict("link-2", false), Kind::Policy, "genuine, but not valid");
-    let [caution] = &verdict("link-2", true).unwrap().cautions()[..] else { panic!("other faults") };
-    assert!(caution.contains("fields.name: a placeholder"), "{caution}");
+    let cautions = verdict("link-2", true).unwrap().cautions().concat();
+    assert!(cautions.contains("fields.name: a placeholder"), "{cautions}");
 }
 
 /// The notary learns this block's encryption. That of zero or of a counter block would let it forge or read.

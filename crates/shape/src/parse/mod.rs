@@ -48,6 +48,7 @@ impl Shape {
             lists: Vec::new(),
             end_flags: Vec::new(),
             text,
+            has_one_login: false,
             has_tests: true,
             veil: Default::default(),
         };
@@ -91,7 +92,7 @@ impl Shape {
 
     /// Says that all its requests have one login. Their pages are then one customer's, whatever the link.
     pub fn assume_one_login(&mut self) {
-        self.fields.iter_mut().for_each(|field| field.is_unique |= field.is_link);
+        self.has_one_login = true;
     }
 
     /// Fails if its link needs a digit, and its pattern allows none.

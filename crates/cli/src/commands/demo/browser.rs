@@ -56,7 +56,12 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
     make(&checkout, dir, "extension", &["extension.json", "extension"])?;
     let fleet_and_bank = ["--fleet", "Ledgerlight=trust.json", "--test-authority", "ca.pem"];
     let key_and_page = ["--template-key", &key.public().to_string(), "-o", "lender.html"];
-    make(&checkout, dir, "lender", &[fleet_and_bank, key_and_page].concat())?;
+    make(
+        &checkout,
+        dir,
+        "lender",
+        &[&fleet_and_bank[..], &["--allow-open-template"], &key_and_page].concat(),
+    )?;
     let site = json!({
         "origin": origin,
         "port": port,

@@ -73,8 +73,12 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 
     tour.say("\n5. The lender verifies the proof offline: the cluster and the bank have been stopped.")?;
     drop((cluster, bank));
-    let verify =
-        |proof, code| tour.expect(code, &[&["verify", proof, "--trust", "trust.json"][..], &common].concat());
+    let verify = |proof, code| {
+        tour.expect(
+            code,
+            &[&["verify", proof, "--trust", "trust.json", "--allow-open-template"][..], &common].concat(),
+        )
+    };
     verify("loan.proof", 0)?;
 
     let mut proof = files::read(&dir.join("loan.proof"), 64 << 20)?;

@@ -141,11 +141,13 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     // Whatever else was typed at a terminal answered a question, though a later answer may have replaced that.
     let text = draft.finish(&Answers { hold: answers.hold, ..args.answers() })?;
     let template = super::parse_checked(&args.template, &text)?;
+    template.check_faults().map_err(|mistakes| super::mistaken(&args.template, &mistakes))?;
     samples.iter().for_each(|sample| sample.warn_of_values_in(&template, &text, output));
     files::write(&args.template, text.as_bytes())?;
     let headline = format!(
-        "Wrote {}. Run `template try` with further customers, and then sign it.",
-        args.template.display()
+        "Wrote {}. Run `template try` with further customers, and then sign it.{}",
+        args.template.display(),
+        super::advice_if_open(&template)
     );
     super::describe(&template, &headline, output)
 }

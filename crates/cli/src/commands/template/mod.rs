@@ -176,7 +176,9 @@ fn read_checked(path: &Path) -> Result<Template, Failure> {
 
 /// Why `verify` may refuse proofs of a template that has no mistakes.
 fn advice(template: &Template, path: &Path) -> String {
-    let obstacles = template.obstacles().join("; ");
+    let unread = template.unread();
+    let obstacles = Vec::from_iter(template.obstacles().into_iter().filter(|it| Some(it) != unread.as_ref()));
+    let obstacles = obstacles.join("; ");
     let upgrade = format!(" To move to version 3, run `template upgrade {} -o DRAFT.json`.", path.display());
     let genuine = format!(" But `verify` finds its proofs only genuine, and not valid: {obstacles}.");
     let is_stricter =
@@ -187,11 +189,19 @@ fn advice(template: &Template, path: &Path) -> String {
     let stored = stored.map(|doubts| format!(" Any stored proofs of format 5 are only genuine: {doubts}."));
     let parts = [
         (!obstacles.is_empty()).then_some(genuine),
+        Some(advice_if_open(template)),
         stored,
         is_stricter.then(|| trial.to_owned()),
         (template.version() < 3).then_some(upgrade),
     ];
     parts.into_iter().flatten().collect()
+}
+
+/// What the author of a template that leaves part of a page unread must tell its lenders.
+fn advice_if_open(template: &Template) -> String {
+    let advice =
+        |why| format!(" Its proofs are valid only for a lender who adds --allow-open-template: {why}.");
+    template.unread().map(advice).unwrap_or_default()
 }
 
 fn parse_checked(path: &Path, text: &str) -> Result<Template, Failure> {

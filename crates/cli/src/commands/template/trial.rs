@@ -32,6 +32,7 @@ pub struct Tried {
 
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let template = super::read_shaped(&args.file)?;
+    template.check_faults().map_err(|mistakes| super::mistaken(&args.file, &mistakes))?;
     let customers = try_each(&template, &args.customers, None, output)?;
     let lines = (1..).zip(&customers).flat_map(|(number, tried)| describe(&template, number, tried));
     let text = String::from_iter(lines.map(|line| escape(&line) + "\n"));
@@ -46,7 +47,8 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     });
     let problems = Vec::from_iter(problems);
     if problems.is_empty() {
-        return output.result(&json!({ "met": true, "customers": customers }), text + "The template is met.");
+        let report = json!({ "met": true, "customers": customers, "only_genuine": template.obstacles() });
+        return output.result(&report, text + "The template is met." + &super::advice_if_open(&template));
     }
     if !output.is_json() {
         output.line(text.trim_end())?;

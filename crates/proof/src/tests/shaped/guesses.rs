@@ -264,6 +264,7 @@ fn sending(case: &Case, (header, spelling): (&str, &str), value: &str) -> Loan {
     let mut template = case.template("Z");
     template["requests"][0]["headers"][header] = spelling.into();
     template["requests"][0]["no_uploads"] = true.into();
+    template["fields"]["owner"]["unique"] = true.into();
     let mut loan = Loan::new(&template);
     loan.values.set("c", value);
     loan.fetch(&[0], &case.response(TOKEN, value)).fetch(&[1], &page(ENOUGH));

@@ -10,6 +10,7 @@ mod framing;
 mod guesses;
 mod known_issues;
 mod lies;
+mod open;
 mod paging;
 mod policy;
 mod reports;
@@ -142,9 +143,10 @@ impl Loan {
         kept.disclose(choices)
     }
 
+    /// That of a lender who accepts an open template.
     fn policy(&self) -> Policy {
         let policy = Policy::template(self.world.trust.clone(), self.template.clone(), LOAN);
-        Policy { roots: self.world.roots.clone(), ..policy }
+        Policy { roots: self.world.roots.clone(), allow_open_template: true, ..policy }
     }
 
     fn verify(&self, proof: &[u8]) -> Result<Verified> {

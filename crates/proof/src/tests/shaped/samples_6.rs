@@ -24,21 +24,31 @@ const SAMPLES: [(&str, &str); 7] = [
 fn assert_says(name: &str, proof: &[u8], claim: &str) {
     assert_eq!(proof[b"BNPROOF".len()], 6, "{name}");
     let lender = Policy { inspect: false, max_age: MaxAge::Any, ..stored_policy(FOLDER, name, "loan-1") };
-    let verified = verify(proof, &lender, 0).unwrap_or_else(|error| panic!("{name}: {error}"));
-    assert!(verified.is_valid(), "{name}");
+    let by_default = verify(proof, &Policy { allow_open_template: false, ..lender.clone() }, 0);
+    let doubt = match name {
+        "json" => None,
+        "linked" => Some("link"),
+        _ => Some("open_template"),
+    };
+    assert_eq!(by_default.err().map(|error| error.reason.unwrap()), doubt, "{name}");
+    // Its two logins are linked by a value that its author doesn't call unique.
+    let inspect = name == "linked";
+    let verified =
+        verify(proof, &Policy { inspect, ..lender }, 0).unwrap_or_else(|error| panic!("{name}: {error}"));
+    assert_eq!(verified.is_valid(), !inspect, "{name}");
     assert_eq!(verified.field("holder").unwrap(), ["Ann Archer"], "{name}");
     assert!(verified.report().unwrap().findings.iter().any(|it| it.text.starts_with(claim)), "{name}");
 }
 
 #[test]
-fn each_stored_proof_of_format_6_is_valid() {
+fn each_stored_proof_of_format_6_opens() {
     for (name, claim) in SAMPLES {
         assert_says(name, &sample(&format!("{FOLDER}/{name}.proof")), claim);
     }
 }
 
 #[test]
-fn each_stored_capture_with_statements_of_version_6_gives_a_valid_proof() {
+fn each_stored_capture_with_statements_of_version_6_gives_such_a_proof() {
     for (name, claim) in SAMPLES {
         let Kept::Template(kept) = Kept::from_bytes(&sample(&format!("{FOLDER}/{name}.capture"))).unwrap()
         else {

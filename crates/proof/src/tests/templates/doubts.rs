@@ -1,4 +1,5 @@
-//! True pages that mislead, each beside an honest twin, as a lender judges them who changes no default.
+//! True pages that mislead, each beside an honest twin, as a lender judges them who accepts an open template, and
+//! changes no other default.
 
 use blindnotary_tls::Mode;
 

@@ -69,5 +69,5 @@ fn version_1_cannot_rule_out_an_upload_and_is_valid_only_where_no_hole_can_name_
     let mut loan = Loan::new(asking(1, "harbor.test", json!({"headers": {"Cookie": "sid={{sid}}"}})));
     loan.fetch(get("/", "Cookie: sid=«7»\r\n", r#"{"a":"Ann"}"#));
     let policy = Policy { allow_v1_template: false, ..loan.policy() };
-    assert!(verify(&loan.lying_proof(), &policy, loan.world.now_ms).unwrap().cautions().is_empty());
+    assert!(verify(&loan.lying_proof(), &policy, loan.world.now_ms).unwrap().is_valid());
 }

@@ -97,6 +97,7 @@ impl Loan {
         Policy {
             roots: self.world.roots.clone(),
             allow_v1_template: true,
+            allow_open_template: true,
             inspect: self.template.is_strict(),
             ..policy
         }

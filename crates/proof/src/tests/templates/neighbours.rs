@@ -400,7 +400,9 @@ fn a_proof_of_version_1_says_what_its_template_leaves_untested() {
         |version, fields| fetched(version, &fields, &json!({}), r#"{"a":9}"#).prove().unwrap().cautions();
     let bound = json!({"a": {"select": "/a", "at_least": "5"}});
     assert!(cautions(1, bound.clone()).concat().contains("version 1"));
-    assert!(cautions(2, bound).is_empty() && cautions(1, json!({"a": {"select": "/a"}})).is_empty());
+    for others in [cautions(2, bound), cautions(1, json!({"a": {"select": "/a"}}))] {
+        assert!(matches!(&others[..], [only] if only.contains("its selectors don't name")), "{others:?}");
+    }
 }
 
 #[test]

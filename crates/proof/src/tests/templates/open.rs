@@ -55,7 +55,7 @@ fn only_version_2_refuses_a_page_that_misleads_about_a_bound_a_list_or_an_absenc
         refused(by_default(old.fetch(get("/", "", misleading))), Kind::Policy, "begins one of version 3");
 
         let cautions = by_default(new.fetch(get("/", "", honest))).unwrap().cautions();
-        assert_eq!(cautions.is_empty(), claim == "bound", "{honest}");
+        assert_eq!(cautions.concat().contains("version 2 can't check"), claim != "bound", "{honest}");
         let refusal = by_default(new.fetch(get("/", "", misleading))).err().unwrap();
         assert_eq!(refusal.reason, Some("neighbours"), "{misleading}");
     }
@@ -81,7 +81,37 @@ fn version_1_still_shows_and_compares_plain_values_of_a_whole_page() {
     let mut plain =
         of_fields(json!({"name": {"select": "/name"}, "kind": {"select": "/kind", "equals": "own"}}));
     let verified = by_default(plain.fetch(get("/", "", r#"{"name":"Ann","kind":"own","more":1}"#))).unwrap();
-    assert!(verified.is_valid() && verified.cautions().is_empty());
+    assert!(verified.is_valid());
+}
+
+#[test]
+fn selectors_leave_a_page_unread_so_their_lender_must_accept_an_open_template() {
+    let verdict = |version, select: &str, allow_open_template| {
+        let mut field = json!({"select": select});
+        if version == 2 && select != "body" {
+            field["form"] = "name".into();
+        }
+        let mut loan = loan(version, &field, &json!({}));
+        let proof = loan.fetch(get("/", "", r#"{"name":"Ann"}"#)).lying_proof();
+        let policy =
+            Policy { allow_v1_template: false, allow_open_template, inspect: false, ..loan.policy() };
+        verify(&proof, &policy, loan.world.now_ms).map(|it| it.is_valid()).map_err(|error| error.reason)
+    };
+    for version in [1, 2] {
+        assert_eq!(verdict(version, "/name", false), Err(Some("open_template")));
+        assert_eq!([verdict(version, "/name", true), verdict(version, "body", false)], [Ok(true); 2]);
+    }
+}
+
+#[test]
+fn no_flag_makes_a_page_of_version_2_valid_that_lacks_its_holder() {
+    let field = json!({"select": "/own/name", "form": "name", "optional": true});
+    for (body, reason) in [(r#"{"own":{"id":1}}"#, Some("holder")), (r#"{"own":{"name":"Ann"}}"#, None)] {
+        let mut loan = loan(2, &field, &json!({"/own/id": "any"}));
+        let proof = loan.fetch(get("/", "", body)).lying_proof();
+        let policy = Policy { allow_v2_template: true, inspect: false, ..loan.policy() };
+        assert_eq!(verify(&proof, &policy, loan.world.now_ms).err().map(|it| it.reason.unwrap()), reason);
+    }
 }
 
 #[test]
