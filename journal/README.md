@@ -48,6 +48,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Knowing when a response has ended](end-of-response.md) | Current |
 | [Fourteen garbled compressions for TLS 1.3](fourteen-compressions.md) | Current |
 | [Dialling the bank at admission](dialling-at-admission.md) | Current |
+| [The marker's answer in other records than at the rehearsal](marker-in-any-records.md) | Current |
 
 ## Proofs and templates
 
@@ -106,6 +107,11 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What all samples share is held or put to the author](drafts-ask-about-the-unheld.md) | Current |
 | [Saying that nothing else stands before a row](leads.md) | Current |
 | [Safe defaults for templates that no draft of this release wrote](safe-defaults-for-shapes.md) | Current |
+| [Splitting `proof` into layers](layers-of-a-proof.md) | Current |
+| [A template that leaves part of a page unread is no longer valid by default](open-templates.md) | Current |
+| [Two things that `--url` can't prove](what-url-cannot-prove.md) | Current |
+| [What a certificate revocation list vouches for](revocation-lists.md) | Current |
+| [Where the list of public suffixes comes from](public-suffixes.md) | Current |
 
 ## Borrowers and browsers
 
@@ -132,6 +138,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Where a cold browser's time goes, and what its compilers cost](browser-compilers.md) | Current |
 | [A half-close ends a POST](a-half-close-ends-a-post.md) | Current |
 | [What the flow and the packages leave as it is](limits-of-the-flow.md) | Current |
+| [How a borrower learns that a notary is revoked](revoked-notaries.md) | Current |
 
 ## Notaries
 
@@ -206,3 +213,5 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The faults of 0.4.0, tried again](finds-0.5.0.md) | Current |
 | [Stored data and packaging at 0.5.0](stored-data-0.5.0.md) | Current |
 | [Verdicts against the truth, at generated banks](generated-banks.md) | Current |
+| [Our proofs beside TLSNotary's](beside-tlsnotary.md) | Current |
+| [Promises that were narrowed or given up](narrowed-promises.md) | Current |
