@@ -289,7 +289,9 @@ class Package(unittest.TestCase):
         self.assertNotIn("capture", caught.exception.to_json())
         proof = disclose(capture, Disclosure(reveal=["body"], will_review=True))
         expected = Expected(trust=TRUST, cacert=CA, server="harbor.test", inspect=True)
-        self.assertEqual(verify(proof.file, expected).body, b"Account,Rate\r\nSavings,2.50\r\n")
+        self.assertEqual(
+            verify(proof.file, expected).body, b"Account,Rate\r\nSavings,2.50\r\n"
+        )
 
     def test_a_pdf_comes_as_its_bytes_and_not_as_text(self) -> None:
         url = f"https://harbor.test:{PORT}/terms.pdf"

@@ -209,7 +209,7 @@ for (const brand of BRANDS) {
       const { requests } = repeatable(post(`${site}/pay`));
       const second = { ...onSite({}).requests[0], url: `${stranger}/me`, headers: {} };
       const linked = [requests[0], second].map((one) => ({ ...one, json: { name: "{name}", id: "{person}" } }));
-      const fields = { ...NAME, person: { type: "id", pattern: "[0-9]{10}" } };
+      const fields = { ...NAME, person: { type: "id", pattern: "[0-9]{10}", unique: true } };
       const template = market.sign({ login: `${site}/`, link: "person", requests: linked, fields });
       const flow = await agree(await market.ask(template));
       await until("the other site's POST", () => posts().length > 0);

@@ -176,7 +176,16 @@ function pageAt(name: string): string {
 
 /** Runs the command that a lender would. */
 function makePage(name: string, fleet: string, authority = "ca.pem", ...more: string[]): string {
-  const flags = [...more, "--allow-open-template", "--fleet", fleet, "--test-authority", authority, "-o", `${name}.html`];
+  const flags = [
+    ...more,
+    "--allow-open-template",
+    "--fleet",
+    fleet,
+    "--test-authority",
+    authority,
+    "-o",
+    `${name}.html`,
+  ];
   execFileSync("npm", ["run", "--silent", "--prefix", web, "lender", "--", ...flags], { cwd: demo.dir, stdio: "pipe" });
   return pageAt(name);
 }
@@ -358,7 +367,14 @@ for (const brand of BRANDS) {
       const { privateKey } = generateKeyPairSync("ed25519");
       writeFileSync(demo.file("borrower.pem"), privateKey.export({ type: "pkcs8", format: "pem" }));
       demo.run("template", "sign", "changed.json", "--key=borrower.pem", "-ocopy.json");
-      demo.run("template", "amend", "copy.json", "--ignore=/requests/0/json=visit", "--key=borrower.pem", "-oself.json");
+      demo.run(
+        "template",
+        "amend",
+        "copy.json",
+        "--ignore=/requests/0/json=visit",
+        "--key=borrower.pem",
+        "-oself.json",
+      );
       const address = makePage("keyless", "Ledgerlight=old/trust.json", "ca.pem", "--template", "changed.json");
       const page = await open("template", "changed", address);
       await choose(page, "#template", demo.file("copy.json"));
