@@ -283,25 +283,31 @@ fn an_own_key_changes_only_numbers_and_dates() {
     }
 }
 
-/// Whether `bodies` lets a list's later pages have the body `own`. Its first has the `posted` one, and gives `next`.
+/// Whether `bodies` lets a list's later pages have the body `own`, with a cursor of digits.
 fn is_cursor_sent(key: &str, posted: &str, own: &str) -> bool {
+    is_body_sent(&by_cursor(key, posted, own, "0-9"), posted, &[])
+}
+
+/// A list whose later pages have the body `own`. Its first has the `posted` one, and gives `next` in this `alphabet`.
+fn by_cursor(key: &str, posted: &str, own: &str, alphabet: &str) -> Template {
     let mut request = transfer(posted);
     request["headers"]["Content-Type"] = "application/json".into();
     request["content_type"] = "application/json".into();
     request["own_keys"] = json!([key]);
     request["repeatable"] = true.into();
     request["no_uploads"] = true.into();
-    request["pages"] = json!({"most": 2, "cursor": "next", "body": own});
+    request["pages"] = json!({"most": 4, "cursor": "next", "body": own});
     request["json"] = json!({"id": "{id}", "next": "{next}", "rows": [{"tx": "{tx}"}]});
     request["lists"] = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
     let fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}, "tx": {"type": "id"}});
-    let template = json!({"version": 3, "link": "id", "requests": [request], "fields": fields});
-    is_body_sent(&Template::parse(&template.to_string()).unwrap(), posted)
+    let template = json!({"version": 3, "link": "id", "requests": [request], "fields": fields,
+        "holes": {"next": {"alphabet": alphabet}}});
+    Template::parse(&template.to_string()).unwrap()
 }
 
-fn is_body_sent(template: &Template, posted: &str) -> bool {
+fn is_body_sent(template: &Template, posted: &str, allow: &[&str]) -> bool {
     let made = Request::new("bank.example/pay").unwrap().header("Content-Type", "application/json").unwrap();
-    is_sent(template, &pasted(template, made.body(posted)), &["bodies", "repeats"])
+    is_sent(template, &pasted(template, made.body(posted)), &[&["bodies", "repeats"], allow].concat())
 }
 
 #[test]
@@ -317,7 +323,7 @@ fn a_hole_at_an_own_key_carries_no_word_that_a_page_has_echoed() {
         let fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}, "q": {"type": "id"}});
         let template =
             json!({"version": 3, "link": "id", "holes": holes, "requests": requests, "fields": fields});
-        is_body_sent(&Template::parse(&template.to_string()).unwrap(), r#"{"n":1}"#)
+        is_body_sent(&Template::parse(&template.to_string()).unwrap(), r#"{"n":1}"#, &[])
     };
     assert!(!is_echo_sent(json!({})));
     assert!(is_echo_sent(json!({"q": {"alphabet": "0-9"}})));
@@ -332,12 +338,12 @@ fn a_cursor_is_no_further_item_beside_a_word() {
 }
 
 #[test]
-#[should_panic(expected = "the page's word is sent")]
-fn known_issue_a_cursor_at_an_added_key_can_name_an_operation() {
-    assert!(
-        !is_cursor_sent("action", r#"{"n":1}"#, r#"{"n":1,"action":"{{next}}"}"#),
-        "the page's word is sent"
-    );
+fn a_cursor_with_letters_could_name_an_operation_and_needs_its_request_allowed() {
+    let (posted, own) = (r#"{"n":1}"#, r#"{"n":1,"action":"{{next}}"}"#);
+    let template = by_cursor("action", posted, own, "A-Za-z0-9");
+    assert!(!is_body_sent(&template, posted, &[]));
+    assert!(is_body_sent(&template, posted, &["POST bank.example/pay"]));
+    assert!(is_cursor_sent("action", posted, own));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! What a template may change in a POST that the bank's page has made.
 //!
 //! No name tells the key of a filter from that of the operation. So an own key may only take a *figure*: a number, a
-//! date, nothing, a cursor, or a hole without letters. Every word of the body must stay.
+//! date, nothing, or a hole without letters. Every word of the body must stay. A cursor is such a hole too, since a page
+//! may give any word for one.
 
 use crate::{
     json::Json,
@@ -27,7 +28,7 @@ impl Request {
             .holes()
             .iter()
             .filter(|hole| !hole.alphabet.bytes().into_iter().any(|it| it.is_ascii_alphabetic()));
-        let figures = Vec::from_iter(numeric.map(|hole| hole.name.as_str()).chain(self.cursor()));
+        let figures = Vec::from_iter(numeric.map(|hole| hole.name.as_str()));
         let (mut has_added, mut has_dropped) = (false, false);
         self.own_keys.iter().map(String::as_str).find(|key| {
             let [own, theirs] = bodies.each_mut().map(|json| remove(json, key));

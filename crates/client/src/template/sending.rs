@@ -21,7 +21,7 @@ use crate::{
 
 /// In [`Choices::allow`], permits every request whose form says that it only reads. It lets no value go further.
 pub const ALLOW_READS: &str = "reads";
-/// In [`Choices::allow`], permits a POST that differs from one which was seen only by numbers, dates and cursors at its
+/// In [`Choices::allow`], permits a POST that differs from one which was seen only by numbers and dates at its
 /// [own keys](Request::own_keys). Show the borrower each such body first.
 pub const ALLOW_BODIES: &str = "bodies";
 /// In [`Choices::allow`], takes the template's word that a request such as a POST is harmless to send twice.
@@ -65,7 +65,9 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
                 template.fetches()
             ));
         }
-        if rules.only_reads(index) || (is_body_allowed(index) && may_repeat(request, choices)) {
+        // A list's later pages have one body, and its second page has had to be allowed.
+        let is_vouched_for = is_body_allowed(index) || (request.page() > 1 && is_action_allowed(request));
+        if rules.only_reads(index) || (is_vouched_for && may_repeat(request, choices)) {
             continue;
         }
         let flag = flag_for(request);
