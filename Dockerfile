@@ -5,7 +5,7 @@ COPY . .
 RUN cargo install --locked --no-default-features --path crates/cli --root /usr/local
 
 FROM debian:bookworm-slim
-RUN useradd --system --uid 10001 blindnotary && install -d -o blindnotary -m 700 /fleet /node /nodes /var/lib/blindnotary
+RUN useradd --system --create-home --uid 10001 blindnotary && install -d -o blindnotary -m 700 /fleet /node /nodes /var/lib/blindnotary
 COPY --from=build /usr/local/bin/blindnotary /usr/local/bin/
 USER blindnotary
 ENTRYPOINT ["blindnotary"]

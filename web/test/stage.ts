@@ -66,6 +66,7 @@ export async function startDemo() {
       JSON.parse(
         execFileSync(join(binaries, "blindnotary"), [...args, "--json"], {
           cwd: printed.dir,
+          env: { ...process.env, XDG_STATE_HOME: printed.dir },
           encoding: "utf8",
           stdio: "pipe",
         }),

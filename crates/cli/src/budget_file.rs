@@ -1,80 +1,167 @@
-//! The file that `prove --budget` names. It holds one login's count of lost sessions, and nothing of the login.
+//! The files in which `prove` counts a login's lost sessions. Each holds only a count.
 //!
-//! A run locks the file for as long as it lasts, so runs with one login take turns. The count is synced before a notary
+//! That is the file which `--budget` names, or else one in the user's state folder for each of the login's
+//! [marks](blindnotary_client::Marks), of which the highest count applies.
+//!
+//! A run locks its files for as long as it lasts, so runs with one login take turns. The count is synced before a notary
 //! can test a guess, as if that session were already lost, and is lowered again if it ends well. A crash therefore
 //! leaves a count that is right, or too high by the sessions that were under way.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
     io::{self, Read, Seek, Write},
     path::{Path, PathBuf},
     sync::{Mutex, PoisonError},
     time::Duration,
 };
 
-use blindnotary_client::Budget;
+use blindnotary_client::{Budget, Marks};
 use blindnotary_net::disk;
+use same_file::Handle;
 
-use crate::failure::Failure;
+use crate::{failure::Failure, memory};
 
 /// A digit and a line break follow. Only that digit ever changes, so no write can be torn.
 const LABEL: &str = "blindnotary budget 1: sessions lost: ";
-/// How often a run looks whether the file is free.
+/// How often a run looks whether a file is free.
 const POLL: Duration = Duration::from_millis(50);
+/// How long the state folder keeps a count after its login's last session.
+const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
-/// A budget's file, which this process has locked.
-pub struct BudgetFile {
+/// One login's files, which this process has locked.
+pub struct BudgetFiles(Vec<CountFile>);
+
+struct CountFile {
     path: PathBuf,
     file: File,
     lost: u32,
+    /// Whether it is deleted unless it counts a loss, so that a login leaves no trace.
+    is_temporary: bool,
 }
 
-impl BudgetFile {
+impl BudgetFiles {
     /// Waits until no other run has the file. A missing or empty one starts a new count.
-    pub async fn open(path: &Path) -> Result<Self, Failure> {
+    pub async fn named(path: &Path) -> Result<Self, Failure> {
         let opening = async {
-            if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
-                return Err(io::Error::other("it isn't an ordinary file"));
-            }
-            let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-            while let Err(error) = file.try_lock() {
-                match error {
-                    TryLockError::WouldBlock => tokio::time::sleep(POLL).await,
-                    TryLockError::Error(error) => return Err(error),
-                }
-            }
-            let mut opened = Self { path: path.to_owned(), lost: read(&file)?, file };
-            // A disk that is full or read-only is found before any session, and a power cut can't undo the file.
-            opened.write(opened.lost)?;
+            let file = CountFile::open(path, false).await?;
             disk::sync_folder(disk::parent(&path.canonicalize()?))?;
-            Ok(opened)
+            Ok(Self(vec![file]))
         };
         opening.await.map_err(|error| failure(path, &error))
     }
 
-    /// A budget that this file follows. If a higher count can't be stored, `stop` must end the process.
-    pub fn into_budget(self, stop: impl Fn(Failure) + Send + Sync + 'static) -> Budget {
-        let budget = Budget::resume(self.lost);
-        let file = Mutex::new(self);
-        budget.on_change(move |lost| {
-            let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
-            let before = file.lost;
-            // A count that stays too high is safe, and no reason to lose a proof.
-            if lost != before
-                && let Err(error) = file.write(lost)
-                && lost > before
-            {
-                stop(failure(&file.path, &error));
+    /// Waits until no other run has any of these `marks`. `is_new_login` is the borrower's word that they have logged in
+    /// afresh, which clears the counts unless every token has lost a session before.
+    pub async fn in_state(marks: &Marks, is_new_login: bool) -> Result<Self, Failure> {
+        let names = marks.names();
+        if names.is_empty() {
+            return Ok(Self(Vec::new()));
+        }
+        let folder = memory::user_state().map(|state| state.join("lost-sessions"));
+        let opening = async {
+            let folder = folder.as_ref().ok_or_else(|| io::Error::other("this user has no home"))?;
+            disk::create_folder(folder)?;
+            #[cfg(unix)]
+            fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
+            forget_old(folder)?;
+            let mut files = Vec::new();
+            // The names are in order, so two runs never wait for each other.
+            for name in names {
+                files.push(CountFile::open(&folder.join(name), true).await?);
             }
+            if is_new_login && (!marks.has_tokens() || files.iter().any(|file| file.lost == 0)) {
+                files.iter_mut().try_for_each(|file| file.write(0))?;
+            }
+            disk::sync_folder(folder)?;
+            Ok(Self(files))
+        };
+        opening.await.map_err(|error| {
+            let mut failure = failure(folder.as_deref().unwrap_or(Path::new("the state folder")), &error);
+            failure.message += ". Set XDG_STATE_HOME to a folder that you can write, or give --budget FILE";
+            failure
         })
     }
 
+    /// A budget that the files follow, if there are any. If a higher count can't be stored, `stop` must end the process.
+    pub fn into_budget(self, stop: impl Fn(Failure) + Send + Sync + 'static) -> Option<Budget> {
+        let budget = Budget::resume(self.0.iter().map(|file| file.lost).max()?);
+        let files = Mutex::new(self.0);
+        Some(budget.on_change(move |lost| {
+            for file in files.lock().unwrap_or_else(PoisonError::into_inner).iter_mut() {
+                let before = file.lost;
+                // A count that stays too high is safe, and no reason to lose a proof.
+                if lost != before
+                    && let Err(error) = file.write(lost)
+                    && lost > before
+                {
+                    stop(failure(&file.path, &error));
+                }
+            }
+        }))
+    }
+}
+
+impl CountFile {
+    async fn open(path: &Path, is_temporary: bool) -> io::Result<Self> {
+        if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(io::Error::other("it isn't an ordinary file"));
+        }
+        let file = loop {
+            let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            match lock(file, path)? {
+                Some(file) => break file,
+                None => tokio::time::sleep(POLL).await,
+            }
+        };
+        let mut opened = Self { path: path.to_owned(), lost: read(&file)?, file, is_temporary };
+        // A full disk is found before any session.
+        if opened.lost == 0 {
+            opened.write(0)?;
+        }
+        Ok(opened)
+    }
+
     fn write(&mut self, lost: u32) -> io::Result<()> {
-        self.lost = lost;
+        let before = std::mem::replace(&mut self.lost, lost);
         self.file.rewind()?;
         self.file.write_all(text(lost).as_bytes())?;
-        self.file.sync_all()
+        if lost > before { self.file.sync_all() } else { Ok(()) }
     }
+}
+
+impl Drop for CountFile {
+    fn drop(&mut self) {
+        if self.is_temporary && self.lost == 0 {
+            _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+/// Locks `file`, unless another run has it or has deleted it from `path` meanwhile.
+fn lock(file: File, path: &Path) -> io::Result<Option<File>> {
+    match file.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => return Ok(None),
+        Err(TryLockError::Error(error)) => return Err(error),
+    }
+    let locked = Handle::from_file(file.try_clone()?)?;
+    Ok(Handle::from_path(path).is_ok_and(|there| there == locked).then_some(file))
+}
+
+/// Deletes the counts that have outlived their [`LIFETIME`]. One that a wrong clock dated far ahead goes too.
+fn forget_old(folder: &Path) -> io::Result<()> {
+    let is_old = |file: &File| {
+        let written = file.metadata().and_then(|metadata| metadata.modified());
+        written.is_ok_and(|at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()) > LIFETIME)
+    };
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let Some(file) = File::open(&path).ok().filter(is_old) else { continue };
+        if let Some(_locked) = lock(file, &path)?.filter(is_old) {
+            _ = fs::remove_file(&path);
+        }
+    }
+    Ok(())
 }
 
 fn text(lost: u32) -> String {
@@ -89,5 +176,5 @@ fn read(file: &File) -> io::Result<u32> {
 }
 
 fn failure(path: &Path, error: &io::Error) -> Failure {
-    Failure::local("file", format!("can't keep the budget in {}: {error}", path.display()))
+    Failure::local("file", format!("can't count lost sessions in {}: {error}", path.display()))
 }

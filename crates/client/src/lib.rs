@@ -50,7 +50,7 @@ pub use fetch::{
     budget::{Budget, Budgets},
     effects::Effects,
     login::LoginSignal,
-    secrets::Secrets,
+    secrets::{Marks, Secrets},
 };
 pub use options::{Options, Proved};
 #[cfg(feature = "tokio")]

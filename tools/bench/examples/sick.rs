@@ -91,6 +91,7 @@ fn main() -> Result<()> {
         let began = Instant::now();
         let output = Command::new(binary)
             .current_dir(cluster.dir())
+            .env("XDG_STATE_HOME", tempfile::tempdir()?.path())
             .args(["prove", "--json", "-o", "page.proof", "--reveal", "body", "--cacert", "ca.pem"])
             .args([
                 format!("https://{server}/api/accounts?size=32768"),

@@ -10,8 +10,8 @@ use std::{
 };
 
 use blindnotary_client::{
-    Advice, Budget, Client, Config, Effects, Error, Kept, Kind, Login, Options, Progress, Proved, Request,
-    Secrets, TemplateOptions, Tokio,
+    Advice, Budget, Budgets, Client, Config, Effects, Error, Kept, Kind, Login, Marks, Options, Progress,
+    Proved, Request, Secrets, TemplateOptions, Tokio,
 };
 use blindnotary_proof::ConsentKind;
 use indicatif::ProgressBar;
@@ -20,7 +20,7 @@ use serde_json::json;
 
 use super::template;
 use crate::{
-    budget_file::BudgetFile,
+    budget_file::BudgetFiles,
     curl::{RequestArgs, Sources},
     disclosure,
     failure::{Failure, Party},
@@ -59,8 +59,12 @@ pub struct Args {
     #[arg(long, conflicts_with = "template")]
     repeatable: bool,
     /// Count this login's lost sessions in FILE, across runs. Name a new file for each login
+    /// [default: blindnotary/lost-sessions in $XDG_STATE_HOME, or else in ~/.local/state]
     #[arg(long, value_name = "FILE")]
     budget: Option<PathBuf>,
+    /// You have logged in afresh, so forget the sessions that were lost with the values that stayed the same
+    #[arg(long, conflicts_with = "budget")]
+    new_login: bool,
     /// Declare the request's secrets: three sessions may fail if they are `random`, and one if `guessable`
     #[arg(long, value_name = "random|guessable")]
     secrets: Option<Secrets>,
@@ -198,7 +202,8 @@ impl Args {
         }
         let disclosure = self.disclosure.disclosure()?;
         let options = Options { bind: self.bind.clone(), disclosure, follow_redirects: self.location };
-        let proved = self.drive(&sources, output, request.is_repeatable(), async |client, budget| {
+        let (marks, repeatable) = (request.marks(), request.is_repeatable());
+        let proved = self.drive(&sources, output, &marks, repeatable, async |client, budget| {
             let proved =
                 client.prove(&budget.into_iter().fold(request.clone(), Request::budget), &options).await?;
             if self.fail {
@@ -224,7 +229,8 @@ impl Args {
         };
         let as_run = options.limit_repeats(&template);
         let repeatable = as_run.requests().iter().all(|request| request.repeatable());
-        let proved = self.drive(&sources, output, repeatable, async |client, budget| {
+        let marks = Marks::of_template(&template, &values);
+        let proved = self.drive(&sources, output, &marks, repeatable, async |client, budget| {
             client.prove_template(&template, std::future::ready(Ok(Login { values, budget })), &options).await
         })?;
         Ok(proved.map_capture(|capture| Kept::Template(capture.into())))
@@ -235,6 +241,7 @@ impl Args {
         &self,
         sources: &Sources,
         output: &Output,
+        marks: &Marks,
         repeatable: bool,
         work: impl AsyncFnOnce(&Client<Tokio>, Option<Budget>) -> Result<T, Error>,
     ) -> Result<T, Failure> {
@@ -259,13 +266,15 @@ impl Args {
             .on_irreplaceable(move |capture| *answered.irreplaceable.lock() = Some(capture));
 
         let run = async {
-            let Some(path) = &self.budget else { return Ok(work(&client, None).await) };
-            spinner
-                .set_message(format!("waiting for another run that has {}", escape(&path.to_string_lossy())));
+            spinner.set_message("waiting for another run that has this login");
+            let files = match &self.budget {
+                Some(path) => BudgetFiles::named(path).await?,
+                None => BudgetFiles::in_state(marks, self.new_login).await?,
+            };
             let (reached, is_json) = (reached.clone(), output.is_json());
             let proof = self.proof.clone();
             // Only ending the process keeps the session's next message from leaving uncounted.
-            let budget = BudgetFile::open(path).await?.into_budget(move |failure| {
+            let budget = files.into_budget(move |failure| {
                 let failure = failure.after(&reached.effects(repeatable));
                 let answered = reached.irreplaceable.lock();
                 let failure =
@@ -273,7 +282,12 @@ impl Args {
                 Output::new(is_json).fail(&failure);
                 std::process::exit(failure.exit_code().into())
             });
-            Ok(work(&client, Some(budget)).await)
+            Ok(match budget {
+                Some(budget) if self.budget.is_none() => {
+                    work(&client.budgets(Budgets::only(budget)), None).await
+                }
+                own => work(&client, own).await,
+            })
         };
 
         spinner.enable_steady_tick(Duration::from_millis(100));
@@ -293,6 +307,10 @@ impl Args {
             Ok(Err(error)) => (Failure::from(error.clone()), Some(error)),
             Err(failure) => (failure, None),
         };
+        let is_spent = error.as_ref().is_some_and(|error| error.cause() == Kind::LoginSpent);
+        if is_spent && self.budget.is_none() && !self.new_login {
+            failure.message += ". If you have logged in afresh, add --new-login";
+        }
         let irreplaceable = reached.irreplaceable.lock().take();
         let capture = error.as_ref().and_then(Error::kept).or(irreplaceable.as_ref());
         match capture.map(|capture| self.keep(capture, output)) {

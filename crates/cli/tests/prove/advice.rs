@@ -200,6 +200,7 @@ fn a_file_on_standard_input_is_not_overwritten() {
             .args(["prove", &stage.bank.url("/api/accounts"), "--resolve", &stage.bank.resolve()])
             .args(["--cacert", "ca.pem", "--reveal", BALANCE, "-b", "-", "-o", output])
             .current_dir(stage.cluster.dir())
+            .env("XDG_STATE_HOME", stage.cluster.dir())
             .stdin(File::open(stage.cluster.path("login.txt")).unwrap())
             .output();
         assert_eq!(ran.unwrap().status.code(), Some(code), "{output}");

@@ -1,13 +1,15 @@
-//! `prove --budget FILE`: one login's count of lost sessions, across runs, crashes and runs side by side.
+//! One login's count of lost sessions, in the state folder or in `--budget FILE`, across runs, crashes and runs side by side.
 
 use std::{
     fs,
     process::{Command, Stdio},
+    time::{Duration, SystemTime},
 };
 
 use crate::rig::{BINARY, Stage, until};
 
 const BUDGET: [&str; 2] = ["--budget", "login.budget"];
+const COUNTS: &str = "blindnotary/lost-sessions";
 const CUT: &str = "/api/accounts?cut=9";
 
 fn stored(stage: &Stage) -> String {
@@ -15,7 +17,7 @@ fn stored(stage: &Stage) -> String {
 }
 
 /// A run that is left to the caller to wait for.
-fn command(stage: &Stage, path: &str, proof: &str) -> Command {
+fn command(stage: &Stage, path: &str, proof: &str, flags: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
     testbed::clock::impose(&mut command).args([
         "prove",
@@ -29,7 +31,8 @@ fn command(stage: &Stage, path: &str, proof: &str) -> Command {
     ]);
     command
         .args(["--cacert", "ca.pem", "--resolve", &stage.bank.resolve(), "--secrets", "random"])
-        .args(BUDGET);
+        .args(flags)
+        .env("XDG_STATE_HOME", stage.cluster.dir());
     command.current_dir(stage.cluster.dir()).stdout(Stdio::null()).stderr(Stdio::null());
     command
 }
@@ -62,13 +65,79 @@ fn a_pin_is_sent_once_and_the_cookie_beside_it_may_go_on() {
 }
 
 #[test]
-#[should_panic(expected = "the next run knows nothing of the loss")]
-fn known_issue_a_caller_who_keeps_no_count_and_ignores_the_advice_lifts_the_bound() {
+fn a_login_is_counted_unasked_whatever_changes_beside_it() {
+    let mut stage = counting();
+    let prove = |stage: &Stage, path: &str, tracker: char, flags: &[&str]| {
+        let cookies =
+            format!("{}; lang=en; theme=dark; t=Hq7Wd2Ls9Xb4Nc6Vm1Kp8Tz{tracker}", stage.login.cookie);
+        stage.prove_url(&stage.bank.url(path), &[&["-b", &cookies], flags].concat(), "")
+    };
+    prove(&stage, "/api/accounts", 'a', &[]).ok();
+    assert_eq!(counts(&stage), [""; 0], "a login that lost nothing leaves no trace");
+    assert_eq!(prove(&stage, CUT, 'a', &[]).failed(1, "server")["advice"], "log_in_again");
+    for (tracker, flags) in [('a', &[][..]), ('b', &[]), ('a', &["--new-login"])] {
+        assert_eq!(prove(&stage, "/api/accounts", tracker, flags).failed(1, "local")["kind"], "login_spent");
+    }
+    assert_eq!(stage.bank.exchanges().len(), 2);
+
+    stage.login = stage.bank.login();
+    prove(&stage, "/api/accounts", 'c', &[]).ok();
+    prove(&stage, "/api/accounts", 'a', &[]).refused(1, "add --new-login");
+    prove(&stage, "/api/accounts", 'a', &["--new-login"]).ok();
+    prove(&stage, "/api/accounts", 'a', &[]).ok();
+}
+
+fn counting() -> Stage {
+    Stage { keeps_counts: true, ..Stage::simulated(1, &[]) }
+}
+
+/// The names of the files in the state folder.
+fn counts(stage: &Stage) -> Vec<String> {
+    let files = fs::read_dir(stage.cluster.path(COUNTS)).unwrap();
+    files.map(|it| it.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+#[test]
+fn a_password_is_counted_for_a_day_under_its_host_alone() {
+    let stage = counting();
+    let prove = |password: &str, flags: &[&str]| {
+        let flags = [&["-u", password], flags].concat();
+        stage.prove_url(&stage.bank.url(CUT), &flags, "").json(1)["error"]["kind"] != "login_spent"
+    };
+    assert!(prove("ann:q7Hx2LmZ9vKp4RtW8nYc3BdF", &[]));
+    let [count] = &counts(&stage)[..] else { panic!("{:?}", counts(&stage)) };
+    assert!(!prove("ann:hunter22", &[]));
+    assert!(prove("ann:hunter22", &["--new-login"]));
+    assert_eq!(counts(&stage), [&**count], "no password leaves a mark of its own");
+
+    let file = fs::File::options().write(true).open(stage.cluster.path(COUNTS).join(count)).unwrap();
+    for (hours, is_sent) in [(23, false), (25, true)] {
+        file.set_modified(SystemTime::now() - Duration::from_secs(hours * 3600)).unwrap();
+        assert_eq!(prove("ann:hunter22", &[]), is_sent);
+    }
+}
+
+#[test]
+fn nothing_is_sent_unless_it_can_be_counted() {
     let stage = Stage::simulated(1, &[]);
-    let prove = || stage.prove_url(&stage.bank.url(CUT), &["-b", &stage.login.cookie], "");
-    assert_eq!(prove().failed(1, "server")["advice"], "log_in_again");
-    prove().json(1);
-    assert_eq!(stage.bank.exchanges().len(), 1, "the next run knows nothing of the loss");
+    stage.write("blindnotary", "no folder can be made here");
+    stage.prove("/api/accounts", &[]).refused(1, "Set XDG_STATE_HOME");
+    assert!(stage.bank.client_randoms().is_empty());
+    stage.prove("/api/accounts", &BUDGET).ok();
+    stage.prove_url(&stage.bank.url("/login"), &["--will-review"], "").ok();
+}
+
+#[test]
+fn a_template_is_counted_unasked() {
+    let stage = counting();
+    stage.write_template(serde_json::json!({}));
+    let bearer = format!("Authorization: Bearer {}", stage.login.token);
+    for _ in 0..3 {
+        stage.prove(CUT, &["-H", &bearer]).failed(1, "server");
+    }
+    let prove = |token: &str| stage.prove_template(&["--var", &format!("token={token}")]);
+    assert_eq!(prove(&stage.login.token).failed(1, "local")["kind"], "login_spent");
+    prove(&stage.bank.login().token).ok();
 }
 
 #[test]
@@ -87,7 +156,7 @@ fn a_template_counts_in_the_same_file() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_that_is_killed_has_counted_its_session_and_frees_the_file() {
     let stage = Stage::simulated(1, &[]);
-    let mut run = command(&stage, "/api/accounts?delay_ms=50000", "first.proof").spawn().unwrap();
+    let mut run = command(&stage, "/api/accounts?delay_ms=50000", "first.proof", &BUDGET).spawn().unwrap();
     until("the request", async || !stage.bank.exchanges().is_empty()).await;
     let waiting = stage.prove("/api/accounts", &[&BUDGET[..], &["-m", "0.5"]].concat());
     assert_eq!(waiting.refused(1, "waiting for another run")["advice"], "retry");
@@ -99,13 +168,14 @@ async fn a_run_that_is_killed_has_counted_its_session_and_frees_the_file() {
 
 #[test]
 fn runs_side_by_side_cannot_overdraw_it() {
-    let stage = Stage::simulated(1, &[]);
-    let runs =
-        Vec::from_iter((0..5).map(|run| command(&stage, CUT, &format!("{run}.proof")).spawn().unwrap()));
-    for mut run in runs {
-        assert_eq!(run.wait().unwrap().code(), Some(1));
+    for flags in [&BUDGET[..], &[]] {
+        let stage = Stage::simulated(1, &[]);
+        let spawn = |run| command(&stage, CUT, &format!("{run}.proof"), flags).spawn().unwrap();
+        for mut run in Vec::from_iter((0..5).map(spawn)) {
+            assert_eq!(run.wait().unwrap().code(), Some(1));
+        }
+        assert_eq!(stage.bank.exchanges().len(), 3);
     }
-    assert_eq!(stage.bank.exchanges().len(), 3);
 }
 
 #[test]

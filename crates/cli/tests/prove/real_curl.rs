@@ -130,6 +130,7 @@ fn a_browsers_copy_arrives_as_it_was_meant() {
     let latin1 = b"{\"name\":\"Zo\xeb\"}";
     let mut prove = Command::new(BINARY);
     prove
+        .env("XDG_STATE_HOME", stage.cluster.dir())
         .args(["prove", &stage.bank.url("/api/accounts"), "-o", "page.proof", "--cacert", "ca.pem"])
         .args(BODY);
     prove.args(["--resolve", &stage.bank.resolve(), "--data-raw"]).arg(OsStr::from_bytes(latin1));

@@ -25,6 +25,8 @@ pub struct Stage {
     pub config: Config,
     /// As it was when the cluster started.
     pub trust: Trust,
+    /// Whether a command's lost sessions count in the next. Otherwise one login can meet fault after fault.
+    pub keeps_counts: bool,
 }
 
 impl Stage {
@@ -58,6 +60,7 @@ impl Stage {
             config: Config::from_toml(&read("client.toml")).unwrap(),
             trust: Trust::from_json(&read("trust.json")).unwrap(),
             login: bank.login(),
+            keeps_counts: false,
             bank,
             cluster,
         };
@@ -95,7 +98,12 @@ impl Stage {
     }
 
     pub fn run_with_input(&self, args: &[&str], stdin: &str) -> Ran {
-        Ran::new(self.cluster.dir(), &[args, &["--json"]].concat(), stdin)
+        let ran = Ran::new(self.cluster.dir(), &[args, &["--json"]].concat(), stdin);
+        if !self.keeps_counts {
+            let counts = fs::read_dir(self.cluster.path("blindnotary/lost-sessions"));
+            counts.into_iter().flatten().flatten().for_each(|count| drop(fs::remove_file(count.path())));
+        }
+        ran
     }
 }
 

@@ -238,14 +238,24 @@ pub type Key = [u8; 32];
 
 /// The budgets of the calls that bring none of their own. Clones share them.
 #[derive(Clone, Default)]
-pub struct Budgets(Arc<Mutex<HashMap<Key, Budget>>>);
+pub struct Budgets {
+    by_key: Arc<Mutex<HashMap<Key, Budget>>>,
+    only: Option<Budget>,
+}
 
 impl Budgets {
+    /// Counts every call in `budget`, for a program that has one login and has only recognised it by its values. Unlike
+    /// a call's own budget, it still advises a new login after any loss.
+    pub fn only(budget: Budget) -> Self {
+        Self { only: Some(budget), ..Self::default() }
+    }
+
     /// The budget of all calls with this key. Without a key there is no login to count for, beyond the call.
     pub(crate) fn of(&self, key: Option<Key>) -> Budget {
-        let mut budgets = self.0.lock();
+        let mut budgets = self.by_key.lock();
         budgets.retain(|_, budget| Arc::strong_count(&budget.0) > 1 || budget.spent() > 0);
-        key.map(|key| budgets.entry(key).or_default().clone()).unwrap_or_default()
+        let known = || key.map(|key| budgets.entry(key).or_default().clone());
+        self.only.clone().or_else(known).unwrap_or_default()
     }
 }
 
@@ -326,6 +336,6 @@ pub mod tests {
         drop(run_to(&budgets.of(Some([1; 32])), Stage::Sent));
         drop(run_to(&budgets.of(Some([2; 32])), Stage::Cleared));
         assert_eq!(budgets.of(Some([1; 32])).spent(), 1);
-        assert_eq!(budgets.0.lock().len(), 1);
+        assert_eq!(budgets.by_key.lock().len(), 1);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The rule goes by the place and the length of each hidden value, and never by what a bank calls it.
 
-use std::str::FromStr;
+use std::{collections::BTreeSet, str::FromStr};
 
 use blindnotary_proof::has_code;
 use percent_encoding::percent_decode;
@@ -75,10 +75,8 @@ pub struct Hidden<'a> {
 pub enum Role {
     Cookie,
     Bearer,
-    /// A name and a password in Base64, which is long however short the password is.
-    Basic,
-    /// A whole body, which may hold anything.
-    Body,
+    /// It may hold a password however random it looks: a Basic credential, a whole body or a `guessable` hole.
+    Typed,
     /// It came from the bank, and the borrower didn't choose it.
     HandedOut,
     InQuery,
@@ -94,7 +92,7 @@ impl<'a> Hidden<'a> {
             _ => (scheme.trim_ascii(), value),
         };
         let (role, bytes) = match &scheme.to_ascii_lowercase()[..] {
-            b"basic" => (Role::Basic, token),
+            b"basic" => (Role::Typed, token),
             _ if is_browsers_own(name, value) => return None,
             b"bearer" => (Role::Bearer, token),
             _ if name.eq_ignore_ascii_case("authorization") => (Role::Other, token),
@@ -113,7 +111,7 @@ impl<'a> Hidden<'a> {
     pub fn is_guessable(self) -> bool {
         match self.role {
             Role::HandedOut => false,
-            Role::Basic | Role::Body => !self.bytes.is_empty(),
+            Role::Typed => !self.bytes.is_empty(),
             Role::Cookie => self.characters() >= SHORTEST && !self.is_random(),
             Role::Bearer | Role::InQuery | Role::Other => self.characters() > 0 && !self.is_random(),
         }
@@ -160,4 +158,37 @@ pub fn key_of(hidden: &[Hidden<'_>]) -> Option<Key> {
         hasher.update(&value.len().to_le_bytes()).update(value);
     }
     (!values.is_empty()).then(|| hasher.finalize().into())
+}
+
+/// What a login is known by on a disk, which others may read. No mark depends on a value that could be guessed.
+///
+/// Each long random value has a mark of 16 bits of its hash, so no change to the others hides the login. A login with no
+/// such value has only the marks of its hosts. A request that hides nothing has none.
+pub struct Marks {
+    names: BTreeSet<String>,
+    has_tokens: bool,
+}
+
+impl Marks {
+    /// Those of a login that is sent to `hosts`, and hides these values.
+    pub(crate) fn of<'h>(hosts: impl IntoIterator<Item = &'h str>, hidden: &[Hidden<'_>]) -> Self {
+        let hash = |text: &str| blake3::hash(text.as_bytes()).to_hex();
+        let tokens = hidden.iter().filter(|it| !it.is_guessable() && it.is_random());
+        let mut names = BTreeSet::from_iter(tokens.map(|it| format!("token-{}", &hash(&it.text())[..4])));
+        let has_tokens = !names.is_empty();
+        if !has_tokens && hidden.iter().any(|it| it.is_guessable()) {
+            names.extend(hosts.into_iter().map(|host| format!("host-{}", &hash(host)[..16])));
+        }
+        Self { names, has_tokens }
+    }
+
+    /// A file's name for each.
+    pub fn names(&self) -> &BTreeSet<String> {
+        &self.names
+    }
+
+    /// Whether they come from the login's values, so that a fresh login has a new one.
+    pub fn has_tokens(&self) -> bool {
+        self.has_tokens
+    }
 }

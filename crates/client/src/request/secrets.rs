@@ -7,7 +7,7 @@ use percent_encoding::percent_decode_str;
 use super::Request;
 use crate::fetch::{
     budget::Key,
-    secrets::{Hidden, Role, SHORTEST, Secrets, key_of},
+    secrets::{Hidden, Marks, Role, SHORTEST, Secrets, key_of},
 };
 
 impl Request {
@@ -20,20 +20,27 @@ impl Request {
 
     /// Its secrets in a proof with this `disclosure`, as they were declared or else by the rule.
     pub fn secrets_under(&self, disclosure: &Disclosure) -> Secrets {
-        // A proof shows the path, but the notary doesn't see it. A part with some digits may be a PIN, and so may a parameter.
-        let mut in_path =
-            self.address.path().split(['/', ';']).filter_map(|part| match part.split_once('=') {
-                Some((_, value)) => Some(value),
-                None => {
-                    (percent_decode_str(part).filter(u8::is_ascii_digit).count() >= SHORTEST).then_some(part)
-                }
-            });
-        if self.secrets.is_none()
-            && in_path.any(|it| Hidden { role: Role::Other, bytes: it.as_bytes() }.is_guessable())
-        {
+        if self.secrets.is_none() && self.in_path().any(Hidden::is_guessable) {
             return Secrets::Guessable;
         }
         self.secrets.or_else(|| self.with_hidden(disclosure, Secrets::of)).unwrap_or(Secrets::Guessable)
+    }
+
+    /// A proof shows the path, but the notary doesn't see it. A part with some digits may be a PIN, and so may a parameter.
+    fn in_path(&self) -> impl Iterator<Item = Hidden<'_>> {
+        let values = self.address.path().split(['/', ';']).filter_map(|part| match part.split_once('=') {
+            Some((_, value)) => Some(value),
+            None => (percent_decode_str(part).filter(u8::is_ascii_digit).count() >= SHORTEST).then_some(part),
+        });
+        values.map(|it| Hidden { role: Role::Other, bytes: it.as_bytes() })
+    }
+
+    /// What its login is known by on a disk.
+    pub fn marks(&self) -> Marks {
+        let marks = |hidden: &[Hidden<'_>]| {
+            Marks::of([&*self.host()], &[hidden, &Vec::from_iter(self.in_path())].concat())
+        };
+        self.with_hidden(&Disclosure::body(), marks).unwrap_or_else(|| marks(&[]))
     }
 
     /// What a client knows its login by, if it has any value that could be one.
@@ -55,7 +62,7 @@ impl Request {
         let hidden = |range: std::ops::Range<usize>| {
             runs.iter().any(|run| run.start < range.end && range.start < run.end).then(|| &text[range])
         };
-        let mut values = Vec::from_iter(hidden(body).map(|bytes| Hidden { role: Role::Body, bytes }));
+        let mut values = Vec::from_iter(hidden(body).map(|bytes| Hidden { role: Role::Typed, bytes }));
         values.extend(
             query.into_iter().filter_map(|(_, it)| Some(Hidden { role: Role::InQuery, bytes: hidden(it)? })),
         );

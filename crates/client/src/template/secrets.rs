@@ -8,7 +8,7 @@ use blindnotary_proof::{
 use crate::{
     fetch::{
         budget::Key,
-        secrets::{Hidden, Role, Secrets, key_of},
+        secrets::{Hidden, Marks, Role, Secrets, key_of},
     },
     request::headers::is_browsers_own,
 };
@@ -45,7 +45,7 @@ pub fn login_parts<'a>(template: &'a Template, values: &'a Values) -> Vec<LoginP
         place: place_at(request, place),
         value: values.get(name),
         is_password: template.hole(name).guessable
-            || hidden_holes(request, values).any(|(other, it)| other == name && it.role == Role::Basic),
+            || hidden_holes(request, values).any(|(other, it)| other == name && it.role == Role::Typed),
     });
     let cookies = template.requests().iter().flat_map(|request| {
         let cookies = request.optional_cookies(values).filter(|(_, it)| lacks_login && cookie(it).is_long());
@@ -110,6 +110,20 @@ pub fn login_key(template: &Template, values: &Values) -> Option<Key> {
     let of_request =
         |request| hidden_holes(request, values).map(|(_, it)| it).chain(optional_cookies(request, values));
     key_of(&Vec::from_iter(template.requests().iter().flat_map(of_request)))
+}
+
+impl Marks {
+    /// Those of the login that gives `template` these `values`.
+    pub fn of_template(template: &Template, values: &Values) -> Self {
+        let of_request = |request| {
+            let holes = hidden_holes(request, values).map(|(name, hidden)| {
+                if template.hole(name).guessable { Hidden { role: Role::Typed, ..hidden } } else { hidden }
+            });
+            holes.chain(optional_cookies(request, values))
+        };
+        let hidden = Vec::from_iter(template.requests().iter().flat_map(of_request));
+        Self::of(template.requests().iter().map(Request::host), &hidden)
+    }
 }
 
 fn optional_cookies<'a>(request: &'a Request, values: &'a Values) -> impl Iterator<Item = Hidden<'a>> {

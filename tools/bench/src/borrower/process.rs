@@ -49,6 +49,7 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Resu
     }
     let job = Job::new(&stage.args, arrival.work, bank.port(), arrival.bank_delay)?;
     let folder = tempfile::tempdir_in(&stage.scratch)?;
+    command.env("XDG_STATE_HOME", std::path::absolute(folder.path())?);
     let file = folder.path().join("page.proof");
     let address = if bank.is_ipv6() { format!("[{}]", bank.ip()) } else { bank.ip().to_string() };
     let host = if let Some(job) = &job.template {

@@ -121,7 +121,7 @@ fn old_borrower(fleet: &Testbed, notary: &str, bank: &Bank, cookie: &str) -> Res
     config.notaries = vec![cluster.node(notary).addr.to_string()];
     fs::write(cluster.path("old-client.toml"), config.to_toml())?;
     let mut command = Command::new(fleet.previous.as_ref().context("there is no previous release")?);
-    command.current_dir(cluster.dir());
+    command.current_dir(cluster.dir()).env("XDG_STATE_HOME", cluster.dir());
     command.args(["prove", &bank.url("/api/accounts"), "--resolve", &bank.resolve()]);
     command.args(["-H", &format!("Cookie: {cookie}"), "--reveal", record::FIELD]);
     command.args(["--config", "old-client.toml"]);
