@@ -21,6 +21,11 @@ pub struct Redirected {
 impl Item for Redirected {}
 
 impl Redirected {
+    /// Stands for a template's response that the bank may have sent and that was never read, so its cookies are unknown.
+    pub fn unread() -> Self {
+        Self { request: Vec::new(), set_cookies: Vec::new() }
+    }
+
     /// What must be kept of a template's responses, of which `stream` may have several, or only the start.
     pub fn of_responses(stream: &[u8]) -> Vec<Self> {
         let values = Vec::from_iter(set_cookies(stream));

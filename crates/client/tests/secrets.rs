@@ -7,7 +7,7 @@ use blindnotary_client::{
 };
 use serde_json::json;
 
-const TOKEN: &str = "9f86d081884c7d659a2feaa0c55ad015";
+const TOKEN: &str = "9f86d081884c7d65a0c55ad015";
 const COOKIES: &str = "Cookie: lang=en; S=TOKEN; _ga=GA1.2.1234567890.1234567890; seen=1";
 const CHROMIUM: &str = r#"accept: text/html,application/xhtml+xml,*/*;q=0.8
 accept-language: de
@@ -81,8 +81,8 @@ fn a_short_hidden_value_allows_one_session_whatever_its_name() {
         ("/", "Cookie: p=correct-horse-battery-staple"),
         ("/", "X-Ref: 4821"),
         ("/", "X-Requested-With: 4821"),
-        ("/", "Authorization: Bearer 0123456789abcdef01234"),
-        ("/", "Authorization: Token 0123456789abcdef01234"),
+        ("/", "Authorization: Bearer 9f86d081884c7d6"),
+        ("/", "Authorization: Token 9f86d081884c7d6"),
         ("/", "Authorization: basic YW5uLmFyY2hlckBleGFtcGxlLmNvbTo0NzEx"),
         ("/", "Proxy-Authorization: Basic YW5uLmFyY2hlckBleGFtcGxlLmNvbTo0NzEx"),
     ] {
@@ -91,12 +91,12 @@ fn a_short_hidden_value_allows_one_session_whatever_its_name() {
 }
 
 #[test]
-fn three_sessions_need_a_cookie_or_a_bearer_token_of_22_characters() {
+fn three_sessions_need_a_cookie_or_a_bearer_token_of_16_random_characters() {
     for (header, expected) in [
-        ("Cookie: S=9f86d081884c7d659a2fea", Random),
-        ("Authorization: bearer 9f86d081884c7d659a2fea", Random),
-        ("Cookie: a_very_long_name_of_a_cookie=0123456789abcdef01234; b=1", Guessable),
-        ("Cookie: S=\"0123456789abcdef0123\"", Guessable),
+        ("Cookie: S=9f86d081884c7d65", Random),
+        ("Authorization: bearer 9f86d081884c7d65", Random),
+        ("Cookie: a_very_long_name_of_a_cookie=9f86d081884c7d6; b=1", Guessable),
+        ("Cookie: S=\"9f86d081884c7d6\"", Guessable),
         ("X-Auth-Token: TOKEN", Guessable),
         ("", Guessable),
     ] {
@@ -133,7 +133,7 @@ fn the_borrower_may_declare_either() {
 
 #[test]
 fn a_login_outside_the_headers_is_recognised_beside_a_header_that_changes() {
-    let (other, number) = ("0123456789abcdef012345", "X-Request-Id: 77");
+    let (other, number) = ("5d1f83b72c944a6e9b30c4", "X-Request-Id: 77");
     for (own_query, own_cookie, optional, expected) in [
         ("?t={{t}}&month={{m}}", "", json!([]), vec![TOKEN, "77"]),
         ("", "", json!(["S", "lang"]), vec!["77", other]),

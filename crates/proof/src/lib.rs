@@ -38,11 +38,11 @@ mod tests;
 mod verify;
 
 pub use blindnotary_claims::{
-    AlsoShown, CODE_LEN, CertificateReport, Checked, Choices, ConsentItem, ConsentKind, Contents,
+    AlsoShown, CODE_LEN, CertificateReport, Checked, Choices, Class, ConsentItem, ConsentKind, Contents,
     DiscloseOptions, Disclosure, DocumentReport, Draft, ExpectedBody, ExpectedPage, Finding, FindingKind,
     Form, HandshakeRules, HeaderReport, IgnoredName, MAX_SELECTORS, Pages, Piece, Policy, Redirected, Report,
     RequestReport, ResponseReport, SessionReport, Summary, TemplateReport, TlsReport, Trial, TrustReport,
-    Verified, VerifyOptions, View, WINDOW_MS, escape, has_code, is_usual_accept, learn, roughly, shell_word,
+    Verified, VerifyOptions, View, WINDOW_MS, decoded, escape, is_usual_accept, learn, roughly, shell_word,
     with_verify_options,
 };
 pub use blindnotary_error::{Error, Kind, Mismatch};

@@ -32,19 +32,11 @@ const UUID: [usize; 5] = [8, 4, 4, 4, 12];
 /// What may stand between the pieces of one token.
 const JOINERS: &str = "-_./+%~\\";
 
-/// Whether `text` has anything that is long enough to be a login, and reads as nothing harmless.
-pub fn has_code(text: &str) -> bool {
-    !find(text).is_empty()
-}
-
 /// Whether `text` is mostly words and numbers, none of which has a code's length.
 pub(crate) fn is_plain(text: &str) -> bool {
-    !has_code(text) && pieces(text).iter().all(|piece| piece.len() < CODE_LEN) && is_mostly_words(text)
-}
-
-fn is_mostly_words(text: &str) -> bool {
     let pieces = Vec::from_iter(pieces(text).into_iter().map(|piece| &text[piece]));
-    pieces.is_empty() || !is_mostly_unexplained(&pieces)
+    pieces.iter().all(|piece| piece.len() < CODE_LEN)
+        && (pieces.is_empty() || !is_mostly_unexplained(&pieces))
 }
 
 /// Each code in `text`, with its escapes undone.
@@ -93,7 +85,7 @@ fn byte_lists(text: &str) -> impl Iterator<Item = Range<usize>> {
             let is_sorted = bytes.is_sorted() || bytes.iter().rev().is_sorted();
             bytes.len() >= LEAST_BYTES
                 && !is_sorted
-                && (is_spread || (is_text && has_code(&String::from_utf8_lossy(&bytes))))
+                && (is_spread || (is_text && !find(&String::from_utf8_lossy(&bytes)).is_empty()))
         })
     };
     let lists =

@@ -13,9 +13,8 @@ use blindnotary_template::shape::{Secrets, Veiled};
 use zeroize::Zeroizing;
 
 use super::{
-    cover::Cover,
     search::{Search, squeezed},
-    sent::{Sent, refusal, search_for},
+    sent::{Cover, Sent, refusal, search_for},
 };
 use crate::error::Error;
 

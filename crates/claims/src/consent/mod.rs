@@ -3,8 +3,8 @@
 //! A proof never shows or tests a secret that the borrower sent. Whatever else may surprise the borrower
 //! is a [`ConsentItem`], and there is no proof until they have agreed to each. Only a prover makes this check.
 
+mod class;
 pub(crate) mod codes;
-mod cover;
 pub(crate) mod files;
 pub(crate) mod locate;
 mod multipart;
@@ -14,9 +14,10 @@ pub(crate) mod sent;
 
 use std::{collections::BTreeSet, fmt};
 
+pub use class::{Class, decoded};
+pub use codes::CODE_LEN;
 pub(crate) use codes::has_code_in_source;
-pub use codes::{CODE_LEN, has_code};
-pub use sent::SentValues;
+pub use sent::{SentValues, Settings};
 use serde::Serialize;
 
 use crate::{

@@ -1,7 +1,8 @@
 //! The values that a session sent or was handed as cookies, and the search for them in what a proof discloses.
 //!
-//! No name is taken to say anything. A value is a *secret* by its place and its length, and a proof then neither shows
-//! nor tests it. Any other value may be a password or a setting that the page has by chance, so the borrower is asked.
+//! No name is taken to say anything. A value is a *secret* by its place and its [`Class`], and a proof then neither
+//! shows nor tests it. Any other value may be a password or a setting that the page has by chance, so the borrower is
+//! asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +13,8 @@ use zeroize::Zeroizing;
 
 use super::{
     ConsentItem, ConsentKind,
+    class::{Class, decoded, is_structured},
     codes::{self, CODE_LEN},
-    cover::{Cover, Likeness, is_random},
     locate::Locator,
     packed,
     search::{Search, decodings, squeezed},
@@ -29,6 +30,8 @@ use crate::{
 /// The length of the pieces by which a part of a login is known, and how far apart they start.
 const PIECE_LEN: usize = 12;
 const PIECE_STEP: usize = 4;
+/// A shorter value, such as a locale or a year, is in the usual headers by chance.
+const LEAST_IN_HEAD: usize = 8;
 
 const COOKIE: &str = "cookie";
 const HEADER: &str = "header";
@@ -46,20 +49,37 @@ pub struct Sent {
     name: String,
     value: Zeroizing<Vec<u8>>,
     is_secret: bool,
-    /// What a shape can't read of it in a page.
+    /// What a shape can't read of it in a page, even with the borrower's consent.
     pub(super) cover: Cover,
-    /// That of the whole value, if the borrower may log in with it.
-    likeness: Option<Likeness>,
+    /// Whether it is random, and the borrower may log in with it.
+    may_log_in: bool,
     /// Whether it is only a piece of a value.
     is_piece: bool,
     /// Whether it is a template's link, which a page may well have in an attribute that a selector tests.
     pub may_be_tested: bool,
     /// Whether it fills a hole that a page's field may give.
     may_be_of_page: bool,
-    /// Whether it is a cookie, or a part of one, that is no token and isn't the likeliest login.
+    /// Whether it is a cookie, or a part of one, that isn't random.
     may_be_setting: bool,
-    /// Whether the template shows it or calls it public. It then counts only if it is taken for the login.
-    is_called_public: bool,
+}
+
+/// What a template can't read of a value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cover {
+    Nothing,
+    /// Each of its words, but for those that the template itself spells out.
+    Words,
+    /// Every byte.
+    All,
+}
+
+/// How a shape treats the cookies that may be only settings. No form tells one from a login of words.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Settings {
+    /// As secrets. Whatever leaves without the borrower's consent comes from such a reading.
+    Veiled,
+    /// Each by its [`Cover`].
+    Consented,
 }
 
 /// Which values of a place are secrets.
@@ -135,7 +155,7 @@ impl SentValues {
         let places = Vec::from_iter(holes.filter(|(other, _)| *other == name).map(|(_, place)| place));
         let is_login = places.iter().any(|place| matches!(place, Place::Cookie(_) | Place::Header(_)));
         let start = self.0.len();
-        let hole = template.hole(name);
+        let (hole, class) = (template.hole(name), Class::of(value));
         let is_given = template.requests().iter().any(|request| request.may_give(name));
         if is_login || hole.is_declared_secret() {
             self.add(HOLE, name, value, Secrecy::Always);
@@ -143,9 +163,8 @@ impl SentValues {
         } else if !hole.shown && hole.secret != Some(Secret::Public) {
             self.add(HOLE, name, value, Secrecy::IfLong);
         } else {
-            if is_random(&decoded(value)) {
+            if class.is_random() {
                 self.push(HOLE, name, value, false);
-                self.0[start..].iter_mut().for_each(|sent| sent.is_called_public = true);
             }
             if !is_given {
                 self.add_codes(HOLE, name, &String::from_utf8_lossy(value));
@@ -158,15 +177,13 @@ impl SentValues {
         if is_login && !hole.is_declared_secret() && places.iter().all(is_set_by_browser) {
             self.cover_setting(start, HOLE, name, value);
         }
-        let text = decoded(value);
         let may_log_in = places.iter().any(|place| match place {
             Place::Cookie(_) => true,
             Place::Header(_) => !is_set_by_browser(place),
-            _ => !is_given && is_random(&text),
+            _ => !is_given,
         });
-        let likeness = Likeness::of(&text, is_given).filter(|_| may_log_in);
         for sent in &mut self.0[start..] {
-            sent.likeness = likeness;
+            sent.may_log_in = may_log_in && class.is_random();
             sent.may_be_tested = is_link && !is_login;
             sent.may_be_of_page = is_given && !is_login;
         }
@@ -189,53 +206,77 @@ impl SentValues {
     pub fn locator(
         &self,
         template: &Template,
-        no_secrets: &[String],
+        (no_secrets, settings): (&[String], Settings),
         is_volunteered: impl Fn(&[u8]) -> bool,
     ) -> Locator {
         // A hole's whole value comes before its parts.
         let mut names = BTreeSet::new();
         let wholes = self.0.iter().filter(|sent| sent.may_be_of_page && names.insert(&sent.name));
-        let borrowers = wholes.filter(|sent| is_token(&decoded(&sent.value)) && !is_volunteered(&sent.value));
-        let (with_codes, others): (Vec<&Sent>, Vec<&Sent>) =
-            borrowers.partition(|sent| !sent.is_called_public && codes::has_code(&decoded(&sent.value)));
-        let own = BTreeSet::from_iter(with_codes.iter().map(|sent| &sent.name));
-        let mut secrets = self.for_shape(no_secrets);
-        secrets.retain(|sent| sent.is_secret && (!sent.may_be_of_page || own.contains(&sent.name)));
-        // The others pass for ids, unless nothing else that is sent looks like a login.
-        if !self.likeliest_login().is_some_and(Likeness::is_random) {
-            let mut logins = Self::default();
-            for sent in others.iter().filter(|sent| !sent.is_among(no_secrets)) {
-                logins.add(HOLE, &sent.name, &sent.value, Secrecy::Always);
-            }
-            secrets.extend(logins.0.into_iter().filter(|sent| sent.is_secret));
+        let mut borrowers = Self::default();
+        for sent in wholes.filter(|sent| Class::of(&sent.value).is_random() && !is_volunteered(&sent.value)) {
+            borrowers.add(HOLE, &sent.name, &sent.value, Secrecy::Always);
         }
+        let others = self.0.iter().filter(|sent| !sent.may_be_of_page).cloned();
+        let mut secrets = Self(others.chain(borrowers.0).collect()).for_shape(no_secrets, settings);
+        secrets.retain(|sent| sent.is_secret);
         Locator::new(secrets, &template.to_json())
     }
 
-    fn likeliest_login(&self) -> Option<Likeness> {
-        self.0.iter().filter_map(|sent| sent.likeness).max()
+    /// Forgets each id that only its form made suspect, if a page `is_volunteered` to have it.
+    pub fn forget_pages_own(&mut self, is_volunteered: impl Fn(&[u8]) -> bool) {
+        self.0.retain(|it| {
+            !(it.may_be_of_page && !it.is_secret && it.cover == Cover::All && is_volunteered(&it.value))
+        });
+    }
+
+    /// An item for each cookie that one of the `texts` repeats, and that consent would uncover in part or whole. With each
+    /// text comes whether it is a head.
+    pub fn settings_in<'t>(
+        &self,
+        texts: impl Iterator<Item = (&'t [u8], bool)>,
+        no_secrets: &[String],
+    ) -> Result<Vec<ConsentItem>> {
+        let mut settings = self.for_shape(no_secrets, Settings::Consented);
+        settings.retain(|sent| sent.may_be_setting && sent.cover != Cover::All);
+        let search = search_for(&Vec::from_iter(&settings))?;
+        let mut found = BTreeSet::new();
+        for (text, is_head) in texts {
+            // The line that sets a cookie doesn't repeat it.
+            let parts = text
+                .split(|&byte| is_head && byte == b'\n')
+                .filter(|it| !is_head || set_cookies(it).next().is_none());
+            let owners = parts.flat_map(|part| search.locate(part)).map(|it| it.secret);
+            found.extend(owners.filter(|&at| !is_head || settings[at].value.len() >= LEAST_IN_HEAD));
+        }
+        let found = Vec::from_iter(found.into_iter().map(|at| &settings[at]));
+        let is_told =
+            |sent: &Sent| sent.is_piece && found.iter().any(|it| !it.is_piece && it.name == sent.name);
+        Ok(found.iter().filter(|sent| !is_told(sent)).map(|sent| sent.item()).collect())
     }
 
     /// The values that are [kept](Self::kept), as a shape must treat them. A secret is then whatever has a cover.
-    fn for_shape(&self, no_secrets: &[String]) -> Vec<Sent> {
-        let login = self.likeliest_login();
+    fn for_shape(&self, no_secrets: &[String], settings: Settings) -> Vec<Sent> {
+        // Some value is the login. If none is random, any setting may be.
+        let has_login = self.0.iter().any(|sent| sent.may_log_in);
         let mut values: Vec<Sent> = Vec::new();
         let mut places: BTreeMap<&[u8], Vec<usize>> = BTreeMap::new();
         for sent in self.kept(no_secrets) {
             let alike = places.entry(&sent.value).or_default();
-            let cover = if sent.is_like(login) { Cover::All } else { sent.cover };
-            let may_be_setting = sent.may_be_setting && !sent.is_like(login);
+            let is_veiled = sent.may_be_setting && (settings == Settings::Veiled || !has_login);
+            let cover = if is_veiled { Cover::All } else { sent.cover };
+            let may_be_setting = sent.may_be_setting && has_login;
             let sent = Sent { cover, may_be_setting, is_secret: cover != Cover::Nothing, ..sent.clone() };
             if alike.iter().any(|&at| values[at] == sent) {
                 continue;
             }
             alike.push(values.len());
             values.push(sent.clone());
-            if sent.is_secret && !sent.is_piece && !codes::has_code(&decoded(&sent.value)) {
+            if sent.is_secret && !sent.is_piece && Class::of(&sent.value) != Class::Token {
                 // A page may repeat only the token in `ann@example.com|Zq7Hx2Lm9v`.
                 let text = decoded(&sent.value);
-                let tokens =
-                    text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|word| is_random(word));
+                let tokens = text
+                    .split(|it: char| !it.is_ascii_alphanumeric())
+                    .filter(|word| Class::of(word).is_random());
                 let tokens = tokens.map(|token| token.as_bytes().to_vec().into());
                 values.extend(tokens.map(|value| Sent {
                     value,
@@ -296,24 +337,36 @@ impl SentValues {
     fn add_sent_cookie(&mut self, name: &str, value: &[u8]) {
         let start = self.0.len();
         self.add_named_cookie(name, value);
-        let likeness = Likeness::of(&decoded(value), false);
-        self.0[start..].iter_mut().for_each(|sent| sent.likeness = likeness);
+        let is_random = Class::of(value).is_random();
+        self.0[start..].iter_mut().for_each(|sent| sent.may_log_in = is_random);
     }
 
     /// Gives its cover to a `value` that may be only a setting, and that was added from `start` on.
     fn cover_setting(&mut self, start: usize, what: &'static str, name: &str, value: &[u8]) {
-        let text = decoded(value);
-        let Some(whole) = self.0.get(start) else { return };
-        let cover = Cover::of_setting(&text, whole.is_secret);
-        let is_whole_token = is_token(&text);
+        let (text, class) = (decoded(value), Class::of(value));
+        let cover = match class {
+            Class::Trivial => return self.0.truncate(start),
+            // A page has three digits by chance.
+            _ if class == Class::Name || text.len() == 3 => Cover::Nothing,
+            _ if class == Class::Words || is_structured(&text) => Cover::Words,
+            _ => Cover::All,
+        };
         for sent in &mut self.0[start..] {
-            sent.cover = if sent.is_secret { cover } else { Cover::of_setting(&decoded(&sent.value), false) };
-            sent.may_be_setting =
-                !if sent.is_piece { is_whole_token } else { is_token(&decoded(&sent.value)) };
+            sent.cover = if sent.is_secret { cover } else { sent.cover };
+            sent.may_be_setting = sent.cover != Cover::All;
         }
         if cover == Cover::Words {
             // A code can run across a path's slashes, and so take in the words beside a token.
             text.split(['/', '"']).for_each(|part| self.add_codes(what, name, part));
+        }
+    }
+
+    /// Adds each code of a `page` that isn't in the `template`, since a response that was never read may have made it the
+    /// login.
+    pub fn add_renewals(&mut self, page: [&[u8]; 2], template: &str) {
+        let codes = page.into_iter().flat_map(|text| codes::in_source(&String::from_utf8_lossy(text)));
+        for code in codes.filter(|code| !template.contains(code)) {
+            self.push("cookie that may have been", "renewed", code.as_bytes(), true);
         }
     }
 
@@ -325,7 +378,7 @@ impl SentValues {
         self.push(what, name, value, is_secret);
         let text = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
         self.add_codes(what, name, &text);
-        if secrecy == Secrecy::Always && !codes::has_code(&text) {
+        if secrecy == Secrecy::Always && Class::of(value) != Class::Token {
             self.add_pieces(what, name, value);
         }
         packed::in_value(&text).for_each(|inner| self.push(what, name, inner.as_bytes(), false));
@@ -365,26 +418,23 @@ impl SentValues {
     }
 
     fn push(&mut self, what: &'static str, name: &str, value: &[u8], is_secret: bool) {
-        // These hold too little to log in with. Three digits may be a card's code.
-        let is_trivial = match value {
-            b"true" | b"false" | b"null" | [] | [_] | [_, _] => true,
-            [_, _, _] => !is_secret && value.iter().all(u8::is_ascii_alphabetic),
-            _ => false,
-        };
-        if !is_trivial {
+        let class = Class::of(value);
+        // A path or JSON has its codes added apart.
+        let is_random = class.is_random() && !is_structured(&decoded(value));
+        // Three letters count where their place makes them a secret.
+        if class != Class::Trivial || (is_secret && value.len() == 3) {
             let (name, value) = (name.to_owned(), value.to_vec().into());
             self.0.push(Sent {
                 what,
                 name,
                 value,
                 is_secret,
-                cover: if is_secret { Cover::All } else { Cover::Nothing },
-                likeness: None,
+                cover: if is_secret || is_random { Cover::All } else { Cover::Nothing },
+                may_log_in: false,
                 is_piece: false,
                 may_be_tested: false,
                 may_be_of_page: false,
                 may_be_setting: false,
-                is_called_public: false,
             });
         }
     }
@@ -394,16 +444,15 @@ impl SentValues {
         let released = self.0.iter().filter(|sent| sent.is_among(no_secrets) && !sent.is_piece);
         let rest = released
             .fold(item.text.clone(), |rest, sent| rest.replace(&*String::from_utf8_lossy(&sent.value), " "));
-        rest != item.text && (rest == " " || (item.kind == ConsentKind::Code && !codes::has_code(&rest)))
+        rest != item.text
+            && (rest == " " || (item.kind == ConsentKind::Code && Class::of(&rest) != Class::Token))
     }
 
     /// The values, without those that the borrower has named and those that are the same as one of them.
     pub fn kept(&self, no_secrets: &[String]) -> Vec<&Sent> {
         let released = self.0.iter().filter(|sent| sent.is_among(no_secrets));
         let released = BTreeSet::from_iter(released.map(|sent| &sent.value[..]));
-        let login = self.likeliest_login();
-        let counted = self.0.iter().filter(|sent| !sent.is_called_public || sent.is_like(login));
-        counted.filter(|sent| !released.contains(&sent.value[..])).collect()
+        self.0.iter().filter(|sent| !released.contains(&sent.value[..])).collect()
     }
 
     /// Fails if one of `texts` has a secret.
@@ -423,7 +472,7 @@ impl SentValues {
         texts: [Vec<String>; 6],
         no_secrets: &[String],
     ) -> Result<Vec<ConsentItem>> {
-        let values = self.for_shape(no_secrets);
+        let values = self.for_shape(no_secrets, Settings::Consented);
         if values.is_empty() {
             return Ok(Vec::new());
         }
@@ -455,36 +504,21 @@ fn is_cursor(template: &Template, name: &str) -> bool {
     senders.all(|request| request.cursor() == Some(name))
 }
 
-/// Whether a decoded `text` is random, or has a code in it.
-fn is_token(text: &str) -> bool {
-    is_random(text) || codes::has_code(text)
-}
-
-/// A value without its percent escapes, and without the blanks and quotes around it.
-fn decoded(value: &[u8]) -> Zeroizing<String> {
-    let text = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
-    text.trim().trim_matches('"').to_owned().into()
-}
-
 /// Fails if any of the values is a secret, and otherwise gives an item for each.
 pub(crate) fn judge(found: Vec<(&Sent, &str)>) -> Result<Vec<ConsentItem>> {
     refuse_secrets(found.iter().copied())?;
-    let items = found.into_iter().map(|(Sent { what, name, value, .. }, _)| {
-        let about = format!("what your request has in the {what} {name}");
-        ConsentItem::new(ConsentKind::Sent, about, String::from_utf8_lossy(value))
-    });
-    Ok(items.collect())
+    Ok(found.into_iter().map(|(sent, _)| sent.item()).collect())
 }
 
 impl Sent {
-    /// Whether it is of the value that has the likeness `login`.
-    fn is_like(&self, login: Option<Likeness>) -> bool {
-        login.is_some() && self.likeness == login
+    fn item(&self) -> ConsentItem {
+        let about = format!("what your request has in the {} {}", self.what, self.name);
+        ConsentItem::new(ConsentKind::Sent, about, String::from_utf8_lossy(&self.value))
     }
 
-    /// A short value, such as a locale or a year, is in the usual headers by chance.
+    /// Whether a header mustn't show it.
     pub(crate) fn counts_in_head(&self) -> bool {
-        self.value.len() >= CODE_LEN / 2 && self.is_secret
+        self.value.len() >= LEAST_IN_HEAD && self.is_secret
     }
 
     /// Whether it counts where tags or strings cut it. A page has the letters of a short piece, or of a cookie's keys and
@@ -493,7 +527,7 @@ impl Sent {
         let text = decoded(&self.value);
         let has_keys = text.contains("{\"")
             || text.contains("[\"")
-            || (self.cover == Cover::Words && text.contains(['=', ':']));
+            || (self.may_be_setting && text.contains(['=', ':']));
         !self.is_piece && !has_keys
     }
 

@@ -29,7 +29,7 @@ pub(super) fn check(
         headers: heads.flat_map(|head| &head.headers).map(|header| header.value.clone()).collect(),
     };
     let items = items(template, told, &plan.secrets, given.no_secrets)?;
-    contents.ask(items.into_iter().collect(), &plan.secrets, given)
+    contents.ask(items.into_iter().chain(plan.uncovered.iter().cloned()).collect(), &plan.secrets, given)
 }
 
 /// The values that a proof shows or tests.

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Recording, Redirected,
     consent::{
-        SentValues,
+        ConsentItem, SentValues, Settings,
         locate::{Locator, may_spell},
     },
     error::{Error, Kind, Result},
@@ -46,6 +46,7 @@ pub struct Pages<'t> {
     earlier: Vec<Redirected>,
     /// The names of the values that the borrower has called no secrets.
     no_secrets: Vec<String>,
+    settings: Settings,
     pub(super) locator: Arc<Locator>,
     /// The name and value of each hole that a proof shows.
     pub(super) shown_holes: Vec<(String, String)>,
@@ -76,6 +77,8 @@ pub struct Met {
     pub fields: Fields,
     /// The names that had to be ignored.
     pub ignored: BTreeSet<NewName>,
+    /// The cookies that the pages repeat, if the template can't be met while those are veiled.
+    pub uncovered: Vec<ConsentItem>,
 }
 
 impl<'t> Pages<'t> {
@@ -87,6 +90,7 @@ impl<'t> Pages<'t> {
             secrets: SentValues::default(),
             earlier: Vec::new(),
             no_secrets: Vec::new(),
+            settings: Settings::Veiled,
             locator: Arc::default(),
             shown_holes: Vec::new(),
             sent_ids: BTreeMap::new(),
@@ -129,14 +133,30 @@ impl<'t> Pages<'t> {
 
     /// Keeps the shape from reading any of the secrets so far.
     pub(super) fn veil_secrets(&mut self) {
-        let is_volunteered = |value: &[u8]| {
-            self.pages.iter().any(|(index, page)| {
-                [&page.head, &page.body].iter().any(|text| memmem::find(text, value).is_some())
-                    && self.filled.get(index).is_none_or(|filled| !may_spell(filled, value))
-            })
-        };
-        self.locator = self.secrets.locator(self.template, &self.no_secrets, is_volunteered).into();
+        let mut secrets = std::mem::take(&mut self.secrets);
+        secrets.forget_pages_own(|value| self.volunteers(value));
+        self.secrets = secrets.clone();
+        if self.earlier.contains(&Redirected::unread()) {
+            let template = self.template.to_json();
+            self.pages.values().for_each(|page| secrets.add_renewals([&page.head, &page.body], &template));
+        }
+        let lowered = (&self.no_secrets[..], self.settings);
+        self.locator = secrets.locator(self.template, lowered, |value| self.volunteers(value)).into();
         self.shape = self.shape.veiling(self.locator.clone());
+    }
+
+    /// Whether a page has `value`, though no hole of its own request has.
+    pub(super) fn volunteers(&self, value: &[u8]) -> bool {
+        self.pages.iter().any(|(index, page)| {
+            [&page.head, &page.body].iter().any(|text| memmem::find(text, value).is_some())
+                && self.filled.get(index).is_none_or(|filled| !may_spell(filled, value))
+        })
+    }
+
+    /// The cookies that the pages repeat, and that the borrower's consent would uncover.
+    fn repeated_settings(&self) -> Result<Vec<ConsentItem>> {
+        let pages = self.pages.values().flat_map(|page| [(&page.head[..], true), (&page.body[..], false)]);
+        self.secrets.settings_in(pages, &self.no_secrets)
     }
 
     /// Adds the pages of a session that carried the requests in `group`.
@@ -212,6 +232,14 @@ impl<'t> Pages<'t> {
         for &index in group {
             let request = self.template.request(index);
             let peek = if self.is_too_long(index) { Err(Unmet::TooLong) } else { self.glance(index) };
+            // Consent may yet make the page fit. No request may depend on that, or the traffic would confirm a guess.
+            let gives_nothing = request.cursor().is_none() && request.given_holes().next().is_none();
+            if peek.as_ref().is_err_and(|unmet| *unmet != Unmet::TooLong)
+                && gives_nothing
+                && !self.repeated_settings()?.is_empty()
+            {
+                continue;
+            }
             let peek = peek.map_err(|unmet| self.unreadable(index, &unmet))?;
             if let Some((name, cursor)) = request.cursor().zip(peek.cursor.as_ref())
                 && !self.locator.locate(cursor.as_bytes(), false).is_empty()
@@ -362,6 +390,21 @@ impl<'t> Pages<'t> {
     /// Finds the rows to pick. It ignores the names in `ignored`, and any others that it must.
     #[doc(hidden)]
     pub fn meet(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
+        self.meet_veiled(ignored.clone()).or_else(|error| {
+            let uncovered = self.repeated_settings()?;
+            if uncovered.is_empty() {
+                return Err(error);
+            }
+            let mut consented = Self { settings: Settings::Consented, ..self.clone() };
+            consented.veil_secrets();
+            // An error may be reported, and this reading's would confirm a guess.
+            consented.meet_veiled(ignored).map(|met| Met { uncovered, ..met }).map_err(|_| error)
+        })
+    }
+
+    /// [`Pages::meet`] without uncovering any cookie.
+    #[doc(hidden)]
+    pub fn meet_veiled(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
         // If only another row would do, that says more than what the sent one lacks.
         let with_any_id = |unmet| self.solve_for(ignored.clone(), &self.sent_link()).map_err(|_| unmet);
         let met = self.solve(ignored.clone()).or_else(with_any_id).map_err(|unmet| self.failure(unmet))?;
@@ -407,7 +450,14 @@ impl<'t> Pages<'t> {
         loop {
             let shape = self.shape.ignoring(&ignored).map_err(|_| Unmet::NewNames(ignored.clone()))?;
             match shape.pick_for(&pages, ids) {
-                Ok(picks) => return Ok(Met { fields: shape.read(&pages, &picks)?, picks, ignored }),
+                Ok(picks) => {
+                    return Ok(Met {
+                        fields: shape.read(&pages, &picks)?,
+                        picks,
+                        ignored,
+                        uncovered: Vec::new(),
+                    });
+                }
                 Err(Unmet::NewNames(names)) if !names.is_subset(&ignored) => ignored.extend(names),
                 Err(unmet) => return Err(unmet),
             }

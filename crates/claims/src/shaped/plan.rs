@@ -14,7 +14,7 @@ use super::{
     reading::{Reading, compiled},
 };
 use crate::{
-    Choices, Contents, Draft, HeadStart, Recording, Redirected,
+    Choices, ConsentItem, Contents, Draft, HeadStart, Recording, Redirected,
     consent::SentValues,
     error::{Kind, Result},
 };
@@ -27,6 +27,8 @@ pub struct Plan {
     /// Every field of each fetch, shown or not.
     pub fields: Vec<Fields>,
     pub secrets: SentValues,
+    /// The cookies that had to be uncovered, which needs consent.
+    pub uncovered: Vec<ConsentItem>,
 }
 
 /// Makes all of a proof but its attestations. `preview` is given what it will show, before the slow part.
@@ -60,6 +62,7 @@ impl Plan {
         let (sessions, fetches) = sessions(template, recordings, groups, &mut secrets)?;
         let mut fetches = Vec::from_iter(fetches.into_iter().map(|pages| pages.showing(no_secrets)));
         secrets.add_set_cookies(earlier);
+        secrets.forget_pages_own(|value| fetches.iter().all(|pages| pages.volunteers(value)));
         fetches.iter_mut().for_each(|pages| pages.add_earlier(earlier));
 
         // Every fetch is read with one shape, which ignores what any of them needs.
@@ -67,11 +70,12 @@ impl Plan {
         for pages in &fetches[1..] {
             ignored = pages.meet(ignored)?.ignored;
         }
-        let (mut picks, mut fields) = (Vec::new(), Vec::new());
+        let (mut picks, mut fields, mut uncovered) = (Vec::new(), Vec::new(), Vec::new());
         for pages in &fetches {
             let met = pages.meet(ignored)?;
             picks.push(met.picks);
             fields.push(met.fields);
+            uncovered.extend(met.uncovered);
             ignored = met.ignored;
         }
 
@@ -90,7 +94,7 @@ impl Plan {
             shown: shown.into_iter().map(|(name, values)| ShownField { name, values }).collect(),
             ignored: ignored.into_iter().collect(),
         };
-        Ok(Self { claim, picks, fields, secrets })
+        Ok(Self { claim, picks, fields, secrets, uncovered })
     }
 }
 

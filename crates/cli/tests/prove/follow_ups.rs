@@ -164,21 +164,28 @@ fn a_trial_takes_a_pasted_address_that_also_fits_a_later_request_as_a_proof_does
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the renewed login is shown")]
-async fn known_issue_a_login_that_is_renewed_in_a_failed_session_is_shown() {
+async fn a_login_that_may_have_been_renewed_in_a_failed_session_is_not_shown() {
+    let error = after_a_failed_session(RENEWED).await.unwrap_err();
+    assert!(error.to_string().contains("the cookie that may have been renewed"), "{error}");
+    after_a_failed_session("Rent for May").await.unwrap();
+}
+
+/// Proves a page that shows `memo`, at a bank that renews the login in a first session which is never read.
+async fn after_a_failed_session(memo: &'static str) -> Result<(), blindnotary_client::Error> {
     let stage = Stage::new(2, &[]);
     let scene = Scene { site: Site::start(&stage), stage };
-    let request =
-        scene.request("/me", json!({"json": {"id": "{owner}", "name": "{holder}", "memo": "{memo}"}}));
-    scene.write(json!([request]), json!({"memo": {"type": "text", "show": true}}), json!({}));
+    let skeleton = json!({"id": "{owner}", "name": "{holder}", "memo": "{memo}", "key": "{any}"});
+    scene.write(
+        json!([scene.request("/me", json!({"json": skeleton}))]),
+        json!({"memo": {"type": "text", "show": true}}),
+        json!({}),
+    );
     let (headers, mut renewal) = (scene.site.headers.clone(), RENEWAL);
     scene.site.serve(move |_| {
         *headers.lock().unwrap() = std::mem::take(&mut renewal);
-        Some((200, with(page(), json!({"memo": RENEWED})).to_string()))
+        Some((200, with(page(), json!({"memo": memo, "key": RENEWED})).to_string()))
     });
     let (proving, puppet) =
         scene.prove_by_puppet("attesting", |world| world.lines.iter_mut().for_each(|line| line.cut = true));
-    let proved = puppet.show(proving).finish().await.unwrap();
-    let is_shown = proved.proof.windows(RENEWED.len()).any(|it| it == RENEWED.as_bytes());
-    assert!(!is_shown, "the renewed login is shown");
+    puppet.show(proving).finish().await.map(drop)
 }

@@ -403,7 +403,8 @@ fn the_pages_that_are_fetched_dont_depend_on_the_tests() {
             });
             let fields = json!({"tx": {"type": "id"}, "funds": {"type": "amount", "like": "1234.56", "at_least": funds},
                 "pay": {"type": "amount", "like": "1234.56", "sum_at_least": pay}});
-            scene.write(request.clone(), fields, json!({}));
+            let holes = if asked == 3 { json!({"holes": {"next": {"alphabet": "0-9"}}}) } else { json!({}) };
+            scene.write(request.clone(), fields, holes);
             scene
                 .prove(
                     "/tx",

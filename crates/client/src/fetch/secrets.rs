@@ -1,28 +1,19 @@
 //! The rule for how many sessions a login may lose: three if its secrets are long and random, and otherwise one.
 //!
-//! The rule goes by the place and the length of each hidden value, and never by what a bank calls it.
+//! The rule goes by the place and the [`Class`] of each hidden value, and never by what a bank calls it.
 
 use std::{collections::BTreeSet, str::FromStr};
 
-use blindnotary_proof::has_code;
-use percent_encoding::percent_decode;
+use blindnotary_proof::{Class, decoded};
 use serde::Deserialize;
-use zeroize::Zeroizing;
 
 use super::budget::{Budget, Key};
 use crate::request::headers::is_browsers_own;
 
-/// A value with fewer characters can't hold 128 random bits, even in Base64.
-pub const LONG: usize = 22;
-/// A shorter cookie, such as `en` or `1`, is no secret. Three digits may be a card's code.
-pub const SHORTEST: usize = 3;
-/// This many characters hold a dozen words, which is more than anyone types as a password.
-const LONGER_THAN_TYPED: usize = 80;
-
 /// What a request hides from the notary, which decides how many of its login's sessions may fail.
 ///
-/// Unless the borrower declares them, a request's secrets are `random` only if it has a cookie or a bearer token of at
-/// least 22 characters, and each other value that it hides is as long and looks random, or came from the bank's response.
+/// Unless the borrower declares them, a request's secrets are `random` only if it has a cookie or a bearer token that is
+/// a [token](Class::Token), and each other value that it hides is one too, or came from the bank's response.
 /// A whole body and a Basic credential are `guessable`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -112,34 +103,19 @@ impl<'a> Hidden<'a> {
         match self.role {
             Role::HandedOut => false,
             Role::Typed => !self.bytes.is_empty(),
-            Role::Cookie => self.characters() >= SHORTEST && !self.is_random(),
-            Role::Bearer | Role::InQuery | Role::Other => self.characters() > 0 && !self.is_random(),
+            Role::Cookie => !matches!(Class::of(self.bytes), Class::Trivial | Class::Token),
+            Role::Bearer | Role::InQuery | Role::Other => !decoded(self.bytes).is_empty() && !self.is_token(),
         }
     }
 
-    /// Whether it is long, and doesn't read as words and numbers, as a passphrase does.
-    fn is_random(self) -> bool {
-        self.characters() >= LONGER_THAN_TYPED || (self.is_long() && has_code(&self.text()))
+    /// Whether its form is beyond guessing.
+    pub fn is_token(self) -> bool {
+        Class::of(self.bytes) == Class::Token
     }
 
-    /// Whether it has room for 128 random bits.
-    pub fn is_long(self) -> bool {
-        self.characters() >= LONG
-    }
-
-    /// Whether it is a long cookie or bearer token.
+    /// Whether it is a cookie or bearer token of that form.
     pub fn is_long_login(self) -> bool {
-        matches!(self.role, Role::Cookie | Role::Bearer) && self.is_long()
-    }
-
-    fn characters(self) -> usize {
-        self.text().chars().count()
-    }
-
-    /// Escapes and quotes make a value longer, but no harder to guess.
-    fn text(self) -> Zeroizing<String> {
-        let text = Zeroizing::new(percent_decode(self.bytes).decode_utf8_lossy().into_owned());
-        text.trim().trim_matches('"').to_owned().into()
+        matches!(self.role, Role::Cookie | Role::Bearer) && self.is_token()
     }
 }
 
@@ -148,7 +124,7 @@ impl<'a> Hidden<'a> {
 /// never leaves memory.
 pub fn key_of(hidden: &[Hidden<'_>]) -> Option<Key> {
     let has_login = hidden.iter().any(|it| it.is_long_login());
-    let lasts = |it: &&Hidden<'_>| !(has_login && it.role == Role::InQuery && !it.is_long());
+    let lasts = |it: &&Hidden<'_>| !(has_login && it.role == Role::InQuery && !it.is_token());
     let mut values =
         Vec::from_iter(hidden.iter().filter(lasts).map(|it| it.bytes).filter(|it| !it.is_empty()));
     values.sort_unstable();
@@ -173,8 +149,9 @@ impl Marks {
     /// Those of a login that is sent to `hosts`, and hides these values.
     pub(crate) fn of<'h>(hosts: impl IntoIterator<Item = &'h str>, hidden: &[Hidden<'_>]) -> Self {
         let hash = |text: &str| blake3::hash(text.as_bytes()).to_hex();
-        let tokens = hidden.iter().filter(|it| !it.is_guessable() && it.is_random());
-        let mut names = BTreeSet::from_iter(tokens.map(|it| format!("token-{}", &hash(&it.text())[..4])));
+        let tokens = hidden.iter().filter(|it| !it.is_guessable() && it.is_token());
+        let mut names =
+            BTreeSet::from_iter(tokens.map(|it| format!("token-{}", &hash(&decoded(it.bytes))[..4])));
         let has_tokens = !names.is_empty();
         if !has_tokens && hidden.iter().any(|it| it.is_guessable()) {
             names.extend(hosts.into_iter().map(|host| format!("host-{}", &hash(host)[..16])));

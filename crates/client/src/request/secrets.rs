@@ -7,8 +7,11 @@ use percent_encoding::percent_decode_str;
 use super::Request;
 use crate::fetch::{
     budget::Key,
-    secrets::{Hidden, Marks, Role, SHORTEST, Secrets, key_of},
+    secrets::{Hidden, Marks, Role, Secrets, key_of},
 };
+
+/// Three digits may be a card's code.
+const LEAST_DIGITS: usize = 3;
 
 impl Request {
     /// Declares what this request hides, in place of what the [rule](Secrets) would find. Call them `Random` if its
@@ -30,7 +33,9 @@ impl Request {
     fn in_path(&self) -> impl Iterator<Item = Hidden<'_>> {
         let values = self.address.path().split(['/', ';']).filter_map(|part| match part.split_once('=') {
             Some((_, value)) => Some(value),
-            None => (percent_decode_str(part).filter(u8::is_ascii_digit).count() >= SHORTEST).then_some(part),
+            None => {
+                (percent_decode_str(part).filter(u8::is_ascii_digit).count() >= LEAST_DIGITS).then_some(part)
+            }
         });
         values.map(|it| Hidden { role: Role::Other, bytes: it.as_bytes() })
     }
@@ -49,7 +54,7 @@ impl Request {
         let in_path = || {
             let parameters = self.address.path().split('/').filter_map(|segment| segment.split_once(';'));
             let values = parameters.map(|(_, it)| Hidden { role: Role::Other, bytes: it.as_bytes() });
-            key_of(&Vec::from_iter(values.filter(|it| it.is_long())))
+            key_of(&Vec::from_iter(values.filter(|it| it.is_token())))
         };
         self.with_hidden(&Disclosure::body(), key_of)?.or_else(in_path)
     }

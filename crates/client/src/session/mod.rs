@@ -51,6 +51,8 @@ impl<'a, P: Platform> Session<'a, P> {
         permit: Permit,
         tickets: TicketLengths,
     ) -> Result<Outcome, Error> {
+        let _awaited = self.order.set_cookies.as_deref().map(|it| it.watch(self.admitted.id, permit.view()));
+
         // Derive the keys with the notary. From here on, any way out but `exposure.clear` counts against the login.
         let Some(Opening { mut keyed, sealer, sending, mut exposure }) =
             on_heap(|| self.shake_hands(start, permit)).await?

@@ -37,7 +37,7 @@ pub fn login_parts<'a>(template: &'a Template, values: &'a Values) -> Vec<LoginP
     let has_carried = holes().any(|(_, (_, place))| is_carried(place));
     let hidden = || template.requests().iter().flat_map(|request| hidden_holes(request, values));
     let lacks_login = !hidden().any(|(_, it)| it.is_long_login());
-    let may_be_login = |name: &str| lacks_login && hidden().any(|(other, it)| other == name && it.is_long());
+    let may_be_login = |name: &str| lacks_login && hidden().any(|(other, it)| other == name && it.is_token());
     let parts = holes().filter(|(_, (name, place))| {
         !has_carried || is_carried(place) || template.hole(name).guessable || may_be_login(name)
     });
@@ -48,7 +48,7 @@ pub fn login_parts<'a>(template: &'a Template, values: &'a Values) -> Vec<LoginP
             || hidden_holes(request, values).any(|(other, it)| other == name && it.role == Role::Typed),
     });
     let cookies = template.requests().iter().flat_map(|request| {
-        let cookies = request.optional_cookies(values).filter(|(_, it)| lacks_login && cookie(it).is_long());
+        let cookies = request.optional_cookies(values).filter(|(_, it)| lacks_login && cookie(it).is_token());
         cookies.map(|(name, value)| LoginPart {
             place: place_at(request, &Place::Cookie(name.to_owned())),
             value: Some(value),

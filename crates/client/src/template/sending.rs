@@ -7,7 +7,7 @@
 //! nothing.
 
 use blindnotary_proof::{
-    Choices, Template, Values, shell_word,
+    Choices, Class, Template, Values, shell_word,
     template::{Observed, Place, Request, Url},
 };
 pub(crate) use blindnotary_tls::site_of;
@@ -15,7 +15,6 @@ use percent_encoding::percent_decode_str;
 
 use crate::{
     error::{Error, Party},
-    fetch::secrets::LONG,
     request::headers::{is_added, is_inert},
 };
 
@@ -370,7 +369,7 @@ impl Rules<'_> {
         // A customer's number doesn't wear out, and with it the sessions needn't wait for each other. But only a response
         // can show that a short one is no PIN.
         let is_customer = self.template.link() == Some(name)
-            && self.values.get(name).is_some_and(|value| value.len() >= LONG)
+            && self.values.get(name).is_some_and(|value| Class::of(value) == Class::Token)
             && requests
                 .iter()
                 .flat_map(Request::holes)

@@ -1,6 +1,6 @@
 //! What a proof shows, before the borrower shares it.
 
-use blindnotary_proof::{ConsentItem, ConsentKind, DocumentReport, Report, SessionReport, has_code};
+use blindnotary_proof::{Class, ConsentItem, ConsentKind, DocumentReport, Report, SessionReport};
 use blindnotary_template::Template;
 use serde_json::{Value, json};
 
@@ -42,7 +42,7 @@ impl Disclosure {
         }
         let digest = hash(json!(report).to_string());
         for item in report.needs_consent.iter_mut().filter(|item| item.kind == ConsentKind::Text) {
-            if has_code(&item.text) {
+            if Class::of(&item.text) == Class::Token {
                 item.kind = ConsentKind::Code;
             }
         }

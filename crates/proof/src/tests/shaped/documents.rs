@@ -190,7 +190,13 @@ fn the_markers_answer_cannot_fill_up_a_cut_document() {
         let mut claim = honest.claim.clone();
         claim.sessions[0].evidence =
             VersionedEvidence::V1(recording.evidence(&texts, &in_request, &head).unwrap());
-        let plan = Plan { claim, picks: vec![Vec::new()], fields: Vec::new(), secrets: Default::default() };
+        let plan = Plan {
+            claim,
+            picks: vec![Vec::new()],
+            fields: Vec::new(),
+            secrets: Default::default(),
+            uncovered: Vec::new(),
+        };
         assert!(loan.submit(&plan).is_err(), "{missing}");
     }
 }

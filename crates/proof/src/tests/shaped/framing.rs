@@ -141,6 +141,7 @@ impl Loan {
             VersionedEvidence::V1(recording.evidence(&texts, &[], &layout.hidden(texts.data_len))?);
         claim.sessions[0].heads = vec![Head::of(stream.data)?];
         self.submit(&Plan {
+            uncovered: Vec::new(),
             claim,
             picks: other.picks.clone(),
             fields: Vec::new(),

@@ -203,7 +203,7 @@ fn no_escape_uncovers_a_secret_or_covers_its_neighbours() {
         let mut secrets = crate::consent::SentValues::default();
         secrets.add_hole(&loan.template, "token", token.as_bytes());
         let parts = blindnotary_template::shape::Secrets::locate(
-            &secrets.locator(&loan.template, &[], |_| false),
+            &secrets.locator(&loan.template, (&[], crate::consent::Settings::Veiled), |_| false),
             text.as_bytes(),
             false,
         );

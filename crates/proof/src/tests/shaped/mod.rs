@@ -183,7 +183,13 @@ impl Loan {
             .map(|field| ShownField { name: field.name, values: vec!["Ann Archer".to_owned()] })
             .collect();
         let claim = Claim { template: self.template.to_json(), sessions, shown, ignored: Vec::new() };
-        Plan { claim, picks: vec![Vec::new(); self.template.fetches()], fields: Vec::new(), secrets }
+        Plan {
+            claim,
+            picks: vec![Vec::new(); self.template.fetches()],
+            fields: Vec::new(),
+            secrets,
+            uncovered: Vec::new(),
+        }
     }
 
     /// Submits the best proof of `plan`: a true one if there is any, or else one of the right length.

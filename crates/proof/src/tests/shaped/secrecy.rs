@@ -50,7 +50,7 @@ fn observed(
         pages.add(&[index], &sent, (bank(index, str::from_utf8(&sent).unwrap()).as_bytes(), true))?;
         pages.learn(&[index], &mut values)
     });
-    let outcome = fetched.and_then(|()| pages.meet(BTreeSet::new())).map(|met| {
+    let outcome = fetched.and_then(|()| pages.meet_veiled(BTreeSet::new())).map(|met| {
         let problems = pages.trial(None).problems;
         if !problems.is_empty() {
             return format!("{problems:?}");
@@ -257,8 +257,8 @@ fn known_issue_a_login_that_the_bank_encodes_twice_is_shown() {
 #[test]
 #[should_panic(expected = "it needs no consent")]
 fn known_issue_a_token_of_fifteen_characters_is_no_code() {
-    assert!(crate::has_code(&TOKEN[..16]));
-    assert!(crate::has_code(&TOKEN[..15]), "it needs no consent");
+    assert_eq!(crate::Class::of(&TOKEN[..16]), crate::Class::Token);
+    assert_eq!(crate::Class::of(&TOKEN[..15]), crate::Class::Token, "it needs no consent");
 }
 
 #[test]
@@ -288,8 +288,7 @@ fn a_borrower_whose_cookies_hold_settings_or_their_name_gets_a_proof() {
 }
 
 #[test]
-#[should_panic(expected = "the guess is confirmed")]
-fn known_issue_a_template_can_guess_a_whole_word_of_a_cookie_beside_a_random_one() {
+fn a_template_cannot_guess_a_whole_word_of_a_cookie_beside_a_random_one() {
     let request = json!({"url": "https://harbor.test/", "headers": {"Cookie": "sid={{sid}}; t={{t}}"},
         "content_type": "text/html", "markup": [{"row": "<p>zebra-{it}</p>"}]});
     let template = json!({"version": 3, "requests": [request], "fields": {"it": {"type": "id"}}});
@@ -368,20 +367,57 @@ fn with_login_in_url(login: &str, (is_public, is_field): (bool, bool), cookie: &
 
 #[test]
 fn a_login_in_the_url_is_veiled_whatever_the_template_calls_it() {
-    for login in ["k3X9v-7m2Qa4", UUID] {
+    for (login, cookie) in
+        [("k3X9v-7m2Qa4", "en-US"), (UUID, "en-US"), ("k3X9v-7m2Qa4", TRACKER), (UUID, TRACKER)]
+    {
         for claims in [(false, false), (true, false), (false, true), (true, true)] {
-            assert_veiled(&with_login_in_url(login, claims, "en-US", login));
-            assert_proved(&with_login_in_url(login, claims, "en-US", "2026-12"));
+            assert_veiled(&with_login_in_url(login, claims, cookie, login));
+            assert_proved(&with_login_in_url(login, claims, cookie, "2026-12"));
         }
     }
-    assert_proved(&with_login_in_url("k3X9v-7m2Qa4", (true, false), TRACKER, "k3X9v-7m2Qa4"));
 }
 
 #[test]
-#[should_panic(expected = "the login isn't veiled")]
-fn known_issue_a_login_in_the_url_passes_for_an_id_beside_a_random_cookie() {
-    let outcome = with_login_in_url(UUID, (true, true), TRACKER, UUID);
-    assert!(!outcome.contains(&UUID[..8]), "the login isn't veiled");
+fn a_random_id_that_a_page_gives_unasked_may_be_sent_on_and_shown() {
+    let mut requests = [
+        request("/", json!({"a": "{account}", "of": "{owner}"})),
+        request("/a/{{account}}", json!({"of": "{owner}"})),
+    ];
+    requests[1]["no_uploads"] = true.into();
+    let mut loan = Loan::new(&json!({"version": 3, "link": "owner", "requests": requests,
+        "holes": {"account": {"shown": true}},
+        "fields": {"account": {"type": "id", "show": true}, "owner": {"type": "id", "pattern": "[0-9]+"}}}));
+    loan.values.set("account", UUID);
+    loan.fetch(&[0], &page(&json!({"a": UUID, "of": 17}).to_string())).fetch(&[1], &page(r#"{"of":17}"#));
+    loan.assert_valid();
+}
+
+#[test]
+fn only_consent_uncovers_a_cookie_of_words_and_only_beside_a_random_login() {
+    let loan = |login: &str, view: &str, text: &str| {
+        let request = json!({"url": "https://harbor.test/", "headers": {"Cookie": "sid={{sid}}"},
+            "optional_cookies": ["view", "lang", "theme"],
+            "content_type": "text/html", "markup": [{"row": "<p>zebra-{it}</p>"}]});
+        let mut loan =
+            Loan::new(&json!({"version": 3, "requests": [request], "fields": {"it": {"type": "id"}}}));
+        loan.values.set("sid", login);
+        for (name, value) in [("view", view), ("lang", "en"), ("theme", "dark")] {
+            loan.values.offer_cookie("harbor.test", name, value);
+        }
+        loan.only(&known_issues::html("", &format!("<html lang=en class=dark><p>{text}</p></html>")));
+        loan
+    };
+    let asked = |loan: Loan| {
+        let (_, contents) = loan.disclose(&reviewed())?;
+        let sent = contents.needs_consent().iter().filter(|it| it.kind == crate::ConsentKind::Sent);
+        Ok::<_, crate::Error>(Vec::from_iter(sent.map(|it| it.text.clone())))
+    };
+    assert_eq!(asked(loan(TRACKER, "list", "zebra-7")).unwrap(), [""; 0]);
+    assert_eq!(asked(loan("swordfish", "list", "zebra-7")).unwrap(), [""; 0]);
+    assert!(asked(loan(TRACKER, "zebra", "zebra-7")).unwrap().contains(&"zebra".to_owned()));
+    let errors = [loan("swordfish", "zebra", "zebra-7"), loan(TRACKER, "yacht", "yacht-7")].map(asked);
+    let [unconsentable, wrong] = errors.map(|it| format!("{:?}", it.unwrap_err()));
+    assert_eq!(unconsentable, wrong);
 }
 
 /// For a page that prints `text`, and a template that shows what it has before its first hyphen.
