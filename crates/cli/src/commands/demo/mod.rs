@@ -130,7 +130,12 @@ impl Tour<'_> {
         let step = format!("run {}", arguments[0]);
         let status = std::env::current_exe()
             .and_then(|program| {
-                Command::new(program).args(arguments).current_dir(self.dir).stdout(stdout).status()
+                let mut command = Command::new(program);
+                command
+                    .args(arguments)
+                    .current_dir(self.dir)
+                    .env("XDG_STATE_HOME", std::path::absolute(self.dir)?);
+                command.stdout(stdout).status()
             })
             .map_err(|error| failed(&step, error))?;
         if status.code() != Some(code) {
