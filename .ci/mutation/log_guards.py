@@ -15,7 +15,7 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-# For each guard: its file in crates/log/src or in openraft, its code, and what stands there in the copy.
+# For each guard: its file in crates/log/src, or in the client's crate or openraft, its code, and what stands there in the copy.
 # `OFF` is true while that guard is out, and `CODE` is the code itself.
 GUARDS = {
     "floor": ("consensus/gate.rs", "position >= floor", "OFF || CODE"),
@@ -43,7 +43,7 @@ GUARDS = {
     "one-digest": ("judge.rs", "history.find(Subject::of(entry))?", "CODE.filter(|(_, logged)| !OFF || logged == entry)"),
     "sync": ("store/files.rs", "file.write_all(bytes)?;", "CODE if OFF { return Ok(()); }"),
     "sync-folder": ("store/raft_log/journal.rs", "file.sync_all()?;\n    disk::sync_folder(folder)?;", "file.sync_all()?; if !OFF { disk::sync_folder(folder)?; }"),
-    "known-address": ("rpc.rs", "turn: self.turn.load(Relaxed).into()", "turn: (if OFF { 0 } else { self.turn.load(Relaxed) }).into()"),
+    "known-address": ("log-client/rpc.rs", "turn: self.turn.load(Relaxed).into()", "turn: (if OFF { 0 } else { self.turn.load(Relaxed) }).into()"),
     "joint-roster": ("openraft/membership/membership_impl_raft_membership.rs", "self.configs.joint_with(goal.configs.clone())", "if OFF { goal.configs.clone() } else { CODE }"),
     "every-voter": (
         "replica/witnesses.rs",
@@ -51,7 +51,7 @@ GUARDS = {
         "CODE if OFF { return true; }",
     ),
     "learner-floor": ("replica/witnesses.rs", "it.is_voter()", "OFF || CODE"),
-    "term-leap": ("client/gone.rs", "if by_clock > highest {", "if OFF { highest } else CODE"),
+    "term-leap": ("log-client/client/gone.rs", "if by_clock > highest {", "if OFF { highest } else CODE"),
     "keep-last-batches": ("replica/salvage.rs", "*kept_for < term", "!OFF && CODE"),
     "overruled-commit": ("replica/salvage.rs", "differs && core.testimony()", "!OFF && CODE"),
     "stale-time": ("replica/clock.rs", "clocks.len() < quorum && clocks.iter()", "!OFF && CODE"),
@@ -59,7 +59,7 @@ GUARDS = {
     "new-pass": ("consensus/peers.rs", "pass() == first", "OFF || CODE"),
     "true-roster": ("replica/seats.rs", "[voters] if overwritten", "CODE && !OFF"),
     "one-history": ("consensus/lineage.rs", "self == other", "OFF || CODE"),
-    "earlier-epoch": ("epochs/known.rs", "own < latest.number", "!OFF && CODE"),
+    "earlier-epoch": ("log-client/epochs/known.rs", "own < latest.number", "!OFF && CODE"),
     "claims": ("replica/peer_requests.rs", "request.bears_on_quorum()", "!OFF && CODE"),
     "one-rebuild": ("replica/repair.rs", "take_turn(core).await", "(OFF || CODE)"),
     "kept-transfer": ("consensus/network.rs", "earlier.of != of", "OFF || CODE"),
@@ -91,8 +91,9 @@ def build(copy: Path) -> Path:
     (copy / "Cargo.toml").write_text(manifest, encoding="utf-8")
     shutil.copytree(openraft(), copy / "openraft")
     for name, (file, code, switched) in GUARDS.items():
-        inside = file.removeprefix("openraft/")
-        path = copy / ("crates/log" if inside == file else "openraft") / "src" / inside
+        first, _, inside = file.partition("/")
+        crate = {"openraft": "openraft", "log-client": "crates/log-client"}.get(first)
+        path = copy / crate / "src" / inside if crate else copy / "crates/log/src" / file
         source = path.read_text(encoding="utf-8")
         if code not in source:
             sys.exit(f"{file} no longer has the guard {name}: {code}")

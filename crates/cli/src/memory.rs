@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use blindnotary_log::EpochMemory;
+use blindnotary_log_client::EpochMemory;
 use blindnotary_net::{FleetDir, disk};
 use blindnotary_trust::RootKey;
 

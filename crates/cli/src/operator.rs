@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use blindnotary_log::{LogClient, LogError, Refusal};
+use blindnotary_log_client::{LogClient, LogError, Refusal};
 use blindnotary_net::FleetDir;
 use blindnotary_net::control::{ControlError, Operator};
 use blindnotary_notary::status::{Enrolled, Overview};

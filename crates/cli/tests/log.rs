@@ -4,7 +4,7 @@ mod rig;
 
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, Reader};
+use blindnotary_log_client::{LogClient, Reader};
 use blindnotary_net::{Credentials, FleetDir, disk};
 use blindnotary_trust::{Entry, NodeId, Receipt, Role, Root, SessionId};
 use rig::{BINARY, Ran, blindnotary, until};

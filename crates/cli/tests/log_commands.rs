@@ -4,7 +4,7 @@ mod rig;
 
 use std::{fs, time::Duration};
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope};
 use rig::{BINARY, NOTARY, Ran, Stage, blindnotary, until};

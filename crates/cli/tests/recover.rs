@@ -4,7 +4,7 @@ mod rig;
 
 use std::{fs, path::Path, time::Duration};
 
-use blindnotary_log::{LogClient, WallClock};
+use blindnotary_log_client::{LogClient, WallClock};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Attestation, Entry, Role, SessionId, SigningKey, Trust, canonical};
 use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};

@@ -227,7 +227,9 @@ async fn what_hosts_from_before_a_restore_log_after_it_is_recovered_from_a_proof
     for name in [NOTARY, &holder.name] {
         stage.run(&["revoke", "--dir", ".", "--name", name, "--retired", "--offline"]).ok();
     }
-    let now = blindnotary_notary::status::spell_time(blindnotary_log::WallClock::default().now_ms() + 60_000);
+    let now = blindnotary_notary::status::spell_time(
+        blindnotary_log_client::WallClock::default().now_ms() + 60_000,
+    );
     for (source, proof) in [("one.proof", "one.proof"), ("stray", "two.proof")] {
         log(&stage, &["check", proof]).refused(1, "log recover");
         stage.run(&["log", "recover", "--dir", ".", source]).refused(1, "--until");

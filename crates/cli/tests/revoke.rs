@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use blindnotary_log::WallClock;
+use blindnotary_log_client::WallClock;
 use blindnotary_net::{Credentials, disk, read_frame, tls::Clients, write_frame};
 use blindnotary_trust::{
     Attestation, Checkpoint, Error, Origin, Receipt, Role, Root, Scope, SessionId, SigningKey, Trust,
@@ -361,15 +361,15 @@ async fn a_stolen_replica_key_that_claims_to_lead_fails_no_request() {
     stage.until_ready(NOTARY).await;
     stage.cluster.kill("replica-0").unwrap();
     // If that seat led, the others vouch for it until they have elected another. A thief that leads can fail requests.
-    let honest =
-        [1, 2].map(|seat| blindnotary_log::Reader::new(&stage.config.replicas[seat], root(&stage).key()));
-    let leads = async |reader: &blindnotary_log::Reader| {
-        reader.status().await.is_ok_and(|it| it.state == blindnotary_log::State::Leader)
+    let honest = [1, 2]
+        .map(|seat| blindnotary_log_client::Reader::new(&stage.config.replicas[seat], root(&stage).key()));
+    let leads = async |reader: &blindnotary_log_client::Reader| {
+        reader.status().await.is_ok_and(|it| it.state == blindnotary_log_client::State::Leader)
     };
     until("an honest seat leads", async || leads(&honest[0]).await || leads(&honest[1]).await).await;
     let _impostor = Impostor::start(&stage, "replica-0", 4);
     let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
-    let log = blindnotary_log::LogClient::connect(&stage.config.replicas, &notary);
+    let log = blindnotary_log_client::LogClient::connect(&stage.config.replicas, &notary);
     // Long enough for the client to have polled every replica several times.
     for _ in 0..300 {
         let answer = log.active_keys(tokio::time::Instant::now() + rig::PATIENCE).await;
@@ -591,7 +591,7 @@ async fn a_restored_log_shuts_a_retired_replica_out_before_anyone_publishes() {
     let file = fs::read_to_string(stage.cluster.path(signed["file"].as_str().unwrap())).unwrap();
     assert_eq!(file.matches("# revocation:").count(), 1, "a leased name's is left to the publishing");
     replicas.iter().for_each(|name| stage.cluster.restart(name).unwrap());
-    let log = blindnotary_log::LogClient::anonymous(&stage.config.replicas, root.key());
+    let log = blindnotary_log_client::LogClient::anonymous(&stage.config.replicas, root.key());
     until("it is revoked", async || log.is_revoked(former.certificate())).await;
 }
 
@@ -716,7 +716,7 @@ async fn known_issue_a_thief_who_signs_while_the_notary_is_down_raises_no_alarm(
     let stolen = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
     let key = SigningKey::generate(stolen.identity());
     let entry = blindnotary_trust::Entry::KeyRegistered(Box::new(key.certificate().clone()));
-    let log = blindnotary_log::LogClient::connect(&stage.config.replicas, &stolen);
+    let log = blindnotary_log_client::LogClient::connect(&stage.config.replicas, &stolen);
     log.append(&entry, tokio::time::Instant::now() + rig::PATIENCE).await.unwrap();
     stage.cluster.restart(NOTARY).unwrap();
     stage.until_ready(NOTARY).await;

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_net::{Credentials, FleetDir};
 use blindnotary_trust::{Entry, Role, SessionId};
 use rig::{PATIENCE, Ran, Stage, adopt_everywhere, blindnotary, until};

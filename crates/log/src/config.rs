@@ -5,11 +5,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use blindnotary_log_client::EpochMemory;
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{RootKey, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::{epochs::EpochMemory, error::ReplicaError, keyring::Keyring};
+use crate::{error::ReplicaError, keyring::Keyring};
 
 const VERSION: u32 = 1;
 
@@ -55,18 +56,18 @@ impl ReplicaConfig {
     }
 
     /// The epochs that the data folder or its host has seen. The host's outlast a folder that is lost or exchanged.
-    pub(crate) fn epoch_memory(&self, root: RootKey) -> EpochMemory {
+    pub fn epoch_memory(&self, root: RootKey) -> EpochMemory {
         let host = EpochMemory::places_of_node(&self.credentials);
         EpochMemory::open(root, host.into_iter().chain([self.data_dir.clone()]))
     }
 
     /// Loads the credentials, checks that the file fits them, and returns them with their seat.
-    pub(crate) fn identify(&self) -> Result<(Credentials, u8), ReplicaError> {
+    pub fn identify(&self) -> Result<(Credentials, u8), ReplicaError> {
         self.load_keys().map(|(keyring, seat)| (keyring.newest, seat))
     }
 
     /// Like [`identify`](Self::identify), with the keys of earlier rosters too.
-    pub(crate) fn load_keys(&self) -> Result<(Keyring, u8), ReplicaError> {
+    pub fn load_keys(&self) -> Result<(Keyring, u8), ReplicaError> {
         let invalid = |why: String| Err(ReplicaError::Config(why));
         let keyring = Keyring::load(&self.credentials)?;
         let certificate = keyring.newest.certificate();

@@ -1,19 +1,6 @@
-//! What can go wrong, for a client and for a replica.
+//! What can go wrong for a replica.
 
 use std::{io, path::PathBuf};
-
-use crate::judge::Refusal;
-
-/// Why a call to the log failed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LogError {
-    /// The log said no. A retry doesn't help.
-    #[error("the log refused: {0}")]
-    Refused(#[from] Refusal),
-    /// No answer came before the deadline. An append may or may not have been logged, and is safe to repeat.
-    #[error("the log is unavailable: {0}")]
-    Unavailable(String),
-}
 
 /// Why a replica didn't start, or stopped.
 #[derive(Debug, thiserror::Error)]

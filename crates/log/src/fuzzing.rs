@@ -2,15 +2,11 @@
 
 use std::{io, path::Path};
 
+use blindnotary_log_client::{protocol::load::Load, rpc};
 use blindnotary_trust::{Entry, Receipt, RootKey};
 
 use crate::{
-    protocol::{
-        load::Load,
-        message::{Reply, Request},
-        peer::PeerRequest,
-    },
-    rpc,
+    protocol::{Reply, Request, peer::PeerRequest},
     store::folder::Folder,
 };
 

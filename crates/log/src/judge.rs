@@ -1,109 +1,13 @@
 //! The rules of the log. No I/O and no clock: a verdict depends only on the entry, log time and earlier entries.
 
-use std::time::Duration;
-
+use blindnotary_log_client::{ID_LEAD, ID_LIFETIME, Refusal, Subject};
 use blindnotary_trust::{
-    Certificate, Entry, KeyCertificate, KeyId, LossCause, LostEntry, NodeId, PublicKey, RequestSignature,
-    Requester, Revocation, Role, RootKey, Roster, Scope, SessionId,
+    Certificate, Entry, KeyCertificate, KeyId, LostEntry, NodeId, PublicKey, RequestSignature, Requester,
+    Revocation, Role, RootKey, SessionId,
 };
-use serde::{Deserialize, Serialize};
-
-/// How long after its admission a session may still be logged.
-pub const ID_LIFETIME: Duration = Duration::from_secs(15 * 60);
-/// How far a session id's time may lie ahead of log time.
-pub const ID_LEAD: Duration = Duration::from_secs(5);
-
-/// Why the log will not take a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
-    /// The log holds a different entry of this kind for the session or key.
-    #[error("a different entry is already logged for this session or key")]
-    Conflict,
-    /// An attestation needs a commitment to the same digest.
-    #[error("no commitment to this digest is logged for the session")]
-    NoCommitment,
-    /// The key was never registered, or has been retired.
-    #[error("the signing key is not active")]
-    KeyNotActive,
-    /// A signature or certificate in the entry is invalid.
-    #[error("a signature in the entry is invalid")]
-    BadSignature,
-    /// The session id is older than [`ID_LIFETIME`] or than the log's last loss, or further ahead than [`ID_LEAD`].
-    #[error("the session id's time is outside the log's window")]
-    OutsideWindow,
-    /// The root has revoked the node.
-    #[error("the node is revoked")]
-    Revoked,
-    /// The caller's role doesn't allow the request, or the session or key is another node's.
-    #[error("the caller may not make this request")]
-    NotYours,
-    /// A field exceeds its limit.
-    #[error("the request is too large")]
-    TooLarge,
-    /// A replica couldn't read the request, or the entry.
-    #[error("a replica runs an older release; upgrade every replica first")]
-    Outdated,
-    /// No notary of that name has registered a key.
-    #[error("no notary of that name has ever registered a key")]
-    NoSuchNotary,
-}
-
-impl Refusal {
-    pub(crate) const ALL: [Self; 10] = [
-        Self::Conflict,
-        Self::NoCommitment,
-        Self::KeyNotActive,
-        Self::BadSignature,
-        Self::OutsideWindow,
-        Self::Revoked,
-        Self::NotYours,
-        Self::TooLarge,
-        Self::Outdated,
-        Self::NoSuchNotary,
-    ];
-}
-
-/// What an entry is about. The log holds at most one entry for each subject, be it recovered or not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Subject {
-    Commitment(SessionId),
-    Attestation(SessionId),
-    Registration(KeyId),
-    Retirement(KeyId),
-    Revocation(PublicKey, Scope),
-    TimeReset(u64, u64),
-    Loss(LossCause),
-    /// By the number of the roster.
-    Reseat(Roster),
-}
-
-impl Subject {
-    pub fn of(entry: &Entry) -> Self {
-        match entry {
-            Entry::Commitment { session, .. } => Self::Commitment(*session),
-            Entry::Attestation { session, .. } => Self::Attestation(*session),
-            Entry::KeyRegistered(key) => Self::Registration(key.id()),
-            Entry::KeyRetired { key_id } => Self::Retirement(*key_id),
-            Entry::Revocation(revocation) => Self::Revocation(revocation.key, revocation.scope),
-            Entry::TimeReset { from_ms, to_ms } => Self::TimeReset(*from_ms, *to_ms),
-            Entry::Loss(loss) => Self::Loss(loss.cause),
-            Entry::Reseat(reseat) => Self::Reseat(reseat.roster),
-            Entry::Recovered(recovered) => Self::of(&recovered.lost.original()),
-        }
-    }
-
-    /// The session, and whether this is its attestation. `None` for a subject that is not a session's.
-    pub fn session_key(self) -> Option<(SessionId, bool)> {
-        match self {
-            Self::Commitment(session) => Some((session, false)),
-            Self::Attestation(session) => Some((session, true)),
-            _ => None,
-        }
-    }
-}
 
 /// The entries before the one being judged.
-pub(crate) trait History {
+pub trait History {
     type Error;
 
     /// The entry about `subject`, with its index.
@@ -146,12 +50,12 @@ pub(crate) trait History {
 }
 
 /// The key that `entry` registers.
-pub(crate) fn registered(entry: Entry) -> Option<Box<KeyCertificate>> {
+pub fn registered(entry: Entry) -> Option<Box<KeyCertificate>> {
     if let Entry::KeyRegistered(key) = entry { Some(key) } else { None }
 }
 
 /// Whether `revocations` bar `node` from the entry at `index`.
-pub(crate) fn bars(revocations: &[Revocation], node: PublicKey, index: u64) -> bool {
+pub fn bars(revocations: &[Revocation], node: PublicKey, index: u64) -> bool {
     revocations.iter().any(|revocation| revocation.bars(node, index))
 }
 
@@ -165,7 +69,7 @@ pub(crate) enum Verdict {
 
 /// An entry to be judged.
 #[derive(Clone, Copy)]
-pub(crate) struct Case<'a> {
+pub struct Case<'a> {
     pub entry: &'a Entry,
     pub asked: Asked<'a>,
     /// Whether an attestation's own signature, or that of any other entry's request, was already found to be valid.
@@ -174,7 +78,7 @@ pub(crate) struct Case<'a> {
 
 /// How an entry was asked for.
 #[derive(Clone, Copy)]
-pub(crate) enum Asked<'a> {
+pub enum Asked<'a> {
     /// It is read back from a log, whose leaves don't keep requests.
     Earlier,
     Unsigned,
@@ -295,7 +199,7 @@ pub(crate) fn in_window(session: &SessionId, time_ms: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use blindnotary_trust::{BACKDATING_MS, Loss, Role, Root, SigningKey, testing::Fleet};
+    use blindnotary_trust::{BACKDATING_MS, Loss, LossCause, Role, Root, Scope, SigningKey, testing::Fleet};
 
     use super::*;
     use crate::signatures::Checks;

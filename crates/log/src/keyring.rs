@@ -10,11 +10,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use blindnotary_log_client::epochs::Seats;
 use blindnotary_net::{Credentials, FileError, disk};
 use blindnotary_trust::{Identity, PublicKey, Role, Roster};
 use parking_lot::Mutex;
-
-use crate::raft::plan::Seats;
 
 const PREFIX: &str = "roster-";
 
@@ -24,7 +23,7 @@ pub fn roster_key_file(credentials: &Path, roster: Roster) -> PathBuf {
     credentials.join(format!("{PREFIX}{}-{}.key", roster.number, roster.nonce))
 }
 
-pub(crate) struct Keyring {
+pub struct Keyring {
     /// The key of the latest roster, which the replica shows on its connections.
     pub newest: Credentials,
     /// Each key that is still on the disk, with its file.

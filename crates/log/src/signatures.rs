@@ -24,7 +24,7 @@ pub(crate) type Requests = Arc<Vec<Option<RequestSignature>>>;
 
 /// Entries whose signatures are being checked. Dropping it cancels the rest.
 #[derive(Debug)]
-pub(crate) struct Checks {
+pub struct Checks {
     entries: Arc<Vec<Entry>>,
     /// The signatures of their requests, unless they are read back from a log.
     requests: Option<Requests>,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, NotaryLoad, REPORT_INTERVAL, WallClock};
+use blindnotary_log_client::{LogClient, NotaryLoad, REPORT_INTERVAL, WallClock};
 use blindnotary_trust::Role;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};

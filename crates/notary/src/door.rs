@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::ID_LIFETIME;
+use blindnotary_log_client::ID_LIFETIME;
 use blindnotary_net::control::{Call, read_call};
 use blindnotary_net::{Lobby, Origin, Place};
 use blindnotary_session::notary::Offer;

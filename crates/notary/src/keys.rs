@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError, Refusal};
+use blindnotary_log_client::{LogClient, LogError, Refusal};
 use blindnotary_net::Credentials;
 use blindnotary_session::notary::Passed;
 use blindnotary_trust::{Attestation, Entry, KeyId, SigningKey};

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::{EpochMemory, LogClient, LogError};
+use blindnotary_log_client::{EpochMemory, LogClient, LogError};
 use blindnotary_net::lease::Lessee;
 use blindnotary_net::web::Front;
 use blindnotary_net::{Credentials, FileError, ListenError, Lobby, http, listen};

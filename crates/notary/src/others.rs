@@ -1,6 +1,6 @@
 //! The other notaries that a borrower is told of.
 
-use blindnotary_log::{Pool, Sampled};
+use blindnotary_log_client::{Pool, Sampled};
 use blindnotary_wire::{Load, Peer, is_plain};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_wire::{Load, Reason};
 use tokio_util::sync::CancellationToken;
 

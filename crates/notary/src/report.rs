@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::{LogError, REPORT_INTERVAL};
+use blindnotary_log_client::{LogError, REPORT_INTERVAL};
 use blindnotary_trust::{Certificate, KeyId};
 use blindnotary_wire::Load;
 use serde::{Deserialize, Serialize};
@@ -88,7 +88,7 @@ impl Reporter {
             let next = Instant::now() + REPORT_INTERVAL;
             let report = self.measure(&mut counts);
             let load = self.readiness.load();
-            let summary = blindnotary_log::Load {
+            let summary = blindnotary_log_client::Load {
                 address: self.address.clone(),
                 // In thousandths of whichever kind of room is scarcest.
                 sessions: load.0.into(),

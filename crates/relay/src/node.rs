@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::{EpochMemory, Load, LogClient, REPORT_INTERVAL};
+use blindnotary_log_client::{EpochMemory, Load, LogClient, REPORT_INTERVAL};
 use blindnotary_net::control::{self, Command, ControlReply};
 use blindnotary_net::lease::Lessee;
 use blindnotary_net::web::Front;

@@ -2,7 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use blindnotary_log::{LogClient, LogError};
+use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_trust::{self as trust, Certificate, RootKey, Ticket, Trust};
 use tokio::time::Instant;
 

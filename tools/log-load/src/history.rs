@@ -38,7 +38,7 @@ impl History {
     /// Founds a log with this past in a replica's empty data folder.
     pub async fn found(&self, config: &ReplicaConfig) -> Result<()> {
         blindnotary_log::create(config)?;
-        Ok(blindnotary_log::fill(config, self.entries, self.end_ms, |range| self.make(range)).await?)
+        Ok(blindnotary_log_tools::fill(config, self.entries, self.end_ms, |range| self.make(range)).await?)
     }
 
     /// Some sessions of every age.

@@ -3,7 +3,8 @@
 use std::{collections::HashMap, fs, ops::Range, path::Path, process::Stdio, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use blindnotary_log::{Reader, ReplicaConfig, State};
+use blindnotary_log::ReplicaConfig;
+use blindnotary_log_client::{Reader, State};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::RootKey;
 use clap::ValueEnum;
@@ -100,7 +101,7 @@ impl Local {
                     false => drop(fs::copy(from, to)?),
                 }
             }
-            blindnotary_log::take_seat(&config)?;
+            blindnotary_log_tools::take_seat(&config)?;
         }
         replicas.iter().try_for_each(|node| self.cluster.restart(&node.name))?;
         self.wait_for(&replicas, &[State::Leader]).await.map(drop)

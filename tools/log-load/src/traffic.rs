@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use blindnotary_log::{Load, LogClient, REPORT_INTERVAL};
+use blindnotary_log_client::{Load, LogClient, REPORT_INTERVAL};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Entry, NodeId, SessionId, SigningKey};
 use parking_lot::Mutex;

@@ -3,7 +3,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use blindnotary_log::{LogClient, LogError, Refusal, State, Survey};
+use blindnotary_log_client::{LogClient, LogError, Refusal, State, Survey};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Entry, KeyId, SessionId, SigningKey};
 use futures::future::join_all;

@@ -2,10 +2,8 @@
 
 use std::{cell::RefCell, io, net::SocketAddr, path::Path, rc::Rc, time::Duration};
 
-use blindnotary_log::{
-    fuzzing::replay,
-    platform::{Listener, Simulator, Socket, simulate},
-};
+use blindnotary_log::fuzzing::replay;
+use blindnotary_log_client::platform::{Listener, Simulator, Socket, simulate};
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 use rand::{SeedableRng, rngs::SmallRng};
 

@@ -2,7 +2,8 @@
 
 use std::{cell::RefCell, fs, net::SocketAddr, path::Path, rc::Rc};
 
-use blindnotary_log::{Replica, ReplicaConfig, WallClock, fuzzing::replay, platform::simulate};
+use blindnotary_log::{Replica, ReplicaConfig, fuzzing::replay};
+use blindnotary_log_client::{WallClock, platform::simulate};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Role, Root, SecretKey};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -58,9 +59,9 @@ fn survives(take_into_use: impl AsyncFn(&ReplicaConfig, &Root)) {
 #[test]
 fn an_adopted_copy_survives_a_power_cut() {
     survives(async |config, root| {
-        let copy = blindnotary_log::describe(config).await.unwrap();
+        let copy = blindnotary_log_tools::describe(config).await.unwrap();
         let epoch = root.sign_restore(1, copy.to_restore(0), vec![copy.folder]).unwrap();
-        blindnotary_log::adopt(config, &epoch).await.unwrap();
+        blindnotary_log_tools::adopt(config, &epoch).await.unwrap();
     });
 }
 

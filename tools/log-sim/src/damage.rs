@@ -2,7 +2,7 @@
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::atomic::Ordering::Relaxed};
 
-use blindnotary_log::State;
+use blindnotary_log_client::State;
 
 use crate::{
     faults::change,

@@ -2,7 +2,8 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use blindnotary_log::{State, Survey};
+use blindnotary_log_client::{State, Survey};
+
 use futures::future::{join_all, select_all};
 
 use crate::{

@@ -11,10 +11,9 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{
-    Description, Leftovers, Reader, Replica, ReplicaConfig, ReplicaError, State, Status, WallClock,
-    check_leftovers,
-};
+use blindnotary_log::{Replica, ReplicaConfig, ReplicaError};
+use blindnotary_log_client::{Reader, State, Status, WallClock};
+use blindnotary_log_tools::{Description, Leftovers, check_leftovers};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Certificate, Epoch, EpochId, Identity, Role, Root, SecretKey};
 use parking_lot::Mutex;
@@ -407,14 +406,14 @@ impl Seat {
 
     pub async fn describe(&self) -> Result<Description, ReplicaError> {
         let config = self.config.lock().clone();
-        blindnotary_log::describe(&config).await
+        blindnotary_log_tools::describe(&config).await
     }
 
     /// Has a stopped replica adopt the epoch that was signed for its folder, as an operator does when most disks are lost.
     pub async fn adopt(&self, epoch: &Epoch) {
         event(format_args!("replica {} adopts epoch {}", self.number, epoch.number));
         let config = self.config.lock().clone();
-        if let Err(error) = blindnotary_log::adopt(&config, epoch).await {
+        if let Err(error) = blindnotary_log_tools::adopt(&config, epoch).await {
             broken(Promise::Sound, error);
         }
         self.insert_disk();

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use blindnotary_log::{GoneError, Survey};
+use blindnotary_log_client::{GoneError, Survey};
+
 use futures::future::join_all;
 
 use crate::{

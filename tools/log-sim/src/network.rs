@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::platform::{Listener, Socket};
+use blindnotary_log_client::platform::{Listener, Socket};
 use futures::{FutureExt, StreamExt, channel::mpsc};
 use parking_lot::Mutex;
 use rand::RngExt;

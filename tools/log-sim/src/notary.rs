@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_log::{LogClient, LogError, REPORT_INTERVAL, Refusal};
+use blindnotary_log_client::{LogClient, LogError, REPORT_INTERVAL, Refusal};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Attestation, Digest, Entry, Receipt, SessionId, SigningKey};
 use parking_lot::Mutex;

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_log::Survey;
+use blindnotary_log_client::Survey;
+
 use tokio::time::timeout;
 
 use crate::{

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
-use blindnotary_log::{State, Status};
+use blindnotary_log_client::{State, Status};
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
 use tokio::time::timeout;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anstream::println;
-use blindnotary_log::{ID_LIFETIME, Reader};
+use blindnotary_log_client::{ID_LIFETIME, Reader};
 use blindnotary_trust::{Attestation, Checkpoint, Digest, Entry, Origin, Receipt, RootKey, SessionId, Trust};
 use parking_lot::Mutex;
 use tlog_tiles::{Hash, node_hash, record_hash};

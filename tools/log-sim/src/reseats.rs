@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use blindnotary_log::{Signed, State};
+use blindnotary_log_client::{Signed, State};
 use blindnotary_trust::{Entry, canonical};
 use futures::future::join_all;
 use tokio::time::timeout;

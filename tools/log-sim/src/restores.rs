@@ -3,7 +3,7 @@
 
 use std::{path::PathBuf, sync::atomic::Ordering::Relaxed};
 
-use blindnotary_log::holdings;
+use blindnotary_log_tools::holdings;
 use futures::future::join_all;
 use testbed::copy_folder;
 

@@ -7,7 +7,8 @@
 
 use std::{collections::BTreeMap, path::Path, sync::atomic::Ordering::Relaxed};
 
-use blindnotary_log::{Holdings, holdings, read_lost};
+use blindnotary_log::read_lost;
+use blindnotary_log_tools::{Holdings, holdings};
 use blindnotary_trust::Entry;
 use futures::future::join_all;
 use testbed::copy_folder;

@@ -10,7 +10,8 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{LogClient, LogError, roster_key_file};
+use blindnotary_log::roster_key_file;
+use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Roster, Scope};
 use tokio::time::Instant;

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use blindnotary_log::{Holdings, audit};
+use blindnotary_log_tools::{Holdings, audit};
 use blindnotary_trust::Entry;
 use clap::ValueEnum;
 use parking_lot::Mutex;

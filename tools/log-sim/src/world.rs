@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::platform::{self, Listener, Simulator, Socket};
+use blindnotary_log_client::platform::{self, Listener, Simulator, Socket};
 use futures::{FutureExt, future::BoxFuture};
 use rand::{
     RngExt, SeedableRng,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError};
+use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_net::control::ControlError;
 use blindnotary_notary::status::LiveNotary;
 use blindnotary_trust::{Entry, KeyId, Role};

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf, time::Duration};
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_net::lease::{Registrar, RegistrarConfig, Revocations};
 use blindnotary_net::{Credentials, http};
 use blindnotary_trust::{Certificate, Role};

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use blindnotary_log::{
-    Comparison, Description, Replica, ReplicaConfig, ReplicaError, WallClock, read_restore,
-};
+use blindnotary_log::{Replica, ReplicaConfig, ReplicaError};
+use blindnotary_log_client::{WallClock, read_restore};
+use blindnotary_log_tools::{Comparison, Description};
+
 use serde_json::json;
 
 use crate::{failure::Failure, files, output::Output, service, utc};
@@ -40,10 +41,12 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         output
             .result(&json!({ "data_dir": folder }), format_args!("{folder} is ready. Now start the replica."))
     } else if !args.compare.is_empty() {
-        let compared = async { blindnotary_log::compare(&config, &args.compare).await.map_err(failure) };
+        let compared =
+            async { blindnotary_log_tools::compare(&config, &args.compare).await.map_err(failure) };
         report_choice(&crate::block_on(compared)?, output)
     } else if let Some(file) = args.describe {
-        let copy = crate::block_on(async { blindnotary_log::describe(&config).await.map_err(failure) })?;
+        let copy =
+            crate::block_on(async { blindnotary_log_tools::describe(&config).await.map_err(failure) })?;
         files::write(&file, format!("{:#}\n", json!(copy)).as_bytes())?;
         let next = format!(
             "To restore the log from it, describe it on every seat, and give `blindnotary restore` {} and the other files.",
@@ -54,8 +57,9 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         let why = "--adopt needs the file of an epoch that the root has signed. Run `replica --describe FILE` on each \
                    seat's copy, and `blindnotary restore` with those files";
         let (epoch, carried) = read_restore(&file.ok_or_else(|| Failure::usage(why))?)?;
-        let copy = crate::block_on(async { blindnotary_log::adopt(&config, &epoch).await.map_err(failure) })?;
-        carried.keep(&config)?;
+        let copy =
+            crate::block_on(async { blindnotary_log_tools::adopt(&config, &epoch).await.map_err(failure) })?;
+        blindnotary_log::keep_carried_revocations(&config, &carried)?;
         let next = format!(
             "{folder} is ready for epoch {}. Adopt it on the other seats, and start the replicas.",
             epoch.number

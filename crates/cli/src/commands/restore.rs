@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{Description, EpochMemory, Reader, check_leftovers, write_epoch};
+use blindnotary_log_client::{EpochMemory, Reader, write_epoch};
+use blindnotary_log_tools::{Description, check_leftovers};
 use blindnotary_trust::{Trust, registrar_in};
 use futures::future::join_all;
 use serde_json::json;

@@ -5,7 +5,7 @@ mod history;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError, Seat, Status};
+use blindnotary_log_client::{LogClient, LogError, Seat, Status};
 use blindnotary_net::FleetDir;
 use blindnotary_notary::status::CLOCK_TOLERANCE_MS;
 use blindnotary_trust::{Certificate, Entry, PublicKey, Revocation, Role, Scope, Trust, registrar_in};

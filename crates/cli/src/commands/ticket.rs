@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_net::{Credentials, Endpoint, FleetDir, check_region};
 use blindnotary_notary::Report;
 use blindnotary_trust::{Role, Trust};

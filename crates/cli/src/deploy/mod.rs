@@ -13,7 +13,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use blindnotary_client::Config;
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_net::{Credentials, FileError, FleetDir};
 use blindnotary_relay::RelayConfig;
 use blindnotary_trust::{Revocation, Role, Ticket};

@@ -7,7 +7,8 @@
 
 use std::{fs, io, path::PathBuf, time::Duration};
 
-use blindnotary_log::{EpochMemory, Reader, roster_key_file};
+use blindnotary_log::roster_key_file;
+use blindnotary_log_client::{EpochMemory, Reader};
 use blindnotary_net::{Credentials, FileError, FleetDir, disk};
 use blindnotary_trust::{Certificate, Epoch, EpochId, Reseat, Revocation, Role, Root, Roster, Scope, Trust};
 use futures::future::join_all;

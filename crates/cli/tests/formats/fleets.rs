@@ -1,6 +1,6 @@
 //! The files of one real fleet under release 0.4.0, and under 0.5.0 after a restore, a lost seat and a change of seats.
 
-use blindnotary_log::read_epoch;
+use blindnotary_log_client::read_epoch;
 use blindnotary_net::lease::RegistrarConfig;
 use blindnotary_trust::{GoneSeats, GoneWord};
 
@@ -96,7 +96,7 @@ fn what_is_carried_to_the_root_key_and_back_is_still_read() {
 
     let epoch = read_epoch(&dir.path().join("fleet/epochs/1.toml")).unwrap();
     epoch.verify(&root).unwrap();
-    let copy: blindnotary_log::Description = serde_json::from_str(&read(&dir, "seat0.json")).unwrap();
+    let copy: blindnotary_log_tools::Description = serde_json::from_str(&read(&dir, "seat0.json")).unwrap();
     assert!(epoch.folders().contains(&copy.folder) && epoch.restore().unwrap().checkpoint == copy.checkpoint);
 
     // Without the key, the change can't be signed anew.

@@ -86,7 +86,8 @@ fn a_data_folder_and_its_backup_have_every_entry() {
         fs::remove_dir_all(&data).unwrap();
         testbed::copy_sample(&format!("{SAMPLE}/{folder}"), &data).unwrap();
         succeed(&dir, "replica --config fleet/nodes/replica-2/node.toml --describe seat.json");
-        let copy: blindnotary_log::Description = serde_json::from_str(&read(&dir, "seat.json")).unwrap();
+        let copy: blindnotary_log_tools::Description =
+            serde_json::from_str(&read(&dir, "seat.json")).unwrap();
         assert_eq!((copy.checkpoint.size, &*hex::encode(copy.checkpoint.root)), (15, TREE), "{folder}");
     }
 }

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use blindnotary_client::{Template, TemplateOptions, Values};
-use blindnotary_log::{Load, LogClient, REPORT_INTERVAL, Replica, ReplicaConfig, WallClock};
+use blindnotary_log::{Replica, ReplicaConfig};
+use blindnotary_log_client::{Load, LogClient, REPORT_INTERVAL, WallClock};
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope, SessionId, SigningKey, Trust};
 use blindnotary_wire::Reason;
@@ -225,7 +226,7 @@ async fn recovering_a_folder_that_never_had_a_replicas_retirement_moves_that_rep
     trust.add_revocations([root.revoke(former.certificate(), Scope::Retired)]).unwrap();
     stage.write("trust.json", &trust.to_json());
     publish(&stage).await;
-    let first = blindnotary_log::Reader::new(&stage.config.replicas[0], root.key());
+    let first = blindnotary_log_client::Reader::new(&stage.config.replicas[0], root.key());
     until("seat 0 has it", async || first.status().await.is_ok_and(|it| !it.revocations.is_empty())).await;
 
     let (skew_ms, running) = (Arc::default(), watch::Sender::new(()));

@@ -1,6 +1,6 @@
 //! Signing keys whose fate in the log the notary didn't choose, or didn't hear of.
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_net::Credentials;
 use blindnotary_net::control::Operator;
 use blindnotary_trust::{Entry, KeyId, Role, SigningKey};
@@ -93,7 +93,7 @@ async fn a_registration_that_a_proxy_delivers_after_a_restart_is_refused() {
     retire_its_key(&log).await;
     until("a new key", async || active_keys(&log).await.len() == 1).await;
     let late = log.register(held.certificate(), earlier, Instant::now() + PATIENCE).await;
-    assert_eq!(late, Err(blindnotary_log::Refusal::Conflict.into()));
+    assert_eq!(late, Err(blindnotary_log_client::Refusal::Conflict.into()));
     assert_eq!(stage.metric("foreign_keys_total"), 0.0, "a notary's own key isn't called stolen");
 
     // A thief names the present count. That raises the alarm, and doesn't keep the notary from its next key.

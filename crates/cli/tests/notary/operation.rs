@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_net::control::{ControlError, Operator};
 use blindnotary_net::{Credentials, FleetDir};
 use blindnotary_trust::{Attestation, Entry, Role, SigningKey, testing::Fleet};

@@ -531,7 +531,7 @@ async fn the_first_publish_names_a_key_that_an_earlier_release_missed_and_no_suc
     let root = blindnotary_net::disk::read_key(&stage.cluster.path("root.key")).unwrap();
     let root = blindnotary_trust::Root::new(root, "local-cluster", 3).unwrap();
     let operator = blindnotary_net::FleetDir::load(stage.cluster.dir()).unwrap().operator().unwrap();
-    let log = blindnotary_log::LogClient::connect(&stage.config.replicas, &operator);
+    let log = blindnotary_log_client::LogClient::connect(&stage.config.replicas, &operator);
     let mut trust = stage.trust.clone();
     for name in ["pod-0@east", "pod-1@east"] {
         let first = stage.entries().into_iter().find(|entry| entry["notary"] == name).unwrap();

@@ -16,7 +16,7 @@ const SUCCESSION_MS: u64 = 1000;
 /// The history that a data folder belongs to. Earlier releases wrote only the first three, which are all in epoch 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub(crate) enum Lineage {
+pub enum Lineage {
     /// The one that `--create` began. An empty folder has it too, until it hears of another.
     #[default]
     Founded,
@@ -33,13 +33,13 @@ pub(crate) enum Lineage {
 /// What a replica tells one of another lineage.
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 #[error("its data folder belongs to another history of the log")]
-pub(crate) struct Outsider {
+pub struct Outsider {
     pub lineage: Lineage,
     /// Whether it leads or follows a leader.
     pub serves: bool,
     /// Whether its folder holds nothing.
     pub is_empty: bool,
-    /// Whether its host has other contents, as [`Standing::SetAside`](crate::protocol::peer::Standing) says.
+    /// Whether its host has other contents, as `Standing::SetAside` says.
     pub has_set_aside: bool,
 }
 

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_log_client::{protocol::message::MAX_READ, rpc::unexpected};
 use futures::{
     FutureExt, Stream, StreamExt,
     future::BoxFuture,
@@ -30,12 +31,8 @@ use tokio::time::Instant;
 
 use super::peers::Peers;
 use crate::{
-    protocol::{
-        message::MAX_READ,
-        peer::{PeerReply, PeerRequest, RaftRequest},
-    },
+    protocol::peer::{PeerReply, PeerRequest, RaftRequest},
     raft::types::{LogId, MAX_BATCH, Member, RaftEntry, RaftId, Types, Vote},
-    rpc::unexpected,
     store::{
         ledger::{Head, Ledger},
         machine::{Saved, Snapshot},

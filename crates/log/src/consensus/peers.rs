@@ -7,6 +7,16 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_log_client::{
+    EpochMemory, Refusal, WallClock,
+    epochs::Greeting,
+    protocol::{
+        counters, level,
+        status::{Seat, State},
+    },
+    revoked::Shunned,
+    rpc::{FAR_MS, Remote, unexpected},
+};
 use blindnotary_net::Connector;
 use blindnotary_trust::{Certificate, Epoch};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -14,32 +24,23 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    counters,
     lineage::{Lineage, Outsider},
     reach::{OwnReach, Reach},
     starts::{Register, Starts},
 };
 use crate::{
-    epochs::{EpochMemory, Greeting},
-    judge::{History, Refusal},
+    judge::History,
     protocol::{
-        level,
-        message::{Reply, Request},
+        Replicas, Reply, Request,
         peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest},
-        status::{Seat, State},
     },
     raft::{
         plan::{self, Plan},
         types::{LeaderId, Members, RaftId, Vote},
     },
-    replica::clock::WallClock,
-    revoked::Shunned,
-    rpc::{Remote, unexpected},
     store::{folder::Folder, ledger::Ledger},
 };
 
-/// From this round trip on, it pays to have several exchanges under way.
-pub(crate) const FAR_MS: u32 = 8;
 /// How long after its last answer a replica counts as alive.
 pub(crate) const ALIVE: Duration = Duration::from_secs(1);
 
@@ -87,7 +88,7 @@ struct Heard {
 /// A connection to whoever holds a seat.
 pub(crate) struct Peer {
     pub id: RaftId,
-    remote: Remote,
+    remote: Remote<Replicas>,
     /// This replica's own, as are the next three.
     lineage: Lineage,
     reach: Arc<OwnReach>,
@@ -119,8 +120,8 @@ impl Peer {
             _ => Starts::default(),
         };
         match request.bears_on_quorum().then(|| self.reach.now()).filter(|reach| *reach != Reach::default()) {
-            Some(reach) => Request::Reseated(reach, self.lineage.clone(), starts, request),
-            None => Request::Introduced(self.lineage.clone(), starts, request),
+            Some(reach) => Request::Reseated((reach, self.lineage.clone(), starts, request)),
+            None => Request::Introduced((self.lineage.clone(), starts, request)),
         }
     }
 
@@ -246,7 +247,7 @@ impl Peers {
         self.peer(id, self.shared(id).remote.another())
     }
 
-    fn peer(&self, id: RaftId, remote: Remote) -> Peer {
+    fn peer(&self, id: RaftId, remote: Remote<Replicas>) -> Peer {
         Peer {
             id,
             remote,
@@ -474,9 +475,9 @@ impl Peers {
             });
             let health =
                 holder.and_then(|id| if id == self.own { Some(own.clone()) } else { self.health(id) });
-            Seat::new(
-                address.or_else(|| self.configured.get(seat).cloned()).unwrap_or_default(),
+            Health::to_seat(
                 health.as_ref(),
+                address.or_else(|| self.configured.get(seat).cloned()).unwrap_or_default(),
             )
         };
         // A receipt needs the added seats as soon as their roster signs, which is before they vote.

@@ -5,17 +5,15 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::SeqCst},
 };
 
+use blindnotary_log_client::EpochMemory;
 use openraft::{RaftMetrics, alias::WatchReceiverOf, async_runtime::WatchReceiver};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    epochs::EpochMemory,
-    raft::{plan::Plan, types::Types},
-};
+use crate::raft::{plan::Plan, types::Types};
 
 /// Where a replica stands among the rosters, as its requests say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reach {
+pub struct Reach {
     /// The latest roster that it knows to have begun.
     pub known: u32,
     /// The latest that its log has, or whose seats have all testified for its start.

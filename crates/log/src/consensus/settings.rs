@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log_client::platform::sized;
 use openraft::SnapshotPolicy;
 
-use crate::{platform::sized, raft::types::Types, store::machine::Machine};
+use crate::{raft::types::Types, store::machine::Machine};
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
 

@@ -23,7 +23,7 @@ use crate::raft::types::{RaftId, Vote};
 
 /// One process's claim to a Raft id. The greater one holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Claim {
+pub struct Claim {
     pub number: u64,
     /// Random, since two clones would choose one number.
     pub token: u64,
@@ -41,7 +41,7 @@ pub(crate) struct GivenUp {
 
 /// The latest claim to each Raft id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Starts(pub BTreeMap<RaftId, Claim>);
+pub struct Starts(pub BTreeMap<RaftId, Claim>);
 
 impl Starts {
     pub fn highest_number(&self) -> u64 {

@@ -6,11 +6,12 @@
 
 use std::{convert::Infallible, fmt};
 
+use blindnotary_log_client::Subject;
 use blindnotary_trust::{Entry, LostEntry, PublicKey, RootKey, testing::Fleet};
 use stateright::{Model, Property};
 
 use super::checker::{breaks, holds};
-use crate::judge::{History, Subject, Verdict, judge};
+use crate::judge::{History, Verdict, judge};
 
 const RELEASE: &str = "a released share has its commitment in the log";
 const SAVED: &str = "a returned attestation is in the log";

@@ -1,14 +1,14 @@
 //! What a replica tells one who takes a backup.
 
+use blindnotary_log_client::protocol::status::Signed;
 use blindnotary_trust::PledgedEpoch;
 use serde::{Deserialize, Serialize};
 
-use super::status::Signed;
 use crate::{consensus::lineage::Lineage, store::machine::Saved};
 
 /// All that a restore needs of one moment of the log, but for the entries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct RestorePoint {
+pub struct RestorePoint {
     pub lineage: Lineage,
     /// The record of the log's epoch, unless that is epoch 0.
     pub record: Option<PledgedEpoch>,

@@ -1,12 +1,15 @@
 //! What replicas say to one another.
 
+use blindnotary_log_client::protocol::{
+    counters,
+    status::{Seat, Signed, State},
+};
 use blindnotary_trust::{Checkpoint, Cosignature, Entry, Signature};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
-use super::status::{Signed, State};
 use crate::{
-    consensus::{counters, lineage::Outsider, starts::Starts},
+    consensus::{lineage::Outsider, starts::Starts},
     raft::{
         format,
         types::{LogId, Members, RaftEntry, RaftId, Types, Vote},
@@ -15,7 +18,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum PeerRequest {
+pub enum PeerRequest {
     /// Asks for a [`Hello`].
     Hello,
     /// A message for one Raft id, with the pass that the sender held for it when its term began.
@@ -62,7 +65,7 @@ impl PeerRequest {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum RaftRequest {
+pub enum RaftRequest {
     Append(#[serde(with = "format")] AppendEntriesRequest<Types>),
     PreVote(#[serde(with = "format")] VoteRequest<Types>),
     Vote(#[serde(with = "format")] VoteRequest<Types>),
@@ -109,7 +112,7 @@ impl RaftRequest {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum PeerReply {
+pub enum PeerReply {
     /// The request was not acted on, for this reason.
     Declined(String),
     /// The message was for another Raft id.
@@ -163,7 +166,7 @@ impl PeerReply {
 
 /// What each replica asks of every other, several times a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Hello {
+pub struct Hello {
     pub id: RaftId,
     pub pass: u64,
     pub clock_ms: u64,
@@ -177,7 +180,7 @@ pub(crate) struct Hello {
 
 /// How a replica is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Health {
+pub struct Health {
     pub level: u8,
     pub version: String,
     pub state: State,
@@ -191,9 +194,23 @@ pub(crate) struct Health {
     pub quorum_ms: Option<u32>,
 }
 
+impl Health {
+    /// The seat at `address`. `health` is what its holder has just said, if that is alive.
+    pub fn to_seat(health: Option<&Self>, address: String) -> Seat {
+        Seat {
+            address,
+            alive: health.is_some(),
+            state: health.map(|health| health.state),
+            version: health.map(|health| health.version.clone()),
+            lag_ms: health.map(|health| health.lag_ms),
+            holder: None,
+        }
+    }
+}
+
 /// How far a replica has come.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Testimony {
+pub struct Testimony {
     pub id: RaftId,
     #[serde(with = "format")]
     pub vote: Vote,
@@ -212,7 +229,7 @@ impl Testimony {
 
 /// Keeps the bytes of [`PeerReply::Testified`]. Nothing reads it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Sighting {
+pub struct Sighting {
     pub id: RaftId,
     #[serde(with = "format")]
     pub reached: Option<LogId>,
@@ -220,7 +237,7 @@ pub(crate) struct Sighting {
 
 /// What a witness knows of its own data folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Standing {
+pub enum Standing {
     /// It is a copy, or may be one, and so may lack entries that were confirmed with its help.
     Doubtful,
     Original,

@@ -3,26 +3,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use blindnotary_log_client::{
+    epochs::{Greeting, Known},
+    protocol::{
+        load::{Load, NotaryLoad, Sender},
+        status::{Seat, State, Status},
+    },
+    rpc,
+};
 use blindnotary_trust::{Entry, SessionId};
 use openraft::{
     EntryPayload,
     raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse},
 };
 
-use super::{
-    load::{Load, NotaryLoad, Sender},
-    message::{Reply, Request},
-    peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest, Sighting, Standing, Testimony},
-    status::{Seat, State, Status},
-};
+use super::peer::{Health, Hello, PeerReply, PeerRequest, RaftRequest, Sighting, Standing, Testimony};
 use crate::{
     consensus::{
         lineage::{Lineage, Outsider},
         starts::{Claim, Starts},
     },
-    epochs::{Greeting, Known},
+    protocol::{Reply, Request},
     raft::types::{Batch, LogId, Member, Members, Membership, RaftEntry, RaftId, Vote},
-    rpc,
     store::{leaves::Leaves, ledger::Head, machine::Saved},
 };
 
@@ -98,7 +100,7 @@ fn messages() -> (Named<Request>, Named<Reply>) {
         ("ask-leaves", Request::Peer(PeerRequest::Leaves(9))),
         (
             "restored-testify",
-            Request::Introduced(lineage.clone(), starts.clone(), PeerRequest::Testify { start: 8 }),
+            Request::Introduced((lineage.clone(), starts.clone(), PeerRequest::Testify { start: 8 })),
         ),
         ("append", raft(RaftRequest::Append(append))),
         ("pre-vote", raft(RaftRequest::PreVote(VoteRequest::new(candidate, None)))),
@@ -176,13 +178,13 @@ fn messages_keep_the_bytes_of_the_last_release() {
 #[test]
 fn messages_about_epochs_keep_their_bytes() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/epoch-v1.toml");
-    let record = crate::epochs::files::read(file.as_ref()).unwrap();
+    let record = blindnotary_log_client::epochs::files::read(file.as_ref()).unwrap();
     let root = "e8d7fb41e913bb0d427d2261a79eb5d7584e4dfb66a9531d2b304aa850c17530".parse().unwrap();
     let mut known = Known::default();
     assert!(known.learn(&record, &root));
     let lineage = Lineage::of(&record);
     check("epochs", &Request::Epochs(known.clone().into()));
     check("greeting", &Reply::Greeting(Greeting { own: Some(record), known }.into()));
-    check("epoch-hello", &Request::Introduced(lineage, Starts::default(), PeerRequest::Hello));
-    check("pending-hello", &Request::Introduced(Lineage::Pending, Starts::default(), PeerRequest::Hello));
+    check("epoch-hello", &Request::Introduced((lineage, Starts::default(), PeerRequest::Hello)));
+    check("pending-hello", &Request::Introduced((Lineage::Pending, Starts::default(), PeerRequest::Hello)));
 }

@@ -1,5 +1,5 @@
 //! Raft's types, and how they are written down.
 
-pub(crate) mod format;
-pub(crate) mod plan;
-pub(crate) mod types;
+pub mod format;
+pub mod plan;
+pub mod types;

@@ -5,33 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_trust::Certificate;
+use blindnotary_log_client::epochs::Seats;
 use openraft::ChangeMembers;
 use serde::{Deserialize, Serialize};
 
 use super::types::{Member, Members, RaftId};
 
-/// A roster's number and size. The founding roster is the default, whose size only its voters show.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Seats {
-    pub roster: u32,
-    pub count: u8,
-}
-
-impl Seats {
-    /// The seats of the roster that `replica` is certified for.
-    pub fn of(replica: &Certificate) -> Self {
-        Self::new(replica.roster().number, replica.cluster().replicas)
-    }
-
-    pub fn new(roster: u32, count: u8) -> Self {
-        if roster == 0 { Self::default() } else { Self { roster, count } }
-    }
-}
-
 /// How far a log has come with its latest change of seats.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Plan {
+pub struct Plan {
     /// The roster whose keys sign the checkpoints.
     pub seats: Seats,
     /// The latest roster that was known to have signed one. Its seats become the voters only after that.
@@ -55,7 +37,7 @@ pub(crate) fn holder(members: &Members, seat: u8) -> Option<RaftId> {
 }
 
 /// Whether the voters have yet to become the seats of the plan.
-pub(crate) fn is_changing(members: &Members) -> bool {
+pub fn is_changing(members: &Members) -> bool {
     let Plan { seats, begun } = Plan::of(members);
     let differs = |voters: &BTreeSet<RaftId>| voters.len() != usize::from(seats.count);
     seats.roster > 0 && (begun < seats.roster || members.get_joint_config().iter().any(differs))

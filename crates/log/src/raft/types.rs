@@ -2,27 +2,28 @@
 
 use std::{fmt, sync::Arc};
 
+use blindnotary_log_client::Refusal;
 use blindnotary_trust::{Entry, KeyCertificate, KeyId, RequestSignature};
 use openraft::alias;
 use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
 use crate::{
-    judge::{Case, Refusal, requested},
+    judge::{Case, requested},
     signatures::{Checks, Requests},
 };
 
 openraft::declare_raft_types!(
-    pub(crate) Types: D = Batch, R = Vec<Result<u64, Refusal>>, NodeId = RaftId, Node = Member
+    pub Types: D = Batch, R = Vec<Result<u64, Refusal>>, NodeId = RaftId, Node = Member
 );
 
-pub(crate) type RaftEntry = alias::EntryOf<Types>;
+pub type RaftEntry = alias::EntryOf<Types>;
 pub(crate) type LeaderId = alias::LeaderIdOf<Types>;
-pub(crate) type Membership = openraft::Membership<RaftId, Member>;
-pub(crate) type LogId = alias::LogIdOf<Types>;
-pub(crate) type Vote = alias::VoteOf<Types>;
+pub type Membership = openraft::Membership<RaftId, Member>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
 /// Who votes and who learns, with the id of the entry that says so.
-pub(crate) type Members = alias::StoredMembershipOf<Types>;
+pub type Members = alias::StoredMembershipOf<Types>;
 
 /// The most log entries in one Raft entry.
 pub(crate) const MAX_BATCH: usize = 256;
@@ -32,9 +33,9 @@ const FAMILY: u32 = 39;
 
 /// One data folder's name in Raft. The low byte is the seat, and the rest is 0 for a founder or else random.
 ///
-/// A copy of a folder keeps the bits from [`FAMILY`] up when it gets a name of its own.
+/// A copy of a folder keeps the bits from `FAMILY` up when it gets a name of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct RaftId(u64);
+pub struct RaftId(u64);
 
 impl RaftId {
     /// Greater than every replica's id.
@@ -102,7 +103,7 @@ impl fmt::Display for RaftId {
 /// What the membership says about a replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "MemberForm", into = "MemberForm")]
-pub(crate) struct Member {
+pub struct Member {
     /// The address that it gave when it joined. Founders are found through the configuration file alone.
     pub address: Option<String>,
     /// The log's plan. Every member has it, so that it outlasts any of them.
@@ -139,7 +140,7 @@ impl From<MemberForm> for Member {
 
 /// One Raft entry: the median of the replicas' clocks, and any number of entries to judge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub struct Batch {
     pub time_ms: u64,
     entries: Arc<Vec<Entry>>,
     /// Empty if no request is signed. They are written [after the batch](super::format::Payload::Signed).

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use blindnotary_log_client::protocol::status::Signed;
 use tokio::sync::watch;
 
 use super::core::{Core, Halt};
 use crate::{
-    protocol::status::Signed,
     raft::types::LogId,
     store::{folder::Flaw, machine::Progress},
 };

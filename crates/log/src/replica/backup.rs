@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use blindnotary_log_client::protocol::message::Obstacle;
 use tokio::time::timeout;
 
 use super::core::{Core, PATIENCE};
 use crate::{
-    protocol::{backup::RestorePoint, message::Obstacle},
+    protocol::backup::RestorePoint,
     store::machine::{Progress, Saved},
 };
 

@@ -2,17 +2,16 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use blindnotary_net::check_region;
-use blindnotary_trust::{Certificate, NodeId, Role};
-use rand::seq::index;
-use tokio::time::Instant;
-
-use crate::{
-    judge::Refusal,
+use blindnotary_log_client::{
+    Refusal,
     protocol::load::{
         Load, MAX_ADDRESS_LEN, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled, Sender,
     },
 };
+use blindnotary_net::check_region;
+use blindnotary_trust::{Certificate, NodeId, Role};
+use rand::seq::index;
+use tokio::time::Instant;
 
 const LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(3);
 const SAMPLE: usize = 16;

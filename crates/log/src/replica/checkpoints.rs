@@ -8,12 +8,13 @@ use std::{
     },
 };
 
+use blindnotary_log_client::protocol::status::Signed;
 use blindnotary_trust::{Checkpoint, Cosignature, Cosignatures, Origin, Revocation};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::origin::Naming;
-use crate::{judge::bars, protocol::status::Signed};
+use crate::judge::bars;
 
 /// How many signatures of each seat wait for the others'. A far seat's come some rounds after a near one's.
 const KEPT: usize = 64;

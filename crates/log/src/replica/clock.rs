@@ -1,36 +1,9 @@
 //! Log time: the median of the replicas' clocks.
 
-use std::{
-    sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
-};
-
 use tokio::time::Instant;
 
 /// How far one clock may be ahead of a log time that no quorum of clocks bears out.
 const MAX_UNCONFIRMED_LAG_MS: u64 = 60_000;
-
-/// A source of milliseconds since the Unix epoch. The default is the system's clock.
-#[derive(Clone)]
-pub struct WallClock(Arc<dyn Fn() -> u64 + Send + Sync>);
-
-impl WallClock {
-    /// A clock that reads `now_ms`.
-    pub fn new(now_ms: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
-        Self(Arc::new(now_ms))
-    }
-
-    /// The present reading.
-    pub fn now_ms(&self) -> u64 {
-        (self.0)()
-    }
-}
-
-impl Default for WallClock {
-    fn default() -> Self {
-        Self::new(|| SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64))
-    }
-}
 
 /// Log time now, if it was `time_ms` at `then`.
 pub(super) fn carried_forward(time_ms: u64, then: Option<Instant>) -> u64 {

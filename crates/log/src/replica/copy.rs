@@ -4,19 +4,21 @@
 
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
+use blindnotary_log_client::{
+    platform::{blocking, sized},
+    protocol::{message::MAX_READ, status::State},
+    rpc::unexpected,
+};
 use futures::{Stream, StreamExt, TryStreamExt, future::select_ok, stream};
 use tokio::time::{Instant, timeout};
 
 use super::core::Core;
 use crate::{
     consensus::peers::Peer,
-    platform::{blocking, sized},
     protocol::{
-        message::{MAX_READ, Reply, Request},
+        Reply, Request,
         peer::{PeerReply, PeerRequest},
-        status::State,
     },
-    rpc::unexpected,
     store::{leaves::Leaves, ledger::Ledger, segment::Segment},
 };
 

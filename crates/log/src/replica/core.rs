@@ -10,6 +10,15 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_log_client::{
+    EpochMemory, WallClock,
+    protocol::{
+        level,
+        message::Obstacle,
+        status::{Seat, State, Status},
+    },
+    rpc::FAR_MS,
+};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Digest, Epoch, Role};
 use openraft::{Instant as _, RaftMetrics, ServerState, async_runtime::WatchReceiver};
@@ -18,7 +27,7 @@ use tokio::sync::watch;
 
 use super::{
     checkpoints::Checkpoints,
-    clock::{self, Timekeeper, WallClock},
+    clock::{self, Timekeeper},
     lag::Lag,
     leadership::Fitness,
     metrics::Metrics,
@@ -29,20 +38,14 @@ use crate::{
     consensus::{
         gate::Gate,
         lineage::{Lineage, Outsider},
-        peers::{FAR_MS, Peers},
+        peers::Peers,
         settings::Raft,
         tempo::Tempo,
     },
-    epochs::EpochMemory,
     error::ReplicaError,
     judge::History,
     keyring::Keyring,
-    protocol::{
-        level,
-        message::Obstacle,
-        peer::{Health, Standing, Testimony},
-        status::{Seat, State, Status},
-    },
+    protocol::peer::{Health, Standing, Testimony},
     raft::{
         plan::{self, Plan},
         types::{LogId, Members, RaftId, Types, Vote},

@@ -6,6 +6,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log_client::{
+    protocol::{message::Obstacle, status::Signed},
+    rpc::FAR_MS,
+};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Checkpoint, Cosignature, Receipt};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -20,12 +24,8 @@ use super::{
     origin,
 };
 use crate::{
-    consensus::peers::{FAR_MS, Peer},
-    protocol::{
-        message::Obstacle,
-        peer::{PeerReply, PeerRequest},
-        status::Signed,
-    },
+    consensus::peers::Peer,
+    protocol::peer::{PeerReply, PeerRequest},
     raft::plan::Plan,
 };
 

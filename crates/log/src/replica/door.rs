@@ -7,6 +7,12 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_log_client::{
+    ID_LIFETIME,
+    epochs::Greeting,
+    platform::{Listener, Socket},
+    rpc,
+};
 use blindnotary_net::{Acceptor, Credentials, Lobby, Origin, open_file_limit, tls::Clients};
 use blindnotary_trust::{Certificate, NodeId, Role};
 use futures::{FutureExt, StreamExt};
@@ -18,13 +24,7 @@ use tokio::{
 };
 
 use super::requests::Desk;
-use crate::{
-    epochs::Greeting,
-    error::ReplicaError,
-    judge::ID_LIFETIME,
-    platform::{Listener, Socket},
-    rpc,
-};
+use crate::error::ReplicaError;
 
 /// The largest request from anyone but a replica.
 const MAX_REQUEST: usize = 4096;

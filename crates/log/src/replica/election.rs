@@ -10,6 +10,7 @@
 
 use std::{cmp::Reverse, ops::Range, sync::Arc, time::Duration};
 
+use blindnotary_log_client::protocol::status::State;
 use futures::FutureExt;
 use openraft::{Instant as _, raft::TransferLeaderRequest};
 use tokio::time::{Instant, sleep};
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::core::{Core, FRESH};
 use crate::{
     consensus::settings::{LEASE, Raft},
-    protocol::{peer::Health, status::State},
+    protocol::peer::Health,
     raft::types::{RaftId, Vote},
     store::raft_log::{Pace, RaftLog},
 };

@@ -2,6 +2,11 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
+use blindnotary_log_client::{
+    Refusal, platform,
+    protocol::status::{Holder, Status},
+    revoked::Revoked,
+};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -12,15 +17,11 @@ use super::{
 };
 use crate::{
     consensus::peers::{ALIVE, Peer},
-    judge::Refusal,
-    platform,
     protocol::{
-        message::{Reply, Request},
-        peer::Hello,
-        status::{Holder, Seat, Status},
+        Reply, Request,
+        peer::{Health, Hello},
     },
     raft::{plan, types::LeaderId},
-    revoked::Revoked,
 };
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -139,7 +140,7 @@ pub(super) async fn census(core: &Core) -> Status {
             continue;
         }
         let answer = answers.iter().find(|(hello, _)| Some(hello.id) == plan::holder(&members, number));
-        *seat = Seat::new(std::mem::take(&mut seat.address), answer.map(|(hello, _)| &hello.health));
+        *seat = Health::to_seat(answer.map(|(hello, _)| &hello.health), std::mem::take(&mut seat.address));
         seat.holder = answer.map(|(_, holder)| holder.clone());
     }
     status

@@ -3,12 +3,13 @@
 use std::{path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::State as Shared, http::StatusCode, routing::get};
+use blindnotary_log_client::protocol::status::State;
 use blindnotary_net::http::{Gauge, probes, register_gauges};
 use blindnotary_trust::Role;
 use parking_lot::Mutex;
 
 use super::{board::Board, core::Core, gossip, restore, rosters, scrub, tiles, word};
-use crate::{protocol::status::State, store::folder::Flaw};
+use crate::store::folder::Flaw;
 
 pub(super) fn routes(core: Arc<Core>, board: Arc<Mutex<Board>>, folder: PathBuf) -> Router {
     let mut registry = core.metrics.registry();

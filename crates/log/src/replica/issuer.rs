@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log_client::{Refusal, Subject, protocol::message::Obstacle};
 use blindnotary_trust::{Entry, RequestSignature};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -15,8 +16,7 @@ use super::{
 };
 use crate::{
     consensus::settings::{LEASE, Raft},
-    judge::{History, Refusal, Subject},
-    protocol::message::Obstacle,
+    judge::History,
     raft::types::{Batch, LogId, MAX_BATCH},
 };
 

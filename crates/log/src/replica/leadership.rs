@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log_client::protocol::status::State;
 use openraft::{LogIdOptionExt, raft::VoteRequest};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -15,7 +16,7 @@ use super::{
     metrics::Handover,
 };
 use crate::{
-    protocol::{peer::Health, status::State},
+    protocol::peer::Health,
     raft::{
         plan,
         types::{RaftId, Vote},

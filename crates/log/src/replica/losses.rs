@@ -2,6 +2,13 @@
 
 use std::time::Duration;
 
+use blindnotary_log_client::{
+    ID_LEAD, Refusal, Subject,
+    protocol::{
+        lost::{LostReply, LostRequest},
+        message::Obstacle,
+    },
+};
 use blindnotary_trust::{Certificate, Entry, Loss, LossCause, MAX_REPLICAS, Recovered, Role};
 use tokio::time::{sleep, timeout};
 
@@ -11,15 +18,7 @@ use super::{
     issuer::Issuer,
     requests::{No, check_form},
 };
-use crate::{
-    judge::{History, ID_LEAD, Refusal, Subject},
-    protocol::{
-        lost::{LostReply, LostRequest},
-        message::Obstacle,
-    },
-    raft::types::Batch,
-    store::ledger::Ledger,
-};
+use crate::{judge::History, raft::types::Batch, store::ledger::Ledger};
 
 /// No loss is noted this soon after the last entry that it takes: a seat counts as missing only after a longer wait.
 const SHORTEST_OUTAGE_MS: u64 = 1000;

@@ -2,6 +2,7 @@
 
 use std::{fmt::Debug, sync::atomic::AtomicU64};
 
+use blindnotary_log_client::{Refusal, protocol::message::Obstacle};
 use blindnotary_trust::MAX_REPLICAS;
 use prometheus_client::{
     metrics::{
@@ -13,7 +14,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{judge::Refusal, protocol::message::Obstacle, store::folder::Flaw};
+use crate::store::folder::Flaw;
 
 /// Why a leader passes its place on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -39,6 +39,10 @@ mod word;
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log_client::{
+    WallClock,
+    platform::{self, Listener, blocking},
+};
 use parking_lot::Mutex;
 use tokio::{
     net::TcpListener,
@@ -49,7 +53,6 @@ use tokio::{
 use self::{
     agreement::Claims,
     board::Board,
-    clock::WallClock,
     core::{Core, Halt},
     cosigning::Signer,
     issuer::Issuer,
@@ -62,7 +65,6 @@ use self::{
 use crate::{
     config::ReplicaConfig,
     error::ReplicaError,
-    platform::{self, Listener, blocking},
     store::{
         folder::{self, Flaw, Folder},
         stamp::Stamp,

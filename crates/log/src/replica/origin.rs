@@ -4,13 +4,11 @@
 
 use std::io;
 
+use blindnotary_log_client::Subject;
 use blindnotary_trust::{Epoch, LossCause, Origin};
 
 use super::{core::Core, losses};
-use crate::{
-    judge::{History, Subject},
-    store::ledger::Ledger,
-};
+use crate::{judge::History, store::ledger::Ledger};
 
 /// An origin, with what it follows from.
 pub(super) struct Naming {

@@ -2,6 +2,13 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use blindnotary_log_client::{
+    Refusal,
+    protocol::{
+        counters,
+        message::{MAX_READ, Obstacle},
+    },
+};
 use blindnotary_trust::{Certificate, Cosignature};
 use openraft::{
     EntryPayload,
@@ -14,12 +21,8 @@ use super::{
     seats::Seating, snapshots, twin::Keeper,
 };
 use crate::{
-    consensus::{counters, lineage::Lineage, reach::Reach, starts::Starts},
-    judge::Refusal,
-    protocol::{
-        message::{MAX_READ, Obstacle},
-        peer::{PeerReply, PeerRequest, RaftRequest, Testimony},
-    },
+    consensus::{lineage::Lineage, reach::Reach, starts::Starts},
+    protocol::peer::{PeerReply, PeerRequest, RaftRequest, Testimony},
     raft::types::{RaftId, Vote},
     store::leaves::Leaves,
 };

@@ -4,6 +4,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log_client::protocol::{
+    poll::{Cursor, Poll},
+    status::{State, Status},
+};
 use blindnotary_trust::Revocation;
 use parking_lot::Mutex;
 use tokio::{
@@ -12,11 +16,7 @@ use tokio::{
 };
 
 use super::core::Core;
-use crate::protocol::{
-    message::Reply,
-    poll::{Cursor, Poll},
-    status::{State, Status},
-};
+use crate::protocol::Reply;
 
 const LOOK: Duration = Duration::from_millis(10);
 /// Well within a caller's patience.

@@ -5,6 +5,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use blindnotary_log_client::protocol::status::State;
 use futures::TryFutureExt;
 use openraft::{
     RaftLogReader, StorageHelper,
@@ -26,10 +27,7 @@ use crate::{
         network::Network,
         settings::{self, Raft},
     },
-    protocol::{
-        peer::{PeerReply, PeerRequest, Testimony},
-        status::State,
-    },
+    protocol::peer::{PeerReply, PeerRequest, Testimony},
     raft::types::{LogId, RaftId, Vote},
     store::{
         folder::Folder,

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_log_client::protocol::status::State;
 use futures::future::join_all;
 use tokio::{
     sync::watch,
@@ -20,10 +21,7 @@ use tokio::{
 use super::{copy, core::Core, leadership, scrub};
 use crate::{
     consensus::peers::Peer,
-    protocol::{
-        message::{Reply, Request},
-        status::State,
-    },
+    protocol::{Reply, Request},
     store::{
         archive::Stretch,
         files::{damage, damaged},

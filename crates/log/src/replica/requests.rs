@@ -2,6 +2,16 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
+use blindnotary_log_client::{
+    Refusal, Subject,
+    protocol::{
+        load::REPORT_INTERVAL,
+        message::{MAX_READ, Obstacle},
+        needs::Needs,
+        status::{State, Status},
+    },
+    rpc,
+};
 use blindnotary_trust::{
     Certificate, Entry, RequestSignature, Requester, Role, RootKey, Scope, SessionId, canonical,
 };
@@ -24,15 +34,11 @@ use super::{
 };
 use crate::{
     consensus::{lineage::Lineage, reach::Reach},
-    judge::{History, Refusal, Subject},
+    judge::History,
     protocol::{
-        load::REPORT_INTERVAL,
-        message::{MAX_READ, Obstacle, Reply, Request},
-        needs::Needs,
+        Reply, Request,
         peer::{PeerReply, PeerRequest},
-        status::{State, Status},
     },
-    rpc,
     store::ledger::Ledger,
 };
 
@@ -111,10 +117,10 @@ impl Desk {
     async fn route(&self, caller: Option<&Certificate>, request: Request) -> Result<Reply, No> {
         let unpack = |bytes: &[u8]| canonical::decode::<Request>(bytes).map_err(|_| Refusal::Outdated);
         let (reach, lineage, starts, request) = match request {
-            Request::Reseated(reach, lineage, starts, request) => {
+            Request::Reseated((reach, lineage, starts, request)) => {
                 (reach, lineage, Some(starts), Request::Peer(request))
             }
-            Request::Introduced(lineage, starts, request) => {
+            Request::Introduced((lineage, starts, request)) => {
                 (Reach::default(), lineage, Some(starts), Request::Peer(request))
             }
             request => (Reach::default(), Lineage::Founded, None, request),

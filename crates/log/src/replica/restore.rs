@@ -3,13 +3,13 @@
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
+use blindnotary_log_client::epochs::{Ended, Greeting, Known};
 use blindnotary_trust::PledgedEpoch;
 use tokio::time::{Instant, timeout};
 
 use super::core::{Core, Halt};
 use crate::{
     consensus::lineage::{Change, Lineage, Outsider, change},
-    epochs::{Ended, Greeting, Known},
     store::{folder::Flaw, stamp::Provenance, unsigned},
 };
 

@@ -11,6 +11,10 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_log_client::{
+    Subject,
+    protocol::{message::Obstacle, needs::ROLLED_BACK, status::Signed},
+};
 use blindnotary_trust::{Epoch, LossCause, Origin};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -25,12 +29,10 @@ use super::{
     origin,
 };
 use crate::{
-    judge::{History, Subject},
+    judge::History,
     protocol::{
-        message::{Obstacle, Reply, Request},
-        needs::ROLLED_BACK,
+        Reply, Request,
         peer::{PeerReply, PeerRequest},
-        status::Signed,
     },
     store::{lacked, ledger::Ledger},
 };

@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log_client::{Subject, epochs::Seats};
 use blindnotary_trust::{Entry, Epoch, Reseat};
 use openraft::EntryPayload;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,10 +17,10 @@ use super::{
 };
 use crate::{
     error::ReplicaError,
-    judge::{History, Subject},
+    judge::History,
     protocol::peer::RaftRequest,
     raft::{
-        plan::{self, Plan, Seats},
+        plan::{self, Plan},
         types::{Members, RaftId},
     },
 };

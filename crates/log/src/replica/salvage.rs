@@ -9,6 +9,7 @@
 
 use std::{convert::Infallible, io, path::PathBuf, sync::Arc, time::Duration};
 
+use blindnotary_log_client::protocol::status::State;
 use blindnotary_trust::{Checkpoint, Entry};
 use futures::TryFutureExt;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, raft::AppendEntriesRequest};
@@ -23,11 +24,7 @@ use super::{
     rollback::catch_up,
 };
 use crate::{
-    protocol::{
-        message::{Reply, Request},
-        peer::RaftRequest,
-        status::State,
-    },
+    protocol::{Reply, Request, peer::RaftRequest},
     raft::types::{LeaderId, LogId, RaftEntry, RaftId, Types},
     store::{
         files::damage,
@@ -397,7 +394,9 @@ mod tests {
     use blindnotary_trust::{LostEntry, testing::Fleet};
 
     use super::*;
-    use crate::{LostSource, Reader, raft::types::Batch, store::folder};
+    use crate::{raft::types::Batch, store::folder};
+    use blindnotary_log_client::Reader;
+    use blindnotary_log_tools::LostSource;
 
     /// A replica's last batch has a new commitment, a rival of that, and a rival of a sealed one. The log goes on without
     /// any of its entries. Checks what `log recover` then reads in `lost/`.

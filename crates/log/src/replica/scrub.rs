@@ -7,19 +7,17 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_log_client::platform::blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::core::Core;
-use crate::{
-    platform::blocking,
-    store::{
-        archive::Stretch,
-        folder::{self, Flaw},
-        ledger::Ledger,
-        lost,
-        raft_log::RaftLog,
-        spare::{self, Live},
-    },
+use crate::store::{
+    archive::Stretch,
+    folder::{self, Flaw},
+    ledger::Ledger,
+    lost,
+    raft_log::RaftLog,
+    spare::{self, Live},
 };
 
 /// About 320,000 entries a second, for which hashing takes a hundredth of one core.

@@ -3,6 +3,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use blindnotary_log_client::{
+    epochs::Seats,
+    protocol::{load::MAX_ADDRESS_LEN, status::State},
+};
 use blindnotary_trust::{Certificate, Reseat};
 use futures::future::join_all;
 use openraft::{ChangeMembers, LogIdOptionExt};
@@ -15,9 +19,9 @@ use super::{
 };
 use crate::{
     consensus::peers::{ALIVE, Peer},
-    protocol::{load::MAX_ADDRESS_LEN, peer::PeerRequest, status::State},
+    protocol::peer::PeerRequest,
     raft::{
-        plan::{self, Plan, Seats},
+        plan::{self, Plan},
         types::{Member, Members, RaftId},
     },
 };

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
+use blindnotary_log_client::second_opinion::is_denied;
 use blindnotary_trust::Checkpoint;
 use tokio::time::sleep;
 
 use super::core::Core;
 use crate::{
-    protocol::message::{Reply, Request},
+    protocol::{Reply, Request},
     raft::{
         plan::{self, Plan},
         types::RaftId,
     },
-    second_opinion::is_denied,
     store::ledger::Head,
 };
 

@@ -9,13 +9,11 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
+use blindnotary_log_client::protocol::status::Signed;
 use serde::Deserialize;
 
 use super::core::Core;
-use crate::{
-    protocol::status::Signed,
-    store::{ledger::Ledger, tree::Node},
-};
+use crate::store::{ledger::Ledger, tree::Node};
 
 /// A tile spans 8 levels of the tree, so a full one is 256 hashes wide.
 const HEIGHT: u8 = 8;

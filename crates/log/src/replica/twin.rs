@@ -6,6 +6,7 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
+use blindnotary_log_client::protocol::{message::Obstacle, status::State};
 use tokio::{sync::Mutex, time::sleep};
 
 use super::{
@@ -15,10 +16,7 @@ use super::{
 use crate::{
     consensus::starts::Starts,
     error::ReplicaError,
-    protocol::{
-        message::{Obstacle, Reply, Request},
-        status::State,
-    },
+    protocol::{Reply, Request},
     raft::types::{LogId, RaftId},
     store::starts,
 };

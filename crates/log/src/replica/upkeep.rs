@@ -2,16 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log_client::protocol::status::{State, Status};
 use tokio::time::{sleep, timeout};
 
 use super::{
     core::{Core, Halt},
     rosters,
 };
-use crate::{
-    judge::History,
-    protocol::status::{State, Status},
-};
+use crate::judge::History;
 
 const PAUSE: Duration = Duration::from_millis(200);
 

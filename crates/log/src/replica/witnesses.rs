@@ -12,6 +12,7 @@
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
+use blindnotary_log_client::{protocol::counters, rpc::unexpected};
 use blindnotary_trust::GoneWord;
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -23,7 +24,6 @@ use super::{
 };
 use crate::{
     consensus::{
-        counters,
         peers::Peer,
         starts::{Claim, GivenUp},
     },
@@ -32,7 +32,6 @@ use crate::{
         plan::{self, Plan},
         types::{LogId, Members, RaftId, Vote},
     },
-    rpc::unexpected,
 };
 
 const PATIENCE: Duration = Duration::from_secs(1);

@@ -1,13 +1,13 @@
 //! The seats that a recovery waits for, and the operator's word that they are gone.
 
+use blindnotary_log_client::protocol::{
+    counters,
+    needs::{Needs, name_seats},
+};
 use blindnotary_trust::{GoneWord, StartNonce};
 
 use super::{core::Core, witnesses};
-use crate::{
-    consensus::counters,
-    protocol::needs::{Needs, name_seats},
-    raft::types::LeaderId,
-};
+use crate::raft::types::LeaderId;
 
 /// One second's worth of terms. No log resumes, confirms an entry and is rolled back within that.
 const TOGETHER: u64 = 10;

@@ -9,12 +9,13 @@ use std::{
     io,
 };
 
+use blindnotary_log_client::{ID_LEAD, Subject};
 use blindnotary_trust::{Entry, NodeId, SessionId};
 use openraft::EntryPayload;
 
 use super::{files::unless_damaged, ledger::preview::Preview, raft_log::Salvaged};
 use crate::{
-    judge::{Case, ID_LEAD, Subject, in_window},
+    judge::{Case, in_window},
     raft::types::{Batch, RaftEntry},
 };
 
@@ -22,7 +23,7 @@ use crate::{
 ///
 /// Those are all entries before the batch with the index `next`, or only some if that is `None`. Each entry comes with
 /// the index of its batch.
-pub(super) fn accepted(
+pub fn accepted(
     mut preview: Preview,
     mut next: Option<u64>,
     journal: &Salvaged,

@@ -22,7 +22,7 @@ type Holders = BTreeMap<PublicKey, Holder>;
 /// Leased notaries are left out. One that is killed never returns to retire its key, which ends with its lease.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "Holders", into = "Holders")]
-pub(super) struct ActiveKeys {
+pub struct ActiveKeys {
     holders: Holders,
     holder_of: HashMap<KeyId, PublicKey>,
 }

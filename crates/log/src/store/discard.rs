@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::files;
 
 /// In a ledger's folder: segments that were copied ahead of its head and then dropped, until they are compared with the log.
-pub(super) const DROPPED: &str = "dropped";
+pub const DROPPED: &str = "dropped";
 /// In a data folder: the ends that were cut off its journal.
 pub(super) const TORN: &str = "torn";
 

@@ -21,20 +21,17 @@ const HEADER: usize = 12;
 /// Twice the largest batch. The search for the record behind a bad one passes over longer ones, which keeps it quick.
 const LONGEST_SOUGHT: usize = 2 << 20;
 
-pub(crate) fn damaged(what: impl Display) -> io::Error {
+pub fn damaged(what: impl Display) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, format!("{DAMAGED}{what}"))
 }
 
 /// What is damaged, if that is what `error` says.
-pub(crate) fn damage(error: &impl Display) -> Option<String> {
+pub fn damage(error: &impl Display) -> Option<String> {
     Some(error.to_string().split_once(DAMAGED)?.1.to_owned())
 }
 
 /// Turns damage into `None`, and adds what is damaged to `harms`. Any other failure is passed on.
-pub(super) fn unless_damaged<T>(
-    outcome: io::Result<T>,
-    harms: &mut BTreeSet<String>,
-) -> io::Result<Option<T>> {
+pub fn unless_damaged<T>(outcome: io::Result<T>, harms: &mut BTreeSet<String>) -> io::Result<Option<T>> {
     match outcome {
         Ok(value) => Ok(Some(value)),
         Err(error) => {
@@ -63,7 +60,7 @@ fn is_bad_sector(error: &io::Error) -> bool {
 
 /// Reads a file that must be there. A block that the disk can't read comes as zeros, so that checksums decide whether it
 /// matters: it may lie in a write that failed, and was never acknowledged.
-pub(super) fn read(path: &Path) -> io::Result<Vec<u8>> {
+pub fn read(path: &Path) -> io::Result<Vec<u8>> {
     let bytes = match fs::read(path) {
         Err(error) if is_bad_sector(&error) => File::open(path).and_then(read_around_bad_sectors),
         outcome => outcome,
@@ -85,7 +82,7 @@ fn read_around_bad_sectors(mut file: impl Read + Seek) -> io::Result<Vec<u8>> {
 }
 
 /// The names in a folder that must be there.
-pub(super) fn names(folder: &Path) -> io::Result<BTreeSet<String>> {
+pub fn names(folder: &Path) -> io::Result<BTreeSet<String>> {
     let entries = fs::read_dir(folder).map_err(|error| unreadable(folder, error))?;
     let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
     names.collect::<io::Result<_>>().map_err(|error| unreadable(folder, error))
@@ -93,7 +90,7 @@ pub(super) fn names(folder: &Path) -> io::Result<BTreeSet<String>> {
 
 /// Whether anything is at `path` but a folder that is empty, or has only drafts that a crash left. What can't be
 /// listed may hold anything.
-pub(super) fn may_hold_any(path: &Path) -> bool {
+pub fn may_hold_any(path: &Path) -> bool {
     match fs::read_dir(path) {
         Ok(mut all) => all.any(|it| !it.is_ok_and(|it| it.file_name().to_string_lossy().starts_with(".tmp"))),
         Err(_) => !path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound),
@@ -101,7 +98,7 @@ pub(super) fn may_hold_any(path: &Path) -> bool {
 }
 
 /// Removes a file or a folder, if it is there.
-pub(crate) fn remove(path: &Path) -> io::Result<()> {
+pub fn remove(path: &Path) -> io::Result<()> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome,
@@ -109,7 +106,7 @@ pub(crate) fn remove(path: &Path) -> io::Result<()> {
 }
 
 /// Makes a folder durable, with its name and all that it holds. Programs that copy one leave it in the kernel's cache.
-pub(super) fn sync_copy(folder: &Path) -> io::Result<()> {
+pub fn sync_copy(folder: &Path) -> io::Result<()> {
     // As deep as `entries/segments/N`, and no deeper, since a link may lead in a circle.
     sync_tree(folder, 3)?;
     sync_if_readable(&folder.join(".."))
@@ -177,7 +174,7 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 }
 
 /// A value with its length and checksum, so that a reader can tell where a file was torn.
-pub(super) fn record(value: &impl Serialize) -> Vec<u8> {
+pub fn record(value: &impl Serialize) -> Vec<u8> {
     let body = canonical::encode(value);
     [&(body.len() as u32).to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat()
 }

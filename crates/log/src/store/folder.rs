@@ -24,6 +24,7 @@
 
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc, time::Duration};
 
+use blindnotary_log_client::{EpochMemory, protocol::status::Signed};
 use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::{Epoch, PledgedEpoch, RootKey, Roster};
 use openraft::{EntryPayload, LogIdOptionExt, Membership, RaftLogReader, storage::RaftStateMachine};
@@ -31,7 +32,6 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     archive::Stretch,
-    backup::NO_SEAT,
     files::{damage, damaged, read_record, remove, sync_links},
     jobs::Jobs,
     label::{LABEL, Label},
@@ -51,30 +51,30 @@ use super::{
 use crate::{
     config::ReplicaConfig,
     consensus::{lineage::Lineage, starts::Starts},
-    epochs::EpochMemory,
     error::ReplicaError,
-    protocol::status::Signed,
     raft::types::{LeaderId, LogId, Member, RaftEntry, RaftId},
 };
 
 /// Says that the folder is being prepared, and holds nothing yet.
 const DRAFT: &str = "replica.toml.new";
+/// The seat in a backup's label. No replica has it, so none starts on a backup without a restore.
+pub const NO_SEAT: u8 = u8::MAX;
 pub(super) const REWINDING: &str = "rewinding";
 /// Why [`rewind`] sets contents aside.
 pub(crate) const REWOUND: &str =
     "its log went on from before a change of seats; give it to `blindnotary log recover`";
 /// Takes later contents, inside those that were set aside for the same flaw.
-pub(super) const AGAIN: &str = "again";
-pub(super) const MARK: &str = "confirmed";
-pub(super) const COPY_IDS: &str = "copy-ids";
-pub(super) const BATCHES: &str = "batches";
-pub(super) const ENTRIES: &str = "entries";
+pub const AGAIN: &str = "again";
+pub const MARK: &str = "confirmed";
+pub const COPY_IDS: &str = "copy-ids";
+pub const BATCHES: &str = "batches";
+pub const ENTRIES: &str = "entries";
 /// The folders that hold a log, in either format.
-pub(super) const PARTS: [&str; 4] = [BATCHES, ENTRIES, OLD_PARTS[0], OLD_PARTS[1]];
+pub const PARTS: [&str; 4] = [BATCHES, ENTRIES, OLD_PARTS[0], OLD_PARTS[1]];
 
 /// Why a folder's contents must not be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Flaw {
+pub enum Flaw {
     /// Part of it is lost or unreadable.
     Damaged,
     /// It holds another history than the one that a quorum signed.
@@ -115,14 +115,14 @@ impl Flaw {
     }
 
     /// Removes each note that would have the contents set aside. The caller syncs the folder.
-    pub(super) fn forget(path: &Path) -> io::Result<()> {
+    pub fn forget(path: &Path) -> io::Result<()> {
         remove(&path.join(REWINDING))?;
         Self::ALL.iter().try_for_each(|flaw| remove(&path.join(flaw.note())))
     }
 }
 
 /// An open data folder.
-pub(crate) struct Folder {
+pub struct Folder {
     pub id: RaftId,
     pub lineage: Lineage,
     /// The record of the epoch that its log is in. Epoch 0 has none.
@@ -218,7 +218,7 @@ impl Folder {
     /// Locks a folder of any seat only to read its entries, or gives `None` if it is no data folder.
     ///
     /// That needs no sound label, unless a database of format 1 is there: the other parts may be half a copy of it.
-    pub(super) fn lock_kept(path: &Path, root: RootKey) -> io::Result<Option<Arc<Jobs>>> {
+    pub fn lock_kept(path: &Path, root: RootKey) -> io::Result<Option<Arc<Jobs>>> {
         let has = |part| path.join(part).exists();
         match Label::read(path, root) {
             Ok(Some(label)) if label.needs_conversion() => {
@@ -238,7 +238,7 @@ impl Folder {
     /// Opens a labelled folder, if it passes `check`. One of format 1 is converted, and stays as it was if that fails.
     ///
     /// A crash during a conversion leaves the old label with the old parts, or the new label with the new parts.
-    pub(super) fn reopen(
+    pub fn reopen(
         path: &Path,
         label: &Label,
         jobs: Arc<Jobs>,
@@ -433,14 +433,14 @@ fn end_draft(path: &Path) -> io::Result<()> {
 }
 
 /// Makes the folder if it isn't there. Fails with `ResourceBusy` while it is open.
-pub(crate) fn lock(path: &Path) -> io::Result<Arc<Jobs>> {
+pub fn lock(path: &Path) -> io::Result<Arc<Jobs>> {
     disk::create_folder(path)?;
     let jobs = Jobs::lock(path)?;
     sync_links(path).map(|()| jobs)
 }
 
 /// Gives the store's last jobs some seconds to let go of the folder.
-pub(crate) async fn await_closed(path: &Path) {
+pub async fn await_closed(path: &Path) {
     let closed = async {
         while lock(path).is_err() {
             sleep(Duration::from_millis(20)).await;
@@ -483,7 +483,7 @@ fn set_aside(path: &Path, flaw: Flaw, why: &str) -> io::Result<()> {
 }
 
 /// Tells damage, whose remedy is a restore, from any other reason why a folder doesn't open.
-pub(crate) fn refusal(path: &Path, error: io::Error) -> ReplicaError {
+pub fn refusal(path: &Path, error: io::Error) -> ReplicaError {
     match damage(&error) {
         Some(why) => ReplicaError::Damaged(path.into(), why),
         None => ReplicaError::Folder(path.into(), error),

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_log_client::platform;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -16,16 +17,15 @@ use tokio::{
 };
 
 use super::files::damage;
-use crate::platform;
 
-pub(super) const LOCK: &str = "lock";
+pub const LOCK: &str = "lock";
 /// How many reports of damage wait at most. What is left out is met again.
 const MAX_REPORTS: usize = 64;
 /// The pause before work that has met damage is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Holds the folder's lock until the last job has ended. Every job is short, so an old one means a stuck store.
-pub(crate) struct Jobs {
+pub struct Jobs {
     _lock: File,
     /// When each unfinished job was handed in, oldest first.
     unfinished: Mutex<BTreeMap<u64, Instant>>,
@@ -41,7 +41,7 @@ impl Drop for Job {
     }
 }
 
-pub(super) fn busy() -> io::Error {
+pub fn busy() -> io::Error {
     io::Error::new(ErrorKind::ResourceBusy, "another process is using it; stop that one first")
 }
 

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::files::{check_sum, damaged, unreadable};
 use crate::{consensus::lineage::Lineage, raft::types::RaftId};
 
-pub(super) const LABEL: &str = "replica.toml";
+pub const LABEL: &str = "replica.toml";
 /// The format of releases 0.1.0 and 0.2.0, which is converted when it is opened.
 const DATABASES: u32 = 1;
 const SEGMENTS: u32 = 2;
@@ -22,7 +22,7 @@ const SIGNED: u32 = 4;
 const CHECKSUM: &str = "checksum = ";
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Label {
+pub struct Label {
     version: u32,
     pub root: RootKey,
     pub id: RaftId,

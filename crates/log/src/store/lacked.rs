@@ -5,12 +5,12 @@
 
 use std::{fs, io, path::Path};
 
+use blindnotary_log_client::protocol::status::Signed;
 use blindnotary_net::disk::{self, Existing};
 
 use super::files;
-use crate::protocol::status::Signed;
 
-pub(super) const LACKED: &str = "lacked";
+pub const LACKED: &str = "lacked";
 
 pub(crate) fn read(folder: &Path) -> Option<Signed> {
     files::records(&fs::read(folder.join(LACKED)).ok()?).next().map(|(_, signed)| signed)

@@ -12,7 +12,7 @@ const MAX_LEAF: usize = 4096;
 
 /// Leaves of the tree, each after its length in two bytes, as in an entry bundle of C2SP tlog-tiles.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub(crate) struct Leaves {
+pub struct Leaves {
     bytes: Vec<u8>,
     /// Where each leaf ends.
     ends: Vec<u32>,

@@ -15,6 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use blindnotary_log_client::Subject;
 use blindnotary_net::disk::{self, Existing};
 use blindnotary_trust::Entry;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -30,12 +31,12 @@ use super::{
     tree::Node,
 };
 use crate::{
-    judge::{History, Subject},
+    judge::History,
     raft::{format, types::LogId},
 };
 
-pub(super) const UNCHECKED: &str = "unchecked";
-pub(super) const LOST: &str = "lost";
+pub const UNCHECKED: &str = "unchecked";
+pub const LOST: &str = "lost";
 /// Ends the name of a file of batches that failed its checksum.
 const UNREAD: &str = ".damaged";
 
@@ -58,7 +59,7 @@ pub(crate) fn keep_unchecked(
 }
 
 /// The terms of the outages whose batches await their check.
-pub(crate) fn unchecked_terms(folder: &Path) -> io::Result<Vec<u64>> {
+pub fn unchecked_terms(folder: &Path) -> io::Result<Vec<u64>> {
     Ok(numbered(&folder.join(UNCHECKED))?.into_iter().map(|(term, _)| term).collect())
 }
 
@@ -68,7 +69,7 @@ pub(crate) fn read_unchecked(folder: &Path, term: u64) -> io::Result<Vec<Uncheck
 
 /// What some lists of entries hold.
 #[derive(Default)]
-pub(super) struct Lists {
+pub struct Lists {
     pub entries: Vec<Entry>,
     pub signers: Option<Signers>,
     /// Whether any list doesn't say who may have signed, as one of an earlier release doesn't.
@@ -117,7 +118,7 @@ impl Lists {
 
 /// Those of `entries` that the ledger lacks. An attestation comes after its key's registration, without which it
 /// couldn't be logged again.
-pub(crate) fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry>> {
+pub fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry>> {
     let (mut lacking, mut keys) = (Vec::new(), HashSet::new());
     for entry in entries {
         if ledger.find(Subject::of(entry))?.is_some_and(|(_, logged)| logged.original() == entry.original()) {
@@ -134,7 +135,7 @@ pub(crate) fn not_in(ledger: &Ledger, entries: &[Entry]) -> io::Result<Vec<Entry
 }
 
 /// Whether the ledger has files of segments that its catalog doesn't list, or has moved any aside.
-pub(crate) fn has_loose_segments(ledger: &Ledger) -> io::Result<bool> {
+pub fn has_loose_segments(ledger: &Ledger) -> io::Result<bool> {
     let archive = ledger.archive();
     Ok(!loose::dropped(&archive.path)?.is_empty()
         || !loose::sealed(&archive.path, archive.count())?.is_empty())
@@ -142,7 +143,7 @@ pub(crate) fn has_loose_segments(ledger: &Ledger) -> io::Result<bool> {
 
 /// Compares the next segment that `ledger` has moved aside with the log, which `ledger` must hold all of. What that lacks
 /// goes to `lost/`. Says whether anything did, or gives `None` if no segment is left. After a crash this is done again.
-pub(crate) fn settle_dropped(ledger: &Ledger) -> io::Result<Option<bool>> {
+pub fn settle_dropped(ledger: &Ledger) -> io::Result<Option<bool>> {
     let archive = ledger.archive();
     let mut dropped = loose::dropped(&archive.path)?;
     let Some((number, file)) = dropped.pop() else { return Ok(None) };
@@ -336,7 +337,7 @@ mod tests {
             fs::write(part.join(".tmpAbc123"), "half").unwrap();
         }
         assert!(kept(dir.path()).is_empty());
-        assert_eq!(crate::LostSource::layers(dir.path()), [dir.path()]);
+        assert_eq!(blindnotary_log_tools::LostSource::layers(dir.path()), [dir.path()]);
     }
 
     #[test]

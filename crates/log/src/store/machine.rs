@@ -5,6 +5,7 @@
 
 use std::{io, mem::take, path::Path, sync::Arc};
 
+use blindnotary_log_client::Refusal;
 use futures::{Stream, StreamExt, TryStreamExt};
 use openraft::{
     EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, alias,
@@ -20,7 +21,6 @@ use super::{
     unrefused::UnrefusedFile,
 };
 use crate::{
-    judge::Refusal,
     raft::{
         format,
         types::{LogId, Members, RaftEntry, Types},
@@ -33,7 +33,7 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, Head>;
 
 /// A snapshot, as stored and as sent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Saved {
+pub struct Saved {
     #[serde(with = "format")]
     pub applied: Option<LogId>,
     #[serde(with = "format")]
@@ -43,7 +43,7 @@ pub(crate) struct Saved {
 
 impl Saved {
     /// Reads the snapshot in a ledger's folder, and none of its other files.
-    pub(super) fn read(folder: &Path) -> io::Result<Self> {
+    pub fn read(folder: &Path) -> io::Result<Self> {
         let stored = snapshot::Snapshot::read(folder)?;
         let Applied { last, members } = decode(&stored.note)?;
         Ok(Self { applied: last, members, head: stored.head })
@@ -52,7 +52,7 @@ impl Saved {
 
 /// The part of a snapshot that the ledger keeps for Raft.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Applied {
+pub struct Applied {
     #[serde(with = "format")]
     last: Option<LogId>,
     #[serde(with = "format")]
@@ -82,7 +82,7 @@ impl From<Snapshot> for Saved {
 
 /// How far the machine has come.
 #[derive(Clone, Debug)]
-pub(crate) struct Progress {
+pub struct Progress {
     pub applied: Option<LogId>,
     /// The last entry that carried a time, if one has been applied since the start.
     pub last_batch: Option<LogId>,
@@ -92,7 +92,7 @@ pub(crate) struct Progress {
     pub at: Option<Instant>,
 }
 
-pub(crate) struct Machine {
+pub struct Machine {
     disk: Arc<Disk>,
     members: Members,
     progress: watch::Sender<Progress>,
@@ -119,7 +119,7 @@ impl Disk {
 
 impl Machine {
     /// Resumes from the snapshot at which the ledger of the data folder `path` has just been opened.
-    pub(super) fn new(path: &Path, ledger: Arc<Ledger>, Applied { last: applied, members }: Applied) -> Self {
+    pub fn new(path: &Path, ledger: Arc<Ledger>, Applied { last: applied, members }: Applied) -> Self {
         let head = ledger.head();
         let saved = applied.map(|_| Saved { applied, members: members.clone(), head: head.clone() });
         let progress = watch::Sender::new(Progress {
@@ -235,7 +235,7 @@ fn apply_batches(
     Ok(())
 }
 
-pub(crate) struct Builder {
+pub struct Builder {
     disk: Arc<Disk>,
     saved: Saved,
 }

@@ -22,7 +22,7 @@ use crate::raft::{
 /// The room for the id, ahead of its checksum. The file is within one sector, so a power cut can't tear it.
 const ROOM: usize = 32;
 
-pub(super) struct Mark {
+pub struct Mark {
     path: PathBuf,
     file: File,
     last: Option<LogId>,

@@ -28,7 +28,7 @@ pub(super) fn read(path: &Path) -> Option<FolderNonce> {
 }
 
 /// Gives the folder a nonce, unless it has one. After a crash here nobody has seen the nonce, and another is drawn.
-pub(super) fn draw(path: &Path) -> io::Result<FolderNonce> {
+pub fn draw(path: &Path) -> io::Result<FolderNonce> {
     let name = path.join(NONCE);
     if read(path).is_none() {
         files::remove(&name)?;

@@ -19,7 +19,7 @@ use super::{
     signers::Signers,
 };
 
-pub(super) const OVERWRITTEN: &str = "overwritten";
+pub const OVERWRITTEN: &str = "overwritten";
 
 /// Durably keeps those of `entries` that the ledger lacks, before the leader of `term` replaces their batches.
 pub(crate) fn keep(

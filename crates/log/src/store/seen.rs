@@ -15,13 +15,13 @@ use serde::{Deserialize, Serialize};
 use super::files;
 use crate::raft::{format, types::LogId};
 
-pub(super) const SEEN: &str = "seen";
+pub const SEEN: &str = "seen";
 /// Begins the record. Release 0.4.0 kept a list in this file, and takes this for an empty one.
 const FORM: u8 = 0;
 
 /// The first `size` entries of `epoch` were committed, and have the hash `root`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seen {
+pub struct Seen {
     pub epoch: u32,
     pub size: u64,
     pub root: Digest,
@@ -30,7 +30,7 @@ pub(crate) struct Seen {
     pub applied: Option<LogId>,
 }
 
-pub(crate) fn read(folder: &Path) -> Option<Seen> {
+pub fn read(folder: &Path) -> Option<Seen> {
     let bytes = fs::read(folder.join(SEEN)).ok()?;
     let (_, (form, seen)) = files::records::<(u8, Seen)>(&bytes).next()?;
     (form == FORM).then_some(seen)

@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, io};
 
+use blindnotary_log_client::Subject;
 use blindnotary_trust::{Certificate, Digest, Entry, NodeId, SessionId, canonical};
 use tlog_tiles::record_hash;
 
@@ -12,7 +13,6 @@ use super::{
     leaves::Leaves,
     tree::{Node, Tree},
 };
-use crate::judge::Subject;
 
 /// A session's id, and 1 for its attestation or 0 for its commitment. These sort by time.
 pub(super) type SessionTerm = [u8; 33];
@@ -20,7 +20,7 @@ pub(super) type SessionTerm = [u8; 33];
 pub(super) type KeyTerm = [u8; 17];
 
 /// Under which term an index has the entry about a subject.
-pub(super) enum Term {
+pub enum Term {
     Session(SessionTerm),
     /// Every subject that is not a session's.
     Key(KeyTerm),
@@ -103,15 +103,15 @@ pub(super) fn notary_in(entry: &Entry) -> Option<&Certificate> {
 
 /// Everything in it follows from its leaves.
 #[derive(Clone)]
-pub(crate) struct Segment {
-    pub(super) number: u64,
-    pub(super) height: u8,
-    pub(super) leaves: Leaves,
-    pub(super) tree: Tree,
+pub struct Segment {
+    pub number: u64,
+    pub height: u8,
+    pub leaves: Leaves,
+    pub tree: Tree,
     /// The position of each session's entries.
     pub(super) sessions: BTreeMap<SessionTerm, u16>,
     /// The index in the log of every other entry, and the counts of each notary's keys.
-    pub(super) keys: BTreeMap<KeyTerm, u64>,
+    pub keys: BTreeMap<KeyTerm, u64>,
     /// Those other entries, with their indexes.
     pub(super) key_entries: Vec<(u64, Entry)>,
 }
@@ -143,7 +143,7 @@ impl Segment {
     }
 
     /// Adds an entry to a segment that has room. `leaf` is its encoding.
-    pub(super) fn push(&mut self, leaf: &[u8], entry: &Entry) -> io::Result<()> {
+    pub fn push(&mut self, leaf: &[u8], entry: &Entry) -> io::Result<()> {
         let index = self.end();
         self.leaves.push(leaf)?;
         self.tree.push(record_hash(leaf).0);
@@ -175,7 +175,7 @@ impl Segment {
     }
 
     /// The index in the log of the entry under `term`.
-    pub(super) fn find(&self, term: &Term) -> Option<u64> {
+    pub fn find(&self, term: &Term) -> Option<u64> {
         match term {
             Term::Session(term) => Some(self.start() + u64::from(*self.sessions.get(term)?)),
             Term::Key(term) => self.keys.get(term).copied(),

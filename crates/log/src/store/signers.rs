@@ -5,14 +5,12 @@
 
 use std::{io, path::Path};
 
+use blindnotary_log_client::Subject;
 use blindnotary_trust::{Entry, PublicKey, Revocation, Scope};
 use serde::{Deserialize, Serialize};
 
 use super::{files, ledger::Ledger, machine::Progress};
-use crate::{
-    judge::{History, Subject},
-    raft::plan::Plan,
-};
+use crate::{judge::History, raft::plan::Plan};
 
 /// What a folder or a list shows of the replicas that may have signed its entries' receipts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,12 +21,12 @@ pub struct Signers {
 }
 
 impl Signers {
-    pub(super) fn new(roster: u32, revocations: &[Revocation]) -> Self {
+    pub fn new(roster: u32, revocations: &[Revocation]) -> Self {
         Self { roster, revoked: revocations.iter().map(|it| (it.key, it.scope)).collect() }
     }
 
     /// The signers of the batches that follow `progress`.
-    pub(crate) fn after(progress: &Progress) -> Self {
+    pub fn after(progress: &Progress) -> Self {
         Self::new(Plan::of(&progress.members).seats.roster, &progress.head.revocations)
     }
 
@@ -51,7 +49,7 @@ impl Signers {
     }
 
     /// Adds the revocations among `entries`.
-    pub(crate) fn learn(&mut self, entries: &[Entry]) {
+    pub fn learn(&mut self, entries: &[Entry]) {
         for entry in entries {
             if let Subject::Revocation(key, scope) = Subject::of(entry) {
                 self.revoked.push((key, scope));
@@ -65,7 +63,7 @@ impl Signers {
     }
 
     /// The replicas that may have signed for any of `all`.
-    pub(super) fn of_any(all: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
+    pub fn of_any(all: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
         all.into_iter().flatten().reduce(|mut one, other| {
             one.revoked.retain(|it| other.revoked.contains(it));
             Self { roster: one.roster.min(other.roster), ..one }

@@ -22,7 +22,7 @@ pub(super) const STAMP: &str = "stamp";
 
 /// How a data folder came to be where it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Provenance {
+pub enum Provenance {
     /// Its replica left it here, so it holds all that was acknowledged under its Raft id.
     Original,
     /// It was copied or moved here, or its replica has another address now.
@@ -41,7 +41,7 @@ impl Provenance {
 }
 
 #[derive(Clone)]
-pub(crate) struct Stamp {
+pub struct Stamp {
     config: ReplicaConfig,
     seat: u8,
     lineage: Lineage,

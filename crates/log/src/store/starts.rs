@@ -9,7 +9,7 @@ use blindnotary_net::disk::{self, Existing};
 use super::files;
 use crate::consensus::starts::Starts;
 
-pub(super) const STARTS: &str = "starts";
+pub const STARTS: &str = "starts";
 
 pub(crate) fn read(folder: &Path) -> Starts {
     let bytes = fs::read(folder.join(STARTS)).unwrap_or_default();

@@ -5,14 +5,14 @@ use tlog_tiles::{Hash, node_hash};
 
 /// The root of a complete subtree: the `number`th one, from the left, that has `2^level` leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Node {
+pub struct Node {
     pub level: u8,
     pub number: u64,
 }
 
 /// Every node above a row of hashes, level by level.
 #[derive(Clone, Default)]
-pub(crate) struct Tree(Vec<Vec<Digest>>);
+pub struct Tree(Vec<Vec<Digest>>);
 
 impl Tree {
     pub fn push(&mut self, mut hash: Digest) {
@@ -54,7 +54,7 @@ impl FromIterator<Digest> for Tree {
 }
 
 /// The tree hash of the first `size` leaves.
-pub(crate) fn root<E>(size: u64, read: impl Fn(Node) -> Result<Digest, E>) -> Result<Digest, E> {
+pub fn root<E>(size: u64, read: impl Fn(Node) -> Result<Digest, E>) -> Result<Digest, E> {
     Ok(edge(size, u64::BITS as u8, &read)?.unwrap_or(tlog_tiles::EMPTY_HASH.0))
 }
 

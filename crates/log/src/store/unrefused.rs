@@ -15,11 +15,11 @@ use serde::{Deserialize, Serialize};
 use super::files;
 use crate::raft::{format, types::LogId};
 
-pub(super) const UNREFUSED: &str = "unrefused";
+pub const UNREFUSED: &str = "unrefused";
 
 /// Committed batches, each of whose entries the log took or had already.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Unrefused {
+pub struct Unrefused {
     /// The index of the first.
     first: u64,
     #[serde(with = "format")]

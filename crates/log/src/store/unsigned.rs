@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::files;
 use crate::{config::ReplicaConfig, consensus::lineage::Lineage};
 
-pub(super) const SUPERSEDED: &str = "superseded";
+pub const SUPERSEDED: &str = "superseded";
 const ADOPTION: &str = "adoption";
 
 /// Whether the folder at `path` had heard of a restore that ended `lineage`. The file may instead be left over from an

@@ -5,7 +5,7 @@ use std::{
     sync::atomic::Ordering::Relaxed,
 };
 
-use blindnotary_log::{Load, LogClient, LogError, MAX_DETAIL_LEN, Pool, Refusal, WallClock};
+use blindnotary_log_client::{Load, LogClient, LogError, MAX_DETAIL_LEN, Pool, Refusal, WallClock};
 use blindnotary_trust::{Entry, Role, SigningKey, Trust};
 use futures::future::join_all;
 use testbed::Call;

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use blindnotary_log::{Backup, BackupError, Replica, back_up, describe};
+use blindnotary_log::Replica;
+use blindnotary_log_tools::{Backup, BackupError, back_up, describe};
 use blindnotary_trust::{Entry, Scope, SessionId};
 use testbed::copy_folder;
 
@@ -129,7 +130,9 @@ async fn a_backup_that_takes_many_reads_holds_every_entry() {
     let (config, node) = (&cluster.nodes[0].config, cluster.nodes[0].credentials.certificate().node_id());
     let commitment = |time_ms| Entry::Commitment { session: SessionId::mint(time_ms, node), digest: [1; 32] };
     blindnotary_log::create(config).unwrap();
-    blindnotary_log::fill(config, 1 << 16, 1 << 16, |range| range.map(commitment).collect()).await.unwrap();
+    blindnotary_log_tools::fill(config, 1 << 16, 1 << 16, |range| range.map(commitment).collect())
+        .await
+        .unwrap();
     cluster.boot(0);
     cluster.notary().await.issue(1).await;
     let backup = take(&cluster, 0).await.unwrap();

@@ -1,6 +1,7 @@
 //! A replica's whole disk is cloned, and the clone starts while the original runs on out of everyone's reach.
 
-use blindnotary_log::{Reader, State};
+use blindnotary_log_client::{Reader, State};
+
 use testbed::{Guard, Route, link::Direction};
 
 use crate::harness::{CLIENTS, Cluster, Process, a_while, deadline, free_address, until};

@@ -2,7 +2,8 @@
 
 use std::{fs, io::Write, path::Path};
 
-use blindnotary_log::{LogError, Refusal, Replica, ReplicaError, WallClock};
+use blindnotary_log::{Replica, ReplicaError};
+use blindnotary_log_client::{LogError, Refusal, WallClock};
 use blindnotary_trust::{Attestation, Entry};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -63,7 +64,7 @@ async fn lose_each(chosen: fn(&Path) -> bool) {
         let size = notary.issue(1).await[0].receipt.checkpoint.size;
         let reader = cluster.reader(seat);
         until("it has those", async || reader.heads().await.ok().filter(|(own, _)| own.size >= size)).await;
-        let audit = blindnotary_log::audit(&cluster.addresses, cluster.root.key(), |_, _| ()).await;
+        let audit = blindnotary_log_tools::audit(&cluster.addresses, cluster.root.key(), |_, _| ()).await;
         assert!(audit.as_ref().is_ok_and(|audit| audit.replicas[seat].1.is_ok()), "{part:?}: {audit:?}");
         assert!(!folder.join("forked").exists(), "{part:?} was noticed only by its effect");
         cluster.crash(seat);

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use blindnotary_log::{LogError, Refusal, State};
+use blindnotary_log_client::{LogError, Refusal, State};
 use blindnotary_trust::Attestation;
 use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng};

@@ -8,7 +8,8 @@ use std::{
     },
 };
 
-use blindnotary_log::{LogClient, LostSource, State};
+use blindnotary_log_client::{LogClient, State};
+use blindnotary_log_tools::LostSource;
 use blindnotary_trust::Attestation;
 use testbed::{Call, copy_folder, roll_back_disk};
 

@@ -2,7 +2,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use blindnotary_log::{Load, LogClient, LogError, REPORT_INTERVAL, Refusal, State, WallClock};
+use blindnotary_log_client::{Load, LogClient, LogError, REPORT_INTERVAL, Refusal, State, WallClock};
 use blindnotary_trust::{Entry, Role};
 use futures::future::join_all;
 use testbed::Call;

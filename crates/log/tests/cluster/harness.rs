@@ -12,9 +12,8 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{
-    LogClient, LogError, Reader, Replica, ReplicaConfig, ReplicaError, State, Survey, WallClock,
-};
+use blindnotary_log::{Replica, ReplicaConfig, ReplicaError};
+use blindnotary_log_client::{LogClient, LogError, Reader, State, Survey, WallClock};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Attestation, Entry, GoneWord, Role, Root, SecretKey, SessionId, SigningKey};
 use tempfile::TempDir;
@@ -388,7 +387,7 @@ impl Cluster {
             }
             addresses.push(reader.address().to_owned());
         }
-        let audit = blindnotary_log::audit(&addresses, self.root.key(), |_, _| ()).await.unwrap();
+        let audit = blindnotary_log_tools::audit(&addresses, self.root.key(), |_, _| ()).await.unwrap();
         assert!(audit.replicas.iter().all(|(_, checked)| checked.is_ok()), "{audit:?}");
     }
 }

@@ -2,7 +2,9 @@
 
 use std::{fs, time::Duration};
 
-use blindnotary_log::{Description, EpochMemory, LogClient, Reader, ReplicaError, State, Survey};
+use blindnotary_log::ReplicaError;
+use blindnotary_log_client::{EpochMemory, LogClient, Reader, State, Survey};
+use blindnotary_log_tools::Description;
 use blindnotary_trust::{Attestation, Epoch, EpochStart, Root, SecretKey};
 use testbed::copy_folder;
 
@@ -135,7 +137,7 @@ async fn an_epochs_file_works_once_even_on_hosts_that_remember_nothing() {
     let epoch = sign_for(&cluster, 0..3).await;
     keep("described");
     for seat in 0..3 {
-        blindnotary_log::describe(&cluster.nodes[seat].config).await.unwrap();
+        blindnotary_log_tools::describe(&cluster.nodes[seat].config).await.unwrap();
         adopt_as(&cluster, seat, &epoch).await.expect("to describe a folder again does no harm");
     }
     keep("adopted");
@@ -294,7 +296,7 @@ async fn an_epoch_that_never_began_stops_no_replica_and_no_caller() {
     }
     let epoch = sign_for(&cluster, 0..2).await;
     for seat in [0, 1] {
-        blindnotary_log::adopt(&cluster.nodes[seat].config, &epoch).await.unwrap();
+        blindnotary_log_tools::adopt(&cluster.nodes[seat].config, &epoch).await.unwrap();
     }
     (0..2).for_each(|seat| cluster.boot(seat));
     let issued = [issued, notary.issue(1).await].concat();
@@ -320,7 +322,7 @@ async fn volumes_of_an_attempt_that_was_never_started_undo_no_restore() {
 async fn sign_again(cluster: &Cluster, seat: usize, epoch: &Epoch) -> Epoch {
     let mut restore = *epoch.restore().unwrap();
     restore.signed_ms += 1;
-    let copy = blindnotary_log::describe(&cluster.nodes[seat].config).await.unwrap();
+    let copy = blindnotary_log_tools::describe(&cluster.nodes[seat].config).await.unwrap();
     cluster.root.sign_restore(epoch.number, restore, vec![copy.folder]).unwrap()
 }
 
@@ -371,7 +373,7 @@ async fn a_host_adopts_an_epoch_once_and_only_with_its_copy_and_never_an_earlier
     }
 
     adopt_as(&cluster, 0, &epoch).await.unwrap();
-    blindnotary_log::adopt(&config, &epoch).await.expect("a run that was cut off may be repeated");
+    blindnotary_log_tools::adopt(&config, &epoch).await.expect("a run that was cut off may be repeated");
     cluster.boot(0);
     let issued = [kept, cluster.notary().await.issue(1).await].concat();
     cluster.crash(0);

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use blindnotary_log::{ID_LIFETIME, Load, LogClient, LogError, Refusal, WallClock};
+use blindnotary_log_client::{ID_LIFETIME, Load, LogClient, LogError, Refusal, WallClock};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Certificate, Entry, Identity, PublicKey, Role, Scope, SecretKey, SigningKey};
 use tokio::io::AsyncReadExt;

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use blindnotary_log::{Refusal, WallClock};
+use blindnotary_log_client::{Refusal, WallClock};
 use blindnotary_net::{read_frame, tls::Clients, write_frame};
 use blindnotary_trust::{Role, canonical};
 use tokio::task::JoinSet;

@@ -1,6 +1,7 @@
 //! Promises that the log is known to break. Each test fails on the line that states its promise.
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
+
 use blindnotary_trust::Role;
 
 use crate::harness::{Cluster, a_while, deadline};

@@ -1,6 +1,7 @@
 //! The entry that notes a loss, and who may log a lost entry again.
 
-use blindnotary_log::{LogError, Refusal};
+use blindnotary_log_client::{LogError, Refusal};
+
 use blindnotary_trust::{Entry, Loss, LossCause, LostEntry, Role};
 
 use crate::{

@@ -1,6 +1,6 @@
 //! The log as outsiders see it: HTTP, and the audit.
 
-use blindnotary_log::{AuditError, audit_from};
+use blindnotary_log_tools::{AuditError, audit_from};
 use blindnotary_trust::{Entry, Origin};
 use futures::future::join_all;
 use signed_note::{Note, StandardVerifier, Verifier, VerifierList};
@@ -73,7 +73,7 @@ async fn other_libraries_verify_a_followers_checkpoint_and_tiles() {
     [seats[0], seats[2]].into_iter().for_each(|seat| cluster.crash(seat));
     until("it is not ready", async || (cluster.get(seats[1], "/readyz").0 == 503).then_some(())).await;
     assert_eq!(cluster.get(seats[1], "/healthz").0, 200);
-    let audit = blindnotary_log::audit(&cluster.addresses, cluster.root.key(), |_, _| ()).await;
+    let audit = blindnotary_log_tools::audit(&cluster.addresses, cluster.root.key(), |_, _| ()).await;
     assert!(matches!(audit, Err(AuditError::Incomplete(_))), "{audit:?}");
 }
 
@@ -128,7 +128,7 @@ async fn the_audit_finds_two_histories() {
     config.replicas = vec![config.listen.to_string()];
     blindnotary_log::create(&config).unwrap();
     let _twin = crate::harness::Process::start(config.clone(), Default::default());
-    let log = blindnotary_log::LogClient::connect(&config.replicas, &notary.credentials);
+    let log = blindnotary_log_client::LogClient::connect(&config.replicas, &notary.credentials);
     log.ready(deadline()).await.unwrap();
     log.append(&Entry::KeyRegistered(Box::new(notary.key.certificate().clone())), deadline()).await.unwrap();
     // So far it looks like a quorum that was restored from a backup, beside a replica that was left running.
@@ -143,13 +143,13 @@ async fn the_audit_finds_two_histories() {
     assert!(against_earlier().await.starts_with("the log has shrunk to 2 entries"));
     for _ in 0..2 {
         log.commit(notary.session(0), [0; 32], deadline()).await.unwrap();
-        blindnotary_log::audit(&twin, root, |_, _| ()).await.unwrap();
+        blindnotary_log_tools::audit(&twin, root, |_, _| ()).await.unwrap();
         assert!(against_earlier().await.contains("gives another hash"));
     }
     assert_eq!(audit_from(&state, &cluster.addresses, root, |_, _| ()).await.unwrap().resumed_at, 3);
 
     cluster.addresses.extend(config.replicas);
-    let audit = blindnotary_log::audit(&cluster.addresses, cluster.root.key(), |_, _| ()).await;
+    let audit = blindnotary_log_tools::audit(&cluster.addresses, cluster.root.key(), |_, _| ()).await;
     assert!(
         matches!(&audit, Err(AuditError::Violation(why)) if why.starts_with("entry 1 differs")),
         "{audit:?}"
@@ -178,7 +178,7 @@ async fn an_audit_that_is_cut_off_in_another_history_keeps_none_of_it() {
     let (state, addresses, root) = (cluster.path("audit"), cluster.addresses.clone(), cluster.root.key());
     let commit = async |count| {
         // A client that remembered the other history would stop the log.
-        let log = blindnotary_log::LogClient::connect(&addresses, &notary.credentials);
+        let log = blindnotary_log_client::LogClient::connect(&addresses, &notary.credentials);
         let commits = (0..count).map(|_| log.commit(notary.session(0), [0; 32], deadline()));
         assert!(join_all(commits).await.iter().all(Result::is_ok));
     };

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use blindnotary_log::{EpochMemory, LogClient, Reader, State};
+use blindnotary_log_client::{EpochMemory, LogClient, Reader, State};
+
 use blindnotary_trust::{Checkpoint, Epoch, Identity, PledgedEpoch, Restore, Role};
 
 use crate::{

@@ -2,7 +2,8 @@
 
 use std::{fs, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use blindnotary_log::{Reader, ReplicaError, State};
+use blindnotary_log::ReplicaError;
+use blindnotary_log_client::{Reader, State};
 use blindnotary_net::{read_frame, tls::Clients, write_frame};
 use blindnotary_trust::{Entry, Revocation, Role, Scope};
 use futures::future::join_all;
@@ -51,7 +52,10 @@ async fn an_unsigned_revocation_never_reaches_a_disk() {
     let leader = &cluster.addresses[cluster.await_leader().await];
     assert_eq!(ask_raw(leader, &issuer, unreadable).await, None);
     let forged = Entry::Revocation(Box::new(Revocation { name: NAME.into(), ..signed.clone() }));
-    assert_eq!(log.append(&forged, deadline()).await, Err(blindnotary_log::Refusal::BadSignature.into()));
+    assert_eq!(
+        log.append(&forged, deadline()).await,
+        Err(blindnotary_log_client::Refusal::BadSignature.into())
+    );
 
     log.append(&Entry::Revocation(Box::new(signed)), deadline()).await.unwrap();
     cluster.verify(&notary.issue(1).await).await;
@@ -197,7 +201,7 @@ async fn a_replica_from_before_the_last_release_is_not_read() {
     let (leader, none) = (4u8, 0u8);
     let more = Some((4u8, leader, 0u64, none, false));
     let _stand_in = stand_in(&cluster, 0, (2u8, "replica-0", 0u8, leader, [0u64; 3], none, none, more));
-    assert_eq!(cluster.reader(0).status().await, Err(blindnotary_log::Refusal::Outdated.into()));
+    assert_eq!(cluster.reader(0).status().await, Err(blindnotary_log_client::Refusal::Outdated.into()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -387,7 +391,7 @@ async fn steal_and_ask<T: serde::Serialize>(cluster: &mut Cluster, request: impl
 /// The second count is as high as a replica accepts, to within a minute.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_claim_or_term_of_a_stolen_key_outlasts_the_thief() {
-    let accepted = (1 << 32) + blindnotary_log::WallClock::default().now_ms() - 60_000;
+    let accepted = (1 << 32) + blindnotary_log_client::WallClock::default().now_ms() - 60_000;
     for count in [u64::MAX, accepted] {
         let mut cluster = Cluster::start(5).await;
         let issued = cluster.notary().await.issue(1).await;

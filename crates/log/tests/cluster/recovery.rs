@@ -5,7 +5,8 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{LogClient, Replica, ReplicaError, State, WallClock};
+use blindnotary_log::{Replica, ReplicaError};
+use blindnotary_log_client::{LogClient, State, WallClock};
 use blindnotary_trust::{Entry, Trust};
 use testbed::Call;
 use tokio::{task::block_in_place, time::timeout_at};

@@ -1,6 +1,6 @@
 //! Entries that every disk has forgotten, and that a notary which ran on remembers.
 
-use blindnotary_log::Signed;
+use blindnotary_log_client::Signed;
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Checkpoint, Cosignatures, Entry, Identity, Origin, Role, Root, Scope, SecretKey};
 use tokio::task::block_in_place;

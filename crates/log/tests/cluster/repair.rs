@@ -176,11 +176,11 @@ async fn a_copy_with_a_flipped_bit_in_any_sealed_file_is_not_adopted() {
     let epoch = sign(&cluster, 0).await;
     for name in ["entries/segments/000001", "entries/keys/1-000000"] {
         flip(&cluster, 0, name);
-        let refusal = blindnotary_log::adopt(&config, &epoch).await.unwrap_err();
+        let refusal = blindnotary_log_tools::adopt(&config, &epoch).await.unwrap_err();
         assert!(matches!(&refusal, ReplicaError::Damaged(_, why) if why.contains(name)), "{refusal}");
         flip(&cluster, 0, name);
     }
-    let adopted = blindnotary_log::adopt(&config, &epoch).await.unwrap();
+    let adopted = blindnotary_log_tools::adopt(&config, &epoch).await.unwrap();
     assert_eq!((adopted.checkpoint.size, adopted.is_cut_short), (601, false));
     cluster.boot(0);
     cluster.verify(&issued).await;

@@ -2,7 +2,9 @@
 
 use std::{fs, ops::Range, time::Duration};
 
-use blindnotary_log::{Description, EpochMemory, Reader, ReplicaError, State};
+use blindnotary_log::ReplicaError;
+use blindnotary_log_client::{EpochMemory, Reader, State};
+use blindnotary_log_tools::Description;
 use blindnotary_trust::{Attestation, Epoch};
 use testbed::copy_folder;
 use tokio::time::Instant;
@@ -18,7 +20,7 @@ use crate::{
 pub async fn sign_for(cluster: &Cluster, seats: Range<usize>) -> Epoch {
     let mut copies = Vec::new();
     for node in &cluster.nodes[seats.clone()] {
-        copies.push(blindnotary_log::describe(&node.config).await.unwrap());
+        copies.push(blindnotary_log_tools::describe(&node.config).await.unwrap());
     }
     let (node, copy) = (&cluster.nodes[seats.start], &copies[0]);
     let folders = copies.iter().map(|copy| copy.folder).collect();
@@ -36,7 +38,7 @@ pub async fn sign(cluster: &Cluster, seat: usize) -> Epoch {
 
 /// Restores a stopped log of one seat from its own folder.
 pub async fn adopt_own(cluster: &Cluster) -> Description {
-    blindnotary_log::adopt(&cluster.nodes[0].config, &sign(cluster, 0).await).await.unwrap()
+    blindnotary_log_tools::adopt(&cluster.nodes[0].config, &sign(cluster, 0).await).await.unwrap()
 }
 
 /// Gives the stopped `seats` the backup of seat `from`.
@@ -48,7 +50,7 @@ pub fn put_backup(cluster: &Cluster, from: usize, seats: Range<usize>) {
 
 /// Has a stopped `seat` adopt the folder that it has.
 pub async fn adopt_as(cluster: &Cluster, seat: usize, epoch: &Epoch) -> Result<Description, ReplicaError> {
-    blindnotary_log::adopt(&cluster.nodes[seat].config, epoch).await
+    blindnotary_log_tools::adopt(&cluster.nodes[seat].config, epoch).await
 }
 
 /// Stops every replica, and has `seats` adopt the backup of seat `from` for a new epoch.
@@ -156,7 +158,7 @@ async fn one_mistaken_adoption_displaces_nothing_even_in_a_power_cut() {
     (0..3).for_each(|seat| cluster.boot(seat));
     let is_refused = async || {
         let refusal = cluster.survey().await.propose(&[0], 0);
-        (refusal == Err(blindnotary_log::GoneError::Pledged { seat: 0, epoch: 1 })).then_some(())
+        (refusal == Err(blindnotary_log_client::GoneError::Pledged { seat: 0, epoch: 1 })).then_some(())
     };
     until("its pledge bars the word", is_refused).await;
     cluster.crash(0);
@@ -256,7 +258,7 @@ async fn the_term_shows_that_a_deposed_leaders_copy_does_not_go_furthest() {
     (0..3).for_each(|seat| cluster.crash(seat));
     let mut copies = Vec::new();
     for node in &cluster.nodes {
-        let copy = blindnotary_log::describe(&node.config).await.unwrap();
+        let copy = blindnotary_log_tools::describe(&node.config).await.unwrap();
         copies.push((copy.term, copy.checkpoint.size));
     }
     let furthest = (0..3).max_by_key(|&seat| copies[seat]).unwrap();
@@ -356,7 +358,7 @@ async fn a_comparison_names_a_copy_whose_last_entries_lie_behind_damage_or_aside
     let config = cluster.nodes[0].config.clone();
     let copies = [cluster.path("backup-0"), config.data_dir.clone()];
     let named = async || {
-        let choice = blindnotary_log::compare(&config, &copies).await.unwrap();
+        let choice = blindnotary_log_tools::compare(&config, &copies).await.unwrap();
         Vec::from_iter(choice.damaged.into_iter().map(|(path, _)| path).chain(choice.with_more))
     };
     assert!(named().await.is_empty());
@@ -468,8 +470,8 @@ async fn a_comparison_passes_no_backup_that_never_finished() {
     until("it runs on an empty log", async || cluster.state(1).await).await;
     cluster.crash(1);
     copy_folder(&cluster.nodes[1].config.data_dir, &copies[0]).unwrap();
-    let refusal = blindnotary_log::compare(&config, &copies[..1]).await.unwrap_err();
+    let refusal = blindnotary_log_tools::compare(&config, &copies[..1]).await.unwrap_err();
     assert!(refusal.to_string().contains("never finished"), "{refusal}");
-    let choice = blindnotary_log::compare(&config, &copies).await.unwrap();
+    let choice = blindnotary_log_tools::compare(&config, &copies).await.unwrap();
     assert_eq!([&choice.damaged[0].0, &choice.best], copies.each_ref());
 }

@@ -2,7 +2,8 @@
 
 use std::{fs, io, path::Path};
 
-use blindnotary_log::{GoneError, read_lost};
+use blindnotary_log::read_lost;
+use blindnotary_log_client::GoneError;
 use blindnotary_trust::{Attestation, GoneSeats, Root, SecretKey};
 use testbed::{copy_folder, roll_back_disk};
 

@@ -1,6 +1,7 @@
 //! What the key of one replica can't do to the log, whether it passes requests on or leads.
 
-use blindnotary_log::{WallClock, roster_key_file};
+use blindnotary_log::roster_key_file;
+use blindnotary_log_client::WallClock;
 use blindnotary_net::Credentials;
 use blindnotary_trust::{
     Checkpoint, Entry, RequestSignature, Revocation, Role, Roster, Scope, SigningKey, canonical,
@@ -329,7 +330,7 @@ async fn a_revocation_that_the_log_never_took_halts_it_only_for_a_while() {
     let theft =
         [cluster.root.revoke(cluster.nodes[THIEF].credentials.certificate(), Scope::CompromisedSince(0))];
     let (operator, _) = cluster.node("operator", Role::Operator);
-    let log = blindnotary_log::LogClient::connect(&cluster.addresses[1..2], &operator);
+    let log = blindnotary_log_client::LogClient::connect(&cluster.addresses[1..2], &operator);
     until("it is shunned", async || log.have_shunned(&theft).await.then_some(())).await;
     cluster.verify(&notary.issue(1).await).await;
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError};
+use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_trust::SessionId;
 use tokio::sync::watch;
 use tokio::time::Instant;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError};
+use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, SessionId};
 use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Traffic};

@@ -103,6 +103,6 @@ mod tests {
     #[test]
     fn a_session_ends_while_the_log_still_accepts_its_id() {
         let longest: Duration = Phase::ALL.into_iter().filter_map(limit).sum();
-        assert!(longest + Duration::from_secs(30) < blindnotary_log::ID_LIFETIME);
+        assert!(longest + Duration::from_secs(30) < blindnotary_log_client::ID_LIFETIME);
     }
 }

@@ -7,7 +7,7 @@ mod summary;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError, Needs, NotaryLoad, Refusal, Status, WallClock};
+use blindnotary_log_client::{LogClient, LogError, Needs, NotaryLoad, Refusal, Status, WallClock};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{Certificate, Role};
 use serde::{Deserialize, Serialize};

@@ -8,7 +8,7 @@ use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::response::Html;
 use axum::routing::get;
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_net::{FleetDir, http::NO_SCRIPTS};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tokio::sync::Mutex;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use blindnotary_log::LogClient;
+use blindnotary_log_client::LogClient;
 use blindnotary_trust::{Certificate, PublicKey, Role, registrar_in};
 use parking_lot::Mutex;
 use tokio::time::Instant;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindnotary_log::{ID_LEAD, Seat};
+use blindnotary_log_client::{ID_LEAD, Seat};
 
 use super::{LiveNotary, LiveRelay, Overview};
 use crate::report::Report;

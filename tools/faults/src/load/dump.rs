@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindnotary_log::Reader;
+use blindnotary_log_client::Reader;
 use futures::future::{join_all, try_join_all};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindnotary_log::{LogClient, LogError, Reader, State};
+use blindnotary_log_client::{LogClient, LogError, Reader, State};
 use blindnotary_notary::status::Overview;
 use blindnotary_trust::{Entry, NodeId, SessionId};
 use tokio::net::TcpStream;

@@ -9,7 +9,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use blindnotary_log::{Reader, ReplicaConfig, State, Survey};
+use blindnotary_log::ReplicaConfig;
+use blindnotary_log_client::{Reader, State, Survey};
 use blindnotary_net::{ClientStream, Connector, Credentials, FleetDir, tls};
 use blindnotary_notary::NotaryConfig;
 use blindnotary_trust::{Role, RootKey};

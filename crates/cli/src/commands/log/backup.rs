@@ -2,7 +2,9 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use blindnotary_log::{Backup, BackupError, EpochMemory, Located, LogError, Reader, Survey};
+use blindnotary_log_client::{EpochMemory, Located, LogError, Reader, Survey};
+use blindnotary_log_tools::{Backup, BackupError};
+
 use serde_json::json;
 
 use crate::{
@@ -46,7 +48,7 @@ async fn back_up(args: Args, epochs: &EpochMemory, seats: &[String], output: &Ou
     let others = seats.iter().filter(|address| *address != reader.address());
     let others = Vec::from_iter(others.map(|address| Reader::new(address, epochs)));
     let folder = args.folder.display().to_string();
-    let backup = blindnotary_log::back_up(&args.folder, epochs.root(), &reader, &others).await;
+    let backup = blindnotary_log_tools::back_up(&args.folder, epochs.root(), &reader, &others).await;
     let Backup { checkpoint, ends_ms, epoch, copied } = backup.map_err(|error| match error {
         BackupError::Log(error) => log_failure(error),
         BackupError::Unsigned(_) => {

@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use blindnotary_log::{EpochMemory, LogClient};
+use blindnotary_log_client::{EpochMemory, LogClient};
 use blindnotary_trust::{Entry, Origin, Trust};
 use serde_json::json;
 use tokio::time::Instant;

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_log::{GoneError, LogClient, Needs, Reader, Survey, check_abandoned};
+use blindnotary_log_client::{GoneError, LogClient, Needs, Reader, Survey, check_abandoned};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{GoneSeats, GoneWord};
 use serde::de::DeserializeOwned;

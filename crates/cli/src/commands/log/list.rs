@@ -2,7 +2,8 @@
 
 use std::{collections::HashSet, ops::Range};
 
-use blindnotary_log::{LogError, Reader, Refusal};
+use blindnotary_log_client::{LogError, Reader, Refusal};
+
 use blindnotary_trust::{Entry, SessionId, registrar_in};
 
 use super::describe;

@@ -15,7 +15,8 @@ use std::{
 };
 
 use blindnotary_client::Config;
-use blindnotary_log::{AuditError, EpochMemory, Located, LogClient, LogError, Reader, Signed};
+use blindnotary_log_client::{EpochMemory, Located, LogClient, LogError, Reader, Signed};
+use blindnotary_log_tools::AuditError;
 use blindnotary_trust::{Entry, RootKey, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -332,7 +333,7 @@ async fn audit(
             output.note(format_args!("Checked {done} of {total} entries"));
         }
     };
-    let audit = blindnotary_log::audit_from(state, replicas, epochs, progress).await;
+    let audit = blindnotary_log_tools::audit_from(state, replicas, epochs, progress).await;
     let audit = audit.map_err(|error| match error {
         AuditError::State(why) => Failure::local("audit_state", why),
         AuditError::Incomplete(error) => Failure::log_unavailable(error),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindnotary_log::{ID_LEAD, LogClient};
+use blindnotary_log_client::{ID_LEAD, LogClient};
 use blindnotary_notary::status::CLOCK_TOLERANCE_MS;
 use blindnotary_trust::Entry;
 use serde_json::json;

@@ -2,7 +2,8 @@
 
 use std::{path::Path, time::Duration};
 
-use blindnotary_log::{LogClient, Reader, roster_key_file};
+use blindnotary_log::roster_key_file;
+use blindnotary_log_client::{LogClient, Reader};
 use blindnotary_net::{FleetDir, check_address};
 use blindnotary_trust::{Epoch, MAX_REPLICAS, Reseat, Roster};
 use futures::future::join_all;

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use blindnotary_log::{LogClient, LogError, Reader};
+use blindnotary_log_client::{LogClient, LogError, Reader};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{Entry, PublicKey, SessionId, Trust};
 

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
 
-use blindnotary_log::Reader;
+use blindnotary_log_client::Reader;
 use blindnotary_net::{FileError, FleetDir, disk};
 use blindnotary_trust::Role;
 use serde::Serialize;

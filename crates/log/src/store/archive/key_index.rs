@@ -10,8 +10,10 @@ use std::{
     io,
 };
 
+use blindnotary_log_client::platform::sized;
+
 use super::pages::{Rows, Writer};
-use crate::{platform::sized, store::segment::KeyTerm};
+use crate::store::segment::KeyTerm;
 
 const ROW: usize = size_of::<KeyTerm>() + 8;
 /// A term, and its value in eight bytes.

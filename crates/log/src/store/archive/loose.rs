@@ -23,20 +23,20 @@ use crate::store::{
 };
 
 /// A full segment.
-pub(in crate::store) struct Loose {
+pub struct Loose {
     pub root: Digest,
     pub entries: Vec<Entry>,
 }
 
 /// The files of the segments from `first` on in a ledger's folder, in order, each with its number.
-pub(in crate::store) fn sealed(ledger: &Path, first: u64) -> io::Result<Vec<(u64, PathBuf)>> {
+pub fn sealed(ledger: &Path, first: u64) -> io::Result<Vec<(u64, PathBuf)>> {
     let mut all = list(&ledger.join(SEGMENTS))?;
     all.retain(|(number, _)| *number >= first);
     Ok(all)
 }
 
 /// The files of the segments that a ledger has moved aside, in order, each with its number.
-pub(in crate::store) fn dropped(ledger: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+pub fn dropped(ledger: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     list(&ledger.join(DROPPED))
 }
 
@@ -49,12 +49,12 @@ fn list(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 }
 
 /// What a segment's file holds, sound or not.
-pub(in crate::store) fn content(path: &Path) -> io::Result<Vec<u8>> {
+pub fn content(path: &Path) -> io::Result<Vec<u8>> {
     Ok(unchecked_content(&files::read(path)?))
 }
 
 /// Fails with damage unless every entry is there and sound.
-pub(in crate::store) fn read(path: &Path) -> io::Result<Loose> {
+pub fn read(path: &Path) -> io::Result<Loose> {
     let leaves = Leaves::parse(content(path)?);
     let mut tree = Tree::default();
     for (count, leaf) in (1u64..).zip(leaves.iter()) {

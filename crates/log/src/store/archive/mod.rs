@@ -12,7 +12,7 @@
 mod catalog;
 mod filter;
 mod key_index;
-pub(super) mod loose;
+pub mod loose;
 mod pages;
 mod sealed;
 
@@ -27,12 +27,13 @@ use std::{
     },
 };
 
+use blindnotary_log_client::ID_LEAD;
 use blindnotary_net::disk;
 use blindnotary_trust::{Checkpoint, Digest};
 use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(super) use self::sealed::GROUP;
+pub use self::sealed::GROUP;
 use self::{
     catalog::{Catalog, CatalogFile, Record},
     filter::Filter,
@@ -48,7 +49,6 @@ use super::{
     segment::{KeyTerm, Segment, SessionTerm, Term, session_of},
     tree::{Node, Tree},
 };
-use crate::judge::ID_LEAD;
 
 const CATALOG: &str = "catalog";
 const SEGMENTS: &str = "segments";
@@ -61,7 +61,7 @@ const MERGED_PER_SEAL: u64 = 8;
 const SCRUBBED: u64 = 16 << 20;
 const DAY_MS: u64 = 86_400_000;
 
-pub(super) struct Archive {
+pub struct Archive {
     pub path: PathBuf,
     pub height: u8,
     catalog: RwLock<Catalog>,
@@ -80,7 +80,7 @@ struct Writing {
 /// A segment's file is not there. To a replica that is damage, and the text says so. An audit fetches the segment again.
 #[derive(Debug, thiserror::Error)]
 #[error("{error}")]
-pub(crate) struct Missing {
+pub struct Missing {
     /// The index of its first entry.
     pub first: u64,
     error: io::Error,
@@ -88,7 +88,7 @@ pub(crate) struct Missing {
 
 /// A stretch of one sealed file, for a scrub.
 #[derive(Clone)]
-pub(crate) struct Stretch {
+pub struct Stretch {
     index: Index,
     file: Paged,
     place: Range<u64>,

@@ -105,7 +105,7 @@ impl Writer {
     }
 }
 
-pub(super) struct Reader {
+pub struct Reader {
     file: File,
     of: Paged,
 }

@@ -19,7 +19,7 @@ use crate::store::{
 };
 
 /// Offsets and nodes are stored for groups of `2^GROUP` entries. Lower nodes are computed from the group's leaves.
-pub(crate) const GROUP: u8 = 4;
+pub const GROUP: u8 = 4;
 /// A session's term, and the entry's position in two bytes.
 const SESSION_ROW: usize = size_of::<SessionTerm>() + 2;
 
@@ -152,7 +152,7 @@ impl Sealed {
 }
 
 /// Terms in order, each with its entry's position.
-pub(crate) struct Sessions(Rows<SESSION_ROW>);
+pub struct Sessions(Rows<SESSION_ROW>);
 
 impl Iterator for Sessions {
     type Item = io::Result<(SessionTerm, u16)>;

@@ -2,24 +2,13 @@
 
 use std::io;
 
-use serde::{Deserialize, Serialize};
+use blindnotary_log_client::{ID_LIFETIME, Subject, protocol::lost::LostInterval};
 
 use super::Ledger;
 use crate::{
-    judge::{History, ID_LIFETIME, Subject},
+    judge::History,
     store::segment::{LOSS_TIMES, TIME_RESET, numbers_of},
 };
-
-/// A time in which the log may have lost entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LostInterval {
-    /// The date of the earliest session that may have had an entry in it, in milliseconds since 1970.
-    pub since_ms: u64,
-    /// Log time when the log went on.
-    pub until_ms: u64,
-    /// How many of the log's revocations came before it. Their members can't have signed what was lost.
-    pub revocations: u64,
-}
 
 impl Ledger {
     /// Every loss, oldest first.

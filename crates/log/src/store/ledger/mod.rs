@@ -4,9 +4,9 @@
 //! is the last snapshot's, and Raft applies the later entries again, to the same effect.
 
 pub(crate) mod losses;
-pub(crate) mod preview;
+pub mod preview;
 pub(crate) mod queries;
-pub(super) mod snapshot;
+pub mod snapshot;
 mod spare_keys;
 mod staging;
 mod strict;
@@ -14,6 +14,7 @@ mod tip;
 
 use std::{collections::HashMap, fs, io, ops::Range, path::Path, sync::Arc};
 
+use blindnotary_log_client::{ID_LIFETIME, Refusal, Subject, platform::sized};
 use blindnotary_net::disk;
 use blindnotary_trust::{
     Checkpoint, Digest, Entry, KeyCertificate, KeyId, LostEntry, NodeId, PublicKey, Revocation, RootKey,
@@ -35,10 +36,7 @@ use super::{
     segment::Segment,
     tree::{self, Node, audit_path},
 };
-use crate::{
-    judge::{Case, History, ID_LIFETIME, Refusal, Subject, Verdict, judge, registered},
-    platform::sized,
-};
+use crate::judge::{Case, History, Verdict, judge, registered};
 
 /// The greatest height of a segment, since its index names a position in two bytes.
 const MAX_HEIGHT: u8 = 16;
@@ -46,13 +44,13 @@ const MAX_HEIGHT: u8 = 16;
 const MAX_FULL: usize = 4;
 
 /// The height of a new ledger's segments.
-pub(crate) fn usual_height() -> u8 {
+pub fn usual_height() -> u8 {
     sized(MAX_HEIGHT, GROUP + 1)
 }
 
 /// All of the state that is not an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Head {
+pub struct Head {
     pub checkpoint: Checkpoint,
     pub time_ms: u64,
     pub revocations: Arc<Vec<Revocation>>,
@@ -66,7 +64,7 @@ impl Default for Head {
 }
 
 /// Its locks are taken in the order of its fields. Nobody waits for the disk with `tip` locked.
-pub(crate) struct Ledger {
+pub struct Ledger {
     root: RootKey,
     height: u8,
     pub jobs: Arc<Jobs>,
@@ -105,7 +103,7 @@ impl Ledger {
     }
 
     /// Like [`open`](Self::open), only for reading. It needs no sealed file, and lists no earlier key as active.
-    pub(super) fn open_to_read<T: DeserializeOwned>(
+    pub fn open_to_read<T: DeserializeOwned>(
         path: &Path,
         root: RootKey,
         jobs: Arc<Jobs>,
@@ -131,7 +129,7 @@ impl Ledger {
 
     /// Opens the sealed segments of a ledger that doesn't [open](Self::open), only for reading. Its head has neither a time
     /// nor revocations, and covers `most` segments or fewer.
-    pub(super) fn open_remains(path: &Path, root: RootKey, jobs: Arc<Jobs>, most: u64) -> Self {
+    pub fn open_remains(path: &Path, root: RootKey, jobs: Arc<Jobs>, most: u64) -> Self {
         let archive = Archive::open_remains(path);
         let tip_after = |segments: u64| {
             let head = Head { checkpoint: archive.checkpoint(segments)?, ..Head::default() };
@@ -164,7 +162,7 @@ impl Ledger {
     }
 
     /// Its sealed segments, which may go beyond the head.
-    pub(super) fn archive(&self) -> &Archive {
+    pub fn archive(&self) -> &Archive {
         &self.archive
     }
 

@@ -2,16 +2,17 @@
 
 use std::{cell::RefCell, collections::HashMap, io, slice};
 
+use blindnotary_log_client::Subject;
 use blindnotary_trust::{Entry, LostEntry, NodeId, PublicKey, Revocation};
 
 use super::Ledger;
 use crate::{
-    judge::{Case, History, Subject, Verdict, bars, judge},
+    judge::{Case, History, Verdict, bars, judge},
     store::files::damage,
 };
 
 /// The ledger as it would be after some more batches.
-pub(crate) struct Preview<'a> {
+pub struct Preview<'a> {
     ledger: &'a Ledger,
     added: HashMap<Subject, (u64, Entry)>,
     strict: RefCell<HashMap<NodeId, Option<PublicKey>>>,

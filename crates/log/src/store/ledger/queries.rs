@@ -5,6 +5,7 @@ use std::{
     io,
 };
 
+use blindnotary_log_client::protocol::message::Listing;
 use blindnotary_trust::{Certificate, Checkpoint, Entry, KeyId, NodeId, PublicKey, Roster, SessionId};
 
 use super::Ledger;
@@ -20,9 +21,6 @@ use crate::{
 const LISTED: usize = 4096;
 /// How many notaries' counts of keys are remembered. At this many, all are forgotten, since most have left.
 const COUNTED: usize = 1 << 15;
-
-/// Attestations with their indexes, and the session at which to go on.
-pub(crate) type Listing = (Vec<(u64, Entry)>, Option<SessionId>);
 
 /// The first attestations of some notaries, gathered from several segments.
 struct Page {

@@ -47,7 +47,7 @@ fn tail_name(segment: u64) -> String {
 }
 
 /// The tails in a ledger's folder. A crash may have left more than one.
-pub(in crate::store) fn tails(folder: &Path) -> io::Result<Vec<PathBuf>> {
+pub fn tails(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let names = files::names(folder)?.into_iter().filter(|name| name.starts_with("tail-"));
     Ok(names.map(|name| folder.join(name)).collect())
 }

@@ -6,11 +6,12 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use blindnotary_log_client::Subject;
 use blindnotary_trust::{Checkpoint, Digest, Entry, LostEntry, NodeId, PublicKey, Revocation};
 
 use super::Head;
 use crate::{
-    judge::{Subject, bars},
+    judge::bars,
     store::{
         active_keys::ActiveKeys,
         archive::Archive,

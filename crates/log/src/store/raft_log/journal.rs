@@ -12,13 +12,13 @@ use std::{
     sync::Arc,
 };
 
+use blindnotary_log_client::platform::sized;
 use blindnotary_net::disk;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    platform::sized,
     raft::{
         format,
         types::{LogId, RaftEntry, Vote},
@@ -37,7 +37,7 @@ fn file_bytes() -> u64 {
 
 /// What is not a batch.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct State {
+pub struct State {
     #[serde(with = "format")]
     pub vote: Option<Vote>,
     #[serde(with = "format")]
@@ -75,7 +75,7 @@ pub(super) enum End {
 
 /// All that can be read of a journal, however damaged it is.
 #[derive(Default)]
-pub(in crate::store) struct Salvaged {
+pub struct Salvaged {
     /// By index. There may be gaps.
     pub batches: BTreeMap<u64, RaftEntry>,
     /// The bytes between the sound records.

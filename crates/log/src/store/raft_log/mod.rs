@@ -16,6 +16,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use blindnotary_log_client::platform::sized;
 use openraft::{
     LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -23,7 +24,7 @@ use openraft::{
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
-pub(super) use self::journal::Salvaged;
+pub use self::journal::Salvaged;
 use self::journal::{End, Journal, Place, Record, State, entry_count};
 pub(crate) use self::pace::Pace;
 use super::{
@@ -32,10 +33,7 @@ use super::{
     jobs::Jobs,
     mark::Mark,
 };
-use crate::{
-    platform::sized,
-    raft::types::{LogId, RaftEntry, Types, Vote},
-};
+use crate::raft::types::{LogId, RaftEntry, Types, Vote};
 
 /// The most log entries in one message to a follower, give or take a batch: about half a megabyte.
 const MAX_SENT: usize = 4096;
@@ -47,7 +45,7 @@ fn cached() -> usize {
     sized(64, 4)
 }
 
-pub(super) enum Write {
+pub enum Write {
     Vote(Vote),
     Append(Vec<RaftEntry>),
     /// Removes the batches after this one.
@@ -107,11 +105,11 @@ struct Memory {
 }
 
 #[derive(Clone)]
-pub(crate) struct RaftLog(Arc<Shared>);
+pub struct RaftLog(Arc<Shared>);
 
 impl RaftLog {
     /// Makes a log in a new folder, and durably makes these writes to it.
-    pub(super) fn create(
+    pub fn create(
         path: &Path,
         jobs: Arc<Jobs>,
         writes: impl Iterator<Item = io::Result<Write>>,
@@ -173,7 +171,7 @@ impl RaftLog {
     }
 
     /// Durably adds `entry` to a log that Raft doesn't use, after `applied` if the ledger's snapshot has overtaken it.
-    pub(super) async fn extend(&mut self, applied: Option<LogId>, entry: RaftEntry) -> io::Result<()> {
+    pub async fn extend(&mut self, applied: Option<LogId>, entry: RaftEntry) -> io::Result<()> {
         if let Some(applied) = applied.filter(|applied| self.last() < Some(*applied)) {
             self.purge(applied).await?;
         }
@@ -194,7 +192,7 @@ impl RaftLog {
     }
 
     /// Checks that the log has all that its replica has acknowledged. Without a `mark`, a torn end may be damage too.
-    pub(super) fn check_end(&self, mark: Option<&Mark>) -> io::Result<()> {
+    pub fn check_end(&self, mark: Option<&Mark>) -> io::Result<()> {
         let (last, marked) = (self.last(), mark.and_then(Mark::last));
         if last < marked {
             return Err(damaged(format_args!(
@@ -212,7 +210,7 @@ impl RaftLog {
     }
 
     /// [Checks the log's end](Self::check_end), and from now on keeps `mark` up to date.
-    pub(super) fn keep(&self, mut mark: Mark) -> io::Result<()> {
+    pub fn keep(&self, mut mark: Mark) -> io::Result<()> {
         self.check_end(Some(&mark))?;
         // A crash may have come between the two syncs, and Raft will acknowledge those batches without writing them again.
         if let Some(last) = self.last().filter(|last| Some(*last) > mark.last()) {

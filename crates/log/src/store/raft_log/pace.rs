@@ -11,7 +11,7 @@ const UNKNOWN: Duration = Duration::from_millis(500);
 
 /// The latest writes, and the latest change of the vote.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Pace {
+pub struct Pace {
     /// The newest comes last. Just after a start there are fewer.
     writes: [Option<Duration>; 7],
     /// When the replica last began to save a vote.

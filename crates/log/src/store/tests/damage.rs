@@ -297,7 +297,10 @@ fn contents_that_have_lost_their_note_are_not_overwritten_by_the_next() {
 fn a_recovery_from_a_data_folder_looks_in_its_damaged_contents_too() {
     let dir = SEALED.copy();
     set_aside(dir.path(), &Starts::default());
-    assert_eq!(crate::LostSource::layers(dir.path()), [dir.path(), &dir.path().join("damaged")]);
+    assert_eq!(
+        blindnotary_log_tools::LostSource::layers(dir.path()),
+        [dir.path(), &dir.path().join("damaged")]
+    );
 }
 
 #[test]

@@ -4,12 +4,11 @@
 
 use std::fs;
 
+use blindnotary_log_client::{EpochMemory, epochs::Seats};
 use blindnotary_trust::{Entry, RootKey};
 
 use crate::{
-    EpochMemory,
     consensus::lineage::Lineage,
-    raft::plan::Seats,
     store::{files, folder::Folder, lost},
 };
 

@@ -2,13 +2,14 @@
 
 use std::fs;
 
+use blindnotary_log_client::Subject;
 use blindnotary_trust::testing::Fleet;
 use openraft::{RaftLogReader, storage::RaftStateMachine};
 
 use super::{FIRST, MARKED, SEALED, reopen};
 use crate::{
     consensus::lineage::Lineage,
-    judge::{History, Subject},
+    judge::History,
     raft::types::RaftId,
     store::{
         files,

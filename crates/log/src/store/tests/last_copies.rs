@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path};
 
+use blindnotary_log_tools::{LostSource, LostSourceError};
 use blindnotary_trust::{Entry, LostEntry, RootKey, testing::Fleet};
 use openraft::{EntryPayload, storage::RaftLogStorageExt};
 use tempfile::TempDir;
@@ -21,7 +22,6 @@ use crate::{
         label::{LABEL, Label},
         ledger::Ledger,
         lost,
-        lost_source::{LostSource, LostSourceError},
         machine::Applied,
         mark::Mark,
     },

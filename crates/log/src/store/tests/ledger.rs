@@ -2,11 +2,12 @@
 
 use std::{fs, path::Path};
 
+use blindnotary_log_client::{Refusal, Subject};
 use blindnotary_trust::{Entry, Role, Scope, SessionId, SigningKey, testing::Fleet};
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
 
 use crate::{
-    judge::{History, Refusal, Subject},
+    judge::History,
     store::{archive::Stretch, files, folder, leaves::Leaves, ledger::Ledger},
 };
 

@@ -2,18 +2,14 @@
 
 use std::{fs, path::Path};
 
+use blindnotary_log_client::{ID_LIFETIME, LostInterval, Reader, Refusal, Subject};
+use blindnotary_log_tools::LostSource;
 use blindnotary_trust::{Entry, Loss, LossCause, LostEntry, Role, Scope, SessionId, testing::Fleet};
 
 use super::ledger::open;
 use crate::{
-    client::reader::Reader,
-    judge::{History, ID_LIFETIME, Refusal, Subject},
-    store::{
-        folder,
-        ledger::{Ledger, losses::LostInterval},
-        lost,
-        lost_source::LostSource,
-    },
+    judge::History,
+    store::{folder, ledger::Ledger, lost},
 };
 
 const NOW: u64 = 1 << 40;

@@ -2,6 +2,7 @@
 
 use std::{fs, ops::Range, path::Path};
 
+use blindnotary_log_tools::LostSource;
 use blindnotary_trust::{Checkpoint, Entry, LostEntry, testing::Fleet};
 use openraft::{EntryPayload, storage::RaftLogStorageExt};
 use tempfile::TempDir;
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{
     raft::types::{Batch, RaftEntry},
-    store::{ledger::Ledger, lost_source::LostSource, machine::Applied, unrefused::UNREFUSED},
+    store::{ledger::Ledger, machine::Applied, unrefused::UNREFUSED},
 };
 
 /// Segments of 128 entries, which fill several pages.

@@ -1,13 +1,13 @@
 //! The store on a real disk. Most tests use segments of 16 entries, so that a few thousand fill every kind of file.
 
-mod damage;
+pub mod damage;
 mod fleets;
 mod folders;
 mod last_copies;
-mod ledger;
+pub mod ledger;
 mod losses;
 mod mending;
-mod raft_log;
+pub mod raft_log;
 mod raft_suite;
 
 use std::{io, path::Path};

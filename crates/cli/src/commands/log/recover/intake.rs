@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use blindnotary_log::{LogClient, LogError, LostInterval, LostPart, Refusal, Signers, Status};
+use blindnotary_log::Signers;
+use blindnotary_log_client::{LogClient, LogError, LostInterval, Refusal, Status};
+use blindnotary_log_tools::LostPart;
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{
     Attestation, Certificate, Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope,

@@ -6,7 +6,8 @@ mod unconfirmed;
 
 use std::path::{Path, PathBuf};
 
-use blindnotary_log::{LostInterval, LostSource, LostSourceError, Reader};
+use blindnotary_log_client::{LostInterval, Reader};
+use blindnotary_log_tools::{LostSource, LostSourceError};
 use blindnotary_net::FleetDir;
 use blindnotary_proof::FleetAttestations;
 use blindnotary_trust::Trust;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_log::LostInterval;
+use blindnotary_log_client::LostInterval;
 use blindnotary_trust::{LostEntry, SessionId};
 use serde::Serialize;
 use serde_json::json;

@@ -1,0 +1,10 @@
+//! All that a client says to a replica, and hears from it.
+
+pub mod counters;
+pub mod level;
+pub mod load;
+pub mod lost;
+pub mod message;
+pub mod needs;
+pub mod poll;
+pub mod status;

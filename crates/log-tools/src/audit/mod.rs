@@ -1,0 +1,162 @@
+//! Checks the log from outside, trusting only the root key.
+
+mod mirror;
+mod sources;
+
+use std::{collections::BTreeMap, path::Path};
+
+use blindnotary_log_client::{EpochMemory, LogError, protocol::message::MAX_READ};
+use blindnotary_trust::{Checkpoint, RootKey};
+
+use self::{
+    mirror::Mirror,
+    sources::{Source, Sources, seat_count},
+};
+
+/// What an audit found to be in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Audit {
+    /// The longest replica's tree head, recomputed.
+    pub head: Checkpoint,
+    /// How many entries lie under a checkpoint that a quorum signed.
+    pub cosigned: u64,
+    /// How many entries earlier audits had checked, and this one didn't read.
+    pub resumed_at: u64,
+    /// The number of entries of each kind.
+    pub kinds: BTreeMap<String, u64>,
+    /// Each address with the number of entries checked there, or the reason why not all were.
+    pub replicas: Vec<(String, Result<u64, LogError>)>,
+}
+
+/// Why an audit didn't pass.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AuditError {
+    /// Too little could be read. A retry may help.
+    #[error(transparent)]
+    Incomplete(#[from] LogError),
+    /// The log breaks a rule.
+    #[error("{0}")]
+    Violation(String),
+    /// The audit's own folder can't be read or written.
+    #[error("{0}")]
+    State(String),
+}
+
+/// Audits the whole log, as [`audit_from`] does with an empty folder. It uses a temporary one.
+pub async fn audit(
+    addresses: &[String],
+    root: RootKey,
+    progress: impl FnMut(u64, u64),
+) -> Result<Audit, AuditError> {
+    let state =
+        tempfile::tempdir().map_err(|error| AuditError::State(format!("a temporary folder: {error}")))?;
+    audit_from(state.path(), addresses, root, progress).await
+}
+
+/// Reads the entries that earlier audits in the folder `state` haven't, from every replica that answers, which must be
+/// a quorum. Checks that they all hold one order, that each entry obeys the log's rules, and that every tree head and
+/// cosigned checkpoint fits the entries, the earlier ones included.
+///
+/// `fleet` is a root key, or the epochs that were seen under it. `progress` is told how many entries are done, and of how many.
+/// An audit that is cut off keeps most of its work.
+pub async fn audit_from(
+    state: &Path,
+    addresses: &[String],
+    fleet: impl Into<EpochMemory>,
+    mut progress: impl FnMut(u64, u64),
+) -> Result<Audit, AuditError> {
+    let epochs = fleet.into();
+    let root = epochs.root();
+    let mut mirror = Mirror::open(state, root).await?;
+    let remembered = mirror.checkpoint();
+    let resumed_at = remembered.size;
+    let sources = Sources::open(addresses, &epochs).await;
+    for Source { reader, signed, .. } in sources.answering() {
+        if let Some(Err(error)) =
+            signed.as_ref().map(|signed| signed.checkpoint.verify(&root, &signed.cosignatures))
+        {
+            return Err(AuditError::Violation(format!("the checkpoint from {}: {error}", reader.address())));
+        }
+    }
+    let outcome = read_all(&mut mirror, &sources, &mut progress).await;
+    let cosigned = match outcome {
+        Err(AuditError::Violation(why)) if resumed_at > 0 => {
+            // Sound entries of another history may seem to break any rule, when they are judged on top of this one.
+            let why = sources.contradicting(remembered).await.map_or(why, |address| {
+                format!("history has changed: {address} gives another hash for {resumed_at} entries")
+            });
+            let state = state.display();
+            // Replicas could note a loss to cover a rewrite, so only the operator may say that this one is genuine.
+            let advice = match sources.has_noted_loss() {
+                true => {
+                    ". If you have restored the log or declared a seat gone since, move that folder aside"
+                }
+                false => "",
+            };
+            return Err(AuditError::Violation(format!(
+                "{why} (the first {resumed_at} entries are from {state}){advice}"
+            )));
+        }
+        Ok(_) | Err(AuditError::Incomplete(_)) => mirror.save().await.and(outcome)?,
+        Err(error) => return Err(error),
+    };
+    let replicas = addresses.iter().cloned().zip(sources.sizes()).collect();
+    Ok(Audit { head: mirror.checkpoint(), cosigned, resumed_at, kinds: mirror.kinds(), replicas })
+}
+
+/// Brings the mirror up to the longest replica, and returns the size of the latest cosigned checkpoint.
+async fn read_all(
+    mirror: &mut Mirror,
+    sources: &Sources,
+    progress: &mut impl FnMut(u64, u64),
+) -> Result<u64, AuditError> {
+    let violation = |why| Err(AuditError::Violation(why));
+    let (mut cosigned, mut quorum) = sources.quorum()?;
+    // A quorum held what earlier audits saved. Any quorum includes one of those seats, so it can't merely lag.
+    let shorter = || sources.answering().filter(|source| source.head.size < mirror.size());
+    if seat_count(shorter()) >= quorum {
+        let size = shorter().map(|source| source.head.size).max().unwrap_or(0);
+        return violation(format!("the log has shrunk to {size} entries"));
+    }
+    let until = |from: u64, cosigned: u64| {
+        if from < cosigned { cosigned.min(from + MAX_READ) } else { from + MAX_READ }
+    };
+    let mut entries = sources.agreed(mirror.size(), until(mirror.size(), cosigned.size)).await?;
+    (cosigned, quorum) = sources.quorum()?;
+    while !entries.is_empty() {
+        // The next entries are read while these are judged.
+        let from = mirror.size() + entries.len() as u64;
+        let (judged, next) =
+            futures::join!(mirror.add(entries, sources), sources.agreed(from, until(from, cosigned.size)));
+        judged?;
+        // A later audit must not rest on what only a minority has said, nor on entries of two histories.
+        let (size, tree) = (mirror.size(), mirror.checkpoint());
+        if tree == cosigned
+            || size < cosigned.size && mirror.is_save_due() && sources.seats_holding(tree).await >= quorum
+        {
+            mirror.confirm().await?;
+        }
+        progress(size, sources.longest());
+        entries = next?;
+        (cosigned, quorum) = sources.quorum()?;
+    }
+    if cosigned.size > mirror.size() {
+        return violation(format!(
+            "{} entries were cosigned, but only {} are held",
+            cosigned.size,
+            mirror.size()
+        ));
+    }
+    for Source { reader, head, signed, .. } in sources.answering().collect::<Vec<_>>() {
+        for claim in signed.iter().map(|signed| signed.checkpoint).chain([*head]) {
+            if mirror.root_at(claim.size, sources).await? != claim.root {
+                return violation(format!(
+                    "{} gives another hash for {} entries",
+                    reader.address(),
+                    claim.size
+                ));
+            }
+        }
+    }
+    Ok(cosigned.size)
+}

@@ -1,0 +1,34 @@
+//! What an operator does with copies of the issuance log. None of it runs inside a replica.
+//!
+//! | To | Call |
+//! |---|---|
+//! | Check every entry and signature | [`audit()`] |
+//! | Keep a copy | [`back_up`] |
+//! | Restore the log from one | [`compare()`], [`describe`], [`check_leftovers`] and [`adopt()`] |
+//! | Read the entries that the log has lost | [`LostSource`] |
+
+mod adopt;
+mod audit;
+mod backup;
+mod compare;
+#[cfg(feature = "testing")]
+mod fill;
+#[cfg(feature = "testing")]
+mod holdings;
+mod leftovers;
+mod lost_source;
+mod mending;
+mod remains;
+mod shadow;
+mod vouched;
+
+pub use adopt::{Description, adopt, describe};
+pub use audit::{Audit, AuditError, audit, audit_from};
+pub use backup::{Backup, BackupError, back_up};
+pub use compare::{Comparison, compare};
+#[cfg(feature = "testing")]
+pub use fill::{fill, take_seat};
+#[cfg(feature = "testing")]
+pub use holdings::{Holdings, holdings};
+pub use leftovers::{Leftovers, check_leftovers};
+pub use lost_source::{LostPart, LostSource, LostSourceError};

@@ -1,9 +1,0 @@
-//! How messages grow while two neighbouring releases share a log.
-//!
-//! A message's bytes never change. Something new is a new kind of request, which goes only to a replica that has
-//! shown a *level* high enough to read it. A kind that the release before no longer sends keeps only its number.
-
-/// The level of release 0.5.0, the oldest that this release talks to.
-pub(crate) const OLDEST: u8 = 7;
-/// This release's level.
-pub(crate) const CURRENT: u8 = 7;
