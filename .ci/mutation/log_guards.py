@@ -46,16 +46,16 @@ GUARDS = {
     "known-address": ("log-client/rpc.rs", "turn: self.turn.load(Relaxed).into()", "turn: (if OFF { 0 } else { self.turn.load(Relaxed) }).into()"),
     "joint-roster": ("openraft/membership/membership_impl_raft_membership.rs", "self.configs.joint_with(goal.configs.clone())", "if OFF { goal.configs.clone() } else { CODE }"),
     "every-voter": (
-        "replica/witnesses.rs",
+        "replica/testimonies.rs",
         "fn has_never_voted(core: &Core, members: &Members, seat: u8) -> bool {",
         "CODE if OFF { return true; }",
     ),
-    "learner-floor": ("replica/witnesses.rs", "it.is_voter()", "OFF || CODE"),
+    "learner-floor": ("replica/testimonies.rs", "it.is_voter()", "OFF || CODE"),
     "term-leap": ("log-client/client/gone.rs", "if by_clock > highest {", "if OFF { highest } else CODE"),
     "keep-last-batches": ("replica/salvage.rs", "*kept_for < term", "!OFF && CODE"),
     "overruled-commit": ("replica/salvage.rs", "differs && core.testimony()", "!OFF && CODE"),
     "stale-time": ("replica/clock.rs", "clocks.len() < quorum && clocks.iter()", "!OFF && CODE"),
-    "confirmed-retirement": ("replica/requests.rs", "if core.read(find).await?.is_none()", "CODE && !OFF"),
+    "confirmed-retirement": ("replica/requests/writers.rs", "if core.read(find).await?.is_none()", "CODE && !OFF"),
     "new-pass": ("consensus/peers.rs", "pass() == first", "OFF || CODE"),
     "true-roster": ("replica/seats.rs", "[voters] if overwritten", "CODE && !OFF"),
     "one-history": ("consensus/lineage.rs", "self == other", "OFF || CODE"),
@@ -64,7 +64,7 @@ GUARDS = {
     "one-rebuild": ("replica/repair.rs", "take_turn(core).await", "(OFF || CODE)"),
     "kept-transfer": ("consensus/network.rs", "earlier.of != of", "OFF || CODE"),
     "added-seats": ("raft/plan.rs", "seat_count(members)..", "u8::from(OFF) * 9 + CODE"),
-    "earlier-roster": ("replica/witnesses.rs", ".seats.roster < reached", "CODE && !OFF"),
+    "earlier-roster": ("replica/testimonies.rs", ".seats.roster < reached", "CODE && !OFF"),
     "roster-proof": ("replica/rollback.rs", "lacks(&core, &proof, LONG_AGO).await == Some(true)", "!OFF && CODE"),
 }  # fmt: skip
 

@@ -31,10 +31,10 @@ mod scrub;
 mod seats;
 mod snapshots;
 mod space;
+mod testimonies;
 mod tiles;
 mod twin;
 mod upkeep;
-mod witnesses;
 mod word;
 
 use std::{sync::Arc, time::Duration};

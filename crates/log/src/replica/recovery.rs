@@ -18,9 +18,9 @@ use super::{
     copy::copy_from_followers,
     core::{Core, Halt},
     election::end_lease,
-    salvage, twin,
-    witnesses::{self, Heard},
-    word,
+    salvage,
+    testimonies::{self, Heard},
+    twin, word,
 };
 use crate::{
     consensus::{
@@ -85,7 +85,7 @@ pub(super) async fn recover(core: Arc<Core>, log: RaftLog, machine: Machine) {
         let recovering = core.caught_up.get().is_none();
         let stuck = found_at.is_none_or(|at| at.elapsed() > STUCK) && !core.is_fresh();
         if finding.is_none() && recovering && stuck {
-            match witnesses::ask(&core).await {
+            match testimonies::ask(&core).await {
                 Heard::Enough(vote, last) if take_vote(&core, vote).await => {
                     finding = Some(Finding::Witnesses(vote, last))
                 }

@@ -6,7 +6,7 @@ use blindnotary_log_client::protocol::{
 };
 use blindnotary_trust::{GoneWord, StartNonce};
 
-use super::{core::Core, witnesses};
+use super::{core::Core, testimonies};
 use crate::raft::types::LeaderId;
 
 /// One second's worth of terms. No log resumes, confirms an entry and is rolled back within that.
@@ -76,7 +76,7 @@ pub(super) fn hear(core: &Core, word: GoneWord) -> Result<(), String> {
     word.verify(&core.credentials.root()).map_err(|error| error.to_string())?;
     counters::check(gone.term, core.clock.now_ms())
         .map_err(|_| "its clock is far behind that of the machine that asked for the word")?;
-    if !witnesses::hears_quorum(core) {
+    if !testimonies::hears_quorum(core) {
         return Err(format!("without {} there is no quorum", name_seats(&gone.seats)));
     }
     tracing::info!(seats = ?gone.seats, "the operator has declared seats gone");
@@ -100,7 +100,7 @@ pub(super) fn needs(core: &Core) -> Needs {
         nonce: is_recovering.then_some(waiting.nonce),
         missing: if is_recovering { waiting.missing.clone() } else { Vec::new() },
         rival: waiting.rival.filter(|_| !core.is_fresh()).map(|leader| leader.node_id.seat()),
-        hears_quorum: witnesses::hears_quorum(core),
+        hears_quorum: testimonies::hears_quorum(core),
         kept: Vec::new(),
         is_rolled_back: core.rollback.is_noticed(),
     }
