@@ -108,7 +108,12 @@ pub fn remove(path: &Path) -> io::Result<()> {
 /// Makes a folder durable, with its name and all that it holds. Programs that copy one leave it in the kernel's cache.
 pub fn sync_copy(folder: &Path) -> io::Result<()> {
     // As deep as `entries/segments/N`, and no deeper, since a link may lead in a circle.
-    sync_tree(folder, 3)?;
+    for step in plan_syncs(folder, 3) {
+        match step {
+            Syncing::One(path) => sync_if_readable(&path)?,
+            Syncing::FileSystem(folder) => sync_file_system(&folder)?,
+        }
+    }
     sync_if_readable(&folder.join(".."))
 }
 
@@ -123,11 +128,42 @@ fn holders_of_links(path: &Path) -> Vec<PathBuf> {
     path.ancestors().filter(|step| step.is_symlink()).map(|link| disk::parent(link).to_owned()).collect()
 }
 
-fn sync_tree(path: &Path, depth: u8) -> io::Result<()> {
-    if depth > 0 {
-        names(path).unwrap_or_default().iter().try_for_each(|name| sync_tree(&path.join(name), depth - 1))?;
+/// A folder with more files than this is synced with its whole file system, so that a start doesn't grow with the log.
+/// A smaller one isn't, since that also waits for whatever other programs have written there.
+const MOST_FILES_SYNCED: usize = 1024;
+
+/// One step towards a durable folder.
+#[derive(Debug, PartialEq)]
+enum Syncing {
+    One(PathBuf),
+    /// The files in this folder, and with them all else on its file system.
+    FileSystem(PathBuf),
+}
+
+fn plan_syncs(path: &Path, depth: u8) -> Vec<Syncing> {
+    let listed = (depth > 0).then(|| fs::read_dir(path).ok()).flatten();
+    let mut inner = Vec::from_iter(listed.into_iter().flatten().flatten());
+    let mut steps = Vec::new();
+    if inner.len() > MOST_FILES_SYNCED {
+        // A link or a folder may lead to another file system.
+        inner.retain(|entry| !entry.file_type().is_ok_and(|kind| kind.is_file()));
+        steps.push(Syncing::FileSystem(path.into()));
     }
-    sync_if_readable(path)
+    inner.sort_by_cached_key(fs::DirEntry::file_name);
+    steps.extend(inner.iter().flat_map(|entry| plan_syncs(&entry.path(), depth - 1)));
+    steps.push(Syncing::One(path.into()));
+    steps
+}
+
+#[cfg(target_os = "linux")]
+fn sync_file_system(folder: &Path) -> io::Result<()> {
+    Ok(rustix::fs::syncfs(File::open(folder)?)?)
+}
+
+/// Only Linux has one call that waits for a whole file system.
+#[cfg(not(target_os = "linux"))]
+fn sync_file_system(folder: &Path) -> io::Result<()> {
+    names(folder)?.iter().try_for_each(|name| sync_if_readable(&folder.join(name)))
 }
 
 /// What can't be opened is another's, as `lost+found` is, or damage for which its reader has a remedy. A read-only
@@ -262,6 +298,23 @@ fn a_copy_is_synced_despite_links_that_loop_and_a_file_system_that_has_no_sync()
         std::os::unix::fs::symlink(".", folder.path().join(name)).unwrap();
     }
     sync_if_readable("/proc".as_ref()).unwrap();
+    sync_copy(folder.path()).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_long_log_takes_no_more_syncs_than_a_short_one_and_its_links_are_still_followed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    std::os::unix::fs::symlink("/proc/version", path("moved")).unwrap();
+    (1..MOST_FILES_SYNCED).for_each(|number| fs::write(path(&number.to_string()), "").unwrap());
+    let short = plan_syncs(folder.path(), 1);
+    assert!(short.len() == MOST_FILES_SYNCED + 1 && short.iter().all(|it| matches!(it, Syncing::One(_))));
+
+    fs::write(path("0"), "").unwrap();
+    let whole = folder.path().to_owned();
+    let long = [Syncing::FileSystem(whole.clone()), Syncing::One(path("moved")), Syncing::One(whole)];
+    assert_eq!(plan_syncs(folder.path(), 1), long);
     sync_copy(folder.path()).unwrap();
 }
 
