@@ -32,6 +32,8 @@ const UNMET: Record<string, string> = {
   open_template: "your template leaves part of the page unread",
   holder: "it doesn't say whose account it is",
   format_5: "its format can misread a true page",
+  future: "a date may lie in the future",
+  charset: "a shown text can't be decoded",
   bound: "an amount needs a template",
   part: "it shows only a part of the page",
   end: "the page may have been cut short",
@@ -99,6 +101,8 @@ const INSTEAD: Record<string, string> = {
   open_template: "A new proof won't help. Accept the risk under “More settings”, or get a template that reads it all.",
   holder: "Get a template that takes the holder from elsewhere, and ask for a new proof that is made with it.",
   format_5: "Ask for a new proof. First mend any mistake that `template check` names.",
+  future: "Ask for a new proof, which counts no later day.",
+  charset: "Ask for a new proof, under a template that names the page's charset.",
   part: "Get a template for this bank, and ask for a new proof that is made with it.",
   bound: "Get a template for this bank and amount, and ask for a new proof that is made with it.",
 };

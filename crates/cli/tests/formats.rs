@@ -246,15 +246,19 @@ fn a_restored_logs_proof_and_capture_verify_under_the_first_days_trust_file() {
 }
 
 #[test]
-fn a_template_of_version_3_and_its_amendment_pass_a_stored_proof_and_one_from_its_capture() {
+fn a_template_of_version_3_and_its_amendment_open_a_stored_proof_and_pass_one_from_its_capture() {
     let dir = copy("v5");
     succeed(&dir, "disclose template.capture --will-review -o new.proof");
     let lender =
         "--trust trust.json --cacert ca.pem --template template.json --max-age any --allow-open-template";
-    for proof in ["page.proof", "new.proof"] {
+    // The stored proof doesn't show that its hidden dates had come.
+    let stored = format!("verify page.proof {lender} --amendment amendment.json --json --bind");
+    let refusal = rig::Ran::new(&dir, &Vec::from_iter(stored.split(' ').chain(["loan 7"])), "");
+    assert!(refusal.stderr.contains("`day` may lie after the session"), "{}", refusal.stderr);
+    for (proof, is_valid) in [("page.proof --inspect", false), ("new.proof", true)] {
         let flags = format!("verify {proof} {lender} --amendment amendment.json --json --bind");
         let report = rig::Ran::new(&dir, &Vec::from_iter(flags.split(' ').chain(["loan 7"])), "").ok();
-        assert_eq!((&report["valid"], &report["at_least"]), (&json!(true), &json!({"pay": "15000.00"})));
+        assert_eq!((&report["valid"], &report["at_least"]), (&json!(is_valid), &json!({"pay": "15000.00"})));
         assert_eq!(report["ignored"], json!([{"place": "/requests/0/json", "name": "next"}]));
     }
 }

@@ -12,12 +12,13 @@ use blindnotary_shape::{Found, Offer, Page, Shape, Unmet, decimal};
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Beside, Error, Kind, Pointer, Reading, Result,
+    Beside, Error, Kind, Pointer, Reading, Result, calendar, charset,
     draft::{Body, ONE_CUSTOMER},
     file,
     interview::Interview,
     lengths, totals,
     unheld::{self, Surroundings},
+    unshared,
 };
 
 /// What stands in a spoiled sample for a value that is held.
@@ -185,8 +186,7 @@ pub fn run(
 ) -> Result<Checked> {
     let has_cursor = body.placed.iter().any(|it| shape["requests"][0]["cursor"] == it.name);
     let shape = unbounded(shape.clone())?;
-    let readings = Vec::from_iter(pages.iter().map(|page| reading(&shape, page)));
-    check_fit(&shape, pages, &readings)?;
+    let readings = fit(&shape, pages)?;
     interview.counts_bytes =
         interview.old.0.get(lengths::KEY).is_none() && lengths::counts_bytes(interview, &shape, pages)?;
     if has_cursor && shape.peek(0, &pages[0]).is_ok_and(|peek| peek.cursor.is_none()) {
@@ -197,10 +197,11 @@ pub fn run(
 
     let samples = Samples::new(&shape, pages, interview);
     body.meant.review(interview, &samples)?;
-    body.placed
-        .iter()
-        .filter(|it| it.kind == Kind::Amount)
-        .try_for_each(|pointer| review_limit(interview, &samples, pointer))?;
+    body.placed.iter().try_for_each(|pointer| match pointer.kind {
+        Kind::Amount => review_limit(interview, &samples, pointer),
+        Kind::Date => calendar::review(interview, &samples, pointer),
+        _ => Ok(()),
+    })?;
     if interview.questions.is_empty() {
         body.meant.spoils(&samples).iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
         check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
@@ -209,6 +210,7 @@ pub fn run(
         for surroundings in body.meant.surroundings(interview, &samples) {
             unheld::review(interview, answers, &samples, surroundings)?;
         }
+        unshared::review(interview, answers, body, &samples)?;
     }
     let rows = |offers: Vec<Offer>| {
         let pointed = offers.into_iter().filter_map(|offer| {
@@ -278,7 +280,7 @@ fn review_limit(
     )
 }
 
-/// The shape that has these `keys` for `request`.
+/// The shape that has these `keys` for `request`, and reads decoded pages.
 pub fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<String, Value>) -> Value {
     let mut shape = json!({"requests": [keys], "fields": fields});
     let pages = &request["pages"];
@@ -292,6 +294,9 @@ pub fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<Str
         if !value.is_null() {
             shape["requests"][0][key] = value.clone();
         }
+    }
+    if keys.get("json").is_none() {
+        shape["requests"][0][charset::KEY] = "utf-8".into();
     }
     if !most.is_null() {
         shape["link"] = link.clone();
@@ -318,11 +323,12 @@ fn meaning(found: &Found, decimals: u8) -> String {
 }
 
 /// Fails unless the first customer's page is read, and the others' fail at most a test.
-fn check_fit(shape: &Shape, pages: &[Page<&[u8]>], readings: &[Reading]) -> Result<()> {
+pub fn fit(shape: &Shape, pages: &[Page<&[u8]>]) -> Result<Vec<Reading>> {
+    let readings = Vec::from_iter(pages.iter().map(|page| reading(shape, page)));
     if let Err(cause) = &readings[0] {
         return Err(Error(format!("with these answers, the first customer's page is refused {cause}")));
     }
-    for (number, (page, reading)) in (1..).zip(pages.iter().zip(readings)) {
+    for (number, (page, reading)) in (1..).zip(pages.iter().zip(&readings)) {
         if let Some(cause) = shape.departure_of(0, page).filter(|_| reading.is_err()) {
             return Err(Error(format!(
                 "with these answers, customer {number}'s page is refused {cause}. Free what differs, or take a \
@@ -330,7 +336,7 @@ fn check_fit(shape: &Shape, pages: &[Page<&[u8]>], readings: &[Reading]) -> Resu
             )));
         }
     }
-    Ok(())
+    Ok(readings)
 }
 
 /// The fields that say who the customer is.

@@ -4,25 +4,27 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindnotary_shape::{MAX_TEXT, NewName, Page, markup::Dialect};
 use blindnotary_template::Template;
+use blindnotary_text::Charset;
+use jiff::civil::Date;
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Answers, Beside, Error, Kind, Pointer, Question, Result,
+    Answers, Beside, Error, Kind, Pointer, Question, Result, charset,
     check::{self, Meant, Samples},
-    csv,
     defaults::{self, Attempt},
     fields::{declared, settle, settle_link},
     file::{self, BODY_KEYS},
+    format::{Format, response},
     head,
     interview::{Applied, Interview},
-    json, lengths, markup,
+    lengths, markup,
     old::{self, Old},
     spelling, unlike,
     wording::ANY,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
-const SHAPE_KEYS: [&str; 4] = ["head", "lists", "guard", "last_tag"];
+const SHAPE_KEYS: [&str; 5] = ["head", "lists", "guard", "last_tag", charset::KEY];
 /// The most bytes of a cursor without `longest`.
 const USUAL_CURSOR: usize = 128;
 
@@ -42,6 +44,9 @@ pub struct Draft {
     nestings: BTreeMap<usize, Vec<usize>>,
     /// Whether its only request is known to fit in a proof. Building readers takes seconds.
     is_compiled: bool,
+    today: Date,
+    /// A shape of only the request that was drafted last.
+    last_shape: Value,
 }
 
 /// A result, or else the questions that must be answered first.
@@ -76,8 +81,9 @@ pub struct Body<'p> {
 }
 
 impl Draft {
-    /// Starts from a file of version 3, whose shapes it replaces. `link` names the id that all pages share.
-    pub fn new(text: &str, pointers: Vec<Pointer>, link: Option<&str>) -> Result<Self> {
+    /// Starts from a file of version 3, whose shapes it replaces. `link` names the id that all pages share, and
+    /// `now_ms` is the time since 1970.
+    pub fn new(text: &str, pointers: Vec<Pointer>, link: Option<&str>, now_ms: u64) -> Result<Self> {
         let mut file = file::parse(text)?;
         if file["version"] != 3 {
             return Err(Error("only version 3 can be drafted, so run `template upgrade` first".to_owned()));
@@ -132,6 +138,8 @@ impl Draft {
             applied: Applied::default(),
             nestings: BTreeMap::new(),
             is_compiled: false,
+            last_shape: Value::Null,
+            today: blindnotary_shape::latest_day(now_ms),
         })
     }
 
@@ -168,6 +176,39 @@ impl Draft {
         if (1..pages.len()).any(|later| pages[..later].iter().any(|it| it.body == pages[later].body)) {
             return Err(Error(ONE_CUSTOMER.to_owned()));
         }
+        let content_type = head::content_type(pages)?;
+        let format = Format::of(&content_type, pages[0].body)?;
+        if format == Format::Json {
+            return self.shape_text(request, pages, answers);
+        }
+        let mut interview = Interview::new(answers, request, Map::new());
+        interview.old = self.old[request].clone();
+        let is_html = format == Format::Markup(Dialect::Html);
+        let (charset, bodies) = charset::decode(&mut interview, pages, (&content_type, is_html))?;
+        self.applied.extend(interview.applied);
+        let decoded = pages.iter().zip(&bodies).map(|(&page, body)| Page { body: body.as_bytes(), ..page });
+        let decoded = Vec::from_iter(decoded);
+        if let Format::Markup(dialect) = format {
+            for pointer in self.pointers.iter_mut().filter(|it| !self.placed.contains_key(&it.name)) {
+                let text = charset::from_source(&pointer.text, decoded[0].body, dialect);
+                text.into_iter().for_each(|text| pointer.text = text);
+            }
+        }
+        let step = self.shape_text(request, &decoded, answers)?;
+        if let Step::Done(_) = step {
+            let labelled = Charset::of_content_type(&content_type).ok().flatten();
+            if charset != labelled.unwrap_or(Charset::UTF_8) {
+                self.file["requests"][request][charset::KEY] = charset.name().to_ascii_lowercase().into();
+            }
+            self.is_compiled &= charset == Charset::UTF_8;
+            self.last_shape["requests"][0][charset::KEY] = charset.name().into();
+            check::fit(&check::unbounded(self.last_shape.take())?, pages)?;
+        }
+        Ok(step)
+    }
+
+    /// Like [`Draft::shape`], for pages whose bodies have been decoded.
+    fn shape_text(&mut self, request: usize, pages: &[Page<&[u8]>], answers: &Answers) -> Result<Step> {
         let mut answers = answers.clone();
         let mut first = self.attempt(request, pages, (&answers, None));
         let is_answered = answers.set.keys().any(|name| name.ends_with(".unlike"));
@@ -198,6 +239,7 @@ impl Draft {
         self.applied = attempt.applied;
         self.is_compiled = defaults.is_compiled && self.old.len() == 1;
         self.fields = attempt.fields;
+        self.last_shape = attempt.shape;
         for (key, value) in attempt.keys.as_object().into_iter().flatten() {
             self.file["requests"][request][key] = value.clone();
         }
@@ -219,6 +261,7 @@ impl Draft {
     ) -> Result<(Interview<'a>, Option<Body<'_>>)> {
         let mut interview = Interview::new(answers, request, self.fields.clone());
         interview.authored = authored;
+        interview.today = self.today;
         interview.old = self.old[request].clone();
         interview.is_last = file::requests(&self.file)[request + 1..].iter().all(file::is_document);
         interview.declared = self.file["requests"][request].clone();
@@ -423,48 +466,3 @@ impl Draft {
 
 pub const ONE_CUSTOMER: &str =
     "give the pages of different customers. What two have in common counts as the bank's";
-
-/// All that a request says of its response, unless some question must be answered first.
-fn response<'p>(
-    interview: &mut Interview,
-    pointers: &[&'p Pointer],
-    pages: &[Page<&[u8]>],
-) -> Result<Option<Body<'p>>> {
-    let content_type = head::content_type(interview, pages)?;
-    let essence = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
-    let bodies = Vec::from_iter(pages.iter().map(|page| page.body));
-    // Servers often send JSON as text/html, and a download under a type that names no format.
-    let start = bodies[0].iter().find(|byte| byte.is_ascii_graphic());
-    let body = if essence.ends_with("json") || matches!(start, Some(b'{' | b'[')) {
-        json::draft(interview, pointers, &bodies)?
-    } else if essence.ends_with("html") || essence.ends_with("xml") || start == Some(&b'<') {
-        let named = Dialect::named_by(&essence);
-        let is_html = bodies[0].windows("<html".len()).any(|it| it.eq_ignore_ascii_case(b"<html"));
-        let (dialect, name) = if is_html { (Dialect::Html, "html") } else { (Dialect::Xml, "xml") };
-        let mut body = markup::draft(interview, pointers, &bodies, named.unwrap_or(dialect))?;
-        body.iter_mut().filter(|_| named.is_none()).for_each(|body| body.keys["dialect"] = name.into());
-        body
-    } else if essence.ends_with("csv") || csv::is_likely(bodies[0]) {
-        csv::draft(interview, pointers, &bodies)?
-    } else {
-        return Err(Error(format!(
-            "only JSON, HTML, XML and CSV can be drafted, and this page is {essence}"
-        )));
-    };
-    let Some(mut body) = body else { return Ok(None) };
-    let mut head = head::draft(interview, pages)?;
-    for &pointer in pointers.iter().filter(|it| it.kind == Kind::Id) {
-        if body.placed.iter().all(|it| it.name != pointer.name)
-            && let Some(name) = head::find(interview, pages, &pointer.text)?
-        {
-            head[name] = format!("{{{}}}", pointer.name).into();
-            body.placed.push(pointer);
-        }
-    }
-    interview.old.keep_headers(&mut head);
-    body.keys["content_type"] = content_type.into();
-    if !head.is_null() {
-        body.keys["head"] = head;
-    }
-    Ok(Some(body))
-}

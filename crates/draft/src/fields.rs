@@ -16,17 +16,14 @@ const UNMASKED: usize = 4;
 /// A pointer's field, with what the file already says of it.
 pub fn declared(pointer: &Pointer, mut field: Value) -> Value {
     field["type"] = pointer.kind.to_string().into();
-    let (key, value) = match pointer.kind {
-        Kind::Name | Kind::Text => ("show", json!(true)),
-        Kind::Word => ("take", json!([pointer.text])),
-        _ => return field,
-    };
-    field[key] = field.get(key).cloned().unwrap_or(value);
+    if matches!(pointer.kind, Kind::Name | Kind::Text) && field.get("show").is_none() {
+        field["show"] = true.into();
+    }
     field
 }
 
 /// Gives a field the keys that the author has set, and asks for a test if it would prove nothing.
-pub fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) -> Result<()> {
+pub fn settle(interview: &mut Interview, Pointer { name, kind, text }: &Pointer) -> Result<()> {
     if let Value::String(lost) = file::remove(&mut interview.fields[name], UNDECIDED) {
         let text = format!("The older template said more about {name} than a draft does by itself. {lost}");
         let choices = vec![("done".to_owned(), "I have held all of that, or I do without it".to_owned())];
@@ -36,13 +33,20 @@ pub fn settle(interview: &mut Interview, Pointer { name, kind, .. }: &Pointer) -
     }
     for key in BOUNDS.into_iter().chain([
         "like", "negative", "label", "show", "longest", "pattern", "unique", "take", "skip", "months",
+        "future",
     ]) {
         let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
         interview.fields[name][key] = match key {
             "take" | "skip" | "months" => text.split('|').collect(),
-            "show" | "longest" | "unique" => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+            "show" | "longest" | "unique" | "future" => {
+                serde_json::from_str(text).unwrap_or_else(|_| text.into())
+            }
             _ => text.into(),
         };
+    }
+    if *kind == Kind::Word && interview.fields[name].get("take").is_none() {
+        interview.fields[name]["take"] = json!([text]);
+        interview.copies_word.insert(name.clone());
     }
     let field = &interview.fields[name];
     let (key, question) = match kind {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
@@ -170,6 +171,9 @@ pub struct Interview<'a> {
     pub counts_bytes: bool,
     /// For each field of the type `word`, all that the samples' rows have there.
     pub words: BTreeMap<String, BTreeSet<String>>,
+    /// Those of them that take the word which was pointed at, since the author has given no other.
+    pub copies_word: BTreeSet<String>,
+    pub today: Date,
     /// The id with which the request asks for its next page.
     pub cursor: Option<String>,
     /// Whether no later request could have a field that this one lacks.
@@ -210,6 +214,8 @@ impl<'a> Interview<'a> {
             declared: Value::Null,
             counts_bytes: false,
             words: BTreeMap::new(),
+            copies_word: BTreeSet::new(),
+            today: Date::ZERO,
             cursor: None,
             is_last: false,
             repeated: BTreeSet::new(),

@@ -15,7 +15,7 @@
 //!     .map(|body| Page { head, body: body.as_bytes(), cursor: b"" });
 //! let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
 //! let mut answers = Answers::default();
-//! let mut draft = Draft::new(r#"{"version": 3, "requests": [{"url": "https://bank.example/me"}]}"#, vec![holder], None)?;
+//! let mut draft = Draft::new(r#"{"version": 3, "requests": [{"url": "https://bank.example/me"}]}"#, vec![holder], None, 0)?;
 //!
 //! assert!(matches!(draft.shape(0, &pages, &answers)?, Step::Asks(_)));
 //! answers.free.insert("visits".into());
@@ -25,12 +25,15 @@
 //! ```
 
 mod amend;
+mod calendar;
+mod charset;
 mod check;
 mod csv;
 mod defaults;
 mod draft;
 mod fields;
 mod file;
+mod format;
 mod head;
 mod interview;
 mod json;
@@ -43,6 +46,7 @@ mod spelling;
 mod totals;
 mod unheld;
 mod unlike;
+mod unshared;
 mod upgrade;
 mod wording;
 

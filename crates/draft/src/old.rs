@@ -41,6 +41,11 @@ impl Old {
             .unwrap_or(&Value::Null)
     }
 
+    /// Whether its `head` holds or frees this header.
+    pub fn names_header(&self, name: &str) -> bool {
+        self.0["head"].as_object().is_some_and(|head| head.keys().any(|it| it.eq_ignore_ascii_case(name)))
+    }
+
     /// Adds to a new `head` the headers that it doesn't name.
     pub fn keep_headers(&self, head: &mut Value) {
         for (name, value) in self.0["head"].as_object().into_iter().flatten() {

@@ -1,8 +1,8 @@
 //! Finding a field's `like` from the values that the pages have. Where they leave a doubt, the author is asked.
 
-use blindnotary_shape::{Page, Shape};
+use blindnotary_shape::{Page, Shape, Value as Found, decimal};
 use iso_currency::{Currency, IntoEnumIterator};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{Error, Kind, Pointer, Result, interview::Interview};
 
@@ -12,7 +12,7 @@ const PRESS_MONTHS: [&str; 12] =
 /// The bytes of an id, unless its field says otherwise, and the most that it may say.
 const USUAL_ID: usize = 48;
 const LONGEST_ID: usize = 256;
-/// How many values are tried against each spelling of a date.
+/// How many values are tried against each spelling.
 const MAX_TRIED: usize = 200;
 
 /// Who a page's values are written for.
@@ -68,7 +68,11 @@ fn settle_like(
     let mut text = format!("How would {} spell {question}.", pointer.name);
     let signs = parts(&values[0]).map(|(prefix, _, suffix)| possible_signs(&format!("{prefix} {suffix}")));
     let signs = signs.filter(|_| pointer.kind == Kind::Amount).unwrap_or_default();
-    let mut choices = Vec::from_iter(likes.iter().map(|like| (like.clone(), String::new())));
+    let meaning = |like: &String| match read(json!({"type": "amount", "like": like}), &values[..1])[..] {
+        [Some((Found::Amount(units), decimals))] => format!("{} is {}", values[0], decimal(units, decimals)),
+        _ => String::new(),
+    };
+    let mut choices = Vec::from_iter(likes.iter().map(|like| (like.clone(), meaning(like))));
     match &likes[..] {
         [like] if signs.is_empty() => {
             field["like"] = like.as_str().into();
@@ -80,8 +84,7 @@ fn settle_like(
         [like] => return settle_sign(interview, pointer, (like, &signs), values),
         _ if signs.is_empty() => {}
         _ => {
-            let meaning = format!("if {} is above zero", values[0]);
-            choices.iter_mut().for_each(|choice| choice.1.clone_from(&meaning));
+            choices.iter_mut().for_each(|choice| choice.1 += ", if that is above zero");
             text += &format!(" Set {}.negative to how it spells that below zero.", pointer.name);
         }
     }
@@ -184,36 +187,46 @@ fn fraction(number: &str) -> Option<(char, usize)> {
     (decimals != 3 || has_other_mark || at > 3 && !number[..at].contains(mark)).then_some((mark, decimals))
 }
 
-/// The spellings that these amounts may have.
+/// Every spelling that reads these amounts, or else the first. A mark before three digits may part thousands or decimals.
 fn amounts(values: &[String], written: Written) -> Vec<String> {
     let Some((prefix, _, suffix)) = parts(&values[0]) else { return Vec::new() };
     let alike = values.iter().filter_map(|it| parts(it)).filter(|it| it.0 == prefix && it.2 == suffix);
-    let numbers = Vec::from_iter(alike.map(|it| it.1));
-    let spell = |number: &str| format!("{prefix}{number}{suffix}");
-    let Some((mark, _)) = numbers.iter().find_map(|it| fraction(it)) else {
-        let likely: &[&str] = if written == Written::AsNumber {
-            &["1234.56*", "1234"]
-        } else {
-            &["1,234.56", "1.234,56", "1234"]
-        };
-        return likely.iter().map(|it| spell(it)).collect();
-    };
+    let numbers = Vec::from_iter(alike.map(|it| it.1.to_owned()).take(MAX_TRIED));
+    let is_whole = numbers.iter().all(|it| !it.contains(['.', ',']));
+    let mut likes = Vec::new();
     if written == Written::AsNumber {
         // Some customer's float will be 0.30000000000000004.
-        return vec![spell("1234.56*")];
+        likes.push("1234.56*".to_owned());
+    } else {
+        let is_plain = written == Written::ForPrograms && prefix.is_empty() && suffix.is_empty();
+        likes.extend(['.', ','].into_iter().flat_map(|mark| with_mark(&numbers, mark, is_plain)));
+        let counts = |like: &String| read(json!({"type": "amount", "like": like}), &numbers);
+        likes.retain(|like| counts(like)[0].is_some());
+        let reads_all = |like: &String| counts(like).iter().all(Option::is_some);
+        if likes.iter().any(reads_all) {
+            likes.retain(reads_all);
+        }
     }
-    let numbers =
-        Vec::from_iter(numbers.into_iter().filter(|it| fraction(it).is_some_and(|it| it.0 == mark)));
-    let decimals = numbers.iter().filter_map(|it| fraction(it)).map(|it| it.1).max().unwrap_or(2).clamp(2, 6);
+    likes.extend(is_whole.then(|| "1234".to_owned()));
+    likes.iter().map(|number| format!("{prefix}{number}{suffix}")).collect()
+}
+
+/// The spellings of 1234.56 that `numbers` suggest if `mark` is their decimal mark.
+fn with_mark(numbers: &[String], mark: char, is_plain: bool) -> Vec<String> {
+    let lengths = numbers
+        .iter()
+        .filter_map(|it| Some(it.rsplit_once(mark)?.1))
+        .filter(|it| it.bytes().all(|byte| byte.is_ascii_digit()));
+    let decimals = lengths.map(str::len).max().unwrap_or(2).clamp(2, 6);
     let is_group = |c: &char| *c != mark && (c.is_whitespace() || ",.'’".contains(*c));
     let groups = match numbers.iter().find_map(|it| it.chars().find(is_group)) {
         Some(group) => vec![group.to_string()],
-        None if written == Written::ForPrograms && mark == '.' && spell("").is_empty() => vec![String::new()],
+        None if is_plain && mark == '.' => vec![String::new()],
         // A value may lack the groups of its `like`, and a richer customer's will have them.
         None if mark == '.' => vec![",".to_owned()],
         None => [".", " ", "\u{a0}", "\u{202f}"].map(str::to_owned).into(),
     };
-    groups.iter().map(|group| spell(&format!("1{group}234{mark}{}", &"567890"[..decimals]))).collect()
+    groups.iter().map(|group| format!("1{group}234{mark}{}", &"567890"[..decimals])).collect()
 }
 
 /// The spellings that read the first of these dates, and as many of the others as any does.
@@ -268,11 +281,19 @@ fn count_read(like: &str, values: &[String]) -> Option<usize> {
     if like.contains("Dec.") {
         field["months"] = json!(PRESS_MONTHS);
     }
-    let shape = json!({"requests": [{"content_type": "a/b", "json": ["{day}"]}], "fields": {"day": field}});
-    let shape = Shape::parse(&shape.to_string()).ok()?;
-    let reads = |value: &&String| {
-        let head: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Type: a/b\r\n\r\n";
-        shape.peek(0, &Page { head, body: json!([value]).to_string().as_bytes(), cursor: b"" }).is_ok()
+    let read = read(field, values);
+    read[0].is_some().then(|| read.iter().flatten().count())
+}
+
+/// What a `field` reads in each of the first `values`, with the decimals in whose last it counts an amount.
+fn read(field: Value, values: &[String]) -> Vec<Option<(Found, u8)>> {
+    let shape = json!({"requests": [{"content_type": "a/b", "json": ["{it}"]}], "fields": {"it": field}});
+    let shape = Shape::parse(&shape.to_string()).ok();
+    let read = |value: &String| {
+        let (shape, head): (_, &[u8]) = (shape.as_ref()?, b"HTTP/1.1 200 OK\r\nContent-Type: a/b\r\n\r\n");
+        let peek =
+            shape.peek(0, &Page { head, body: json!([value]).to_string().as_bytes(), cursor: b"" }).ok()?;
+        Some((peek.fields.into_values().flatten().next()?.value, shape.fields().next()?.decimals))
     };
-    values.first().filter(reads).map(|_| values.iter().take(MAX_TRIED).filter(reads).count())
+    values.iter().take(MAX_TRIED).map(read).collect()
 }

@@ -188,11 +188,6 @@ pub fn spoiled(text: &str, values: &[Range<usize>]) -> String {
     if at < text.len() || spoiled == text { spoiled + SPOILED } else { spoiled }
 }
 
-/// `text` with `{any}` for each run of bytes that aren't UTF-8, since no shape can hold those.
-pub fn decodable(text: &str) -> String {
-    shared(vec![text.to_owned()], str::to_owned)
-}
-
 /// The author's `text` for a place with fields. Where alternatives differ, it gets a field that takes each one's words.
 fn with_alternatives(interview: &mut Interview, name: &str, text: &str) -> String {
     let all = Vec::from_iter(text.split('|').map(|it| Vec::from_iter(pieces(it))));
@@ -268,12 +263,12 @@ impl Texts<'_> {
         }
     }
 
-    /// In texts that differ, numbers are equal only by chance. What wasn't UTF-8 can't be compared at all.
+    /// In texts that differ, numbers are equal only by chance.
     fn is_shared(&self, piece: &str) -> bool {
         let is_number = piece.contains(|c: char| c.is_ascii_digit());
         let has =
             |text: &String| *text == self.customers[0] || !is_number && pieces(text).any(|it| it == piece);
-        !piece.contains(char::REPLACEMENT_CHARACTER) && self.customers.iter().all(has)
+        self.customers.iter().all(has)
     }
 
     /// The first customer's text with its fields' marks, and `{any}` for each run of pieces that aren't kept.

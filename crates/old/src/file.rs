@@ -17,11 +17,12 @@ pub(crate) fn edition_of(bytes: &[u8]) -> Option<shape::Edition> {
     match version_of(bytes)? {
         5 => Some(shape::Edition::V5),
         6 => Some(shape::Edition::V6),
+        7 => Some(shape::Edition::V7),
         _ => None,
     }
 }
 
-/// Reads a proof of format 5 or 6.
+/// Reads a proof of formats 5 to 7.
 pub fn parse_shaped(bytes: &[u8]) -> Result<Parsed<shaped::claim::Claim>> {
     let (bytes, seal) = split_seal(bytes);
     match PROOF.decode::<(), _>(bytes)? {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use blindnotary_claims::policy::Genuine;
-use blindnotary_template::{Template, shape::Edition};
+use blindnotary_template::Template;
 use blindnotary_tls::Roots;
 use blindnotary_trust::{Attestation, Trust};
 
@@ -81,16 +81,12 @@ fn open_shaped(proof: &[u8], policy: &Policy, roots: &Roots) -> Result<Genuine> 
         Form::Url(_) => return another("the proof was made from a template; give yours with --template"),
         Form::Inspect { .. } => template,
     };
-    let template = if edition_of(proof) == Some(Edition::V5) {
-        template
-            .in_format_5()
-            .ok_or_else(|| Kind::Format.error("the proof's format can't have its template"))?
-    } else {
-        template
-            .check_shape()
-            .map_err(|mistakes| Kind::Format.error(mistakes).about("the file's template is invalid"))?;
-        template
-    };
+    let template = edition_of(proof).and_then(|edition| template.in_edition(edition));
+    let template =
+        template.ok_or_else(|| Kind::Format.error("the proof's format can't have its template"))?;
+    template
+        .check_shape()
+        .map_err(|mistakes| Kind::Format.error(mistakes).about("the file's template is invalid"))?;
     let peers = claim.check_handshakes(&template, roots)?;
     let mut reading = claim.read(&template)?;
     reading.verify(&context, &zero_knowledge)?;

@@ -1,7 +1,7 @@
 //! Planning a proof from the stored capture of a template of version 3 or earlier.
 
 use blindnotary_page::{Edition, Match, Quantity, Reader};
-use blindnotary_template::{Field, Request, Template, Test, Values};
+use blindnotary_template::{Field, Request, Template, Test, Values, shape};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -84,8 +84,13 @@ pub fn draft(
     draft(head_start, template).or_else(|error| {
         // An older capture still gives the proof that it gave, unless a lender would take that for valid.
         let is_old = recordings.iter().all(|it| it.statement.version() <= 5);
-        match template.in_format_5().filter(|_| is_old && template.check_format_5().is_err()) {
-            Some(older) => draft(HeadStart::default(), &older),
+        let in_format_5 = template.in_edition(shape::Edition::V5);
+        let in_format_5 = in_format_5.filter(|_| is_old && template.check_format_5().is_err());
+        let is_stricter = template.shape().is_some_and(shape::Shape::is_stricter_than_format_6);
+        match in_format_5.or(template.in_edition(shape::Edition::V6).filter(|_| is_stricter)) {
+            Some(older) => {
+                draft(HeadStart::default(), &older).map_err(|older| if is_stricter { error } else { older })
+            }
             None => Err(error),
         }
     })

@@ -39,7 +39,8 @@ fn measure(title: &str, text: &Value) -> Result<(), Box<dyn Error>> {
     let (compiled, compiling) = least(|| shape.compile())?;
     let (picks, picking) = least(|| shape.pick(&[vec![page]]))?;
     let shown = compiled.shown(&shape.read(&[vec![page]], &picks)?);
-    let claim = compiled.claim(&[vec![public_headers(page.head).ok_or("malformed head")?]], &shown)?;
+    let claim =
+        compiled.claim(&[vec![public_headers(page.head).ok_or("malformed head")?]], &shown, u64::MAX)?;
     let states = Vec::from_iter(claim.reading.readers.iter().map(|reader| reader.states()));
 
     let mut relation = Relation::new();

@@ -6,8 +6,9 @@ use jiff::civil::Date;
 
 use crate::escapes::forms;
 use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Take, Word};
+use crate::markup::Dialect;
 use crate::rows::{PickedRows, Tie};
-use crate::{Found, Value};
+use crate::{Edition, Escapes, Found, Value};
 
 const IN_ONE_ROW: &str = ", in one row";
 
@@ -64,7 +65,8 @@ impl Shape {
                 Home::List(list) => (vec![self.lists[*list].request], Some(&self.lists[*list])),
             };
             let (kind, decimals, tests) = tests(field);
-            let claims = Vec::from_iter(tests.iter().map(|test| test.2.as_str())).join(" and ");
+            let past = (field.is_past && self.edition > Edition::V6).then_some("not in the future");
+            let claims = Vec::from_iter(tests.iter().map(|test| test.2.as_str()).chain(past)).join(" and ");
             let claims = if claims.is_empty() { "is there" } else { &claims };
             let is_picked = picked.decide(index);
             let ties = if is_picked { self.ties(&picked, index) } else { String::new() };
@@ -96,15 +98,40 @@ impl Shape {
 
     /// A value of the field `name` as people read it: decoded, and with nothing that a proof leaves to its prover.
     pub fn text_of(&self, name: &str, found: &Found) -> String {
-        let field = self.fields.iter().find(|field| field.name == name).expect("the shape gave this value");
+        let field = self.field(name);
         let text = field.escapes.decode(&found.spelling).unwrap_or_default();
-        let respelled = match (&field.kind, &found.value) {
-            (_, Value::Text(text)) => Some(text.clone()),
-            (Kind::Amount { like, .. }, _) => like.respell(&found.spelling, &text),
-            (Kind::Date { like, .. }, _) => like.respell(&text),
-            _ => None,
+        let respelled = match &field.kind {
+            Kind::Amount { like, .. } => like.respell(&found.spelling, &text),
+            Kind::Date { like, .. } => like.respell(&text),
+            _ => self.in_browser(name, found).ok(),
         };
         respelled.unwrap_or(text)
+    }
+
+    /// What a browser shows for a value of the field `name`. It fails if the value's bytes are no text in the page's
+    /// charset, which only a script's JSON and the formats before 7 leave unchecked.
+    pub fn in_browser(&self, name: &str, found: &Found) -> Result<String, blindnotary_text::Error> {
+        let field = self.field(name);
+        let request = &self.requests[match &field.home {
+            Home::Requests(requests) => requests[0],
+            Home::List(list) => self.lists[*list].request,
+        }];
+        let Value::Text(text) = &found.value else { return Ok(self.text_of(name, found)) };
+        let Some(bytes) = field.escapes.bytes(&found.spelling).filter(|_| field.escapes != Escapes::None)
+        else {
+            return Ok(text.clone());
+        };
+        let spelling = request.charset.decode(&bytes)?.replace('\0', "");
+        Ok(match &request.body {
+            _ if !field.escapes.is_markup() => field.escapes.decode(&spelling).unwrap_or(spelling),
+            // Only in CDATA can XML have an `&` without a `;`.
+            Body::Markup(markup) if markup.dialect == Dialect::Xml && !spelling.contains(';') => spelling,
+            _ => blindnotary_text::unescape(spelling).into_owned(),
+        })
+    }
+
+    fn field(&self, name: &str) -> &Field {
+        self.fields.iter().find(|field| field.name == name).expect("the shape gave this value")
     }
 
     /// The values that pages must have, each with its place in the shape. A proof confirms them all.
@@ -150,6 +177,11 @@ impl Shape {
             Body::Markup(markup) => markup.last_tag.as_deref() == Some("html"),
             Body::Csv(_) | Body::Document(_) => false,
         }
+    }
+
+    /// The charset in which the bodies of the request with this index are read.
+    pub fn charset(&self, request: usize) -> blindnotary_text::Charset {
+        self.requests[request].charset
     }
 
     /// Whether the request with this index has a list that takes all rows.

@@ -1,4 +1,6 @@
-//! The editions of the language and its readers, and what the older one can't establish.
+//! The editions of the language and its readers, and what the older ones can't establish.
+
+use blindnotary_text::Charset;
 
 use crate::language::{Body, Field, Kind, Shape};
 use crate::like::{DateLike, Piece};
@@ -13,14 +15,28 @@ use crate::{Found, ShapeError, Value, parse};
 pub enum Edition {
     /// Only for the sessions of earlier releases.
     V5,
-    /// That of every new session.
+    /// Only for stored proofs. It reads every page as UTF-8, and lets a date lie after the session.
     V6,
+    /// That of every new proof.
+    V7,
+}
+
+impl Edition {
+    /// The number of its proofs' format.
+    pub fn format(self) -> u8 {
+        5 + self as u8
+    }
 }
 
 impl Shape {
     /// The edition in which it was parsed.
     pub fn edition(&self) -> Edition {
         self.edition
+    }
+
+    /// Whether format 6 took pages that it refuses: UTF-8 under another label, or a date after the session.
+    pub fn is_stricter_than_format_6(&self) -> bool {
+        self.requests.iter().any(|it| it.charset != Charset::UTF_8) || self.fields.iter().any(|it| it.is_past)
     }
 
     /// Whether it reads HTML, and its edition doesn't ask whether a browser shows a row.

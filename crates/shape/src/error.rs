@@ -162,6 +162,10 @@ pub enum Fault {
     Repeated,
     #[error("the value doesn't fit the field's type and `like` or `pattern`")]
     Type,
+    #[error(
+        "the text isn't valid in the page's charset, or has a character too rare to read. Without a declared `charset`, that is UTF-8"
+    )]
+    Charset,
     #[error("the value has more bytes than the field's `longest`")]
     TooWide,
     #[error("the value fails the field's test")]

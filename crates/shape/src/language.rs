@@ -1,8 +1,10 @@
 //! A valid shape. Fields, lists and tests belong to no format of page, so that others can join JSON.
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use blindnotary_text::Charset;
 use jiff::civil::Date;
 
 use crate::Edition;
@@ -31,9 +33,19 @@ pub struct Shape {
     pub(crate) has_tests: bool,
     /// What the interpreter must not read. Only a prover has any.
     pub(crate) veil: Veil,
+    /// That of the request whose page is being parsed, read or compiled. Readers before format 7 know none.
+    pub(crate) charset: Option<Charset>,
 }
 
 impl Shape {
+    /// The shape with which to read or compile the body of `request`.
+    pub(crate) fn for_body(&self, request: &Request) -> Cow<'_, Self> {
+        match self.charset.map(|_| request.charset) {
+            same if same == self.charset => Cow::Borrowed(self),
+            charset => Cow::Owned(Self { charset, ..self.clone() }),
+        }
+    }
+
     /// Whether the constant at `place` is the flag that ends a list.
     pub fn is_end_flag(&self, place: &str) -> bool {
         self.end_flags.iter().any(|it| it == place)
@@ -89,6 +101,8 @@ pub struct Request {
     pub most_pages: usize,
     pub head: Head,
     pub body: Body,
+    /// That of its markup or CSV. JSON is always UTF-8.
+    pub charset: Charset,
     pub cursor: Option<Cursor>,
 }
 
@@ -299,6 +313,8 @@ pub struct Field {
     pub is_link: bool,
     /// The author's word that the bank gives no two customers one value, even if that has no digit.
     pub is_unique: bool,
+    /// Whether it is a date that may not lie after the session.
+    pub is_past: bool,
     /// Whether the borrower chooses the rows that give it.
     pub is_picked: bool,
     /// Whether the interpreter applies its bounds or words to each value.

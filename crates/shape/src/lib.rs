@@ -27,7 +27,7 @@
 //!
 //! // Both sides derive the claim. A real page's bytes come from `Relation::decrypt`.
 //! let picks = compiled.picks(&[vec![page]], &picks);
-//! let claim = compiled.claim(&[vec![headers]], &shown)?;
+//! let claim = compiled.claim(&[vec![headers]], &shown, 1_800_000_000_000)?;
 //! let page = page.map(|text| Vec::from_iter(text.iter().copied().map(Plain::known)));
 //! let mut relation = Relation::new();
 //! relation.read(claim.reading, compiled.texts(vec![vec![page]]))?;
@@ -44,6 +44,7 @@ mod document;
 mod edition;
 mod error;
 mod escapes;
+mod future;
 mod head;
 mod interpret;
 pub mod json;
@@ -64,7 +65,8 @@ pub use self::document::Document;
 pub use self::edition::Edition;
 pub use self::error::{Fault, NewName, ShapeError, Spot, Unmet};
 pub use self::escapes::Escapes;
-pub use self::head::{Header, public_headers};
+pub use self::future::latest_day;
+pub use self::head::{Header, MAX_HELD_HEADERS, public_headers};
 pub use self::interpret::{Fields, Found, Offer, Peek, Value};
 pub use self::language::Shape;
 pub use self::layout::Confirmed;

@@ -78,9 +78,10 @@ impl Veil {
 
     /// [`Field::read`] for a `spelling` that starts at the offset `at`.
     pub fn read(&self, field: &Field, at: usize, spelling: &str, escapes: Escapes) -> Result<Found, Fault> {
-        let Some(part) = self.within(at..at + spelling.len()) else { return field.read(spelling, escapes) };
+        let span = at..at + escapes.width(spelling);
+        let Some(part) = self.within(span.clone()) else { return field.read(spelling, escapes) };
         if field.may_cover_secret() {
-            self.check_whole(at..at + spelling.len())?;
+            self.check_whole(span)?;
             return field.read(spelling, escapes).map(|found| Found { has_secret: true, ..found });
         }
         // The pages can all be fetched and kept, in case the borrower says that it is no secret.
@@ -108,9 +109,10 @@ impl Veil {
         (spelling, escapes): (&str, Escapes),
         offset: impl Fn(usize) -> usize,
     ) -> Result<(), Fault> {
-        let first = (0..spelling.len()).find_map(|at| Some((at, self.within(offset(at)..offset(at) + 1)?)));
+        let bytes = escapes.bytes(spelling).ok_or(Fault::Charset)?;
+        let first = (0..bytes.len()).find_map(|at| Some((at, self.within(offset(at)..offset(at) + 1)?)));
         let Some((at, part)) = first else { return Ok(()) };
-        let before = spelling.get(..at).and_then(|it| escapes.decode(it));
+        let before = escapes.spelling(&bytes[..at]).ok().and_then(|it| escapes.decode(&it));
         let fits = before.is_some_and(|text| words.iter().any(|word| word.is_prefix && word.fits(&text)));
         if fits { Ok(()) } else { Err(part.fault(false)) }
     }

@@ -23,8 +23,8 @@ pub(crate) struct Pages {
     text: String,
     /// Why no new proof can have it. `shape` may then be that of format 5.
     fault: Option<ShapeError>,
-    /// The same in format 5, once somebody has needed that.
-    older: OnceLock<Option<Arc<Self>>>,
+    /// The same in formats 5 and 6, once somebody has needed that.
+    older: [OnceLock<Option<Arc<Self>>>; 2],
 }
 
 impl Pages {
@@ -42,7 +42,7 @@ impl Pages {
     }
 
     fn new(shape: Shape, text: String, labels: Vec<(String, String)>) -> Self {
-        Self { shape, labels, compiled: OnceLock::new(), text, fault: None, older: OnceLock::new() }
+        Self { shape, labels, compiled: OnceLock::new(), text, fault: None, older: Default::default() }
     }
 
     pub fn shape(&self) -> &Shape {
@@ -70,20 +70,30 @@ impl Template {
         Err(mistakes)
     }
 
-    /// This template as proofs of format 5 read it, unless it is older or newer than that format.
-    pub fn in_format_5(&self) -> Option<Self> {
+    /// This template as proofs of that `edition` read it, unless it is older or newer than their format.
+    pub fn in_edition(&self, edition: Edition) -> Option<Self> {
         let pages = self.pages.as_ref()?;
-        let older = pages.older.get_or_init(|| {
-            let shape = Shape::parse_as(&pages.text, Edition::V5).ok()?;
-            Some(Arc::new(Pages::new(shape, pages.text.clone(), pages.labels.clone())))
+        let Some(older) = pages.older.get(edition as usize) else { return Some(self.clone()) };
+        let older = older.get_or_init(|| {
+            let mut shape = Shape::parse_as(&pages.text, edition).ok()?;
+            if edition > Edition::V5 && self.has_one_login() {
+                shape.assume_one_login();
+            }
+            let fault = pages.fault.clone().filter(|_| edition > Edition::V5);
+            Some(Arc::new(Pages { fault, ..Pages::new(shape, pages.text.clone(), pages.labels.clone()) }))
         });
         Some(Self { pages: Some(older.clone()?), ..self.clone() })
+    }
+
+    /// Whether proofs of format 5 can have it.
+    pub fn fits_format_5(&self) -> bool {
+        self.in_edition(Edition::V5).is_some()
     }
 
     /// Fails if a proof of it in format 5 may say something false, and so is only genuine.
     pub fn check_format_5(&self) -> Result<(), Mistakes> {
         let mut mistakes = self.check_shape().err().unwrap_or_default();
-        let doubts = self.in_format_5().and_then(|older| older.shape().map(Shape::doubts));
+        let doubts = self.in_edition(Edition::V5).and_then(|older| older.shape().map(Shape::doubts));
         doubts.iter().flatten().for_each(|doubt| mistakes.add_of_shape(doubt));
         mistakes.unless(
             doubts.is_none() || self.has_one_login(),

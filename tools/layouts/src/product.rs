@@ -130,7 +130,7 @@ impl Product<'_> {
             ));
         let pages = vec![pages];
         let picks = shape.pick(&pages)?;
-        let claim = compiled.claim(&[headers], &compiled.shown(&shape.read(&pages, &picks)?))?;
+        let claim = compiled.claim(&[headers], &compiled.shown(&shape.read(&pages, &picks)?), u64::MAX)?;
         let picks = compiled.picks(&pages, &picks);
         claim.reading.interpret(&compiled.texts(pages), &picks).map_err(|it| anyhow!("{it:?}"))?;
         Ok(names)

@@ -51,6 +51,17 @@ impl Policy {
         doubts.extend(template.check_link_is_unique().err().map(|problem| Doubt::new("link", problem)));
         let holder = proof.established.as_ref().and_then(|it| it.check_holder(template).err());
         doubts.extend(holder.map(|error| Doubt::new("holder", error.to_string())));
+        if let Some(established) = &proof.established {
+            doubts.extend(established.undecoded.iter().map(|problem| Doubt::new("charset", problem)));
+            doubts.extend(established.maybe_future.iter().map(|name| {
+                let problem = format!(
+                    "`{name}` may lie after the session, as a scheduled payment's date does. Ask for a new proof, \
+                     which this release's `disclose` can also make from the capture. If the date is meant to lie \
+                     ahead, its field needs \"future\": true"
+                );
+                Doubt::new("future", problem)
+            }));
+        }
         doubts.extend(Doubt::if_open(template));
         self.amendments.iter().try_for_each(|amendment| amendment.check(template))?;
         let ignored = proof.established.iter().flat_map(|established| &established.ignored);

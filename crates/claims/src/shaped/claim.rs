@@ -86,12 +86,17 @@ impl Session {
 impl Claim {
     /// The proof that starts with this claim. Its format is that of the edition in which `template` is read.
     pub fn unsigned(&self, template: &Template) -> Unsigned {
-        let is_old = template.shape().is_some_and(|shape| shape.edition() == Edition::V5);
-        Unsigned::new(if is_old { 5 } else { 6 }, self, self.sessions.len())
+        let format = template.shape().map_or(Edition::V7, |shape| shape.edition()).format();
+        Unsigned::new(format, self, self.sessions.len())
     }
 
     pub fn transcripts(&self) -> Vec<&Transcript> {
         self.sessions.iter().map(|session| &session.evidence().transcript).collect()
+    }
+
+    /// When its first session began, in milliseconds since 1970.
+    pub fn time_ms(&self) -> u64 {
+        self.transcripts().iter().map(|it| it.session().time_ms()).min().unwrap_or(0)
     }
 
     pub fn shown(&self) -> Result<Shown> {

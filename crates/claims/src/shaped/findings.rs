@@ -25,6 +25,10 @@ pub struct Established {
     pub ignored: BTreeSet<NewName>,
     /// A shown field that format 5 [may have misread](Shape::may_misread).
     pub misread: Option<String>,
+    /// A date that [may lie after the session](Shape::maybe_future).
+    pub maybe_future: Option<String>,
+    /// A shown field whose bytes are no text, and why.
+    pub undecoded: Option<String>,
 }
 
 /// A key, class or word that the pages may have, and that the template doesn't know. The borrower supplies it.
@@ -44,10 +48,14 @@ pub(super) fn texts_of(shape: &Shape, fields: &Fields) -> BTreeMap<String, Vec<S
 }
 
 impl Established {
-    pub fn new(shape: &Shape, shown: &Fields, ignored: BTreeSet<NewName>) -> Self {
+    pub fn new(shape: &Shape, shown: &Fields, ignored: BTreeSet<NewName>, time_ms: u64) -> Self {
         let misread =
             shown.keys().find(|name| shown[*name].iter().any(|found| shape.may_misread(name, found)));
-        Self { fields: texts_of(shape, shown), ignored, misread: misread.cloned() }
+        let undecoded = shown.iter().find_map(|(name, values)| {
+            values.iter().find_map(|it| Some(format!("in `{name}`, {}", shape.in_browser(name, it).err()?)))
+        });
+        let maybe_future = shape.maybe_future(shown, time_ms);
+        Self { fields: texts_of(shape, shown), ignored, misread: misread.cloned(), maybe_future, undecoded }
     }
 
     /// The text of each value of a shown field.

@@ -1,4 +1,4 @@
-//! Proofs of formats 5 and 6: that hidden pages have the shape which a template of version 3 declares.
+//! Proofs of formats 5 to 7: that hidden pages have the shape which a template of version 3 declares.
 //!
 //! A verifier reads a [claim](claim::Claim) in layers, and each passes only bytes of a relation to the next:
 //!

@@ -159,9 +159,15 @@ impl<'t> Pages<'t> {
         self.secrets.settings_in(pages, &self.no_secrets)
     }
 
+    /// Says when some of the pages were fetched, in milliseconds since 1970. The earliest such time bounds their dates.
+    pub fn set_time(&mut self, time_ms: u64) {
+        self.shape = self.shape.as_of(time_ms);
+    }
+
     /// Adds the pages of a session that carried the requests in `group`.
     pub fn add_session(&mut self, group: &[usize], recording: &Recording) -> Result<()> {
         let texts = recording.decrypt()?;
+        self.set_time(recording.statement.session.time_ms());
         self.add(group, &texts.request, (texts.data(), texts.closed)).map(drop)
     }
 

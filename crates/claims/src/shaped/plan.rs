@@ -109,7 +109,8 @@ pub fn sessions<'t>(
     let problem = format_args!("the template needs {} sessions, not {}", groups.len(), recordings.len());
     Kind::Usage.unless(groups.len() == recordings.len(), problem)?;
     let fetches = fetches(template, &Vec::from_iter(groups.iter().map(Vec::as_slice)), Kind::Usage)?;
-    let empty = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
+    let mut empty = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
+    recordings.iter().for_each(|it| empty.set_time(it.statement.session.time_ms()));
     let mut pages = vec![empty; fetches.len()];
     let mut sessions = Vec::new();
     for (index, (recording, group)) in recordings.iter().zip(groups).enumerate() {

@@ -117,7 +117,8 @@ impl Claim {
 
         let Reader { mut views, findings, fields, .. } = reader;
         views.sort_by_key(|view| (template.request(view.fetch.request).origin(), view.fetch.request));
-        let contents = Contents::shaped(views, findings, Established::new(&shape, &fields, ignored));
+        let contents =
+            Contents::shaped(views, findings, Established::new(&shape, &fields, ignored, self.time_ms()));
         Ok(Reading { relations, contents })
     }
 }
@@ -158,7 +159,8 @@ impl<'a> Reader<'a> {
         let (pages, headers): (Vec<Vec<_>>, Vec<Vec<_>>) = origins
             .map(|origin| self.template.pages_of(origin).map_while(|it| pages.remove(&it)).unzip())
             .unzip();
-        let mut claim = self.compiled.claim(&headers, &self.shown).map_err(malformed)?;
+        let mut claim =
+            self.compiled.claim(&headers, &self.shown, self.claim.time_ms()).map_err(malformed)?;
         let mut texts = self.compiled.texts(pages);
         for field in self.shape.fields() {
             let Some(value) = holes.get(&field.name) else { continue };

@@ -6,6 +6,7 @@ use blindnotary_template::{
     MaxAge,
     shape::{Document, Fields, NewName, Page, Unmet},
 };
+use blindnotary_text::Charset;
 use serde::Serialize;
 
 use super::{
@@ -95,7 +96,7 @@ impl Pages<'_> {
         let met = met.and_then(|met| self.unsure_end.clone().map_or(Ok(met), Err));
         let met = met.and_then(|met| documents::check(self.documents()).map(|()| met));
         let met = met.and_then(|met| {
-            Established::new(&self.shape, &met.fields, BTreeSet::new())
+            Established::new(&self.shape, &met.fields, BTreeSet::new(), fetched_ms.unwrap_or(u64::MAX))
                 .check_holder(self.template)
                 .map(|()| met)
         });
@@ -145,14 +146,20 @@ impl Pages<'_> {
     fn near_unmet(&self) -> Option<String> {
         let pages = self.in_order();
         let unmet = self.solve(BTreeSet::new()).err()?;
-        quote(&pages.concat(), &self.shape.departure(&pages).unwrap_or_else(|| self.cause(unmet)))
+        let of_request = |(origin, pages): (usize, &Vec<_>)| vec![self.shape.charset(origin); pages.len()];
+        let charsets = Vec::from_iter(pages.iter().enumerate().flat_map(of_request));
+        quote(
+            (&pages.concat(), &charsets),
+            &self.shape.departure(&pages).unwrap_or_else(|| self.cause(unmet)),
+        )
     }
 
     /// The text around what is wrong with the first page that doesn't fit by itself.
     fn near_unread(&self) -> Option<String> {
         self.pages.keys().find_map(|&index| {
             let page = self.get(index)?;
-            quote(&[page], &self.shape.peek(self.template.request(index).origin(), &page).err()?)
+            let origin = self.template.request(index).origin();
+            quote((&[page], &[self.shape.charset(origin)]), &self.shape.peek(origin, &page).err()?)
         })
     }
 
@@ -181,13 +188,13 @@ impl Pages<'_> {
     }
 }
 
-fn quote(pages: &[Page<&[u8]>], unmet: &Unmet) -> Option<String> {
+fn quote((pages, charsets): (&[Page<&[u8]>], &[Charset]), unmet: &Unmet) -> Option<String> {
     let Unmet::At { spot: Some(spot), .. } = unmet else { return None };
     let page = pages.get(spot.page)?;
     // A head may have the login.
     let offset = Some(spot.offset).filter(|&offset| !spot.in_head && offset > 0)?;
     let (before, after) = page.body.split_at_checked(offset)?;
     let sides = [&before[offset.saturating_sub(NEAR)..], &after[..after.len().min(NEAR)]];
-    let text = sides.map(String::from_utf8_lossy).join("▶");
+    let text = sides.map(|side| charsets[spot.page].0.decode_without_bom_handling(side).0).join("▶");
     Some(Vec::from_iter(text.split_whitespace()).join(" "))
 }

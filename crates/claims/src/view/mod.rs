@@ -1,6 +1,5 @@
 //! What a proof shows, and the questions that a lender can ask of it.
 
-mod charset;
 mod display;
 mod handshake;
 mod hidden;
@@ -11,9 +10,9 @@ mod wording;
 use std::ops::{Range, RangeInclusive};
 
 use blindnotary_page::{Edition, Quantity, Value};
+use blindnotary_text::Charset;
 use blindnotary_tls::Peer;
 use blindnotary_trust::SessionId;
-use charset::{Charset, Utf8};
 pub use display::{Summary, escape};
 pub use display::{marked, quoted};
 pub use handshake::TlsReport;
@@ -74,7 +73,7 @@ pub struct View {
     pub body: Body,
     /// Whether the server may have sent more than the body's Content-Length, and the borrower have dropped it.
     pub(crate) may_go_on: bool,
-    body_encoding: &'static dyn Charset,
+    body_encoding: Charset,
     key_disclosed: bool,
     /// The version of the notary's statement: 1 in release 0.1.0, 2 in 0.2.0, and 3 since.
     #[doc(hidden)]
@@ -107,13 +106,14 @@ impl View {
             // Such a proof says nothing of rows that it doesn't select, so it only needs a sign that the server stopped.
             false => !opened.is_closed() && !is_followed,
         };
-        let line = |range| display::inline(&received.pieces(range, &Utf8));
+        let line = |range| display::inline(&received.pieces(range, Charset::UTF_8));
         let interim = response.interim.iter().map(|head| ResponseReport {
             status_line: line(head.line.clone()),
             headers: received.headers(&head.headers),
             ..ResponseReport::default()
         });
-        let extensions = response.extensions.iter().map(|range| received.pieces(range.clone(), &Utf8));
+        let extensions =
+            response.extensions.iter().map(|range| received.pieces(range.clone(), Charset::UTF_8));
         let report = ResponseReport {
             interim: interim.collect(),
             status_line: line(response.head.line.clone()),
@@ -125,7 +125,7 @@ impl View {
         Self {
             fields: fields.clone(),
             may_go_on: may_be_miscounted(&response) && may_go_on,
-            body_encoding: body.page.display_encoding(&body.text.bytes, &body.text.hidden),
+            body_encoding: Charset(body.page.display_encoding(&body.text.bytes, &body.text.hidden)),
             ..Self::of(evidence, (sent, layout), (response.head.status, report), body)
         }
     }
@@ -139,9 +139,9 @@ impl View {
     ) -> Self {
         let request = RequestReport {
             method: layout.method.clone(),
-            target: display::inline(&sent.pieces(layout.target.clone(), &Utf8)),
+            target: display::inline(&sent.pieces(layout.target.clone(), Charset::UTF_8)),
             headers: sent.headers(&layout.headers),
-            body: sent.pieces(layout.body.clone(), &Utf8),
+            body: sent.pieces(layout.body.clone(), Charset::UTF_8),
         };
         Self {
             session: evidence.transcript.session(),
@@ -160,7 +160,7 @@ impl View {
             request,
             status,
             response,
-            body_encoding: &Utf8,
+            body_encoding: Charset::UTF_8,
             body,
             key_disclosed: evidence.discloses_key(),
         }
@@ -281,7 +281,7 @@ impl View {
     /// what the server sent.
     #[doc(hidden)]
     pub fn has_binary_body(&self) -> bool {
-        self.body().is_some_and(|body| !self.body_encoding.is_valid(body))
+        self.body().is_some_and(|body| self.body_encoding.decode(body).is_err())
     }
 
     /// Whether the borrower chose to prove a bound, with no template.
@@ -368,15 +368,16 @@ fn joined(headers: &[HeaderReport], name: &str) -> Option<Result<String>> {
 /// A text with gaps, as a report has it.
 trait Reported {
     /// The text and the gaps of `range`. A character that a gap cuts becomes U+FFFD.
-    fn pieces(&self, range: Range<usize>, encoding: &'static dyn Charset) -> Vec<Piece>;
+    fn pieces(&self, range: Range<usize>, encoding: Charset) -> Vec<Piece>;
 
     fn headers(&self, headers: &[Header]) -> Vec<HeaderReport>;
 }
 
 impl Reported for Redacted {
-    fn pieces(&self, range: Range<usize>, encoding: &'static dyn Charset) -> Vec<Piece> {
+    fn pieces(&self, range: Range<usize>, encoding: Charset) -> Vec<Piece> {
         let text = |range: Range<usize>| {
-            let text = (!range.is_empty()).then(|| encoding.read(&self.bytes[range]));
+            let text =
+                (!range.is_empty()).then(|| encoding.0.decode_without_bom_handling(&self.bytes[range]).0);
             text.map(|text| Piece::Text(text.into_owned()))
         };
         let mut pieces = Vec::new();
@@ -394,7 +395,7 @@ impl Reported for Redacted {
 
     fn headers(&self, headers: &[Header]) -> Vec<HeaderReport> {
         let report = |header: &Header| {
-            let mut value = self.pieces(header.value.clone(), &Utf8);
+            let mut value = self.pieces(header.value.clone(), Charset::UTF_8);
             if let [Piece::Text(text)] = value.as_mut_slice() {
                 *text = crate::http::unfold(text);
             }

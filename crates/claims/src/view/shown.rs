@@ -76,7 +76,7 @@ impl View {
 
     /// Whether the body spells ASCII's characters as ASCII does.
     pub(crate) fn is_like_ascii(&self) -> bool {
-        self.body_encoding.is_like_ascii()
+        self.body_encoding.0.is_ascii_compatible()
     }
 
     /// Each value that a selector or a pattern tested, if more of it than blanks is disclosed.

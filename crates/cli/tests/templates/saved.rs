@@ -205,7 +205,7 @@ fn a_draft_trusts_a_length_only_if_its_author_says_that_it_counts_bytes() {
 }
 
 #[test]
-fn a_draft_asks_about_each_header_that_may_be_a_caches_report() {
+fn a_draft_holds_or_asks_about_each_header_that_may_be_a_caches_report() {
     let desk = Desk::new();
     let response = |source: &str, body: &str| {
         let head =
@@ -217,8 +217,8 @@ fn a_draft_asks_about_each_header_that_may_be_a_caches_report() {
     }
     let draft = format!("{DRAFT} -o t.json --hold accounts.kind --free accounts.no");
     let asked = desk.run(&format!("{draft} {CUSTOMERS}")).json(2)["questions"].take();
-    assert_eq!([&asked[0]["name"], &asked[1]["name"]], ["X-Served-From", "X-Trace"]);
-    desk.run(&format!("{draft} --hold X-Served-From --free X-Trace {CUSTOMERS}")).ok();
+    assert_eq!([&asked[0]["name"], &asked[1]], [&json!("X-Trace"), &Value::Null]);
+    desk.run(&format!("{draft} --free X-Trace {CUSTOMERS}")).ok();
     desk.tried(&response("origin", ANN), 0);
     desk.tried(&response("cache", ANN), 1);
 }

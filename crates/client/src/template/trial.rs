@@ -157,6 +157,7 @@ impl<'a, P: Platform> Sender<'a, P> {
             };
             tried.push(TriedRequest { index, server, needs });
         }
+        pages.set_time(began_ms);
         let mut trial = pages.trial_at(stopped, Some(began_ms));
         for TriedRequest { index, server, .. } in
             tried.iter().filter(|it| it.index < template.requests().len())

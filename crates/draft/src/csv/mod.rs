@@ -17,7 +17,7 @@ use crate::{
     pointer::{Occurrence, locate},
     totals,
     unheld::Surroundings,
-    wording::{ANY, Texts, decodable, likeness, loosened, spoiled},
+    wording::{ANY, Texts, likeness, loosened, spoiled},
 };
 
 type Line = Vec<String>;
@@ -33,10 +33,11 @@ fn records(page: &[u8], separator: u8) -> impl Iterator<Item = ::csv::ByteRecord
         .flatten()
 }
 
+/// The lines of a decoded page.
 fn lines(page: &[u8], separator: u8) -> Vec<Line> {
-    let cell =
-        |bytes: &[u8]| Vec::from_iter(String::from_utf8_lossy(bytes).split_ascii_whitespace()).join(" ");
-    records(page, separator).map(|record| record.iter().map(cell).collect()).collect()
+    let cell = |text: &str| Vec::from_iter(text.split_ascii_whitespace()).join(" ");
+    let records = records(page, separator).flat_map(::csv::StringRecord::from_byte_record);
+    records.map(|record| record.iter().map(cell).collect()).collect()
 }
 
 /// Where `page` has each of its [`lines`], with the line breaks after it.
@@ -56,21 +57,25 @@ fn written(line: &Line, separator: u8) -> Vec<u8> {
     writer.into_inner().unwrap_or_default()
 }
 
+fn widths(page: &[u8], separator: u8) -> impl Iterator<Item = usize> {
+    records(page, separator).map(|record| record.len())
+}
+
 fn separator(page: &[u8]) -> u8 {
-    b"|\t;,".iter().copied().max_by_key(|&it| usual_width(&lines(page, it))).unwrap_or(b',')
+    b"|\t;,".iter().copied().max_by_key(|&it| usual_width(widths(page, it))).unwrap_or(b',')
 }
 
 /// Whether a page is text in which several lines have the same number of cells.
 pub fn is_likely(page: &[u8]) -> bool {
-    let (separators, width) = usual_width(&lines(page, separator(page)));
+    let (separators, width) = usual_width(widths(page, separator(page)));
     !page.contains(&0) && !page.starts_with(b"%PDF") && width > 1 && separators >= width
 }
 
 /// The number of cells in the lines that together have the most separators, after that number of separators.
-fn usual_width(lines: &[Line]) -> (usize, usize) {
+fn usual_width(widths: impl Iterator<Item = usize>) -> (usize, usize) {
     let mut separators = BTreeMap::new();
-    for line in lines {
-        *separators.entry(line.len()).or_insert(0) += line.len() - 1;
+    for width in widths {
+        *separators.entry(width).or_insert(0) += width - 1;
     }
     separators.into_iter().map(|(width, count)| (count, width)).max().unwrap_or_default()
 }
@@ -82,7 +87,7 @@ pub fn draft<'p>(
 ) -> Result<Option<Body<'p>>> {
     let separator = separator(pages[0]);
     let files = Vec::from_iter(pages.iter().map(|page| lines(page, separator)));
-    let (_, width) = usual_width(&files[0]);
+    let (_, width) = usual_width(files[0].iter().map(Vec::len));
     let outlines = Vec::from_iter(files.iter().map(|file| Outline::new(file, width)));
     let has_sections = outlines.iter().any(Outline::has_sections);
     let titles_repeat = outlines.iter().any(Outline::repeats_titles);
@@ -147,7 +152,7 @@ pub fn draft<'p>(
             lines.any(|it| file.lines.get(it).and_then(|line| line.get(column)) == Some(title))
         });
         columns.push(if interview.may_write(title, sharing.count()) {
-            decodable(title)
+            title.clone()
         } else {
             ANY.to_owned()
         });
@@ -245,7 +250,7 @@ impl Meant for File {
             if customer == 0 && !rows.contains_key(&self.own) {
                 return Err(unread(&field.name));
             }
-            let outline = Outline::new(&lines, usual_width(&lines).1);
+            let outline = Outline::new(&lines, usual_width(lines.iter().map(Vec::len)).1);
             let is_left_out = |&index: &usize| {
                 let is_excepted = outline.section(index).is_some_and(|it| self.excepted.contains(&it));
                 is_excepted

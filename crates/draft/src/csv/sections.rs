@@ -8,7 +8,7 @@ use super::Line;
 use crate::{
     Beside, Result,
     interview::{Decision, Interview},
-    wording::{ANY, decodable, holds_letter, is_figure, section_name, shared_title},
+    wording::{ANY, holds_letter, is_figure, section_name, shared_title},
 };
 
 /// A customer's lines.
@@ -31,7 +31,7 @@ pub fn has_digit(line: &Line) -> bool {
 
 /// A section's name as a shape has it.
 fn written(name: &Line) -> Line {
-    name.iter().map(|cell| section_name(&decodable(cell))).collect()
+    name.iter().map(|cell| section_name(cell)).collect()
 }
 
 impl<'f> Outline<'f> {

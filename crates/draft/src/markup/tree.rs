@@ -74,7 +74,7 @@ impl Tree {
                 heading = Some(index);
             }
             if spelled == "script" && dialect == Dialect::Html {
-                let text = page[span.clone()].utf8_chunks().next().map_or("", |chunk| chunk.valid());
+                let text = str::from_utf8(&page[span.clone()]).map_err(|error| error.to_string())?;
                 scripts.extend(Embedded::find(text).map(|it| (index, it)));
             }
         }

@@ -81,7 +81,7 @@ fn a_key_of_one_customer_is_asked_about_and_so_is_a_value_in_two_places() {
     let [vip, limit] = [r#"{"name":"Cy","sum":5000,"vip":1}"#, r#"{"name":"Cy","sum":0,"limit":5000}"#];
     draft(JSON, &pages, &format!("{said}; keep vip")).judge(&[vip], &[limit]);
     draft(JSON, &pages, &format!("{said}; omit vip")).judge(&[pages[0]], &[vip]);
-    assert_eq!(draft(JSON, &pages[..1], &said).asked(), [JSON, "limit", "name", "sum"]);
+    assert_eq!(draft(JSON, &pages[..1], &said).asked(), ["limit", "name", "sum", JSON]);
 }
 
 fn statement(rows: &[(u32, &str, &str)]) -> String {
@@ -95,7 +95,7 @@ fn income_takes_different_rows_of_the_kind_that_was_pointed_at() {
         &*statement(&[(1, "PAY", "400.00"), (2, "CARD", "400.00"), (3, "PAY", "400.00")]),
         &statement(&[(4, "CARD", "1.00")]),
     ];
-    let said = "word kind=PAY; amount pay=400; set pay.sum_at_least=9000; free rest";
+    let said = "word kind=PAY; amount pay=400; set pay.sum_at_least=9000; free rest; keep PAY";
     assert_eq!(draft(JSON, &pages, said).asked(), ["kind.where"]);
     draft(JSON, &pages, &format!("{said}; set kind.where=1")).fails("count twice");
     let weekly = Vec::from_iter((0..26).map(|id| (id, "PAY", "350.00")));
@@ -153,7 +153,7 @@ fn a_key_of_later_pages_is_put_to_the_author() {
         cursor: b"",
     });
     let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
-    let mut draft = Draft::new(crate::ONE_REQUEST, vec![holder], None).unwrap();
+    let mut draft = Draft::new(crate::ONE_REQUEST, vec![holder], None, crate::NOW_MS).unwrap();
     let mut answers = Answers::default();
     draft.shape(0, &pages, &answers).unwrap();
     let names: Vec<std::collections::BTreeSet<NewName>> =

@@ -1,7 +1,10 @@
 //! Drafts from two customers' pages, against other customers' pages and misleading ones.
 
 mod answers;
+mod calendars;
+mod charsets;
 mod clean;
+mod headers;
 mod json;
 mod known_issues;
 mod layouts;
@@ -18,12 +21,15 @@ mod spellings;
 mod surroundings;
 mod titles;
 mod unseen;
+mod unshared;
 mod upgrades;
 
 use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Step};
 use blindnotary_shape::{Page, Unmet};
 use blindnotary_template::Template;
 
+/// 10 January 2027.
+const NOW_MS: u64 = 1_799_539_200_000;
 const JSON: &str = "application/json";
 const HTML: &str = "text/html";
 const ONE_REQUEST: &str = r#"{"version": 3, "requests": [{"url": "https://bank.example/"}]}"#;
@@ -47,6 +53,11 @@ fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
 
 /// Like [`draft`], for a `file` that may have several requests. Each has its own `bodies`.
 fn draft_file(file: &str, content_type: &str, bodies: &[&[&[u8]]], said: &str) -> Outcome {
+    draft_responses(file, &[head(content_type)], bodies, said)
+}
+
+/// Like [`draft_file`]. The customers take turns in having these `heads`.
+fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &str) -> Outcome {
     let mut answers = Answers::default();
     let (mut pointers, mut link) = (Vec::new(), None);
     for (flag, rest) in said.split("; ").filter_map(|it| it.split_once(' ')) {
@@ -66,10 +77,13 @@ fn draft_file(file: &str, content_type: &str, bodies: &[&[&[u8]]], said: &str) -
             }
         }
     }
-    let head = head(content_type);
-    let mut draft = Draft::new(file, pointers, link.as_deref()).unwrap();
+    let mut draft = Draft::new(file, pointers, link.as_deref(), NOW_MS).unwrap();
     for (request, bodies) in bodies.iter().enumerate() {
-        let pages = Vec::from_iter(bodies.iter().map(|&body| Page { head: &head[..], body, cursor: b"" }));
+        let pages = Vec::from_iter(bodies.iter().zip(heads.iter().cycle()).map(|(&body, head)| Page {
+            head: &head[..],
+            body,
+            cursor: b"",
+        }));
         match draft.shape(request, &pages, &answers) {
             Ok(Step::Done(_)) => {}
             Ok(Step::Asks(questions)) => return Outcome::Asks(questions),
@@ -97,6 +111,18 @@ impl Outcome {
             }]]);
             assert_eq!(picked.is_ok(), is_honest, "{picked:?}\n{body}\n{text}");
         }
+    }
+
+    /// Whether the template accepts this response.
+    #[track_caller]
+    fn accepts(&self, head: &[u8], body: &[u8]) -> bool {
+        let Self::Wrote(text) = self else { panic!("{self:#?}") };
+        Template::parse(text)
+            .unwrap()
+            .shape()
+            .unwrap()
+            .pick(&[vec![Page { head, body, cursor: b"" }]])
+            .is_ok()
     }
 
     /// The names for which a proof of this HTML would have the verdict `changed`.

@@ -157,7 +157,7 @@ fn csv_is_read_as_a_spreadsheet_saves_it() {
     let ann = of("Ann", "30.11.2026;LOHN;\"Boote; Ann\";2.500,00\r\n");
     let bob = of("Bob", "01.12.2026;KARTE;Laden;-3,10\r\n");
     let cy = of("Cy", "01.10.2026;LOHN;;900,00\n02.10.2026;KARTE;x;-1,00\n01.11.2026;LOHN;y;12.100,00\n");
-    let said = "date day=30.11.2026; word kind=LOHN; amount pay=2.500,00; set day.from=2026-10-01; set pay.sum_at_least=13000; free rest";
+    let said = "date day=30.11.2026; word kind=LOHN; amount pay=2.500,00; set day.from=2026-10-01; set pay.sum_at_least=13000; free rest; keep LOHN";
     draft("text/csv", &[&ann, &bob], &said.replace("30.11.", "30/11/")).fails("for day");
     draft("text/csv", &[&ann.replace("LOHN", "LOHNÄ"), &bob], said).fails("whole value in \"LOHNÄ");
     draft("text/csv", &[&ann, &bob], said)

@@ -27,7 +27,7 @@ fn a_download_is_drafted_whatever_its_type() {
 }
 
 #[test]
-fn a_title_that_is_not_utf_8_is_held_as_far_as_it_can_be() {
+fn a_title_that_is_not_utf_8_is_held_whole() {
     let page = |sum: &str| [b"Empf\xe4nger;Betrag (\x80)\nx;", sum.as_bytes(), b"\n"].concat();
     let outcome = draft_file(
         ONE_REQUEST,
@@ -36,7 +36,7 @@ fn a_title_that_is_not_utf_8_is_held_as_far_as_it_can_be() {
         FUNDS,
     );
     let Outcome::Wrote(text) = outcome else { panic!("{outcome:?}") };
-    assert!(text.contains(r#"["Empf{any}nger", "Betrag ({any})"]"#), "{text}");
+    assert!(text.contains(r#"["Empfänger", "Betrag (€)"]"#), "{text}");
 }
 
 #[test]

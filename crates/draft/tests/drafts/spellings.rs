@@ -1,5 +1,6 @@
 //! How a draft finds the spelling of amounts and dates.
 
+use blindnotary_draft::Question;
 use serde_json::json;
 
 use crate::{JSON, Outcome, draft};
@@ -54,4 +55,25 @@ fn a_spelling_that_the_samples_leave_open_is_asked_about() {
     ] {
         assert_eq!(drafted(kind, own, other).asked(), ["v.like"], "{own}");
     }
+}
+
+#[test]
+fn every_reading_of_an_amount_is_offered_with_its_value() {
+    let offered = |own: &str, other: &str| {
+        let Outcome::Asks(questions) = drafted("amount", own, other) else {
+            panic!("{own} raised no question")
+        };
+        let [Question::Choice { choices, .. }] = &questions[..] else { panic!("{questions:?}") };
+        Vec::from_iter(choices.iter().map(|(like, meaning)| format!("{like}: {meaning}")))
+    };
+    assert_eq!(
+        offered("920.500 KWD", "12.500 KWD"),
+        ["1,234.567 KWD: 920.500 KWD is 920.500", "1.234,56 KWD: 920.500 KWD is 920500.00"]
+    );
+    assert_eq!(
+        offered("920,500", "12,500")[..2],
+        ["1,234.56: 920,500 is 920500.00", "1.234,567: 920,500 is 920.500"]
+    );
+    assert!(offered("1'200", "5").contains(&"1'234.56: 1'200 is 1200.00".to_owned()));
+    drafted("amount", "920.500", "12.5").judge(&[&page("5000.250")], &[&page("9.500")]);
 }

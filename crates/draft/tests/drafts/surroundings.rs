@@ -88,7 +88,7 @@ fn a_legend_tells_savings_from_loans() {
 fn a_heading_above_a_date_is_asked_about_and_held() {
     let page = |heading, day| format!("<h2>{heading}</h2><table><tr><td>{day}</td></tr></table>");
     let pages = [&*page("Hired", "2019-03-21"), &page("Hired", "2020-03-21")];
-    let said = "date it=2019-03-21; set it.from=2019-01-01";
+    let said = "date it=2019-03-21; set it.from=2019-01-01; free it.calendar";
     assert_eq!(draft(HTML, &pages, said).asked(), ["it.heading"]);
     draft(HTML, &pages, &format!("{said}; hold it.heading"))
         .judge(&pages, &[&page("Dismissed", "2020-03-21")]);
@@ -245,7 +245,7 @@ fn a_later_requests_doubt_is_called_by_its_full_name_and_accepted_with_a_note() 
             [name.into(), "2:funds.legend".into(), "rest".into()].into(),
             set.map(|(name, text)| (name.into(), text.into())).into(),
         );
-        Draft::new(file, vec![funds, owner], Some("owner")).unwrap().shape(
+        Draft::new(file, vec![funds, owner], Some("owner"), crate::NOW_MS).unwrap().shape(
             1,
             &pages,
             &Answers { free, set, ..Answers::default() },

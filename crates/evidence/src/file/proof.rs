@@ -15,7 +15,7 @@ use super::{
 use crate::error::{Kind, Result};
 
 /// A proof's file, in its latest version.
-pub const PROOF: Format = Format { name: "proof", magic: b"BNPROOF", version: 6 };
+pub const PROOF: Format = Format { name: "proof", magic: b"BNPROOF", version: 7 };
 
 /// The first version with a seal.
 pub const SEALED: u8 = 4;

@@ -33,7 +33,7 @@ impl FormatRules for OfSelectors {
     }
 }
 
-/// The rules for proofs of formats 5 and 6.
+/// The rules for proofs of formats 5 to 7.
 pub(crate) struct OfShapes;
 
 impl FormatRules for OfShapes {

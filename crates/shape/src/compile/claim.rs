@@ -10,7 +10,7 @@ use super::{Compiled, json, lone, slot, spelling};
 use crate::head::public_values;
 use crate::language::{Body, End, Field, Home, Kind, Take};
 use crate::like::DateLike;
-use crate::{Edition, Escapes, Fields, Found, Header, Page, Pages, Pick};
+use crate::{Edition, Escapes, Fields, Found, Header, Page, Pages, Pick, Shape};
 
 /// What a proof states of the shown fields: by their names, each value as the page spells it.
 pub type Shown = BTreeMap<String, Vec<String>>;
@@ -50,17 +50,24 @@ impl Compiled {
     }
 
     /// The claim that pages with these [public headers](crate::public_headers) meet the shape, and have the
-    /// shown values. `headers` has those of each page of each request.
-    pub fn claim(&self, headers: &[Vec<Vec<Header>>], shown: &Shown) -> Result<Claim, ClaimError> {
+    /// shown values. `headers` has those of each page of each request. Dates are tested
+    /// [as of](Shape::as_of) the session's time.
+    pub fn claim(
+        &self,
+        headers: &[Vec<Vec<Header>>],
+        shown: &Shown,
+        session_ms: u64,
+    ) -> Result<Claim, ClaimError> {
         let counts = &Vec::from_iter(headers.iter().map(Vec::len));
         if !self.shape.allows(counts) {
             return Err(ClaimError::Pages);
         }
-        let to_show = || self.shape.fields.iter().enumerate().filter(|(_, field)| field.show);
+        let shape = self.shape.as_of(session_ms);
+        let to_show = || shape.fields.iter().enumerate().filter(|(_, field)| field.show);
         if !to_show().map(|(_, field)| &field.name).eq(shown.keys()) {
             return Err(ClaimError::Fields);
         }
-        let mut claim = Claim { reading: self.reading(counts), shown: Fields::new() };
+        let mut claim = Claim { reading: self.reading(&shape, counts), shown: Fields::new() };
         let values: Option<Vec<_>> = headers.iter().flatten().map(|headers| public_values(headers)).collect();
         self.add_headers(&mut claim.reading, values.ok_or(ClaimError::Headers)?.concat());
         for (((index, field), spellings), machine) in to_show().zip(shown.values()).zip(&self.spellings) {
@@ -77,10 +84,11 @@ impl Compiled {
                 let read = field.read(spelling, field.escapes).ok();
                 let read = read.filter(|it| field.means_one_thing(it)).ok_or_else(wrong)?;
                 found.push(Found { spelling: text.to_owned(), ..read });
-                let mut value = machine.run(text.as_bytes()).ok_or_else(wrong)?;
+                let mut value =
+                    field.escapes.bytes(text).and_then(|it| machine.run(&it)).ok_or_else(wrong)?;
                 // In any other slot, a backslash's byte is a part of the value.
                 let keeps_escapes = spelling::of_escapes(field) == Out::Copy;
-                value.resize(spelling.len(), if keeps_escapes { b'\\' } else { 0 });
+                value.resize(field.escapes.width(spelling), if keeps_escapes { b'\\' } else { 0 });
                 if keeps_escapes
                     && field.is_in_string
                     && matches!(field.escapes, Escapes::Json | Escapes::JsonTwice)
@@ -183,7 +191,7 @@ impl Compiled {
     /// Checks the limits that hold whatever the pages' lengths, with room for the checks that show fields.
     pub(super) fn validate(&self) -> Result<(), ReadingError> {
         let most_pages: Vec<usize> = self.shape.requests.iter().map(|request| request.most_pages).collect();
-        let mut reading = self.reading(&most_pages);
+        let mut reading = self.reading(&self.shape, &most_pages);
         self.add_headers(&mut reading, Vec::new());
         let shown = self.shape.fields.iter().enumerate().filter(|(_, field)| field.show);
         reading.checks.extend(shown.map(|(index, _)| Check::Are { field: slot(index), values: Vec::new() }));
@@ -198,8 +206,7 @@ impl Compiled {
     }
 
     /// The reading, without the public headers and the checks that show fields.
-    fn reading(&self, counts: &[usize]) -> Reading {
-        let shape = &self.shape;
+    fn reading(&self, shape: &Shape, counts: &[usize]) -> Reading {
         let page = |at: usize| Page {
             head: self.heads.get(at),
             body: self.bodies.get(at),

@@ -1,7 +1,10 @@
 //! Patterns for texts in every spelling that their escapes allow.
 
+use std::collections::BTreeMap;
+
 use super::machine::{Out, Pattern};
 use crate::Escapes;
+use crate::interpret::is_letter;
 use crate::markup::references;
 
 const HEX: &str = "0123456789abcdef";
@@ -26,8 +29,8 @@ impl Escapes {
         };
         let after = |start: &str, those: &str| those.contains(c).then(|| plain(&format!("{start}{c}")));
         match self {
-            Self::None | Self::Csv => Vec::new(),
-            Self::Markup => references::spellings(c),
+            Self::None | Self::Csv(_) => Vec::new(),
+            Self::Markup(_) => references::spellings(c, self),
             Self::Json => of_json("\\").into_iter().chain(after("\\", "\"\\")).collect(),
             Self::JsonTwice => {
                 let outer = of_json("\\").into_iter().filter(|_| self.allows(c));
@@ -41,8 +44,40 @@ impl Escapes {
 
     /// Any spelling of `c`. Its last byte gives `last`, and the others give `others`.
     pub(crate) fn char(self, c: char, others: Out, last: Out) -> Pattern {
-        let plain = self.allows(c).then(|| c.to_string().bytes().map(|byte| vec![byte]).collect());
-        any_of(plain.into_iter().chain(self.escapes_of(c)), others, last)
+        any_of(
+            self.spelled(&c.to_string()).filter(|_| self.allows(c)).into_iter().chain(self.escapes_of(c)),
+            others,
+            last,
+        )
+    }
+
+    fn spelled(self, text: &str) -> Option<Spelling> {
+        Some(self.bytes(text)?.iter().map(|&byte| vec![byte]).collect())
+    }
+
+    /// `text` with no escape.
+    pub(crate) fn plain(self, text: &str, out: Out) -> Pattern {
+        self.spelled(text).map_or(Pattern::NEVER, |bytes| {
+            Pattern::InTurn(bytes.into_iter().map(|byte| Pattern::byte(byte, out)).collect())
+        })
+    }
+
+    /// The characters beyond ASCII that are `wanted`, if the page has a charset other than UTF-8.
+    fn legacy_chars(self, wanted: fn(char) -> bool, out: Out) -> Option<Pattern> {
+        let charset = self.legacy_charset()?;
+        let fits = |bytes: &[u8]| self.first(bytes).is_some_and(|(c, len)| len == bytes.len() && wanted(c));
+        let mut leads: BTreeMap<Vec<u8>, Vec<u8>> = BTreeMap::new();
+        for lead in (0x80..=u8::MAX).filter(|_| !charset.keeps_ascii()) {
+            leads
+                .entry((b'@'..=u8::MAX).filter(|&last| fits(&[lead, last])).collect())
+                .or_default()
+                .push(lead);
+        }
+        let pairs = leads.into_iter().filter(|(lasts, _)| !lasts.is_empty());
+        let pairs = pairs.map(|(lasts, leads)| Pattern::byte(leads, out).then(Pattern::byte(lasts, out)));
+        Some(
+            Pattern::Either(pairs.collect()).or(Pattern::such(|byte| !byte.is_ascii() && fits(&[byte]), out)),
+        )
     }
 
     /// Like [`Escapes::char`], but without `c` itself.
@@ -60,11 +95,14 @@ impl Escapes {
         let after =
             |start: &str, bytes: &[u8]| Pattern::bytes(start, out).then(Pattern::byte(bytes.to_vec(), out));
         let mut all = vec![Pattern::such(|byte| byte.is_ascii() && self.allows(byte.into()), out)];
-        all.extend(BEYOND_ASCII.map(|places| ranges(places, out)));
+        match self.legacy_chars(|_| true, out) {
+            Some(chars) => all.push(chars),
+            None => all.extend(BEYOND_ASCII.map(|places| ranges(places, out))),
+        }
         all.push(self.any_number(out));
         all.extend(match self {
-            Self::None | Self::Url | Self::Csv => Vec::new(),
-            Self::Markup => {
+            Self::None | Self::Url | Self::Csv(_) => Vec::new(),
+            Self::Markup(_) => {
                 let name = Pattern::such(|byte| byte.is_ascii_alphanumeric() || byte == b'#', out);
                 vec![Pattern::bytes("&", out).then(name.repeated()).then(Pattern::byte(*b"; ", out))]
             }
@@ -76,7 +114,7 @@ impl Escapes {
 
     /// Any text. In markup that may have an `&` which starts no reference, as minifiers leave it.
     pub(crate) fn any_text(self, out: Out) -> Pattern {
-        self.any_char(out).or(Pattern::such(|byte| byte == b'&' && self == Self::Markup, out)).repeated()
+        self.any_char(out).or(Pattern::such(|byte| byte == b'&' && self.is_markup(), out)).repeated()
     }
 
     /// An ASCII letter, or a character from U+00C0 on but in neither U+2000 to U+303F nor U+FE00 to U+FEFF.
@@ -90,9 +128,11 @@ impl Escapes {
             ["3", "0", "456789abcdef", HEX],
             ["f", "0123456789abcdf", HEX, HEX],
         ];
-        let blocks = references::LETTERS.into_iter().filter(|_| self == Self::Markup);
+        let blocks = references::LETTERS.into_iter().filter(|_| self.is_markup());
         let referenced = any_of(blocks.flat_map(references::numbered), out, out);
-        let plain = LETTERS.map(|places| ranges(places, out)).into_iter().chain([referenced]);
+        let legacy = self.legacy_chars(is_letter, out);
+        let letters = &LETTERS[..if legacy.is_some() { 2 } else { LETTERS.len() }];
+        let plain = letters.iter().map(|places| ranges(places, out)).chain(legacy).chain([referenced]);
         Pattern::Either(plain.chain(numbers.map(|places| self.by_number(places, out))).collect())
     }
 
@@ -115,7 +155,7 @@ impl Escapes {
     /// JSON's `\u` and one of each place's digits, in either case.
     fn by_number(self, places: [&str; 4], out: Out) -> Pattern {
         let starts: &[&str] = match self {
-            Self::None | Self::Url | Self::Markup | Self::Csv => &[],
+            Self::None | Self::Url | Self::Markup(_) | Self::Csv(_) => &[],
             Self::Json => &["\\u"],
             Self::JsonTwice => &["\\u", "\\\\u"],
         };
@@ -152,6 +192,7 @@ const BEYOND_ASCII: [Places; 8] = [
     &[[0xf4, 0xf4], [0x80, 0x8f], NEXT, NEXT],
 ];
 
+/// The letters in UTF-8. The first two are ASCII's.
 const LETTERS: [Places; 14] = [
     &[*b"AZ"],
     &[*b"az"],

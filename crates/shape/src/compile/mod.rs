@@ -54,7 +54,7 @@ impl Compiled {
         let mut bodies = Vec::new();
         let mut cursors = Vec::new();
         for (index, request) in shape.requests.iter().enumerate() {
-            let target = Target { shape, layout: &mut layout, request: index };
+            let target = Target { shape: &shape.for_body(request), layout: &mut layout, request: index };
             bodies.push(match &request.body {
                 Body::Markup(units) => markup::compile::reader(target, units)?,
                 Body::Csv(file) => csv::compile::reader(target, file)?,

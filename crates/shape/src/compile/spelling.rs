@@ -111,7 +111,7 @@ fn decoded(chars: impl Iterator<Item = char>, escapes: Escapes) -> Pattern {
         chars.map(|c| (c, escapes.escaped(c, Out::FILLER, last(c)))).unzip();
     let (ascii, others): (Vec<_>, Vec<_>) =
         plain.into_iter().filter(|&c| escapes.allows(c)).partition(char::is_ascii);
-    let others = others.into_iter().map(|c| Pattern::bytes(&c.to_string(), Out::FILLER));
+    let others = others.into_iter().map(|c| escapes.plain(&c.to_string(), Out::FILLER));
     let ascii = Pattern::byte(ascii.into_iter().map(|c| c as u8), Out::Copy);
     Pattern::Either(escaped.into_iter().chain(others).chain([ascii]).collect())
 }

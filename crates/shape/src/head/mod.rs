@@ -40,7 +40,7 @@ const MAX_PUBLIC: usize = 24;
 const MAX_PUBLIC_LEN: usize = 255;
 
 /// The most headers that a shape may require besides the type. Each doubles the states of the head's reader.
-const MAX_NEEDED: usize = 4;
+pub const MAX_HELD_HEADERS: usize = 4;
 
 const VERSIONS: [&str; 2] = ["1.0", "1.1"];
 
@@ -104,8 +104,8 @@ impl Head {
             named.push(name.clone());
             if let Some(expects) = expected(shape, &source)? {
                 source.require(
-                    rules.len() <= MAX_NEEDED,
-                    format!("at most {MAX_NEEDED} may be other than {{any}}"),
+                    rules.len() <= MAX_HELD_HEADERS,
+                    format!("at most {MAX_HELD_HEADERS} may be other than {{any}}"),
                 )?;
                 rules.push(Rule { name, place: source.place, is_needed: true, expects });
             }

@@ -165,7 +165,8 @@ impl Shape {
     ) -> Result<Matched, Unmet> {
         let head = request.head.read(&self.for_text(page.head, true), page.head);
         let head = head.map_err(|unmet| unmet.moved(|spot| spot.in_head = true))?;
-        let shape = || self.for_text(page.body, false);
+        let in_charset = self.for_body(request);
+        let shape = || in_charset.for_text(page.body, false);
         let mut matched = match &request.body {
             Body::Markup(units) => markup::read::read(&shape(), units, page.body, picks)?,
             Body::Csv(file) => csv::read::read(&shape(), file, page.body, picks)?,

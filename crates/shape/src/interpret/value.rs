@@ -71,7 +71,7 @@ impl Field {
         if self.has_escaped_digit(spelling) {
             return Err(Fault::Type);
         }
-        if self.is_copied() && spelling.len() > self.longest {
+        if self.is_copied() && escapes.width(spelling) > self.longest {
             return Err(Fault::TooWide);
         }
         let passes = match (&self.kind, &value) {
@@ -147,8 +147,10 @@ impl Field {
     pub(crate) fn means_one_thing(&self, found: &Found) -> bool {
         let reads_alike =
             |later: &Escapes| later.decode(&found.spelling) == self.escapes.decode(&found.spelling);
+        let has_same_bytes =
+            |later: &Escapes| later.bytes(&found.spelling) == self.escapes.bytes(&found.spelling);
         let is_text = matches!(self.kind, Kind::Name | Kind::Text | Kind::Word { .. });
-        !(self.show && is_text) || self.later_escapes.iter().all(reads_alike)
+        !is_text || self.later_escapes.iter().all(|it| has_same_bytes(it) && (!self.show || reads_alike(it)))
     }
 
     /// Checks what concerns all of its values, and keeps one of those that every page repeats.

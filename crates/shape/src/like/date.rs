@@ -122,7 +122,7 @@ impl Calendar {
         match self.edition {
             _ if !self.pieces.contains(&Piece::ShortYear) => 0,
             Edition::V5 => 2000,
-            Edition::V6 => SHORT_YEARS.start().year(),
+            _ => SHORT_YEARS.start().year(),
         }
     }
 

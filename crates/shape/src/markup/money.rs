@@ -6,8 +6,9 @@
 use blindnotary_zk::relation::reading::ReadingError;
 
 use super::compile::kinds::{DIGITS, Kinds, LETTERS, SPACES, split_each};
+use super::compile::text::constant;
 use super::tokens::Spelled;
-use crate::compile::machine::{Machine, Out, Pattern};
+use crate::compile::machine::{Machine, Pattern};
 use crate::like::AmountLike;
 use crate::veil::Veil;
 use crate::{Escapes, Fault};
@@ -111,12 +112,14 @@ enum Joined {
 
 impl Money {
     /// `like` is the spelling of the list's own amounts.
-    pub fn of(like: &AmountLike) -> Result<Self, ReadingError> {
+    pub fn of(like: &AmountLike, escapes: Escapes) -> Result<Self, ReadingError> {
         let [prefix, suffix] = [&like.signs[0].prefix, &like.signs[0].suffix].map(|it| it.trim());
         let units = [prefix, suffix].into_iter().filter(|it| !it.is_empty());
         let (words, marks): (Vec<_>, Vec<_>) = units.partition(|it| it.contains(char::is_alphabetic));
         let each = |chars: &'static str| chars.split_inclusive(|_| true);
         let (prefixes, symbols) = each(SYMBOLS).chain(marks).partition(|it| *it == prefix);
+        let any_of =
+            |texts: Vec<&str>| Pattern::Either(texts.iter().map(|it| constant(it, escapes)).collect());
         let patterns = [each(GAPS).collect(), symbols, prefixes, words].map(any_of);
         Ok(Self {
             pieces: Machine::choosing(&patterns)?,
@@ -250,16 +253,4 @@ impl Money {
             _ => Err(Fault::OtherAmount),
         }
     }
-}
-
-/// One of `texts`, perhaps with character references.
-fn any_of(texts: Vec<&str>) -> Pattern {
-    let character = |c: char| {
-        Pattern::bytes(&c.to_string(), Out::Nothing).or(Escapes::Markup.escaped(
-            c,
-            Out::Nothing,
-            Out::Nothing,
-        ))
-    };
-    Pattern::Either(texts.iter().map(|text| Pattern::InTurn(text.chars().map(character).collect())).collect())
 }

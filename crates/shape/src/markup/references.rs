@@ -5,6 +5,10 @@
 
 use std::ops::RangeInclusive;
 
+use blindnotary_text::unescape;
+
+use crate::Escapes;
+
 /// A spelling, as the bytes that each of its places may have.
 type Spelling = Vec<Vec<u8>>;
 
@@ -25,15 +29,23 @@ fn has_name(c: char) -> bool {
     c >= '\u{a0}' || "&<>\"'".contains(c)
 }
 
-/// The character whose reference `bytes` start with, and the length of that.
-pub fn first(bytes: &[u8]) -> Option<(char, usize)> {
+/// The numbers that stand for characters of windows-1252, and not for themselves.
+const WINDOWS_NUMBERS: RangeInclusive<char> = '\u{80}'..='\u{9f}';
+
+/// The character whose reference `bytes` start with, and the length of that, if a reader follows it.
+pub fn first(bytes: &[u8], escapes: Escapes) -> Option<(char, usize)> {
     let len = bytes.strip_prefix(b"&")?.iter().take(LONGEST - 1).position(|&byte| byte == b';')? + 2;
     let reference = str::from_utf8(&bytes[..len]).ok()?;
     let c = match NUMBERS.iter().find(|(start, ..)| reference.starts_with(start)) {
         Some(&(start, base, width)) => {
             let digits = &reference[start.len()..len - 1];
             let is_usual = !digits.starts_with('+') && (!digits.starts_with('0') || digits.len() == width);
-            char::from_u32(u32::from_str_radix(digits, base).ok()?).filter(|&c| is_usual && has_number(c))
+            match char::from_u32(u32::from_str_radix(digits, base).ok()?).filter(|_| is_usual)? {
+                number if escapes.has_windows_numbers() && WINDOWS_NUMBERS.contains(&number) => {
+                    unescape(reference).parse().ok().filter(|&c| c != number)
+                }
+                number => Some(number).filter(|&c| has_number(c)),
+            }
         }
         None => {
             str::from_utf8(htmlize::ENTITIES.get(&bytes[..len])?).ok()?.parse().ok().filter(|&c| has_name(c))
@@ -49,7 +61,7 @@ pub fn pass_no_digit(is_within: bool, byte: u8) -> Option<bool> {
 }
 
 pub fn has_bare_ampersand(spelling: &str) -> bool {
-    spelling.match_indices('&').any(|(at, _)| first(&spelling.as_bytes()[at..]).is_none())
+    spelling.match_indices('&').any(|(at, _)| first(&spelling.as_bytes()[at..], Escapes::None).is_none())
 }
 
 /// The part of a name or a text in which a reader can find a letter. It knows no reference by name, so that
@@ -61,17 +73,18 @@ pub fn searchable(spelling: &str) -> String {
     for piece in pieces {
         let after_name = piece.trim_start_matches(|c: char| c.is_ascii_alphanumeric() || c == '#');
         let Some(rest) = after_name.strip_prefix([';', ' ']) else { break };
-        let c = first(format!("&{piece}").as_bytes()).map(|(c, _)| c);
+        let c = first(format!("&{piece}").as_bytes(), Escapes::None).map(|(c, _)| c);
         text.extend(c.filter(|c| piece.starts_with('#') && LETTERS.iter().any(|block| block.contains(c))));
         text += rest;
     }
     text
 }
 
-pub fn decode(mut spelling: &str) -> String {
+/// The text for which a reader takes `spelling`.
+pub fn decode(mut spelling: &str, escapes: Escapes) -> String {
     let mut text = String::new();
     while let Some(plain) = spelling.chars().next() {
-        let (c, len) = first(spelling.as_bytes()).unwrap_or((plain, plain.len_utf8()));
+        let (c, len) = first(spelling.as_bytes(), escapes).unwrap_or((plain, plain.len_utf8()));
         text.push(c);
         spelling = &spelling[len..];
     }
@@ -79,8 +92,12 @@ pub fn decode(mut spelling: &str) -> String {
 }
 
 /// The references for `c`.
-pub fn spellings(c: char) -> Vec<Spelling> {
+pub fn spellings(c: char, escapes: Escapes) -> Vec<Spelling> {
     let mut all = if has_number(c) { numbered(c..=c) } else { Vec::new() };
+    if escapes.has_windows_numbers() && c > '\u{ff}' {
+        let stands_for_it = |number: &char| unescape(format!("&#{};", u32::from(*number))).starts_with(c);
+        all.extend(WINDOWS_NUMBERS.filter(stands_for_it).flat_map(|number| numbered(number..=number)));
+    }
     if has_name(c) {
         let text = c.to_string();
         let names = htmlize::ENTITIES

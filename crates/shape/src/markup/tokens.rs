@@ -3,10 +3,11 @@
 use std::convert::Infallible;
 use std::ops::Range;
 
+use blindnotary_text::Charset;
 use html5gum::{Emitter, Error, State, Tokenizer};
 
 use super::{Dialect, ESCAPE, Grammar, references};
-use crate::Edition;
+use crate::{Edition, Escapes};
 
 /// A tag, and the text between it and the next one.
 #[derive(Clone, Debug)]
@@ -61,9 +62,9 @@ impl Spelled {
         text.end(span.end)
     }
 
-    /// The text that a person reads.
+    /// The text with each character reference decoded that a shape can hold as a character.
     pub fn decoded(&self) -> String {
-        references::decode(&self.written())
+        references::decode(&self.written(), Escapes::Markup(Some(Charset::UTF_8)))
     }
 
     /// The text with its character references.
@@ -111,7 +112,7 @@ impl Spelled {
     }
 
     /// The spelling of a value, with NUL for each byte of the page that was left out of it.
-    pub(super) fn spelling(&self, range: Range<usize>) -> Option<String> {
+    pub(super) fn spelling(&self, range: Range<usize>) -> Option<Vec<u8>> {
         let mut spelling = Vec::new();
         for index in range.clone() {
             if self.origins[index].is_late || self.bytes[index] == 0 {
@@ -120,7 +121,7 @@ impl Spelled {
             spelling.resize(self.offset(index) - self.offset(range.start), 0);
             spelling.push(self.bytes[index]);
         }
-        String::from_utf8(spelling).ok().filter(|text| !text.is_empty() && text.trim_matches(' ') == text)
+        Some(spelling).filter(|bytes| !bytes.is_empty() && bytes.trim_ascii() == bytes)
     }
 
     pub(super) fn push(&mut self, byte: u8, offset: usize, is_late: bool) {
@@ -179,7 +180,7 @@ pub(super) fn is_continuation(byte: u8) -> bool {
 /// The page's tokens, unless it ends inside a tag, a comment, CDATA or an element of raw text, or has markup that its
 /// dialect lacks.
 pub fn tokens(page: &[u8], dialect: Dialect) -> Option<Vec<Token>> {
-    tokens_so_far(page, Grammar { dialect, edition: Edition::V6 }).whole()
+    tokens_so_far(page, Grammar { dialect, edition: Edition::V7 }).whole()
 }
 
 pub(super) struct Tokenized {

@@ -41,6 +41,9 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
         _ => true,
     };
     source.require(can_pass, "its lower bound is above its upper bound")?;
+    let has_start = matches!(&kind, Kind::Date { within, .. } if *within.start() != Date::ZERO);
+    let may_say = matches!(kind, Kind::Date { .. }) && edition > Edition::V6;
+    let is_future = may_say && object.optional("future", Source::flag)?.unwrap_or(false);
     let show = object.optional("show", Source::flag)?.unwrap_or(false);
     let longest = object.optional("longest", |it| it.number(1..=widest))?;
     let [longest, longest_escaped] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
@@ -60,6 +63,7 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
         pattern,
         is_link: false,
         is_unique,
+        is_past: has_start && !is_future,
         is_in_string: false,
         has_tests: true,
         is_picked: false,

@@ -5,7 +5,7 @@ pub mod list;
 pub mod skeleton;
 pub mod source;
 
-use blindnotary_http::charset;
+use blindnotary_text::Charset;
 
 use self::source::{Object, Source};
 use crate::head::Head;
@@ -19,7 +19,7 @@ impl Shape {
     /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
     /// response. The caller takes out all other keys, and fills in the inputs.
     pub fn parse(text: &str) -> Result<Self, ShapeError> {
-        Self::parse_as(text, Edition::V6)
+        Self::parse_as(text, Edition::V7)
     }
 
     /// Like [`Shape::parse`], in any edition.
@@ -51,6 +51,7 @@ impl Shape {
             has_one_login: false,
             has_tests: true,
             veil: Default::default(),
+            charset: None,
         };
 
         let link = object.optional("link", |source| list::id(source, &shape.fields))?;
@@ -117,6 +118,8 @@ impl Shape {
         let head = Head::parse(self, &source.place, &mut object)?;
         let mut paging = Paging { most_pages, cursor: cursor(&mut object, self)? };
         let earlier = self.lists.len();
+        let charset = charset(&mut object, &content_type, self.edition)?;
+        self.charset = Some(charset).filter(|_| self.edition > Edition::V6);
         let body = if let Some(units) = object.members.remove("markup") {
             let dialect = dialect(&mut object, source, &content_type, self.edition)?;
             Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
@@ -130,7 +133,7 @@ impl Shape {
             Body::Json(skeleton::guarded(node, &mut object)?)
         };
         if self.edition > Edition::V5 {
-            let checked = check_charset(&content_type, &body);
+            let checked = check_charset(&content_type, charset, &body);
             checked.map_err(|cause| ShapeError::new(&format!("{}/content_type", source.place), cause))?;
         }
         let cursor = paging.cursor;
@@ -146,7 +149,7 @@ impl Shape {
             "rows can shift between numbered pages, so `\"take\": \"all\"` needs a single page, or else a \
              `cursor` and an end by that, by a count or by a flag that is true or false",
         )?;
-        self.requests.push(Request { most_pages, head, body, cursor });
+        self.requests.push(Request { most_pages, head, body, charset, cursor });
         object.finish()
     }
 
@@ -214,7 +217,7 @@ impl Shape {
             }
         }
         field.is_in_string |= escapes == Escapes::JsonTwice && self.edition > Edition::V5;
-        if escapes == Escapes::Markup || field.is_in_string {
+        if escapes.is_markup() || field.is_in_string {
             field.longest = field.longest_escaped;
         }
         match (&mut field.home, list) {
@@ -246,19 +249,28 @@ fn dialect(
         .ok_or_else(|| source.error("markup of this `content_type` needs a `dialect`: html or xml"))
 }
 
+/// The charset in which a request's body is read: its `charset`, or else that of its `content_type`, or else UTF-8.
+fn charset(request: &mut Object, content_type: &str, edition: Edition) -> Result<Charset, ShapeError> {
+    if !["markup", "csv"].iter().any(|&key| request.members.contains_key(key)) {
+        return Ok(Charset::UTF_8);
+    }
+    let named = |source: &Source| Charset::named(&source.text()?).map_err(|error| source.error(error));
+    let declared = if edition > Edition::V6 { request.optional("charset", named)? } else { None };
+    // `check_charset` refuses a label that names none.
+    Ok(declared.or(Charset::of_content_type(content_type).ok().flatten()).unwrap_or(Charset::UTF_8))
+}
+
 /// Refuses a charset in which a character can have the byte of one of the body's delimiters.
-fn check_charset(content_type: &str, body: &Body) -> blindnotary_error::Result<()> {
-    if matches!(body, Body::Document(_)) {
-        return Ok(());
-    }
-    match (charset::of_content_type(content_type)?, body) {
-        (None, _) => Ok(()),
-        (Some(encoding), Body::Markup(markup)) if markup.dialect == Dialect::Html => {
-            charset::for_html(encoding).map(drop)
-        }
-        (Some(encoding), Body::Csv(csv)) if csv.separator < b'@' => charset::for_html(encoding).map(drop),
-        (Some(encoding), _) => charset::check_ascii(encoding),
-    }
+fn check_charset(content_type: &str, declared: Charset, body: &Body) -> Result<(), String> {
+    let keeps_delimiters = match body {
+        Body::Document(_) => return Ok(()),
+        Body::Markup(markup) if markup.dialect == Dialect::Html => Charset::keeps_html,
+        Body::Csv(csv) if csv.separator < b'@' => Charset::keeps_html,
+        _ => Charset::keeps_ascii,
+    };
+    let labelled = Charset::of_content_type(content_type).map_err(|error| error.to_string())?;
+    let unfit = labelled.into_iter().chain([declared]).find(|&it| !keeps_delimiters(it));
+    unfit.map_or(Ok(()), |it| Err(format!("fields can't be found in a page in {}", it.name())))
 }
 
 /// How a request goes on over pages.
@@ -292,6 +304,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         pattern: None,
         is_link: false,
         is_unique: false,
+        is_past: false,
         has_tests: true,
         is_picked: false,
         escapes: Escapes::Json,

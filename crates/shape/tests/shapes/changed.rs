@@ -111,7 +111,7 @@ fn fields_are_described_for_consent() {
     let shape = Rig::new(crate::income::example()).shape;
     let tested = shape.fields().filter(|field| field.is_tested()).map(|field| field.sentence);
     let claims = [
-        ("day is on or after 2026-10-01", "kind and pay"),
+        ("day is on or after 2026-10-01 and not in the future", "kind and pay"),
         (r#"kind is "SALARY" or "PAYROLL*""#, "day and pay"),
         ("pay totals at least 9000.00", "day and kind"),
     ];

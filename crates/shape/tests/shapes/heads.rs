@@ -94,7 +94,9 @@ fn no_header_for_framing_or_age_can_be_hidden_changed_or_moved() {
     let holds = |change: fn(&mut [Vec<Header>])| {
         let mut stated = vec![headers.clone(); 2];
         change(&mut stated);
-        rig.compiled.claim(&[stated], &Shown::new()).map(|claim| claim.reading.interpret(&texts, &[]).is_ok())
+        rig.compiled
+            .claim(&[stated], &Shown::new(), u64::MAX)
+            .map(|claim| claim.reading.interpret(&texts, &[]).is_ok())
     };
     assert_eq!(holds(|_| {}), Ok(true));
     assert_eq!(holds(|it| drop(it[0].remove(1))), Ok(false));

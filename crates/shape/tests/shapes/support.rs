@@ -83,8 +83,11 @@ impl Rig {
 
     pub fn claim(&self, pages: &Pages, shown: &Shown) -> Result<Claim, ClaimError> {
         let headers = |page: &Page<&[u8]>| public_headers(page.head).or(public_headers(HEAD)).unwrap();
-        self.compiled
-            .claim(&Vec::from_iter(pages.iter().map(|pages| pages.iter().map(headers).collect())), shown)
+        self.compiled.claim(
+            &Vec::from_iter(pages.iter().map(|pages| pages.iter().map(headers).collect())),
+            shown,
+            u64::MAX,
+        )
     }
 
     pub fn pick(&self, bodies: &[&[u8]]) -> Result<Vec<Pick>, Unmet> {

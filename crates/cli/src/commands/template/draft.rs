@@ -91,7 +91,7 @@ impl From<blindnotary_draft::Error> for Failure {
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     files::check_outputs([&args.file], [&args.template])?;
     let file = files::read_text(&args.file, files::SMALL)?;
-    let start = || Draft::new(&file, args.pointers(), args.link.as_deref());
+    let start = || Draft::new(&file, args.pointers(), args.link.as_deref(), crate::now().as_millis() as u64);
     let mut draft = start()?;
     let requests = draft.requests()?;
     requests.check_request_rules().map_err(|mistakes| super::mistaken(&args.file, &mistakes))?;

@@ -181,8 +181,7 @@ fn advice(template: &Template, path: &Path) -> String {
     let obstacles = obstacles.join("; ");
     let upgrade = format!(" To move to version 3, run `template upgrade {} -o DRAFT.json`.", path.display());
     let genuine = format!(" But `verify` finds its proofs only genuine, and not valid: {obstacles}.");
-    let is_stricter =
-        template.in_format_5().is_some() && template.shape().is_some_and(|it| it.guards_places());
+    let is_stricter = template.fits_format_5() && template.shape().is_some_and(|it| it.guards_places());
     let trial =
         " Run `template try`: pages that release 0.4.0 accepted may now need `depth` or `other_amounts`.";
     let stored = template.check_format_5().err();

@@ -99,6 +99,7 @@ pub fn try_each(
 pub fn of_saved(template: &Template, saved: &[(PathBuf, Vec<u8>)]) -> Trial {
     let mut pages = Pages::new(template).expect("the template has a shape");
     let added = saved.iter().enumerate().try_for_each(|(index, it)| pages.add_saved(index, &it.1));
+    pages.set_time(crate::now().as_millis() as u64);
     pages.trial(added.err())
 }
 

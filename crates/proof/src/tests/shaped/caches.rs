@@ -109,7 +109,7 @@ fn a_template_holds_a_caches_own_words_and_frees_other_headers() {
 
 #[test]
 #[should_panic(expected = "the page passes for fresh")]
-fn known_issue_a_cache_that_defies_no_store_and_reports_in_words_of_its_own_is_not_noticed() {
+fn known_issue_a_cache_that_defies_no_store_is_not_noticed_in_a_header_that_no_sample_had() {
     let page = page_with("Cache-Control: no-store\r\nX-Served-From: cache\r\n", FUNDED);
     assert!(by_cookie(json!({})).only(&page).prove().is_err(), "the page passes for fresh");
 }

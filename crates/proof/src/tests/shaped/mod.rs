@@ -3,7 +3,9 @@
 mod bounds;
 mod caches;
 mod changes;
+mod charsets;
 mod consent;
+mod dates;
 mod documents;
 mod finds;
 mod framing;

@@ -87,7 +87,7 @@ fn html_with_a_debt_outside_the_limited_list_is_only_genuine() {
         ("an attribute", end, "<input value='$70,000.00'></body>"),
         ("a script", end, "<script>mortgage('$70,000.00')</script></body>"),
         ("a sign as a name", end, "<p>You owe &dollar;70000</p></body>"),
-        ("a sign as a number", end, "<p>You owe &#128;70000</p></body>"),
+        ("a sign as a number", end, "<p>You owe &#8355;70000</p></body>"),
         ("a wide sign", end, "<p>You owe ￥70000</p></body>"),
         ("an empty style in SVG", end, &after_an_icon),
         ("an empty script in SVG", end, &after_a_script),

@@ -3,6 +3,8 @@
 
 use blindnotary_template::Amendment;
 
+use blindnotary_template::shape::Edition;
+
 use super::*;
 use crate::{
     MaxAge, Statement,
@@ -89,8 +91,9 @@ fn each_stored_capture_gives_a_valid_proof_unless_its_template_has_a_fault() {
             panic!("another kind")
         };
         let (proof, _) = kept.disclose(&reviewed()).unwrap_or_else(|error| panic!("{name}: {error}"));
-        let is_sound = kept.template.check_shape().is_ok();
-        assert_eq!(format_of(&proof), if is_sound { 6 } else { 5 }, "{name}");
+        // That sample tests a date which lay after its session.
+        let is_sound = kept.template.check_shape().is_ok() && name != "spellings";
+        assert_eq!(format_of(&proof), if is_sound { 7 } else { 5 }, "{name}");
         let verified = verify(&proof, &Policy { inspect: !is_sound, ..lender(name) }, 0).unwrap();
         assert_eq!(verified.is_valid(), is_sound, "{name}");
     }
@@ -99,7 +102,7 @@ fn each_stored_capture_gives_a_valid_proof_unless_its_template_has_a_fault() {
 #[test]
 fn only_an_older_session_can_have_a_proof_of_format_5() {
     let mut loan = Loan::new(&funds());
-    loan.template = loan.template.in_format_5().unwrap();
+    loan.template = loan.template.in_edition(Edition::V5).unwrap();
     refused(loan.only(&page(FUNDED)).lie(|_| {}), Kind::Statement, "older than its sessions");
 
     as_older(&mut loan.sessions[0].1.recording.statement);
@@ -117,7 +120,7 @@ fn a_proof_of_format_5_that_shows_a_reference_of_xml_is_only_genuine() {
             "markup": [{"row": "<n>{holder}</n>"}]});
         let mut loan = Loan::new(&json!({"version": 3, "requests": [request],
             "fields": {"holder": {"type": "name", "show": true}}}));
-        loan.template = loan.template.in_format_5().unwrap();
+        loan.template = loan.template.in_edition(Edition::V5).unwrap();
         let page = ok("Content-Type: text/xml\r\n", format!("<r><n>{name}</n></r>").as_bytes());
         loan.fetch_with(&[0], str::from_utf8(&page).unwrap(), |recording| as_older(&mut recording.statement));
         loan.submit(&loan.plan())
@@ -139,7 +142,7 @@ fn a_proof_of_format_5_that_links_two_logins_is_only_genuine() {
         template["requests"] = requests.into();
         template["fields"]["owner"]["pattern"] = "[0-9]{5,}".into();
         let mut loan = Loan::new(&template);
-        loan.template = loan.template.in_format_5().unwrap();
+        loan.template = loan.template.in_edition(Edition::V5).unwrap();
         loan.values.set("other", "Hs7dK2mQ9xW4vB6nT3pZ");
         for (index, rest) in [r#""name":"Eve""#, r#""balance":90000"#].into_iter().enumerate() {
             let body = format!(r#"{{"id":"99999999",{rest}}}"#);

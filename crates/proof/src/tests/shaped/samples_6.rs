@@ -21,8 +21,8 @@ const SAMPLES: [(&str, &str); 7] = [
 ];
 
 #[track_caller]
-fn assert_says(name: &str, proof: &[u8], claim: &str) {
-    assert_eq!(proof[b"BNPROOF".len()], 6, "{name}");
+fn assert_says(name: &str, (format, proof): (u8, &[u8]), claim: &str) {
+    assert_eq!(proof[b"BNPROOF".len()], format, "{name}");
     let lender = Policy { inspect: false, max_age: MaxAge::Any, ..stored_policy(FOLDER, name, "loan-1") };
     let by_default = verify(proof, &Policy { allow_open_template: false, ..lender.clone() }, 0);
     let doubt = match name {
@@ -43,7 +43,7 @@ fn assert_says(name: &str, proof: &[u8], claim: &str) {
 #[test]
 fn each_stored_proof_of_format_6_opens() {
     for (name, claim) in SAMPLES {
-        assert_says(name, &sample(&format!("{FOLDER}/{name}.proof")), claim);
+        assert_says(name, (6, &sample(&format!("{FOLDER}/{name}.proof"))), claim);
     }
 }
 
@@ -55,6 +55,6 @@ fn each_stored_capture_with_statements_of_version_6_gives_such_a_proof() {
             panic!("another kind")
         };
         assert!(kept.recordings().iter().all(|it| it.statement.version() == 6), "{name}");
-        assert_says(name, &kept.disclose(&reviewed()).unwrap().0, claim);
+        assert_says(name, (7, &kept.disclose(&reviewed()).unwrap().0), claim);
     }
 }

@@ -9,7 +9,6 @@ use super::kinds::{Inner, Kinds};
 use super::lexer::{Event, Lexer};
 use super::row::RowMachine;
 use super::text::{Effect, TextMachine, TextState};
-use crate::Escapes;
 use crate::markup::language::{OtherAmounts, Text, Unit};
 use crate::markup::money::{Money, Scan};
 use crate::markup::{Dialect, Grammar};
@@ -42,7 +41,7 @@ impl Finder {
         others: &OtherAmounts,
     ) -> Result<Self, ReadingError> {
         let shape = target.shape;
-        let machine = |text: &Text| TextMachine::of(shape, text, Escapes::Markup);
+        let machine = |text: &Text| TextMachine::of(shape, text, shape.in_markup());
         let texts = others.texts.iter().map(machine).collect::<Result<_, _>>()?;
         let mut tags = Vec::new();
         for (tag, text) in &others.tags {

@@ -9,7 +9,6 @@ use super::lexer::{Event, Lexer};
 use super::names::Prefix;
 use super::script::{InScript, ScriptMachine};
 use super::text::{Effect, TextMachine, TextState};
-use crate::Escapes;
 use crate::markup::language::{Classes, Content, Held, MAX_REMEMBERED_CLASSES, Part, Row, Unit};
 use crate::markup::{Grammar, INLINE};
 
@@ -306,7 +305,7 @@ impl<'a> PartMachine<'a> {
         next: Option<&'a Part>,
     ) -> Result<Self, ReadingError> {
         let shape = target.shape;
-        let text = |text: &_| TextMachine::of(shape, text, Escapes::Markup);
+        let text = |text: &_| TextMachine::of(shape, text, shape.in_markup());
         let blank = Default::default();
         let mut values = Vec::new();
         let mut needed = 0;

@@ -85,8 +85,9 @@ fn anything() -> Pattern {
     Pattern::byte(0..=u8::MAX, Out::Nothing).repeated()
 }
 
-fn constant(text: &str, escapes: Escapes) -> Pattern {
-    let plain = |c: char| Pattern::bytes(&c.to_string(), Out::Nothing);
+/// Any spelling of a constant.
+pub fn constant(text: &str, escapes: Escapes) -> Pattern {
+    let plain = |c: char| escapes.plain(&c.to_string(), Out::Nothing);
     Pattern::InTurn(
         text.chars().map(|c| plain(c).or(escapes.escaped(c, Out::Nothing, Out::Nothing))).collect(),
     )
@@ -117,7 +118,7 @@ impl TextMachine {
                 Hole::Digits => passed(spelling::digits())?,
                 Hole::Word => {
                     let one =
-                        Escapes::None.any_letter(Out::Nothing).or(Pattern::byte(b'0'..=b'9', Out::Nothing));
+                        shape.in_csv().any_letter(Out::Nothing).or(Pattern::byte(b'0'..=b'9', Out::Nothing));
                     passed(one.clone().then(one.repeated()))?
                 }
                 Hole::Like(field) => passed(spelling::value(&shape.fields[*field], escapes))?,

@@ -5,13 +5,13 @@ use blindnotary_zk::relation::reading::{Field, Label, Reader, ReadingError};
 use super::names::MAX_NAMES;
 use super::section::{Scan, Section};
 use super::{Csv, MAX_SKIPS, Quoted, Quotes};
+use crate::Edition;
 use crate::markup::ESCAPE;
 use crate::markup::compile::Target;
 use crate::markup::compile::kinds::{Kinds, SPACES, explore, split_each};
 use crate::markup::compile::lexer::Event;
 use crate::markup::compile::text::{Effect, TextMachine, TextState};
 use crate::markup::language::Text;
-use crate::{Edition, Escapes};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -21,7 +21,7 @@ const MAX_ALTERNATIVES: usize = 2 * MAX_NAMES + MAX_SKIPS;
 pub fn reader(mut target: Target, csv: &Csv) -> Result<Reader, ReadingError> {
     let shape = target.shape;
     let line =
-        |cells: &Vec<Text>| cells.iter().map(|cell| TextMachine::of(shape, cell, Escapes::Csv)).collect();
+        |cells: &Vec<Text>| cells.iter().map(|cell| TextMachine::of(shape, cell, shape.in_csv())).collect();
     let unpicked = csv.names.lines.iter().chain(&csv.skips).map(line).collect::<Result<_, ReadingError>>()?;
     let last = csv.last_line.iter().map(line).collect::<Result<_, ReadingError>>()?;
     let preamble = csv.held_preamble.iter().rev().map(line).collect::<Result<_, ReadingError>>()?;

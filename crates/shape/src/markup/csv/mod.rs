@@ -123,7 +123,7 @@ impl Csv {
         shape.lists.extend(list.map(|_| declared));
 
         let cells = object.needed("row")?;
-        let row = line(&cells, &mut |name| shape.place_field(name, list, Escapes::Csv))?;
+        let row = line(&cells, &mut |name| shape.place_field(name, list, shape.in_csv()))?;
         cells.require(row.len() == titles.len(), "expected a cell for each of `columns`")?;
         row.iter().try_for_each(|cell| text::check(shape, cell)).map_err(|cause| cells.error(cause))?;
         let skips = if takes_all || is_current {
@@ -199,13 +199,13 @@ impl Csv {
 }
 
 fn line(source: &Source, place: &mut Place) -> Result<Vec<Text>, ShapeError> {
-    source.items(MAX_COLUMNS)?.iter().map(|cell| text::of(cell, Escapes::Csv, place)).collect()
+    source.items(MAX_COLUMNS)?.iter().map(|cell| text::of(cell, Escapes::Csv(None), place)).collect()
 }
 
 /// Whether it is plain that no line fits both.
 fn differ(shape: &Shape, one: &[Text], other: &[Text]) -> bool {
     one.len() != other.len()
-        || one.iter().zip(other).any(|(one, other)| text::differ(shape, one, other, Escapes::Csv))
+        || one.iter().zip(other).any(|(one, other)| text::differ(shape, one, other, Escapes::Csv(None)))
 }
 
 fn skips(

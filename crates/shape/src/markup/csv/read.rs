@@ -9,7 +9,7 @@ use crate::language::Shape;
 use crate::markup::language::Text;
 use crate::markup::read::text;
 use crate::markup::{ESCAPE, Spelled};
-use crate::{Edition, Escapes, Fault, Unmet};
+use crate::{Edition, Fault, Unmet};
 
 #[derive(Default)]
 struct Line {
@@ -96,7 +96,7 @@ impl File<'_> {
         let mut matched = Matched::default();
         for (index, (expected, (offset, cell))) in expected.iter().zip(&line.cells).enumerate() {
             let unmet = |fault| self.unmet(&format!("{key}/{index}"), fault).near(*offset);
-            matched.absorb(text::fit(self.shape, expected, cell, Escapes::Csv).map_err(unmet)?);
+            matched.absorb(text::fit(self.shape, expected, cell, self.shape.in_csv()).map_err(unmet)?);
         }
         Ok(matched)
     }

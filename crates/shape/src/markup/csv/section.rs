@@ -3,7 +3,6 @@
 use blindnotary_zk::relation::reading::ReadingError;
 
 use super::Text;
-use crate::Escapes;
 use crate::compile::machine::{self, Machine, Out, Pattern};
 use crate::compile::spelling;
 use crate::language::{Kind, Shape};
@@ -74,21 +73,24 @@ impl Section {
         let is_typed =
             |field: usize| matches!(shape.fields[field].kind, Kind::Amount { .. } | Kind::Date { .. });
         let column = |cell: &Text| {
-            let mut parts = vec![Pattern::bytes(&cell.start, Out::Nothing)];
+            let mut parts = vec![shape.in_csv().plain(&cell.start, Out::Nothing)];
             for (index, (hole, after)) in cell.holes.iter().enumerate() {
                 parts.push(match *hole {
                     Hole::Field(field) if is_typed(field) => {
-                        spelling::value(&shape.fields[field], Escapes::Csv)
+                        spelling::value(&shape.fields[field], shape.in_csv())
                     }
                     Hole::Digits => spelling::digits(),
                     _ => Pattern::byte(0..=u8::MAX, Out::Nothing).repeated(),
                 });
                 let is_last = index + 1 == cell.holes.len();
-                parts
-                    .push(Pattern::bytes(if is_last { after.trim_ascii_end() } else { after }, Out::Nothing));
+                parts.push(
+                    shape.in_csv().plain(if is_last { after.trim_ascii_end() } else { after }, Out::Nothing),
+                );
             }
             let others = cell.fields().filter_map(|field| match &shape.fields[field].kind {
-                Kind::Amount { like, .. } => Some(any_amount(&like.signs[0].prefix)),
+                Kind::Amount { like, .. } => {
+                    Some(any_amount(shape.in_csv().plain(&like.signs[0].prefix, Out::Nothing)))
+                }
                 _ => None,
             });
             let other = Pattern::Either(others.collect());
@@ -154,7 +156,7 @@ impl Section {
 
 /// An amount in any currency: zero, or a number with groups or two decimals, which a year or a date lacks. A few capitals
 /// or symbols may stand around it, as in `CA$5.00` or `12.00 CR`. After the field's own `prefix`, any number will do.
-fn any_amount(prefix: &str) -> Pattern {
+fn any_amount(prefix: Pattern) -> Pattern {
     let one_of = |bytes: &[u8]| Pattern::byte(bytes.iter().copied(), Out::Nothing);
     let digits = |len: usize| Pattern::byte(b'0'..=b'9', Out::Nothing).times(len, len);
     let is_symbol = |byte: u8| byte.is_ascii_uppercase() || byte == b'$' || !byte.is_ascii();
@@ -164,7 +166,7 @@ fn any_amount(prefix: &str) -> Pattern {
     let whole = || spelling::digits().then(group().repeated());
     let with_decimals = whole().optional().then(one_of(b".,")).then(digits(2));
     let number = with_decimals.or(whole().then(group())).or(one_of(b"0"));
-    let own = Pattern::bytes(prefix, Out::Nothing).then(one_of(b" ")).then(spelling::digits());
+    let own = prefix.then(one_of(b" ")).then(spelling::digits());
     Pattern::InTurn(vec![unit(), space(), number, space(), unit()]).or(own)
 }
 

@@ -1,12 +1,12 @@
 //! The labels that a place names.
 
 use super::{index_in, marked, one_tag, text};
+use crate::ShapeError;
 use crate::language::Shape;
 use crate::markup::language::{Ancestor, Label, MAX_CAPTIONS, Markup, Text};
 use crate::markup::read::labels_of;
 use crate::markup::{Spelled, tokens};
 use crate::parse::source::Source;
-use crate::{Escapes, ShapeError};
 
 /// Adds the `labels` of a place `inside` this ancestor to the page's, and returns a bit for each.
 pub fn parse(markup: &mut Markup, source: &Source, inside: Option<usize>) -> Result<u8, ShapeError> {
@@ -52,7 +52,7 @@ fn label(markup: &Markup, source: &Source, inside: Option<usize>) -> Result<Labe
             .find(is_it)
             .ok_or_else(|| source.error("the first of two start tags must be in `inside`"))
     });
-    let text = text::parse(&start.text, Escapes::Markup, &mut text::no_field)
+    let text = text::parse(&start.text, text::AS_WRITTEN, &mut text::no_field)
         .map_err(|cause| source.error(cause))?;
     Ok(Label {
         tag: Ancestor { parent: parent.transpose()?, ..marked(source, start.tag.clone(), markup.dialect)? },

@@ -16,7 +16,7 @@ use super::{Dialect, INLINE, Tag, tokens};
 use crate::language::{End, Kind, Node, Shape, Take};
 use crate::parse::source::{Object, Source};
 use crate::parse::{Paging, list, skeleton};
-use crate::{Edition, Escapes, ShapeError};
+use crate::{Edition, ShapeError};
 
 /// The most attributes and classes that name one ancestor, and all of a page's.
 const MAX_MARKS: usize = 3;
@@ -196,7 +196,7 @@ impl Parser<'_> {
 
     /// Takes the keys that say where rows stand. Any titles of columns come with it.
     fn position(&mut self, object: &mut Object) -> Result<(Position, Option<Vec<Text>>), ShapeError> {
-        let caption = |source: &Source| text::of(source, Escapes::Markup, &mut text::no_field);
+        let caption = |source: &Source| text::of(source, text::AS_WRITTEN, &mut text::no_field);
         let inside = self.ancestors(object)?;
         let heading = object.optional("heading", caption)?.map(|it| index_in(&mut self.markup.headings, it));
         let titles = object.optional("columns", |it| it.items(MAX_COLUMNS)?.iter().map(caption).collect())?;
@@ -259,7 +259,7 @@ impl Parser<'_> {
         }
         self.markup.constants.extend(json.iter().flat_map(Node::constants));
         let source = object.needed("row")?;
-        let mut place = |name: &str| self.shape.place_field(name, list, Escapes::Markup);
+        let mut place = |name: &str| self.shape.place_field(name, list, self.shape.in_markup());
         let row = row::parse(&source, self.markup.grammar(), &mut place, &mut json)?;
         let attributes =
             if self.shape.edition > Edition::V5 { object.members.remove("attributes") } else { None };
@@ -369,7 +369,7 @@ fn check_captions(shape: &Shape, markup: &Markup, unit: &Unit) -> Result<(), Sha
     let Some(table) = unit.table.filter(|_| unit.takes_all && markup.has_captions) else { return Ok(()) };
     let own = &markup.tables[table];
     let mut alone = markup.tables.iter().filter(|other| other.len() == 1);
-    if own.len() > 1 && alone.any(|other| !text::differ(shape, &other[0], &own[0], Escapes::Markup)) {
+    if own.len() > 1 && alone.any(|other| !text::differ(shape, &other[0], &own[0], text::AS_WRITTEN)) {
         let cause = "another unit's `caption` could be this table's, so give both a `caption` and `columns`";
         return Err(ShapeError::new(&unit.place, cause));
     }

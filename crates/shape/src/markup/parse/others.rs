@@ -51,6 +51,7 @@ pub fn parse(
         markup.constants.extend(text.is_some().then(|| (source.place, source.json.raw.to_owned())));
         tags.push((tag, text));
     }
-    let money = Money::of(like).map_err(|error| ShapeError::new(&likeness.place, error))?.into();
+    let money =
+        Money::of(like, shape.in_markup()).map_err(|error| ShapeError::new(&likeness.place, error))?.into();
     Ok(Some(OtherAmounts { money, texts, tags }))
 }

@@ -6,7 +6,7 @@ use crate::markup::language::{Classes, Content, Held, Hole, Part, Row, Script, T
 use crate::markup::tokens::tokens_so_far;
 use crate::markup::{ANY_TAGS, Dialect, Grammar, INLINE, Spelled, Tag};
 use crate::parse::source::Source;
-use crate::{Edition, Escapes, ShapeError};
+use crate::{Edition, ShapeError};
 
 /// The most bytes of a row.
 const MAX_ROW: usize = 4096;
@@ -42,7 +42,7 @@ pub fn tag(source: &Source, grammar: Grammar) -> Result<(Row, Option<Text>), Sha
     let is_alone = matches!(&tokens[..], [token] if token.offset == 0);
     source.require(is_alone, "expected one tag, and perhaps a text")?;
     let text =
-        text::parse(&tokens[0].text, Escapes::Markup, &mut text::no_field).map_err(|it| source.error(it))?;
+        text::parse(&tokens[0].text, text::AS_WRITTEN, &mut text::no_field).map_err(|it| source.error(it))?;
     let Tag { name, is_end, .. } = tokens[0].tag.clone();
     source.require(name.len() <= MAX_NAME, "a tag's name may have 128 bytes")?;
     let mut attributes =
@@ -79,7 +79,7 @@ fn parts(
         } else if dialect == Dialect::Html && token.text.written() == ANY_TAGS {
             Content::Inline
         } else {
-            Content::Text(text::parse(&token.text, Escapes::Markup, place)?)
+            Content::Text(text::parse(&token.text, text::AS_WRITTEN, place)?)
         };
         if is_empty && !dialect.is_void(&name) {
             let nothing = if is_raw { Content::Raw } else { Content::Text(Text::default()) };
@@ -128,7 +128,7 @@ fn attributes(tag: &Tag, place: &mut Place) -> Result<Vec<(String, Held)>, &'sta
         } else if name == "class" {
             held.push((name.clone(), Held::Classes(classes(value)?)));
         } else {
-            held.push((name.clone(), Held::Value(text::parse(value, Escapes::Markup, place)?)));
+            held.push((name.clone(), Held::Value(text::parse(value, text::AS_WRITTEN, place)?)));
         }
     }
     if held.len() > MAX_ATTRIBUTES {
@@ -277,10 +277,10 @@ pub fn likeness(shape: &Shape, row: &Row) -> Row {
 
 /// Whether it is plain that nothing fits both.
 pub fn differ(shape: &Shape, one: &Row, other: &Row) -> bool {
-    let texts = |one, other| text::differ(shape, one, other, Escapes::Markup);
+    let texts = |one, other| text::differ(shape, one, other, text::AS_WRITTEN);
     let excludes = |one: &Held, other: &Held| match (one, other) {
-        (Held::Value(one), Held::Value(other)) => text::differ(shape, one, other, Escapes::Markup),
-        (Held::Value(one), Held::Blank) => text::differ(shape, one, &Text::default(), Escapes::Markup),
+        (Held::Value(one), Held::Value(other)) => text::differ(shape, one, other, text::AS_WRITTEN),
+        (Held::Value(one), Held::Blank) => text::differ(shape, one, &Text::default(), text::AS_WRITTEN),
         (Held::Value(_), Held::Absent) => true,
         (Held::Classes(one), Held::Classes(other)) => one.needed.iter().any(|class| !other.allows(class)),
         _ => false,

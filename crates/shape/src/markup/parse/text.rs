@@ -13,6 +13,9 @@ use crate::{Edition, Escapes, ShapeError};
 /// The most holes in one text.
 const MAX_HOLES: usize = 8;
 
+/// How a shape's own text spells markup, in every edition.
+pub const AS_WRITTEN: Escapes = Escapes::Markup(None);
+
 /// Gives the index of the field with a name, or says why it can't stand here.
 pub type Place<'a> = dyn FnMut(&str) -> Result<usize, &'static str> + 'a;
 
@@ -31,7 +34,7 @@ pub fn parse(written: &Spelled, escapes: Escapes, place: &mut Place) -> Result<T
         "a brace must be part of {any} or of a field; markup can spell others &#123; and &#125;";
     let constant = |piece: &str| match escapes {
         _ if piece.contains('}') => Err(BRACES),
-        Escapes::Markup => Ok(references::decode(piece)),
+        Escapes::Markup(_) => Ok(references::decode(piece, escapes)),
         _ => Ok(piece.to_owned()),
     };
     let written = String::from_utf8_lossy(&written.bytes);
@@ -63,7 +66,7 @@ pub fn check(shape: &Shape, text: &Text) -> Result<(), &'static str> {
             Err("this hole is newer than format 5")
         }
         Edition::V5 => Ok(()),
-        Edition::V6 => super::amounts::check(shape, text),
+        _ => super::amounts::check(shape, text),
     }
 }
 

@@ -8,7 +8,7 @@ use crate::language::Shape;
 use crate::markup::language::{Ancestor, MAX_COLUMNS, Markup, Row, Text, Unit};
 use crate::markup::titles::titles;
 use crate::markup::{Dialect, HEADINGS, Spelled, Tag, Token};
-use crate::{Edition, Escapes, Fault};
+use crate::{Edition, Fault};
 
 #[derive(Clone)]
 pub struct Context<'a> {
@@ -136,7 +136,8 @@ impl<'a> Context<'a> {
 
     fn fits(&self, expected: &Text, found: &Spelled) -> bool {
         let mut guessed = None;
-        let fits = text::fit_guessing(self.shape, expected, found, Escapes::Markup, &mut guessed).is_ok();
+        let fits =
+            text::fit_guessing(self.shape, expected, found, self.shape.in_markup(), &mut guessed).is_ok();
         self.guess.set(self.guess.get().or(guessed.filter(|_| fits).map(|part| part.fault(false))));
         fits
     }

@@ -2,7 +2,6 @@
 
 use super::context::is_named;
 use super::text;
-use crate::Escapes;
 use crate::language::Shape;
 use crate::markup::language::{Markup, Text};
 use crate::markup::{Spelled, Tag, Token};
@@ -53,7 +52,8 @@ impl Labeller {
 
 /// A bit for each label that these `tokens` end, and for each that holds after them.
 pub fn labels_of(shape: &Shape, markup: &Markup, tokens: &[Token]) -> [u8; 2] {
-    let fits = |expected: &Text, found: &Spelled| text::fit(shape, expected, found, Escapes::Markup).is_ok();
+    let fits =
+        |expected: &Text, found: &Spelled| text::fit(shape, expected, found, shape.in_markup()).is_ok();
     let mut labeller = Labeller::default();
     let ended = tokens
         .iter()

@@ -19,7 +19,7 @@ use super::tokens::{Tokenized, tokens_so_far};
 use super::{Dialect, Token};
 use crate::interpret::{self, Matched};
 use crate::language::Shape;
-use crate::{Escapes, Fault, Unmet};
+use crate::{Fault, Unmet};
 
 /// The keys that say where a unit stands, in the order in which a page must meet them.
 const KEYS: [&str; 5] = ["inside", "heading", "labels", "columns", "row"];
@@ -215,7 +215,7 @@ impl<'a> Walk<'a> {
             return Ok(());
         };
         let found = &tokens[0].text;
-        let fits = |expected: &Text| match text::fit(self.shape, expected, found, Escapes::Markup) {
+        let fits = |expected: &Text| match text::fit(self.shape, expected, found, self.shape.in_markup()) {
             Err(fault @ Fault::Secret { .. }) => Err(fault),
             fit => Ok(fit.is_ok()),
         };

@@ -10,7 +10,7 @@ use crate::markup::language::{
 };
 use crate::markup::references::pass_no_digit;
 use crate::markup::{Dialect, INLINE, Spelled, Tag, Token};
-use crate::{Escapes, Fault, NewName, Unmet};
+use crate::{Fault, NewName, Unmet};
 
 /// How many tags of an element are searched to tell a row from a notice.
 const MAX_NOTICE: usize = 128;
@@ -119,7 +119,7 @@ impl<'a> Fitter<'a> {
     }
 
     fn text(&self, expected: &Text, found: &Spelled, matched: &mut Matched) -> Result<(), Fault> {
-        text::fit(self.shape, expected, found, Escapes::Markup).map(|found| matched.absorb(found))
+        text::fit(self.shape, expected, found, self.shape.in_markup()).map(|found| matched.absorb(found))
     }
 
     fn attributes(&self, part: &Part, tag: &Tag, matched: &mut Matched) -> Result<(), Fault> {

@@ -66,7 +66,11 @@ impl Walk<'_> {
                         row.values.iter().zip(&row.picks).find(|(value, _)| value.0 == field)?;
                     Some(
                         last + 1
-                            - if self.shape.fields[field].is_copied() { found.spelling.len() } else { 0 },
+                            - if self.shape.fields[field].is_copied() {
+                                self.shape.in_markup().width(&found.spelling)
+                            } else {
+                                0
+                            },
                     )
                 }
             });

@@ -22,9 +22,17 @@ fn ends(veil: &Veil, page: &Spelled, start: usize, constant: &str, escapes: Esca
     };
     let mut ends = vec![start];
     for c in constant.chars() {
+        let spelling = c.to_string();
+        let plain = escapes.bytes(&spelling);
+        // Only `&` can have two spellings at one place.
         let after = |&at: &usize| {
-            let c = if c.is_ascii_alphanumeric() && is_unknown(at) { page.bytes[at].into() } else { c };
-            lengths(&page.bytes[at..], c, escapes).map(move |len| at + len)
+            let fits = |(at, &byte): (usize, &u8)| {
+                page.bytes.get(at) == Some(&byte) || byte.is_ascii_alphanumeric() && is_unknown(at)
+            };
+            let plain = plain.as_ref().filter(|bytes| (at..).zip(bytes.iter()).all(fits)).map(|it| it.len());
+            let reference =
+                references::first(&page.bytes[at..], escapes).filter(|it| escapes.is_markup() && it.0 == c);
+            plain.into_iter().chain(reference.map(|it| it.1)).map(move |len| at + len)
         };
         ends = ends.iter().flat_map(after).collect();
         if ends.is_empty() {
@@ -33,13 +41,6 @@ fn ends(veil: &Veil, page: &Spelled, start: usize, constant: &str, escapes: Esca
     }
     ends.sort_unstable();
     ends
-}
-
-/// The lengths of the spellings of `c` that `bytes` start with. Only `&` can have two.
-fn lengths(bytes: &[u8], c: char, escapes: Escapes) -> impl Iterator<Item = usize> + use<> {
-    let plain = bytes.starts_with(c.encode_utf8(&mut [0; 4]).as_bytes()).then_some(c.len_utf8());
-    let reference = references::first(bytes).filter(|it| escapes == Escapes::Markup && it.0 == c);
-    plain.into_iter().chain(reference.map(|it| it.1))
 }
 
 /// Whether a reader can tell the type of a value in markup, given how little it knows of references.
@@ -94,8 +95,10 @@ pub fn fit_guessing<'s>(
             }
             Hole::Digits | Hole::Word => {
                 let is_inside = |c: char| c.is_ascii_digit() || *hole == Hole::Word && is_letter(c);
-                let rest = bytes[at..].utf8_chunks().next().map_or("", |chunk| chunk.valid());
-                let last = at + rest.find(|c| !is_inside(c)).unwrap_or(rest.len());
+                let mut last = at;
+                while let Some((_, len)) = escapes.first(&bytes[last..]).filter(|it| is_inside(it.0)) {
+                    last += len;
+                }
                 let place = places(at + 1).next().filter(|place| place.start <= last);
                 place.map(|place| pass(place.clone()).unwrap_or(place.end))
             }
@@ -104,39 +107,43 @@ pub fn fit_guessing<'s>(
                 let is_alike = |place: &Range<usize>| {
                     veil.within(page.span(at..place.start)).is_some()
                         && matches!(shape.fields[field].kind, Kind::Word { .. })
-                        || str::from_utf8(&bytes[at..place.start])
-                            .is_ok_and(|it| shape.fields[field].is_spelled(it, escapes))
+                        || escapes
+                            .spelling(&bytes[at..place.start])
+                            .is_ok_and(|it| shape.fields[field].is_spelled(&it, escapes))
                 };
                 let place = places(at).take(MAX_TRIES).find(is_alike);
                 place.map(|place| pass(at..place.end).unwrap_or(place.end))
             }
             &Hole::Skip(field) => {
                 let place = places(at).next().ok_or(Fault::Differs)?;
-                let word = str::from_utf8(&bytes[at..place.start]).ok().filter(|word| !word.contains('\0'));
                 pass(place.clone());
-                let word = (word.ok_or(Fault::Type)?, escapes);
+                let word = escapes.spelling(&bytes[at..place.start])?;
+                let word = (Some(&*word).filter(|word| !word.contains('\0')).ok_or(Fault::Type)?, escapes);
                 matched.new_names.extend(veil.skip(&shape.fields[field], word, |it| page.offset(at + it))?);
                 Some(place.end)
             }
             &Hole::Field(field) => {
                 let declared = &shape.fields[field];
                 let read = |place: Range<usize>| {
-                    let spelling = unsplit(at..place.start).and_then(|end| page.spelling(at..end));
+                    let spelled =
+                        unsplit(at..place.start).and_then(|end| page.spelling(at..end)).ok_or(Fault::Type)?;
                     let span = page.span(at..place.start);
                     let is_read = veil.within(span.clone()).is_none() || declared.may_cover_secret();
-                    let spelling = spelling
-                        .filter(|it| escapes != Escapes::Markup || !is_read || is_readable(declared, it));
+                    let spelling = Some(escapes.spelling(&spelled)?)
+                        .filter(|it| !escapes.is_markup() || !is_read || is_readable(declared, it));
                     let found = veil.read(declared, span.start, &spelling.ok_or(Fault::Type)?, escapes)?;
                     Ok((found, place))
                 };
                 // The constant may also occur inside an amount or a date.
                 let mut places = places(at);
                 let first = read(places.next().ok_or(Fault::Differs)?);
+                let unread = first.as_ref().err().copied().unwrap_or(Fault::Type);
                 let later =
                     places.take_while(|it| ends_itself(&declared.kind) && it.start - at <= declared.longest);
                 let mut tries = [first].into_iter().chain(later.map(read));
-                let (value, place) =
-                    tries.find(|it| !matches!(it, Err(Fault::Type))).unwrap_or(Err(Fault::Type))?;
+                let (value, place) = tries
+                    .find(|it| !matches!(it, Err(Fault::Type | Fault::Charset)))
+                    .unwrap_or(Err(unread))?;
                 matched.values.push((field, value));
                 matched.picks.push(page.offset(place.start - 1));
                 pass(place)

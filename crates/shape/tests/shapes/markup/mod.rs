@@ -3,6 +3,7 @@
 mod amounts;
 mod attributes;
 mod captions;
+mod charsets;
 mod containers;
 mod csv;
 mod depth;
@@ -92,7 +93,7 @@ impl Rig {
     }
 
     fn claim(&self, pages: usize, shown: &Shown) -> Option<Claim> {
-        self.compiled.claim(&[vec![public_headers(&self.head).unwrap(); pages]], shown).ok()
+        self.compiled.claim(&[vec![public_headers(&self.head).unwrap(); pages]], shown, u64::MAX).ok()
     }
 
     /// The interpreter's verdict, after checking that the readers' is the same, with the same values.
@@ -111,8 +112,9 @@ impl Rig {
                         slot.iter().copied().filter(|&byte| byte != 0).eq(text.bytes())
                     }
                     Value::Text(_) => {
-                        slot == found.spelling.as_bytes()
-                            || slot.strip_suffix(b"\0") == Some(found.spelling.as_bytes())
+                        let bytes = self.shape.charset(0).encode(&found.spelling).unwrap();
+                        **slot == *bytes
+                            || slot.strip_suffix(b"\0") == Some(&bytes)
                             || ["kind", "state"].contains(&name.as_str())
                     }
                     Value::Amount(units) => *units == cents(slot),

@@ -10,7 +10,6 @@ use super::kinds::{Kinds, SPACES, split_each, split_letters};
 use super::lexer::{Event, Lexer};
 use super::names::Prefix;
 use super::text::{Effect, TextMachine, TextState};
-use crate::Escapes;
 use crate::language::Shape;
 use crate::markup::language::{Ancestor, MAX_ANCESTORS, MAX_CAPTIONS, Markup, Position, Text, Unit};
 use crate::markup::titles::titles;
@@ -138,12 +137,13 @@ pub struct Follower<'a> {
 
 impl<'a> Follower<'a> {
     pub fn of(shape: &Shape, markup: &'a Markup) -> Result<Self, ReadingError> {
-        let machines =
-            |texts: &[Text]| texts.iter().map(|text| TextMachine::of(shape, text, Escapes::Markup)).collect();
+        let machines = |texts: &[Text]| {
+            texts.iter().map(|text| TextMachine::of(shape, text, shape.in_markup())).collect()
+        };
         let headings: Vec<Vec<_>> = markup.headings.chunks(1).map(machines).collect::<Result<_, _>>()?;
         let tables: Vec<Vec<_>> = markup.tables.iter().map(|it| machines(it)).collect::<Result<_, _>>()?;
 
-        let labels = markup.labels.iter().map(|it| TextMachine::of(shape, &it.text, Escapes::Markup));
+        let labels = markup.labels.iter().map(|it| TextMachine::of(shape, &it.text, shape.in_markup()));
         let labels = labels.collect::<Result<_, _>>()?;
         let marked = Vec::from_iter(markup.ancestors.iter().chain(markup.labels.iter().map(|it| &it.tag)));
 

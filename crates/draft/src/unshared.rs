@@ -1,0 +1,83 @@
+//! The rule that no text of one customer's enters a template unless its author has typed it or been asked.
+//!
+//! It reads the finished shape, and so doesn't rely on each drafter having asked.
+
+use std::collections::BTreeSet;
+
+use blindnotary_shape::{Page, Value as Found};
+use blindnotary_text::unescape;
+use serde_json::Value;
+
+use crate::{Answers, Kind, Result, check::Samples, draft::Body, interview::Interview};
+
+/// The keys of a shape whose values are words of its own language.
+const OF_LANGUAGE: [&str; 6] = ["take", "end", "distinct", "lists", "dialect", "attributes"];
+
+/// The words of a `text`, in lower case.
+fn words(text: &str) -> Vec<String> {
+    let text = unescape(text).to_lowercase();
+    text.split(|c: char| !c.is_alphanumeric()).filter(|it| !it.is_empty()).map(str::to_owned).collect()
+}
+
+/// Adds each text under `value` that a page could have given. In a skeleton or a head, that is the keys too.
+fn add_texts(value: &Value, is_skeleton: bool, texts: &mut BTreeSet<String>) {
+    match value {
+        Value::Object(members) => {
+            for (key, value) in members.iter().filter(|it| is_skeleton || !OF_LANGUAGE.contains(&&**it.0)) {
+                texts.extend(is_skeleton.then(|| key.clone()));
+                add_texts(value, is_skeleton || key == "json" || key == "head", texts);
+            }
+        }
+        Value::Array(items) => items.iter().for_each(|item| add_texts(item, is_skeleton, texts)),
+        Value::String(text) if is_skeleton || text != "any" => _ = texts.insert(text.clone()),
+        Value::Number(number) if is_skeleton => _ = texts.insert(number.to_string()),
+        _ => {}
+    }
+}
+
+/// The words of a page, as it spells them and without JSON's escapes.
+fn vocabulary(page: &Page<&[u8]>) -> BTreeSet<String> {
+    let text = String::from_utf8_lossy(&[page.head, page.body].concat()).into_owned();
+    let strings =
+        text.split('"').filter(|it| it.contains('\\')).filter_map(blindnotary_shape::json::unescape);
+    strings.flat_map(|it| words(&it)).chain(words(&text)).collect()
+}
+
+/// Asks about each text of a `body` and its fields that only one of the `samples` has, and that isn't in the author's
+/// own `answers` or file.
+pub fn review(interview: &mut Interview, answers: &Answers, body: &Body, samples: &Samples) -> Result<()> {
+    let kept = answers.texts.iter().filter(|it| *it.1).map(|it| it.0).chain(&answers.keep);
+    let typed = answers.hold.values().flatten().chain(answers.set.values()).chain(kept);
+    let typed = BTreeSet::from_iter(typed.chain([&interview.old.0.to_string()]).flat_map(|it| words(it)));
+    let mut texts = BTreeSet::new();
+    add_texts(&body.keys, false, &mut texts);
+    let pages = Vec::from_iter(samples.pages.iter().map(vocabulary));
+    let is_personal =
+        |word: &String| !typed.contains(word) && pages.iter().filter(|it| it.contains(word)).count() == 1;
+    texts.retain(|text| {
+        let constants = text.split('{').map(|it| it.rsplit('}').next().unwrap_or(it));
+        constants.flat_map(words).any(|word| is_personal(&word))
+    });
+    for pointer in &body.placed {
+        let field = &interview.fields[&pointer.name];
+        // An example has the words that stand around the value that was pointed at.
+        let is_copied =
+            |word: &String| !word.starts_with(|c: char| c.is_ascii_digit()) && !"december".starts_with(word);
+        let examples = ["like", "negative"].into_iter().filter_map(|key| field[key].as_str());
+        let examples =
+            examples.filter(|it| words(it).iter().any(|word| is_copied(word) && is_personal(word)));
+        texts.extend(examples.map(str::to_owned));
+        if pointer.kind == Kind::Word && interview.copies_word.contains(&pointer.name) {
+            let word = Found::Text(pointer.text.clone());
+            let has_it = |&customer: &usize| {
+                samples
+                    .untested_offers(customer)
+                    .iter()
+                    .any(|it| it.field == pointer.name && it.found.value == word)
+            };
+            let customers = (0..samples.pages.len()).filter(has_it).count();
+            interview.must_write(&pointer.text, customers)?;
+        }
+    }
+    texts.iter().try_for_each(|text| interview.must_write(text, 1))
+}

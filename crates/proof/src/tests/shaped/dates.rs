@@ -1,0 +1,62 @@
+//! A date with a `from` doesn't lie after the session, unless its field says so.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use blindnotary_template::shape::Edition;
+
+use super::*;
+
+/// A loan for one payment, whose date's field also has these `keys`.
+fn payment(keys: Value, edition: Edition) -> Loan {
+    let mut day = json!({"type": "date", "like": "2026-12-31", "from": "2020-01-01"});
+    day.as_object_mut().unwrap().extend(keys.as_object().unwrap().clone());
+    let mut request = request("/tx", json!([{"on": "{day}"}]));
+    request["lists"] = json!({"": {"take": "one"}});
+    let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": {"day": day}}));
+    loan.template = loan.template.in_edition(edition).unwrap();
+    loan
+}
+
+/// Has a session whose page lists, for each of `hours`, the day that it is in UTC so much later.
+fn list(loan: &mut Loan, hours: &[u64]) -> Result<Verified> {
+    let day = |hours: &u64| {
+        let time = UNIX_EPOCH + Duration::from_millis(loan.world.now_ms) + Duration::from_secs(3600 * hours);
+        json!({"on": humantime::format_rfc3339(time).to_string()[..10]})
+    };
+    let body = Value::from_iter(hours.iter().map(day)).to_string();
+    loan.only(&page(&body));
+    let capture = loan.capture();
+    loan.submit(&Plan::new(&loan.template, (&capture.recordings(), &capture.groups), &[], &[])?)
+}
+
+const AUCKLAND: u64 = 13;
+const NOWHERE_YET: u64 = 14 + 24;
+
+#[test]
+fn a_payment_of_today_in_auckland_counts_and_a_scheduled_one_does_not() {
+    let loan = &mut payment(json!({}), Edition::V7);
+    assert!(list(loan, &[NOWHERE_YET, AUCKLAND]).unwrap().is_valid());
+    assert_eq!(reason(list(loan, &[NOWHERE_YET])), "unmet");
+    let pick = blindnotary_template::shape::Pick { page: 0, offset: 1 };
+    refused(loan.lie(|plan| plan.picks[0].push(pick)), Kind::Disclosure, UNPROVED);
+    list(loan, &[0]).unwrap();
+    assert!(loan.lie(|plan| plan.picks[0].push(pick)).unwrap().is_valid());
+}
+
+#[test]
+fn only_the_key_future_lets_later_days_count() {
+    assert!(list(&mut payment(json!({"future": true}), Edition::V7), &[4800]).unwrap().is_valid());
+    assert_eq!(reason(list(&mut payment(json!({"to": "2999-12-31"}), Edition::V7), &[4800])), "unmet");
+}
+
+#[test]
+fn a_proof_of_format_6_is_only_genuine_unless_it_shows_that_its_date_had_come() {
+    let verdict = |keys: Value, hours: u64| list(&mut payment(keys, Edition::V6), &[hours]);
+    assert_eq!(reason(verdict(json!({}), 0)), "future");
+    assert_eq!(reason(verdict(json!({"show": true}), NOWHERE_YET)), "future");
+    assert!(verdict(json!({"show": true}), AUCKLAND).unwrap().is_valid());
+
+    let loan = &mut payment(json!({"to": "2020-12-31"}), Edition::V6);
+    loan.only(&page(r#"[{"on":"2020-05-05"}]"#));
+    assert!(loan.submit(&loan.plan()).unwrap().is_valid());
+}
