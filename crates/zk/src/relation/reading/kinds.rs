@@ -25,6 +25,21 @@ impl ByteSet {
         Self::of(&Vec::from_iter((0..=u8::MAX).filter(|&byte| test(byte))))
     }
 
+    /// Whether it has `byte`.
+    pub fn contains(self, byte: u8) -> bool {
+        self.0[usize::from(byte / 64)] >> (byte % 64) & 1 == 1
+    }
+
+    /// Whether it shares a byte with `other`.
+    pub fn meets(self, other: Self) -> bool {
+        !self.zip(other, |left, right| left & right).is_empty()
+    }
+
+    /// The bytes that it or `other` has.
+    pub fn or(self, other: Self) -> Self {
+        self.zip(other, |left, right| left | right)
+    }
+
     pub(super) fn range(range: Range<u16>) -> Self {
         let from =
             |start: u16, word: usize| u64::MAX.unbounded_shl(start.saturating_sub(64 * word as u16).into());
@@ -60,7 +75,7 @@ impl ByteSet {
 /// Adds `bytes` to the set with this key.
 pub(super) fn gather<K: PartialEq>(sets: &mut Vec<(K, ByteSet)>, key: K, bytes: ByteSet) {
     match sets.iter_mut().find(|(other, _)| *other == key) {
-        Some((_, set)) => *set = set.zip(bytes, |left, right| left | right),
+        Some((_, set)) => *set = set.or(bytes),
         None => sets.push((key, bytes)),
     }
 }
