@@ -39,7 +39,7 @@ impl Body {
         match self {
             Self::Json(node) => node.ignore(new),
             Self::Markup(markup) => markup.ignore(new),
-            Self::Csv(_) | Self::Document(_) => false,
+            Self::Csv(_) | Self::Outline(_) | Self::Document(_) => false,
         }
     }
 }

@@ -126,6 +126,7 @@ impl Shape {
             _ if !field.escapes.is_markup() => field.escapes.decode(&spelling).unwrap_or(spelling),
             // Only in CDATA can XML have an `&` without a `;`.
             Body::Markup(markup) if markup.dialect == Dialect::Xml && !spelling.contains(';') => spelling,
+            Body::Outline(outline) if outline.is_xml() && !spelling.contains(';') => spelling,
             _ => blindnotary_text::unescape(spelling).into_owned(),
         })
     }
@@ -134,7 +135,8 @@ impl Shape {
         self.fields.iter().find(|field| field.name == name).expect("the shape gave this value")
     }
 
-    /// The values that pages must have, each with its place in the shape. A proof confirms them all.
+    /// The values that pages must have, each with its place in the shape. A proof confirms them all. An outline's
+    /// are left to [`Shape::confirmed`].
     pub fn constants(&self) -> Vec<(String, String)> {
         let mut constants = Vec::new();
         for request in &self.requests {
@@ -143,7 +145,7 @@ impl Shape {
                 Body::Json(node) => constants.extend(node.constants()),
                 Body::Markup(markup) => constants.extend(markup.constants.clone()),
                 Body::Csv(csv) => constants.extend(csv.constants.clone()),
-                Body::Document(_) => {}
+                Body::Outline(_) | Body::Document(_) => {}
             }
         }
         constants
@@ -155,7 +157,7 @@ impl Shape {
             Body::Markup(_) => Some("the markup outside its rows"),
             Body::Csv(_) => Some("the free cells and lines of CSV"),
             Body::Json(node) => node.has_free_part().then_some("whatever JSON has at each {any}"),
-            Body::Document(_) => None,
+            Body::Outline(_) | Body::Document(_) => None,
         })
     }
 
@@ -165,6 +167,7 @@ impl Shape {
             Body::Json(_) => true,
             Body::Markup(markup) => markup.last_tag.is_some(),
             Body::Csv(csv) => csv.last_line.is_some(),
+            Body::Outline(outline) => outline.shows_end(),
             Body::Document(_) => false,
         }
     }
@@ -175,6 +178,7 @@ impl Shape {
         match &self.requests[request].body {
             Body::Json(_) => true,
             Body::Markup(markup) => markup.last_tag.as_deref() == Some("html"),
+            Body::Outline(outline) => outline.shows_end(),
             Body::Csv(_) | Body::Document(_) => false,
         }
     }

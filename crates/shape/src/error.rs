@@ -188,6 +188,8 @@ pub enum Fault {
     Cursor,
     #[error("the page's new keys, classes or words are too many or too long to name")]
     TooManyNames,
+    #[error("the page departs from its outline in too many places, or by too much text")]
+    TooManyEdits,
     #[error("the page has one of the borrower's secrets here")]
     Secret { secret: usize, is_shown: bool },
 }

@@ -13,6 +13,7 @@ use crate::head::Head;
 use crate::like::{AmountLike, DateLike, IdPattern, Piece};
 use crate::markup::csv::Csv;
 use crate::markup::language::Markup;
+use crate::outline::Outline;
 use crate::veil::Veil;
 
 /// The pages' part of a template: a skeleton of each request's page, and its fields' types and tests.
@@ -127,6 +128,7 @@ pub enum Body {
     Json(Node),
     Markup(Markup),
     Csv(Csv),
+    Outline(Outline),
     /// A file that is shown whole, and so isn't read.
     Document(crate::Document),
 }

@@ -52,6 +52,7 @@ mod language;
 mod layout;
 mod like;
 pub mod markup;
+pub mod outline;
 mod parse;
 mod rows;
 mod veil;
@@ -75,6 +76,9 @@ pub use self::veil::{Secrets, Veiled};
 
 /// The most bytes of a shape's own text.
 pub const MAX_SHAPE: usize = 1 << 16;
+
+/// The most bytes of the text of a [closed](Shape::parse_closed) shape, whose outlines are as long as pages.
+pub const MAX_CLOSED: usize = 1 << 18;
 
 /// The most bytes of all pages together. A proof may read HTML twice.
 pub const MAX_TEXT: usize = blindnotary_zk::relation::reading::MAX_TEXT / 2;

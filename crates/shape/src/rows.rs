@@ -38,6 +38,9 @@ impl<'a> PickedRows<'a> {
                 Body::Json(node) => picked.add_lists(request, node),
                 Body::Markup(markup) => markup.units.iter().for_each(|unit| picked.add_unit(request, unit)),
                 Body::Csv(csv) => picked.add(request, csv.list, csv.fields().collect()),
+                Body::Outline(outline) => {
+                    outline.fields_by_list().into_iter().for_each(|it| picked.add(request, Some(it.0), it.1));
+                }
                 Body::Document(_) => {}
             }
         }

@@ -10,7 +10,7 @@ use super::{Compiled, json, lone, slot, spelling};
 use crate::head::public_values;
 use crate::language::{Body, End, Field, Home, Kind, Take};
 use crate::like::DateLike;
-use crate::{Edition, Escapes, Fields, Found, Header, Page, Pages, Pick, Shape};
+use crate::{Edition, Escapes, Fields, Found, Header, Page, Pages, Pick, Shape, outline};
 
 /// What a proof states of the shown fields: by their names, each value as the page spells it.
 pub type Shown = BTreeMap<String, Vec<String>>;
@@ -142,10 +142,20 @@ impl Compiled {
     }
 
     /// The picks of a proof: those with which the pages were [read](crate::Shape::read), and those in their copies.
+    /// An outline's reader needs others in place of its rows'.
     pub fn picks(&self, pages: &Pages, picks: &[Pick]) -> Vec<Pick> {
         let counts = Vec::from_iter(pages.iter().map(Vec::len));
         let picked = BTreeSet::from_iter(picks);
         let mut all = picks.to_vec();
+        for (request, outline) in self.shape.outlines() {
+            for (page, text) in (counts[..request].iter().sum()..).zip(&pages[request]) {
+                let is_taken = |offset: usize| picked.contains(&Pick { page, offset });
+                let reader = (&self.bodies[request], &self.layout);
+                let own = outline::reader::picks((&self.shape, outline), reader, text.body, is_taken);
+                all.retain(|pick| pick.page != page);
+                all.extend(own.into_iter().map(|offset| Pick { page, offset }));
+            }
+        }
         for (copy, [first, first_copy]) in self.copies(&counts) {
             for (index, page) in pages[copy.request].iter().enumerate() {
                 let is_picked = |offset: usize| picked.contains(&Pick { page: first + index, offset });
@@ -259,6 +269,10 @@ impl Compiled {
                 let flags = (1..=pages).map(|page| (last == (page == pages)).to_string().into_bytes());
                 reading.checks.push(Check::Are { field, values: flags.collect() });
             }
+        }
+        if shape.outlines().next().is_some() {
+            // How many its reader needs depends on the page, and a spare one costs only a position.
+            reading.most_picks = MAX_COUNT;
         }
         self.add_copies(&mut reading, counts);
         reading

@@ -18,7 +18,7 @@ use self::machine::Machine;
 use crate::language::{Body, Field, Shape};
 use crate::markup::compile::Target;
 use crate::markup::{self, csv};
-use crate::{Document, Escapes, ShapeError};
+use crate::{Document, Escapes, ShapeError, outline};
 
 /// A shape with its readers, from which prover and verifier derive the same [`Claim`].
 #[derive(Clone)]
@@ -39,11 +39,12 @@ pub struct Compiled {
 impl Shape {
     /// Builds the readers. A valid shape can still exceed a proof's limits.
     pub fn compile(&self) -> Result<Compiled, ShapeError> {
+        let advice = match self.outlines().next() {
+            Some(_) => "write what repeats as {rows}, {skip} menus",
+            None => "make more parts {any}, lower `nesting`",
+        };
         Compiled::of(self).map_err(|error| {
-            ShapeError::new(
-                "/requests",
-                format!("{error}; make more parts {{any}}, lower `nesting`, or take fewer rows or words"),
-            )
+            ShapeError::new("/requests", format!("{error}; {advice}, or take fewer rows or words"))
         })
     }
 }
@@ -58,6 +59,7 @@ impl Compiled {
             bodies.push(match &request.body {
                 Body::Markup(units) => markup::compile::reader(target, units)?,
                 Body::Csv(file) => csv::compile::reader(target, file)?,
+                Body::Outline(it) => outline::reader::compile(shape, it, &layout)?,
                 Body::Document(_) => Document::reader()?,
                 Body::Json(node) => json::Automaton::of(shape, &mut layout, index, node)?.reader()?,
             });

@@ -170,6 +170,7 @@ impl Shape {
         let mut matched = match &request.body {
             Body::Markup(units) => markup::read::read(&shape(), units, page.body, picks)?,
             Body::Csv(file) => csv::read::read(&shape(), file, page.body, picks)?,
+            Body::Outline(outline) => outline.read(&shape(), page.body)?,
             Body::Document(_) => Matched::default(),
             Body::Json(node) => {
                 let text = page.body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(page.body);

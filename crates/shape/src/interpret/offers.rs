@@ -63,7 +63,7 @@ impl Shape {
                 }
             }
             Body::Csv(csv) => csv.list = csv.list.or(index),
-            Body::Json(_) | Body::Document(_) => {}
+            Body::Json(_) | Body::Outline(_) | Body::Document(_) => {}
         }
         shape
     }

@@ -125,7 +125,7 @@ pub fn may_skip_all(shape: &Shape, index: usize) -> bool {
             markup.units.iter().find(|it| it.list == Some(index)).map_or(1, |it| it.skips.len())
         }
         Body::Csv(csv) => csv.kinds_of_skipped(),
-        Body::Json(_) | Body::Document(_) => 1,
+        Body::Json(_) | Body::Outline(_) | Body::Document(_) => 1,
     };
     let has_word = shape.fields_of(index).any(|(_, field)| !field.kind.skip().is_empty());
     has_word && kinds_of_skipped == 1 && list.most_tallied().is_some() && !has_bound(shape, index)

@@ -13,7 +13,10 @@ use crate::json::Json;
 use crate::language::{Body, Cursor, End, Field, Home, Kind, Request, Shape, Take};
 use crate::markup::csv::Csv;
 use crate::markup::{self, Dialect};
-use crate::{Document, Edition, Escapes, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError};
+use crate::outline::Outline;
+use crate::{
+    Document, Edition, Escapes, MAX_CLOSED, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError,
+};
 
 impl Shape {
     /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
@@ -24,8 +27,18 @@ impl Shape {
 
     /// Like [`Shape::parse`], in any edition.
     pub fn parse_as(text: &str, edition: Edition) -> Result<Self, ShapeError> {
-        if text.len() > MAX_SHAPE {
-            return Err(ShapeError::new("", format!("a shape may have {MAX_SHAPE} bytes")));
+        Self::parse_with(text, edition, false)
+    }
+
+    /// Like [`Shape::parse`], for a template of version 4. A request may then have an [outline](crate::outline).
+    pub fn parse_closed(text: &str) -> Result<Self, ShapeError> {
+        Self::parse_with(text, Edition::V7, true)
+    }
+
+    fn parse_with(text: &str, edition: Edition, is_closed: bool) -> Result<Self, ShapeError> {
+        let longest = if is_closed { MAX_CLOSED } else { MAX_SHAPE };
+        if text.len() > longest {
+            return Err(ShapeError::new("", format!("a shape may have {longest} bytes")));
         }
         // A skeleton stands three levels down.
         let json = Json::parse(text.as_bytes(), MAX_DEPTH + 3).map_err(|error| ShapeError::new("", error))?;
@@ -58,7 +71,7 @@ impl Shape {
         link.into_iter().for_each(|link| shape.fields[link].is_link = true);
 
         let requests = object.needed("requests")?;
-        requests.items(MAX_PAGES)?.iter().try_for_each(|request| shape.add_request(request))?;
+        requests.items(MAX_PAGES)?.iter().try_for_each(|request| shape.add_request(request, is_closed))?;
         let pages: usize = shape.requests.iter().map(|request| request.most_pages).sum();
         requests.require(pages <= MAX_PAGES, format!("they may have {MAX_PAGES} pages together"))?;
         let rows: usize = shape.lists.iter().map(|list| list.most).sum();
@@ -110,7 +123,7 @@ impl Shape {
         })
     }
 
-    fn add_request(&mut self, source: &Source) -> Result<(), ShapeError> {
+    fn add_request(&mut self, source: &Source, is_closed: bool) -> Result<(), ShapeError> {
         let mut object = source.object()?;
         let most_pages = object.optional("pages", |it| it.number(1..=MAX_PAGES))?.unwrap_or(1);
         let content_type =
@@ -123,6 +136,10 @@ impl Shape {
         let body = if let Some(units) = object.members.remove("markup") {
             let dialect = dialect(&mut object, source, &content_type, self.edition)?;
             Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
+        } else if is_closed && let Some(lines) = object.members.remove("outline") {
+            source.require(paging.cursor.is_none(), "an outline has no `cursor`")?;
+            let is_html = dialect(&mut object, source, &content_type, self.edition)? == Dialect::Html;
+            Body::Outline(Outline::parse(self, &lines, &mut object, is_html, charset)?)
         } else if let Some(label) = object.members.remove("document") {
             Body::Document(Document::parse(&label, &content_type, most_pages)?)
         } else if let Some(csv) = object.members.remove("csv") {
@@ -251,7 +268,7 @@ fn dialect(
 
 /// The charset in which a request's body is read: its `charset`, or else that of its `content_type`, or else UTF-8.
 fn charset(request: &mut Object, content_type: &str, edition: Edition) -> Result<Charset, ShapeError> {
-    if !["markup", "csv"].iter().any(|&key| request.members.contains_key(key)) {
+    if !["markup", "outline", "csv"].iter().any(|&key| request.members.contains_key(key)) {
         return Ok(Charset::UTF_8);
     }
     let named = |source: &Source| Charset::named(&source.text()?).map_err(|error| source.error(error));
@@ -265,6 +282,10 @@ fn check_charset(content_type: &str, declared: Charset, body: &Body) -> Result<(
     let keeps_delimiters = match body {
         Body::Document(_) => return Ok(()),
         Body::Markup(markup) if markup.dialect == Dialect::Html => Charset::keeps_html,
+        Body::Outline(outline) => {
+            outline.check_charset(content_type)?;
+            if outline.is_xml() { Charset::keeps_ascii } else { Charset::keeps_html }
+        }
         Body::Csv(csv) if csv.separator < b'@' => Charset::keeps_html,
         _ => Charset::keeps_ascii,
     };

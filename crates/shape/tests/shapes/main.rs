@@ -11,6 +11,7 @@ mod lying;
 mod markup;
 mod meaning;
 mod mend;
+mod outline;
 mod pages;
 mod properties;
 mod spellings;

@@ -1,0 +1,207 @@
+//! Finds the edits of an honest borrower, by aligning each page with its outline.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::spots::{self, Spot};
+use super::{Change, Edit, are_within_limits};
+use crate::language::{Shape, Take};
+use crate::outline::Outline;
+use crate::outline::cut::{Cut, Element, Inside, Refusal};
+use crate::outline::graph::{Graph, Taking};
+use crate::outline::items::Items;
+use crate::outline::search::{self, Move, Point};
+use crate::outline::tree::{Form, Part, Reads};
+use crate::outline::write::Writer;
+use crate::{Fault, Pages, Pick, Unmet};
+
+/// What one repair costs, besides a unit for each byte that it has the lender read.
+const COST: usize = 40;
+
+/// What it costs besides to add an element that may be a row with fields, which are then lost to the proof.
+const ROW_COST: usize = 8 * COST;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Repair {
+    Add,
+    Omit,
+    Swap,
+}
+
+/// A change that a page has once.
+struct Occurrence {
+    place: u32,
+    change: Change,
+    /// Its row's list and offset, if that row has fields.
+    row: Option<(usize, usize)>,
+}
+
+impl Shape {
+    /// The edits with which `pages` fit their outlines, which are none if they fit already. They show no secret that the
+    /// shape [veils](Shape::veiling), and allow a taken row only what the best rows need.
+    pub fn find_edits(&self, pages: &Pages) -> Result<BTreeSet<Edit>, Unmet> {
+        let shape = self.edited(&BTreeSet::new()).expect("an outline needs no edit");
+        // Each change, with the rows that have it. Those of a list of all have no pick here.
+        let mut found: BTreeMap<(usize, u32, Change), Vec<Option<Pick>>> = BTreeMap::new();
+        for (request, outline) in shape.outlines() {
+            let earlier: usize = pages.iter().take(request).map(Vec::len).sum();
+            for (page, text) in (earlier..).zip(pages.get(request).ok_or(Unmet::Pages)?) {
+                let aligned = outline.align(&shape.for_text(text.body, false), text.body);
+                for it in aligned.map_err(|unmet| unmet.moved(|spot| spot.page = page))? {
+                    let is_picked = |list: usize| !matches!(shape.lists[list].take, Take::All(_));
+                    let pick = it.row.map(|(list, offset)| is_picked(list).then_some(Pick { page, offset }));
+                    found.entry((request, it.place, it.change)).or_default().extend(pick);
+                }
+            }
+        }
+        let taking = |is_taken: &dyn Fn(&Pick) -> bool| {
+            BTreeSet::from_iter(found.iter().map(|((request, place, change), rows)| Edit {
+                request: *request,
+                place: *place,
+                change: change.clone(),
+                in_taken_row: rows.iter().any(|row| row.as_ref().is_none_or(is_taken)),
+            }))
+        };
+        let [fewest, most] = [false, true].map(|is_taken| taking(&|_| is_taken));
+        if !are_within_limits(&fewest) {
+            return Err(Unmet::at("/requests", Fault::TooManyEdits));
+        }
+        let plain = shape.edited(&fewest).map_err(|error| Unmet::at(&error.place, Fault::Differs))?;
+        if fewest == most || plain.pick(pages).is_ok() {
+            return Ok(fewest);
+        }
+        Ok(match shape.edited(&most).map(|edited| edited.pick(pages)) {
+            Ok(Ok(picks)) => taking(&|row| picks.contains(row)),
+            Ok(Err(_)) => most,
+            Err(_) => fewest,
+        })
+    }
+}
+
+impl Outline {
+    fn align(&self, shape: &Shape, page: &[u8]) -> Result<Vec<Occurrence>, Unmet> {
+        let (root, graph) = (self.cut(page)?, Graph::of(shape, self, Taking::None));
+        let items = Items::of(shape, page, &root);
+        let spots = spots::all(&self.written.root);
+        let row_starts = spots.iter().filter_map(Spot::row_start).collect();
+        let aligner = Aligner { outline: self, graph: &graph, items: &items, spots, row_starts };
+        let mut found: Vec<Occurrence> = Vec::new();
+        // The offset of each list's last row.
+        let mut rows = BTreeMap::new();
+        let mut last = None;
+        // Repairs get past any item, so a failure is where they don't get past the outline.
+        let path =
+            search::cheapest(self, &graph, &items, |point| aligner.repairs(point), |miss| miss.offset)?;
+        for (point, step) in path {
+            if let Move::Way(_) | Move::Repair(Repair::Swap) = step {
+                let way =
+                    if let Move::Way(way) = step { way } else { &graph.positions[point.position].ways[0] };
+                let started = way.stance.starts_row.and(way.stance.list);
+                rows.extend(started.map(|list| (list, items.all[items.next(point.item)].span.start)));
+            }
+            let repair = if let Move::Repair(repair) = step { Some(repair) } else { None };
+            let goes_on = std::mem::replace(&mut last, repair) == repair;
+            let Some((repair, (place, spot))) = repair.zip(aligner.spot(point)) else { continue };
+            let change = aligner.change(repair, spot, point).map_err(|refusal| {
+                let secret = shape.veil.within(refusal.offset..refusal.offset + 1);
+                let fault = secret.map_or(Fault::Differs, |secret| secret.fault(true));
+                Unmet::at(&self.line(spot.offset()), fault).near(refusal.offset)
+            })?;
+            match (found.last_mut().map(|it| &mut it.change), change) {
+                (Some(Change::Omit(count)), Change::Omit(_)) if goes_on => *count += 1,
+                (Some(Change::Add(markup)), Change::Add(more)) if goes_on && !spot.is_between_rows => {
+                    *markup += &more
+                }
+                (_, change) => {
+                    found.push(Occurrence { place, change, row: spot.counted_row.map(|it| (it, rows[&it])) })
+                }
+            }
+        }
+        Ok(found)
+    }
+}
+
+struct Aligner<'a> {
+    outline: &'a Outline,
+    graph: &'a Graph<'a>,
+    items: &'a Items<'a>,
+    spots: Vec<Spot<'a>>,
+    row_starts: BTreeSet<(&'a str, &'a str)>,
+}
+
+impl<'a> Aligner<'a> {
+    fn spot(&self, point: Point) -> Option<(u32, &Spot<'a>)> {
+        self.graph.positions[point.position].place.map(|place| (place, &self.spots[place as usize]))
+    }
+
+    fn repairs(&self, point: Point) -> Vec<(Repair, usize, Point)> {
+        let (mut repairs, position) = (Vec::new(), &self.graph.positions[point.position]);
+        let Some((_, spot)) = self.spot(point) else { return repairs };
+        if let (Ok([node]), Some(after)) = (spot.omitted(1), position.after) {
+            repairs.push((Repair::Omit, COST + node.span.len(), Point { position: after, ..point }));
+        }
+        let index = self.items.next(point.item);
+        let item = self.items.all.get(index).filter(|item| item.depth == spot.sequence.around.depth);
+        let Some((item, cut)) = item.and_then(|item| Some((item, item.cut?))) else { return repairs };
+        if spot.may_add().is_ok() && cut.is_tidy() {
+            let is_like_row = |name: &str| self.row_starts.contains(&(name, &spot.sequence.around.ancestors));
+            let len = match cut {
+                Cut::Element(Element { inside: Inside::Code(_), .. }) => COST,
+                Cut::Element(it) if is_like_row(&it.start.name) => ROW_COST + cut.span().len(),
+                _ => cut.span().len(),
+            };
+            repairs.push((Repair::Add, COST + len, Point { item: item.after, ..point }));
+        }
+        if self.kept(spot, cut).is_some() {
+            let to = Point { position: position.ways[0].to, item: index + 1 };
+            repairs.push((Repair::Swap, COST + item.span.len(), to));
+        }
+        repairs
+    }
+
+    /// If a swap can make the node at `spot` start like `cut`, the part that it keeps for each attribute.
+    fn kept(&self, spot: &Spot<'a>, cut: &Cut) -> Option<Vec<Option<&'a Part>>> {
+        let (node, old) = spot.swapped().ok()?;
+        let Cut::Element(Element { start, inside, .. }) = cut else {
+            return (old.reads == Reads::Text && matches!(cut, Cut::Text(_))).then(Vec::new);
+        };
+        let is_open = matches!(inside, Inside::Markup(_));
+        if old.reads != Reads::Tag
+            || start.name != old.name
+            || is_open != matches!(node.form, Form::Element { .. })
+        {
+            return None;
+        }
+        let kept = Vec::from_iter(start.attributes.iter().map(|attribute| {
+            let fits = |part: &Part| {
+                self.items.fill_pieces(part.pieces.iter(), attribute.span.clone(), true).is_some()
+            };
+            old.parts.iter().find(|part| part.name == attribute.name && part.has_own_holes() && fits(part))
+        }));
+        let is_kept = |part: &Part| kept.iter().flatten().any(|it| std::ptr::eq(*it, part));
+        old.parts.iter().filter(|part| spot.must_keep(part)).all(is_kept).then_some(kept)
+    }
+
+    fn change(&self, repair: Repair, spot: &Spot<'a>, point: Point) -> Result<Change, Refusal> {
+        let cut = self.items.all.get(self.items.next(point.item)).and_then(|item| item.cut);
+        let writer = Writer {
+            page: self.items.bytes,
+            charset: self.outline.written.charset,
+            marks: &[],
+            veil: &self.items.shape.veil,
+            hides_digits: repair == Repair::Add,
+            width: usize::MAX,
+        };
+        let around = &spot.sequence.around;
+        let is_in_row = around.list.is_some();
+        match (repair, cut) {
+            (Repair::Omit, _) | (_, None) => Ok(Change::Omit(1)),
+            (Repair::Add, Some(cut)) => writer.whole(cut, around.context, is_in_row).map(Change::Add),
+            (Repair::Swap, Some(cut @ Cut::Element(element))) => {
+                let is_near_field = is_in_row || spot.node().is_some_and(|node| node.holds.counts);
+                let kept = self.kept(spot, cut).unwrap_or_default();
+                writer.tag(&element.start, around.context, is_near_field, &kept).map(Change::Swap)
+            }
+            (Repair::Swap, Some(cut)) => writer.whole(cut, around.context, is_in_row).map(Change::Swap),
+        }
+    }
+}

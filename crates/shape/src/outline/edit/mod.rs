@@ -1,0 +1,216 @@
+//! Edits, with which a page that doesn't fit its outline can still be proved, and then judged by the lender.
+//!
+//! A cheater chooses the edits, so [`Shape::edited`] trusts nothing about them. Each only widens the outline: a page may
+//! have it or not, and in a list some rows may.
+
+mod align;
+mod fold;
+mod spots;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::fold::Answer;
+use self::spots::Spot;
+use super::parse::{Flaw, Parsed, Parser, mask, require};
+use super::tree::{Part, Reads, Role, Sequence, Token};
+use super::write::is_styling;
+use super::{Outline, twice};
+use crate::language::Body;
+use crate::{Shape, ShapeError};
+
+/// The most edits of one proof.
+pub const MAX_EDITS: usize = 64;
+
+/// The most bytes of their markup together.
+pub const MAX_EDIT_BYTES: usize = 1 << 14;
+
+/// One way in which pages depart from an outline. It has their text, so only the borrower may decide to share it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Edit {
+    /// The index of the request whose outline it changes.
+    pub request: usize,
+    /// The number of a place in that outline.
+    pub place: u32,
+    /// What the pages may have there.
+    pub change: Change,
+    /// Whether a row that is taken may have it. That is false outside rows with fields.
+    pub in_taken_row: bool,
+}
+
+/// What an [`Edit`] does at its place. Markup is written as in an outline.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// These whole elements and texts may stand there. Between a list's rows, they are a further kind of row.
+    Add(String),
+    /// This many elements, texts or groups may be missing.
+    Omit(usize),
+    /// This text or start tag may stand for the outline's.
+    Swap(String),
+}
+
+/// An edit as a borrower or a lender must see it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placed {
+    /// The edit.
+    pub edit: Edit,
+    /// A JSON pointer into the shape's text, to the outline's line.
+    pub line: String,
+    /// What it omits or swaps, as the outline has it.
+    pub old: String,
+    /// The texts that it adds or swaps in, without tags or character references.
+    pub words: String,
+    /// Whether it is in a kind of row that has fields.
+    pub is_in_counted_row: bool,
+    /// Whether an amendment may cover it. Beside a list of all, it could otherwise be the largest debt.
+    pub is_amendable: bool,
+}
+
+/// A valid edit.
+#[derive(Debug)]
+pub struct Applied {
+    pub place: u32,
+    pub effect: Effect,
+    /// If no taken row may have it, the index of that row's list.
+    pub bars: Option<usize>,
+    /// If it is in a kind of row that has fields, the last place of that.
+    row: Option<u32>,
+    placed: Placed,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Add(Sequence),
+    Omit(usize),
+    Swap(Token),
+}
+
+impl Change {
+    fn markup(&self) -> &str {
+        if let Self::Add(markup) | Self::Swap(markup) = self { markup } else { "" }
+    }
+}
+
+fn are_within_limits(edits: &BTreeSet<Edit>) -> bool {
+    edits.len() <= MAX_EDITS
+        && edits.iter().map(|it| it.change.markup().len()).sum::<usize>() <= MAX_EDIT_BYTES
+}
+
+impl Shape {
+    /// The shape whose outlines have these edits, and no others. Prover and verifier both read and compile that.
+    pub fn edited(&self, edits: &BTreeSet<Edit>) -> Result<Self, ShapeError> {
+        if !are_within_limits(edits) {
+            let cause = format!("a proof may have {MAX_EDITS} edits, of {MAX_EDIT_BYTES} bytes together");
+            return Err(ShapeError::new("", cause));
+        }
+        if edits.iter().any(|edit| self.outlines().all(|(request, _)| request != edit.request)) {
+            return Err(ShapeError::new("/requests", "an edit names a request that has no outline"));
+        }
+        let mut shape = self.clone();
+        for (request, outline) in self.outlines() {
+            let spots = spots::all(&outline.written.root);
+            let apply = |edit: &Edit| {
+                let spot = spots.get(edit.place as usize);
+                let spot =
+                    spot.ok_or_else(|| ShapeError::new(&outline.written.place, "an edit names no place"))?;
+                let error = |flaw: Flaw| ShapeError::new(&outline.line(spot.offset()), flaw.cause);
+                outline.apply(&mut shape, spot, edit).map_err(error)
+            };
+            let edits =
+                edits.iter().filter(|it| it.request == request).map(apply).collect::<Result<_, _>>()?;
+            let edited = Outline { edits, ..outline.clone() };
+            if !edited.edits.is_empty() {
+                twice::check(&shape, &edited)?;
+            }
+            shape.requests[request].body = Body::Outline(edited);
+        }
+        Ok(shape)
+    }
+
+    /// The edits that it [has](Shape::edited), in order.
+    pub fn edits(&self) -> impl Iterator<Item = &Placed> {
+        self.outlines().flat_map(|(_, outline)| outline.edits.iter().map(|edit| &edit.placed))
+    }
+}
+
+impl Outline {
+    fn apply(&self, shape: &mut Shape, spot: &Spot, edit: &Edit) -> Parsed<Applied> {
+        let flaw = |cause| Flaw::new(0, cause);
+        require(
+            spot.counted_row.is_some() || !edit.in_taken_row,
+            0,
+            "this edit is in no row that can be taken",
+        )?;
+        let takes_all = shape.takes_all(edit.request);
+        let masked = mask(edit.change.markup());
+        let parser = Parser::new(edit.change.markup(), &masked, self.written.charset, shape);
+        let around = &spot.sequence.around;
+        let (effect, old, may_hide_row) = match edit.change {
+            Change::Add(_) => {
+                spot.may_add().map_err(flaw)?;
+                let added = parser.addition(around, spot.offset())?;
+                let has_figure = tokens(&added).any(may_have_figure);
+                (Effect::Add(added), "", has_figure)
+            }
+            Change::Omit(count) => {
+                let nodes = spot.omitted(count).map_err(flaw)?;
+                let old = &self.written.text[nodes[0].span.start..nodes[count - 1].span.end];
+                (Effect::Omit(count), old, nodes.iter().any(|node| node.holds.has_rows))
+            }
+            Change::Swap(_) => {
+                let (node, old) = spot.swapped().map_err(flaw)?;
+                let new = parser.swap(node, old, around)?;
+                let is_kept = |part: &Part| new.parts.iter().any(|it| it.written == part.written);
+                let keeps_all = old.parts.iter().filter(|part| spot.must_keep(part)).all(is_kept);
+                require(
+                    keeps_all,
+                    0,
+                    "a swap keeps each attribute with a field, and in a row each with a slot",
+                )?;
+                (Effect::Swap(new), &self.written.text[old.offset..][..old.len], false)
+            }
+        };
+        let new = match &effect {
+            Effect::Add(added) => Vec::from_iter(tokens(added)),
+            Effect::Swap(token) => vec![token],
+            Effect::Omit(_) => Vec::new(),
+        };
+        let texts = new.iter().filter(|token| token.reads == Reads::Text).map(|token| words(&token.parts[0]));
+        let placed = Placed {
+            edit: edit.clone(),
+            line: self.line(spot.offset()),
+            old: old.to_owned(),
+            words: Vec::from_iter(texts).join(" "),
+            is_in_counted_row: spot.counted_row.is_some(),
+            is_amendable: !(takes_all && (may_hide_row || spot.is_in_unread_row)),
+        };
+        Ok(Applied {
+            place: edit.place,
+            effect,
+            bars: spot.counted_row.filter(|_| !edit.in_taken_row),
+            row: spot.counted_kind,
+            placed,
+        })
+    }
+}
+
+fn tokens(sequence: &Sequence) -> impl Iterator<Item = &Token> {
+    sequence.descendants().into_iter().filter_map(|node| node.token())
+}
+
+/// What a person reads for a text or an attribute of an edit.
+fn words(part: &Part) -> String {
+    blindnotary_text::unescape(part.written.replace("<!---->", "").replace("{byte 7b}", "{")).into_owned()
+}
+
+/// Whether an added token is a script, or may show a digit.
+fn may_have_figure(token: &Token) -> bool {
+    let is_shown =
+        |part: &&Part| token.reads == Reads::Text || !part.name.is_empty() && !is_styling(&part.name);
+    token.reads == Reads::Code && token.name == "script"
+        || token.parts.iter().flat_map(Part::roles).any(Role::is_slot)
+        || token.parts.iter().filter(is_shown).any(|part| words(part).contains(char::is_numeric))
+}

@@ -1,0 +1,120 @@
+//! The places of an outline, and which edits each allows. The aligner and the verifier both ask here.
+
+use crate::outline::tree::{Form, Node, Part, Reads, Sequence, Token};
+
+/// The place before a node, or after a sequence's last.
+#[derive(Clone, Copy)]
+pub struct Spot<'a> {
+    pub sequence: &'a Sequence,
+    index: usize,
+    /// If its innermost row of a named list has fields, that list's index.
+    pub counted_row: Option<usize>,
+    /// The last place of that kind of row.
+    pub counted_kind: Option<u32>,
+    /// Whether it is in a kind of row that has slots and no fields, of which a proof tells nothing.
+    pub is_in_unread_row: bool,
+    /// Whether it is where a row of a named list starts.
+    starts_row: bool,
+    /// Whether it is between rows, where an addition is a further kind of row.
+    pub is_between_rows: bool,
+}
+
+/// All places of an outline, by their numbers.
+pub fn all(root: &Sequence) -> Vec<Spot<'_>> {
+    let mut spots = Vec::new();
+    add(
+        &mut spots,
+        Spot {
+            sequence: root,
+            index: 0,
+            counted_row: None,
+            counted_kind: None,
+            is_in_unread_row: false,
+            starts_row: false,
+            is_between_rows: false,
+        },
+    );
+    spots
+}
+
+fn add<'a>(spots: &mut Vec<Spot<'a>>, first: Spot<'a>) {
+    let later = Spot { starts_row: false, is_between_rows: false, ..first };
+    spots.push(first);
+    for (index, node) in first.sequence.nodes.iter().enumerate() {
+        for sequence in node.sequences() {
+            let is_unread =
+                matches!(node.form, Form::Rows { .. }) && sequence.holds.has_slot && !sequence.holds.counts;
+            let spot = Spot { sequence, is_in_unread_row: later.is_in_unread_row || is_unread, ..later };
+            add(
+                spots,
+                match &node.form {
+                    Form::Rows { between, .. } if std::ptr::eq(between, sequence) => {
+                        Spot { is_between_rows: true, ..spot }
+                    }
+                    Form::Rows { list: list @ Some(_), .. } => {
+                        let counted_row = list.filter(|_| sequence.holds.counts);
+                        let counted_kind = counted_row.map(|_| sequence.end_place);
+                        Spot { counted_row, counted_kind, starts_row: true, ..spot }
+                    }
+                    _ => spot,
+                },
+            );
+        }
+        spots.push(Spot { index: index + 1, ..later });
+    }
+}
+
+pub type Allowed<T> = Result<T, &'static str>;
+
+fn allow(holds: bool, cause: &'static str) -> Allowed<()> {
+    if holds { Ok(()) } else { Err(cause) }
+}
+
+impl<'a> Spot<'a> {
+    pub fn node(&self) -> Option<&'a Node> {
+        self.sequence.nodes.get(self.index)
+    }
+
+    /// Where the written outline has it.
+    pub fn offset(&self) -> usize {
+        self.node().map_or(self.sequence.end_offset, |node| node.span.start)
+    }
+
+    /// If a row with fields starts here, its first element's name with those of its ancestors.
+    pub fn row_start(&self) -> Option<(&'a str, &'a str)> {
+        let first = self.node()?.token().filter(|_| self.starts_row && self.counted_row.is_some())?;
+        Some((&first.name, &self.sequence.around.ancestors))
+    }
+
+    pub fn may_add(&self) -> Allowed<()> {
+        allow(!self.starts_row, "nothing can be added before a row's first tag")
+    }
+
+    /// The `count` nodes from here on, if an edit may omit them.
+    pub fn omitted(&self, count: usize) -> Allowed<&'a [Node]> {
+        let nodes = self.sequence.nodes[self.index..].get(..count).filter(|it| !it.is_empty());
+        let nodes = nodes.ok_or("an edit omits whole elements that stand side by side")?;
+        allow(!self.starts_row, "a row's first element can't be omitted")?;
+        allow(nodes.iter().all(|it| it.holds.gives.is_empty()), "no edit omits a field")?;
+        let is_constant = nodes.iter().all(|it| !it.holds.has_slot && !it.holds.counts);
+        allow(
+            is_constant || !self.sequence.around.is_in_row,
+            "no edit omits a part of a row that has a slot",
+        )?;
+        Ok(nodes)
+    }
+
+    /// The node here with its text or its start tag, if an edit may swap that.
+    pub fn swapped(&self) -> Allowed<(&'a Node, &'a Token)> {
+        let swapped = self.node().and_then(|node| Some((node, node.token()?))).filter(|(node, token)| {
+            token.reads == Reads::Tag && !token.name.is_empty()
+                || token.reads == Reads::Text && !node.holds.has_slot && !node.holds.counts
+        });
+        swapped.ok_or("an edit swaps a constant text, or the attributes of an element that isn't skipped")
+    }
+
+    /// Whether a swap must keep this attribute as it is.
+    pub fn must_keep(&self, part: &Part) -> bool {
+        part.roles().any(|role| role.is_field() || role.is_slot() && self.sequence.around.is_in_row)
+    }
+}

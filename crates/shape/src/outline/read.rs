@@ -1,0 +1,157 @@
+//! Reads a page in the clear: its rows, and the values in them.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ops::Range;
+
+use super::Outline;
+use super::graph::{Graph, Mode, Taking};
+use super::items::Items;
+use super::search::{self, Move};
+use super::tree::{Hole, Role, Token};
+use crate::interpret::{self, Matched};
+use crate::language::Take;
+use crate::{Escapes, Fault, Found, Shape, Unmet};
+
+/// One match of a page. Any other has the same fields in every row that can be taken.
+#[derive(Default)]
+pub struct Reading<'a> {
+    /// Those of lists with a name, in the order of their starts.
+    pub rows: Vec<Row>,
+    pub values: Vec<Value<'a>>,
+    /// The written tokens that a proof would confirm, and of which a borrower must be told, by their offsets.
+    pub told: BTreeSet<(usize, &'a str)>,
+}
+
+pub struct Row {
+    pub list: usize,
+    /// The index of the row that it stands in.
+    pub parent: Option<usize>,
+    pub first_tag: Range<usize>,
+    /// Whether it has fields, and no edit that only other rows may have.
+    pub may_be_taken: bool,
+}
+
+/// What a field or a gate takes.
+pub struct Value<'a> {
+    pub hole: &'a Hole,
+    pub token: &'a Token,
+    pub field: Option<usize>,
+    pub span: Range<usize>,
+    /// The index of its row.
+    pub row: Option<usize>,
+}
+
+impl Reading<'_> {
+    /// The index of the row of `list` that is open.
+    fn open_row(&self, list: Option<usize>) -> Option<usize> {
+        let last = self.rows.len().checked_sub(1);
+        std::iter::successors(last, |&row| self.rows[row].parent)
+            .find(|&row| Some(self.rows[row].list) == list)
+    }
+}
+
+impl Outline {
+    /// `shape` veils the secrets of `page`.
+    pub(crate) fn reading<'a>(&'a self, shape: &'a Shape, page: &[u8]) -> Result<Reading<'a>, Unmet> {
+        let (root, graph) = (self.cut(page)?, Graph::of(shape, self, Taking::None));
+        let items = Items::of(shape, page, &root);
+        let mut reading = Reading::default();
+        let path = search::cheapest(self, &graph, &items, |_| Vec::new(), |miss| miss.item)?;
+        for (point, Move::<Infallible>::Way(way)) in path {
+            if let Some((token, (span, _))) =
+                way.token.and_then(|it| Some((it, items.span_for(it, point.item)?)))
+            {
+                if let Some((list, may_be_taken)) = way.stance.list.zip(way.stance.starts_row) {
+                    let parent = reading.open_row(shape.lists[list].parent);
+                    reading.rows.push(Row { list, parent, first_tag: span.clone(), may_be_taken });
+                }
+                reading.told.extend(token.told.as_deref().map(|told| (token.offset, told)));
+                let row = reading.open_row(way.stance.list);
+                for (hole, span) in
+                    items.fill(token, span, way.stance.mode == Mode::Untaken).into_iter().flatten()
+                {
+                    let field = hole.role.field();
+                    if field.is_some() || hole.role == Role::Gate {
+                        reading.values.push(Value { hole, token, field, span, row });
+                    }
+                }
+            }
+            if let Some(row) = way.bars.and_then(|list| reading.open_row(Some(list))) {
+                reading.rows[row].may_be_taken = false;
+            }
+        }
+        Ok(reading)
+    }
+
+    /// What the interpreter needs of `page`. A row's pick is its `<`.
+    pub(crate) fn read(&self, shape: &Shape, page: &[u8]) -> Result<Matched, Unmet> {
+        let reading = self.reading(shape, page)?;
+        let empty = |parent: Option<usize>| {
+            let lists = shape.lists.iter().enumerate();
+            let ones = lists.filter(|(_, it)| {
+                (it.request, it.parent, it.take) == (self.written.request, parent, Take::One)
+            });
+            Ok(Matched { ones: ones.map(|(index, _)| index).collect(), ..Matched::default() })
+        };
+        let unmet =
+            |row: &Row| Unmet::at(&shape.lists[row.list].place, Fault::Test).near(row.first_tag.start);
+        // The page comes first, and then its rows.
+        let rows =
+            reading.rows.iter().map(|it| if it.may_be_taken { empty(Some(it.list)) } else { Err(unmet(it)) });
+        let mut all = Vec::from_iter([empty(None)].into_iter().chain(rows));
+        let index = |row: Option<usize>| row.map_or(0, |row| row + 1);
+        for value in &reading.values {
+            let Ok(matched) = &mut all[index(value.row)] else { continue };
+            match self.found(shape, page, value) {
+                Ok(found) => matched.values.extend(value.field.zip(found)),
+                Err(unmet) => all[index(value.row)] = Err(unmet),
+            }
+        }
+        for row in reading.rows.iter().rev() {
+            let mut taken = all.pop().expect("each row has an entry");
+            taken.iter_mut().for_each(|matched| matched.rows.reverse());
+            let skipped = if row.may_be_taken { Err(unmet(row)) } else { Ok(Matched::default()) };
+            let skipped = shape.lists[row.list].skips.then_some(skipped);
+            if let Ok(parent) = &mut all[index(row.parent)] {
+                parent.rows.push(interpret::Row {
+                    list: row.list,
+                    offset: row.first_tag.start,
+                    taken,
+                    skipped,
+                });
+            }
+        }
+        let mut matched = all.pop().expect("the page has an entry")?;
+        matched.rows.reverse();
+        Ok(matched)
+    }
+
+    /// The value of a field, or nothing for a gate that lets its row be taken.
+    fn found(&self, shape: &Shape, page: &[u8], value: &Value) -> Result<Option<Found>, Unmet> {
+        let bytes = &page[value.span.clone()];
+        let Some(field) = value.field.map(|index| &shape.fields[index]) else {
+            let secret = shape.veil.within(value.span.clone()).map(|secret| secret.fault(false));
+            let fault = secret.or_else(|| (!value.hole.table.fits(bytes)).then_some(Fault::Test));
+            let unmet = |fault| Err(Unmet::at(&self.line(value.token.offset), fault).near(value.span.start));
+            return fault.filter(|_| shape.has_tests).map_or(Ok(None), unmet);
+        };
+        let escapes = Escapes::Markup(Some(self.written.charset));
+        let read = || {
+            let spelled = spelled(bytes);
+            let found = shape.veil.read(field, value.span.start, &escapes.spelling(&spelled)?, escapes)?;
+            if !field.has_tests || value.hole.table.fits(bytes) { Ok(Some(found)) } else { Err(Fault::Type) }
+        };
+        read().map_err(|fault| Unmet::at(&field.place, fault).near(value.span.start))
+    }
+}
+
+/// A value's bytes with a space for the first of each run of white space, and NUL for the others.
+fn spelled(bytes: &[u8]) -> Vec<u8> {
+    let spell = |(at, byte): (usize, &u8)| match byte.is_ascii_whitespace() {
+        true if bytes[..at].last().is_some_and(u8::is_ascii_whitespace) => 0,
+        true => b' ',
+        false => *byte,
+    };
+    bytes.iter().enumerate().map(spell).collect()
+}
