@@ -2,16 +2,16 @@
 //!
 //! Run it with `RAYON_NUM_THREADS=1 cargo run --profile quick -p blindnotary-shape --example income`.
 
+mod measure;
+
 use std::error::Error;
-use std::time::{Duration, Instant};
 
 use anstream::println;
-use blindnotary_crypto::{Aes, Gf128};
 use blindnotary_shape::{Page, Shape, public_headers};
-use blindnotary_zk::relation::{Cipher, HeadStart, Plain, Relation};
+use blindnotary_zk::relation::{HeadStart, Relation};
 use serde_json::{Value, json};
 
-const KEY: [u8; 16] = [7; 16];
+use crate::measure::{KEY, hide, least};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let page = include_str!("../../../docs/spec/shapes.md");
@@ -65,27 +65,4 @@ fn body() -> String {
     let body =
         json!({"name": "Zoë Marsh", "customer": "c-40017", "currency": "USD", "rows": rows}).to_string();
     " ".repeat(32_768 - body.len()) + &body
-}
-
-/// Gives the relation `text` in encrypted form.
-fn hide(relation: &mut Relation, text: &[u8]) -> Vec<Plain> {
-    let cipher = Aes::new(Gf128::from_bytes(KEY));
-    let key = relation.key(Cipher::Aes128);
-    let blocks = (0_u128..).zip(text.chunks(16)).flat_map(|(counter, text)| {
-        let stream = cipher.encrypt_n([Gf128::from_bytes(counter.to_be_bytes())])[0].to_bytes();
-        let ciphertext = Vec::from_iter(text.iter().zip(stream).map(|(text, key)| text ^ key));
-        relation.decrypt(key, counter.to_be_bytes(), &ciphertext, &[])
-    });
-    blocks.take(text.len()).collect()
-}
-
-/// The quickest of nine runs.
-fn least<T, E>(run: impl Fn() -> Result<T, E>) -> Result<(T, Duration), E> {
-    let mut least = Duration::MAX;
-    for _ in 0..9 {
-        let start = Instant::now();
-        run()?;
-        least = least.min(start.elapsed());
-    }
-    Ok((run()?, least))
 }
