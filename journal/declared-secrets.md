@@ -10,7 +10,7 @@ one, and strangers behind one `Authorization` shared a count. The extension had 
 
 ## The limit
 
-It now goes by place and length alone, in `crates/client/src/fetch/secrets.rs`, and the borrower may overrule it.
+It now goes by place and length alone, in `crates/decisions/src/login/secrets.rs`, and the borrower may overrule it.
 
 We measured what that costs with 18 shapes of request, which a model wrote to resemble what browsers and banks' scripts send.
 They are no sample of real traffic. Each was proved by the command, with its link to the notary cut once the bank had the

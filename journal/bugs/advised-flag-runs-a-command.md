@@ -8,4 +8,4 @@ after `--allow-header`, had no quotes at all.
 
 **Fix.** One function makes each of them one word for a POSIX shell.
 
-**Test.** `a_shell_reads_the_advised_flag_as_it_was_meant` in `crates/client/tests/sending.rs`. Seen to fail before the fix.
+**Test.** `a_shell_reads_the_advised_flag_as_it_was_meant` in `crates/requests/tests/sending.rs`. Seen to fail before the fix.

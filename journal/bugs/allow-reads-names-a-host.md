@@ -9,4 +9,4 @@ extension always gives. The server needs a certificate for that name, which only
 
 **Fix.** The word is no host. A borrower whose bank has that name can allow `https://reads`.
 
-**Test.** `allowing_reads_names_no_host` in `crates/client/tests/sending.rs`. Seen to fail before the fix.
+**Test.** `allowing_reads_names_no_host` in `crates/requests/tests/sending.rs`. Seen to fail before the fix.

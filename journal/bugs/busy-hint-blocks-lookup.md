@@ -10,4 +10,4 @@
 
 **Wrong guess.** We first freed sessions from a refused lookup's hint too. An existing test rightly objected: a notary that has no log for a lookup has none for a session.
 
-**Test.** `only_a_refused_lookup_holds_back_the_next_lookup` in `crates/client/src/choice/tests.rs`.
+**Test.** `only_a_refused_lookup_holds_back_the_next_lookup` in `crates/decisions/src/choice/tests.rs`.

@@ -8,5 +8,5 @@ full.
 **Fix.** A round stops adding such addresses after eight, and none is dialled once 16 have failed. Listed addresses, and
 those that have answered, are unaffected.
 
-**Test.** `a_notary_that_names_dead_addresses_holds_no_borrower_for_long` in `crates/client/src/choice/tests.rs`. With
+**Test.** `a_notary_that_names_dead_addresses_holds_no_borrower_for_long` in `crates/decisions/src/choice/tests.rs`. With
 the fix taken out, it fails: the borrower needs 34.8 s, where 3 are allowed.

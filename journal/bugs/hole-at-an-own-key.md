@@ -15,4 +15,4 @@ key. Only a list of names could tell `action` from `after`. The borrower approve
 **Cost.** An id at an own key needs an alphabet of digits, or the flag for that very POST.
 
 **Tests.** `a_hole_at_an_own_key_carries_no_word_that_a_page_has_echoed` and `a_cursor_is_no_further_item_beside_a_word` in
-`crates/client/tests/sending.rs`.
+`crates/requests/tests/sending.rs`.

@@ -13,4 +13,4 @@
 `--allow repeats`.
 
 **Tests.** `a_repeatable_post_needs_no_request_id_and_a_trial_repeats_it_only_if_allowed` in
-`crates/cli/tests/prove/requests.rs`, and `an_own_key_changes_only_numbers_and_dates` in `crates/client/tests/sending.rs`.
+`crates/cli/tests/prove/requests.rs`, and `an_own_key_changes_only_numbers_and_dates` in `crates/requests/tests/sending.rs`.

@@ -19,5 +19,5 @@ that tested it got eight again, with that word or with spaces in the JSON.
 after a failure, and once for each independent fetch.
 
 **Test.** `one_request_of_the_borrowers_vouches_for_one_post` and
-`a_post_keeps_its_cookies_values_and_what_may_stop_a_second_payment` in `crates/client/tests/sending.rs`. Seen to fail
+`a_post_keeps_its_cookies_values_and_what_may_stop_a_second_payment` in `crates/requests/tests/sending.rs`. Seen to fail
 before the fix.

@@ -15,4 +15,4 @@ of a password, and errors end up in logs. The list stays in the parser, where it
 **Cost.** A template that changes a filter's word, as from `recent` to `all`, needs that flag. In the flow it waits until
 the bank's own page has posted that word.
 
-**Test.** `an_own_key_changes_only_numbers_and_dates` in `crates/client/tests/sending.rs`.
+**Test.** `an_own_key_changes_only_numbers_and_dates` in `crates/requests/tests/sending.rs`.

@@ -9,4 +9,4 @@ where the pasted request gave 41,000.
 hole two values doesn't match.
 
 **Tests.** `a_key_that_comes_twice_in_a_query_is_sent_as_it_was_pasted_or_not_at_all` and
-`a_cookie_that_comes_twice_is_sent_with_both_values_in_their_order`, in `crates/client/tests/sending.rs`.
+`a_cookie_that_comes_twice_is_sent_with_both_values_in_their_order`, in `crates/requests/tests/sending.rs`.

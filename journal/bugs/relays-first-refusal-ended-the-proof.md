@@ -15,4 +15,4 @@ limit now starts once the connection is made.
 [unless a POST has left](relays-down-after-a-post.md): nothing
 tells that from a network which blocks them, and the borrower should hear of it soon.
 
-**Test.** `a_relay_that_refuses_is_asked_for_a_minute_and_one_that_is_down_only_once` in `crates/client/src/server/tests.rs`.
+**Test.** `a_relay_that_refuses_is_asked_for_a_minute_and_one_that_is_down_only_once` in `crates/transport/src/server/tests.rs`.

@@ -12,4 +12,4 @@ rule.
 
 **Cost.** In the flow, a borrower with a stale second cookie of the login's name must clear the bank's cookies.
 
-**Test.** `no_second_cookie_of_a_holes_name_is_dropped_unless_the_borrower_chooses` in `crates/client/tests/sending.rs`.
+**Test.** `no_second_cookie_of_a_holes_name_is_dropped_unless_the_borrower_chooses` in `crates/requests/tests/sending.rs`.

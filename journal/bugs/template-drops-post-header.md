@@ -11,6 +11,6 @@ adds.
 
 **Cost.** A POST's template may need a further header, with a hole if its value changes.
 
-**Test.** `only_a_request_that_reads_or_that_the_borrower_made_is_sent_unasked` in `crates/client/tests/sending.rs`, and
+**Test.** `only_a_request_that_reads_or_that_the_borrower_made_is_sent_unasked` in `crates/requests/tests/sending.rs`, and
 "a POST isn't sent without a header that the bank's page gave it" in `web/test/hostile.test.ts`. The second failed
 before the fix.

@@ -15,5 +15,5 @@ repeats, as it does reads, since the marketplace has signed the template and the
 GraphQL queries are spared.
 
 **Test.** `a_templates_post_is_sent_again_only_on_the_borrowers_word` in `crates/cli/tests/prove/advice.rs`, and in
-`crates/client/tests/sending.rs`, `a_post_goes_to_two_notaries_only_on_the_borrowers_word` and
+`crates/requests/tests/sending.rs`, `a_post_goes_to_two_notaries_only_on_the_borrowers_word` and
 `one_post_vouches_for_one_body_of_the_templates_own_and_each_is_shown`.

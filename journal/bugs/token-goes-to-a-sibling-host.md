@@ -12,4 +12,4 @@ Its kin had the same shape. `--allow 'GET HOST/PATH'` covered any query, so the 
 **Cost.** A borrower who pastes a request to `www.bank.example` must add `--allow bank.example` for a typed token to reach `api.bank.example`.
 
 **Tests.** `a_name_covers_what_is_under_it_and_never_a_sibling`, `a_request_that_was_pasted_or_seen_vouches_for_no_other_host` and
-`a_get_is_sent_only_if_the_borrower_made_it_or_allows_it`, in `crates/client/tests/sending.rs`.
+`a_get_is_sent_only_if_the_borrower_made_it_or_allows_it`, in `crates/requests/tests/sending.rs`.

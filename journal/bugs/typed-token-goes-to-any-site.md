@@ -26,6 +26,6 @@ template has others.
 **What has no fix.** Under `reads`, a bank that acts on a plain GET still does so. Its request has the form of any other.
 
 **Test.** `a_typed_token_goes_only_to_a_site_that_the_borrower_has_named` and
-`a_get_is_sent_only_if_the_borrower_made_it_or_allows_it` in `crates/client/tests/sending.rs` hold the two cases that
+`a_get_is_sent_only_if_the_borrower_made_it_or_allows_it` in `crates/requests/tests/sending.rs` hold the two cases that
 were expected to fail before. `nothing_is_sent_until_the_borrower_has_named_the_host_and_allowed_each_request` in
 `crates/cli/tests/prove/template.rs` runs the command.

@@ -2,28 +2,34 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_decisions::{
+    Error, Kind, Party,
+    choice::{Chooser, Memory},
+    claims::Claims,
+    login::{
+        budget::{Budget, Budgets},
+        signal::LoginSignal,
+    },
+    machine::Roster,
+};
 use blindnotary_proof::{Kept, Template, TemplateCapture};
 use blindnotary_session::{Mode, Plan};
 use blindnotary_tls::Roots;
-
-use crate::{
-    choice::{Chooser, Memory},
-    config::Config,
-    context::Context,
-    error::{Error, Kind, Party},
-    fetch::{
-        Expected, Fetch, Prepared,
-        budget::{Budget, Budgets},
-        login::LoginSignal,
-    },
-    fleet::{Fleet, access::Access, claims::Claims, turns::Turns},
-    machine::Roster,
-    options::{Options, Proved},
-    page,
-    platform::{Platform, random},
-    progress::Progress,
+use blindnotary_transport::{
+    Platform,
+    platform::random,
     request::{MAX_REQUEST, Request},
     server::survey::Surveys,
+};
+
+use crate::{
+    config::Config,
+    context::Context,
+    fetch::{Expected, Fetch, Prepared},
+    fleet::{Fleet, access::Access, turns::Turns},
+    options::{Options, Proved},
+    page,
+    progress::Progress,
     template::{self, Fleets, Login, Share, TemplateOptions},
 };
 
@@ -61,7 +67,7 @@ impl<P: Platform> Client<P> {
             only_tls13: false,
             meter: Arc::default(),
             retry_for: crate::choice::PATIENCE,
-            rest: crate::server::rehearsal::REST,
+            rest: crate::context::rehearsal::REST,
             responses_due: None,
             observer: Box::new(|_, _| {}),
             keeper: None,

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use blindnotary_decisions::{Error, Kind, Party};
 use blindnotary_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -68,5 +69,11 @@ impl Config {
 impl fmt::Debug for Config {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Config").field("notaries", &self.notaries).finish_non_exhaustive()
+    }
+}
+
+impl From<ConfigError> for Error {
+    fn from(error: ConfigError) -> Self {
+        Self::new(Kind::Config, Party::Local, format!("the client configuration is invalid: {error}"))
     }
 }

@@ -8,60 +8,57 @@
 //! | Module | Job |
 //! |---|---|
 //! | `page`, `template` | Turn what the caller asked for into requests, and their answers into a proof |
-//! | `fetch` | Gets one request answered, by driving the machine on a platform |
-//! | [`machine`] | Decides, with no I/O, on notaries, spares and retries, within the bound on a notary's guesses |
+//! | `fetch` | Gets one request answered, by driving the [`machine`] on a platform |
 //! | `session` | One session's life, from the set-up to the attestation |
 //! | `fleet` | Dials notaries, gets admitted, and notices when one fails |
-//! | [`choice`] | Decides, with no I/O, which notary or relay to dial and to take |
-//! | `server` | The connection to the server that is being notarized |
-//! | `platform` | Sockets, timers and threads |
+//! | `context` | What all of a client's sessions share, such as what it has learnt of servers |
+//!
+//! Below those are three crates: `decisions` has no I/O, `transport` reaches servers, and `requests` has the rules
+//! for a template's requests. This one exports all that a program needs of them.
 
-mod answer;
-pub mod choice;
 mod client;
 mod config;
 mod context;
-mod error;
 mod fetch;
 mod fleet;
-#[cfg(test)]
-mod imports;
-pub mod machine;
 mod options;
 mod page;
-mod platform;
 mod progress;
-mod request;
-mod server;
 mod session;
 mod template;
-mod watched;
 
+pub use blindnotary_decisions::{
+    Advice, Error, Kind, Party, choice,
+    login::{
+        budget::{Budget, Budgets},
+        effects::Effects,
+        secrets::{Marks, Secrets},
+        signal::LoginSignal,
+    },
+    machine,
+};
 pub use blindnotary_proof::{
     Capture, Choices, DiscloseOptions, Disclosure, Kept, Selector, Template, TemplateCapture, Threshold,
     Values, Verified,
 };
+pub use blindnotary_requests::{
+    draft::{DraftOptions, Drafted, draft_template},
+    secrets::{LoginPart, login_marks, login_parts},
+    sending::{ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, check_sending},
+    trial::{Needs, Sampled, TriedRequest, try_template},
+    vetting::vet_template,
+};
 pub use blindnotary_tls::Roots;
+#[cfg(feature = "tokio")]
+pub use blindnotary_transport::platform::native::Tokio;
+pub use blindnotary_transport::{
+    platform::{LastMessage, Platform, Pump, relays::Relays},
+    request::{MAX_REQUEST, Request, cookies::CookieJar, error::RequestError},
+    server::Target,
+};
 pub use client::Client;
 pub use config::{Config, ConfigError};
-pub use error::{Advice, Error, Kind, Party, RequestError};
-pub use fetch::{
-    Prepared,
-    budget::{Budget, Budgets},
-    effects::Effects,
-    login::LoginSignal,
-    secrets::{Marks, Secrets},
-};
+pub use fetch::Prepared;
 pub use options::{Options, Proved};
-#[cfg(feature = "tokio")]
-pub use platform::native::Tokio;
-pub use platform::{LastMessage, Platform, Pump, relays::Relays};
 pub use progress::{Progress, Stats};
-pub use request::cookies::CookieJar;
-pub use request::{MAX_REQUEST, Request};
-pub use server::Target;
-pub use template::{
-    ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, DraftOptions, Drafted, Login, LoginPart, Needs, Preview,
-    Sampled, TemplateOptions, TriedRequest, check_sending, draft_template, login_parts, try_template,
-    vet_template,
-};
+pub use template::{Login, Preview, TemplateOptions};

@@ -1,8 +1,10 @@
 //! What a caller asks of a proof, and what it gets.
 
+use blindnotary_decisions::Error;
 use blindnotary_proof::{Capture, Disclosure, Selector, Threshold, Verified};
+use blindnotary_transport::answer;
 
-use crate::{answer, error::Error, progress::Stats};
+use crate::progress::Stats;
 
 /// What a proof shows, and what it is tied to.
 #[derive(Clone, Default)]

@@ -2,22 +2,23 @@
 
 use std::{fmt::Display, slice, time::Duration};
 
-use blindnotary_proof::{Binding, Draft, Kept, with_marker};
-
-use crate::{
-    error::{Error, Kind, Party},
-    fetch::{
-        Expected, Fetch, Order,
+use blindnotary_decisions::{
+    Error, Kind, Party,
+    login::{
         budget::Budget,
-        login::{AwaitedLogin, LoginSignal},
         retry::Attempts,
         secrets::Secrets,
+        signal::{AwaitedLogin, LoginSignal},
     },
+};
+use blindnotary_proof::{Binding, Draft, Kept, with_marker};
+use blindnotary_transport::{Platform, request::Request};
+
+use crate::{
+    fetch::{Expected, Fetch},
     options::{Options, Proved},
-    platform::Platform,
     progress::{Progress, Stats},
-    request::Request,
-    session::{Fetched, Redirect, Served},
+    session::{Fetched, Order, Redirect, Served},
 };
 
 /// Redirects that one proof follows.

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use crate::{Effects, Error};
+use blindnotary_decisions::{Error, login::effects::Effects};
 
 /// A step that has just begun. Its text suits a status line.
 #[derive(Clone, Copy, Debug, strum::IntoStaticStr, strum::VariantNames)]

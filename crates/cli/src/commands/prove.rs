@@ -229,7 +229,7 @@ impl Args {
         };
         let as_run = options.limit_repeats(&template);
         let repeatable = as_run.requests().iter().all(|request| request.repeatable());
-        let marks = Marks::of_template(&template, &values);
+        let marks = blindnotary_client::login_marks(&template, &values);
         let proved = self.drive(&sources, output, &marks, repeatable, async |client, budget| {
             client.prove_template(&template, std::future::ready(Ok(Login { values, budget })), &options).await
         })?;

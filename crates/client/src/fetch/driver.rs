@@ -8,7 +8,12 @@ use std::{
     task::{self, Poll, ready},
 };
 
+use blindnotary_decisions::{
+    Error,
+    machine::{Action, Ending, Event, Link, Machine, Notice, Planning, Work},
+};
 use blindnotary_session::borrower::Proposal;
+use blindnotary_transport::{Platform, platform::race};
 use futures::{Stream, StreamExt};
 
 use super::{
@@ -17,11 +22,9 @@ use super::{
     work::Held,
 };
 use crate::{
-    Error, Platform, Progress,
     context::Context,
     fleet::{Fleet, lookup::Wanted, notary::Notary},
-    machine::{Action, Ending, Event, Link, Machine, Notice, Planning, Work},
-    platform::race,
+    progress::Progress,
     session::{Served, Start},
 };
 

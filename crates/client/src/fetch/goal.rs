@@ -2,18 +2,20 @@
 
 use std::{future::pending, time::Duration};
 
+use blindnotary_decisions::{
+    Error,
+    login::{budget::Permit, signal::AwaitedLogin},
+};
 use blindnotary_session::Plan;
 use blindnotary_tls::Terms;
-use futures::{FutureExt, channel::mpsc, lock};
-
-use super::{budget::Permit, login::AwaitedLogin, order::Order};
-use crate::{
-    Error, Platform,
-    context::Context,
-    fleet::lookup::Wanted,
+use blindnotary_transport::{
+    Platform,
     platform::{race, within},
     server::Target,
 };
+use futures::{FutureExt, channel::mpsc, lock};
+
+use crate::{context::Context, fleet::lookup::Wanted, session::Order};
 
 /// How long a notary that is ready waits for a server's first answer. After that the cheapest mode is
 /// assumed, since nearly every server has it, and a wrong guess costs only the start of a set-up.

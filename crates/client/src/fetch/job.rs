@@ -2,29 +2,31 @@
 
 use std::sync::Arc;
 
+use blindnotary_decisions::{
+    Error,
+    choice::Reply,
+    login::retry::PermitRequest,
+    machine::{Ending, Event, Link, Work},
+};
 use blindnotary_session::{Plan, borrower::Proposal};
 use blindnotary_tls::Terms;
+use blindnotary_transport::{Platform, platform::dialling::DialError};
 use blindnotary_trust::Attestation;
 use blindnotary_wire::Priority;
 use tokio::sync::SetOnce;
 
 use super::{
     goal::Goal,
-    retry::PermitRequest,
     work::{Held, Worked},
 };
 use crate::{
-    Error, Platform,
-    choice::Reply,
     context::Context,
     fleet::{
         Admitted, Fleet, Rebuff,
-        dialling::DialError,
         lookup::{Sought, Wanted},
         notary::Notary,
         turns::Turn,
     },
-    machine::{Ending, Event, Link, Work},
     session::{Outcome, Served},
 };
 

@@ -1,39 +1,35 @@
 //! Getting one request answered: the [`Machine`] decides, and the driver carries that out on a platform.
 
-pub mod budget;
 mod driver;
-pub mod effects;
 mod goal;
 mod job;
-pub mod login;
-mod order;
-pub mod retry;
-pub mod secrets;
 mod work;
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_decisions::{
+    Error,
+    login::{retry::Attempts, signal::AwaitedLogin},
+    machine::{Event, Link, Machine, Roster},
+};
 use blindnotary_session::{Plan, borrower};
+use blindnotary_transport::{
+    Platform, platform::along_with, request::MAX_REQUEST, server::habits::marker_room,
+};
 use futures::{FutureExt, StreamExt, channel::mpsc, stream, try_join};
 
+pub use self::goal::Expected;
 use self::{
     driver::{Driver, Sessions},
     goal::Goal,
     job::Done,
-    login::AwaitedLogin,
-    retry::Attempts,
     work::Held,
 };
-pub use self::{goal::Expected, order::Order};
+use crate::session::Order;
 use crate::{
     context::Context,
-    error::Error,
     fleet::{Admitted, Fleet},
-    machine::{Event, Link, Machine, Roster},
-    platform::{Platform, along_with},
     progress::Stats,
-    request::MAX_REQUEST,
-    server::habits::marker_room,
     session::{Served, Start},
 };
 

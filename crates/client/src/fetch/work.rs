@@ -2,21 +2,23 @@
 
 use std::{future::pending, sync::Arc};
 
-use futures::{FutureExt, lock};
-
-use super::{
-    budget::{Permit, Stage},
-    goal::Goal,
-    order::Order,
-};
-use crate::{
-    Error, Platform,
-    context::Context,
-    fleet::{Admitted, Fleet},
+use blindnotary_decisions::{
+    Error,
+    login::budget::{Permit, Stage},
     machine::{Health, Stakes, Work},
+};
+use blindnotary_transport::{
+    Platform,
     platform::{on_heap, race},
     server::relay::RelayWatch,
-    session::{Handshake, Outcome, Session, Start},
+};
+use futures::{FutureExt, lock};
+
+use super::goal::Goal;
+use crate::{
+    context::Context,
+    fleet::{Admitted, Fleet},
+    session::{Handshake, Order, Outcome, Session, Start},
 };
 
 /// An admitted session, as far as it has got.

@@ -2,15 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_decisions::{Error, Kind, Party};
 use blindnotary_trust::{MAX_TICKET_LEN, PublicKey, Role, RootKey, Ticket, Trust};
 use blindnotary_wire::Reason;
 use futures_rustls::TlsConnector;
 
 use super::reach::Reach;
-use crate::{
-    config::Config,
-    error::{Error, Kind, Party},
-};
+use crate::config::Config;
 
 pub struct Access {
     pub connector: TlsConnector,

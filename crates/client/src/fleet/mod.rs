@@ -1,31 +1,30 @@
 //! One proof's messages to the fleet: dialling a notary, asking for a session, and looking up an attestation.
 
 pub mod access;
-pub mod claims;
-pub mod dialling;
 pub mod lookup;
 pub mod notary;
-pub mod pulse;
 mod reach;
 pub mod turns;
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_decisions::{Error, Kind, Party, choice::Reply, machine::Refused};
 use blindnotary_proof::Statement;
+use blindnotary_transport::{
+    Platform,
+    platform::{dialling::DialError, meter::Meter},
+};
 use blindnotary_trust::{Attestation, Place, RootKey, SessionId};
 use blindnotary_wire::{Hello, Lookup, Message, Priority, Refusal};
 use parking_lot::Mutex;
 
 use self::{
     access::Access,
-    dialling::DialError,
     lookup::Sought,
     notary::{Notary, Phase},
     turns::{Turn, Turns},
 };
-use crate::{
-    Error, Kind, Party, Platform, choice::Reply, context::Context, machine::Refused, platform::meter::Meter,
-};
+use crate::context::Context;
 
 /// How far a notary's clock and this machine's may move apart during one session.
 const DRIFT: Duration = Duration::from_secs(10);

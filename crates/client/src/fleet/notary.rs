@@ -10,10 +10,24 @@ use std::{
     time::Duration,
 };
 
+use blindnotary_decisions::{
+    Error, Kind, Party,
+    choice::Reply,
+    machine::Health,
+    pulse::{DIAL, DOUBT, GLANCE, Pulse},
+};
 use blindnotary_net::tls;
 use blindnotary_session::{
     VERSION,
     borrower::{self, Failure},
+};
+use blindnotary_transport::{
+    Platform,
+    platform::{
+        dialling::DialError,
+        meter::{Meter, Metered},
+        race, within,
+    },
 };
 use blindnotary_trust::SessionId;
 use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Side};
@@ -21,20 +35,7 @@ use futures::FutureExt;
 use futures_rustls::client::TlsStream;
 use parking_lot::Mutex;
 
-use super::{
-    access::Access,
-    dialling::DialError,
-    pulse::{DIAL, DOUBT, Pulse, until},
-};
-use crate::{
-    Error, Kind, Party, Platform,
-    choice::Reply,
-    machine::Health,
-    platform::{
-        meter::{Meter, Metered},
-        race, within,
-    },
-};
+use super::access::Access;
 
 /// How long a server is kept waiting for the request, from the connection on. A bank allows 30 s.
 const SERVERS_WAIT: Duration = Duration::from_secs(28);
@@ -334,5 +335,15 @@ impl<P: Platform> Notary<P> {
             format!("the notary {name} ({address}) failed during {}: {cause}", phase.name),
         )
         .transient()
+    }
+}
+
+/// Asks for an `outcome` at each glance, until there is one.
+async fn until<T>(platform: &impl Platform, mut outcome: impl FnMut() -> Option<T>) -> T {
+    loop {
+        if let Some(outcome) = outcome() {
+            return outcome;
+        }
+        platform.sleep(GLANCE).await;
     }
 }

@@ -4,11 +4,10 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use blindnotary_decisions::machine::Refused;
 use blindnotary_trust::{Place, PlaceClaim, SecretKey};
 use futures::lock;
 use parking_lot::Mutex;
-
-use crate::machine::Refused;
 
 /// Held from a hello or a lookup to its answer. It keeps the notary's last refusal.
 pub type Turn = lock::OwnedMutexGuard<Option<Refused>>;

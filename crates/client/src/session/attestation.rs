@@ -2,9 +2,15 @@
 
 use std::{pin::pin, time::Duration};
 
+use blindnotary_decisions::{Error, Kind, pulse::LAST_SILENCE};
 use blindnotary_proof::{Binding, Capture, Recording, WriteKeys};
 use blindnotary_session::borrower;
 use blindnotary_tls::Collector;
+use blindnotary_transport::{
+    Platform,
+    answer::ResponseSummary,
+    platform::{output, race, within},
+};
 use blindnotary_trust::Attestation;
 use blindnotary_wire::Message;
 use futures::{
@@ -15,14 +21,11 @@ use futures::{
 
 use super::{Fetched, Session, handshake::SentRecords};
 use crate::{
-    Error, Kind, Platform, Progress,
-    answer::ResponseSummary,
     fleet::{
         lookup::{Sought, Wanted},
         notary::Phase,
-        pulse::LAST_SILENCE,
     },
-    platform::{output, race, within},
+    progress::Progress,
 };
 
 /// How long after the borrower's last message a lost attestation is still expected to reach the log,

@@ -1,16 +1,21 @@
 //! The response: collecting it encrypted, committing to it, and seeing what it was.
 
+use blindnotary_decisions::{
+    Error, Party,
+    ending::expectation::{End, Expectation},
+    login::passed::Passed,
+};
 use blindnotary_proof::{Completeness, Pipeline, completeness_of_each};
 use blindnotary_session::borrower;
 use blindnotary_tls::{Collector, Keys, Plaintext};
-
-use super::{Passed, Redirect, Session};
-use crate::{
-    Error, Party, Platform, Progress,
+use blindnotary_transport::{
+    Platform,
     answer::ResponseSummary,
-    fleet::notary::Phase,
-    server::response::{End, Expectation, Response, truncated},
+    server::response::{Response, truncated},
 };
+
+use super::{Redirect, Session};
+use crate::{fleet::notary::Phase, progress::Progress};
 
 /// What the records held when they were committed to.
 pub enum Contents {
@@ -72,7 +77,7 @@ impl<P: Platform> Session<'_, P> {
                 let why = judged
                     .err()
                     .unwrap_or_else(|| truncated("the server didn't answer every request in time"));
-                return Ok((Contents::Unshared(why), Passed(())));
+                return Ok((Contents::Unshared(why), Passed::after(released)));
             }
             judged => judged?,
         };
@@ -95,7 +100,7 @@ impl<P: Platform> Session<'_, P> {
             }
             Completeness::Complete { .. } => Contents::Pages(answers),
         };
-        Ok((contents, Passed(())))
+        Ok((contents, Passed::after(released)))
     }
 
     /// Opens the server's records, and notes the cookies that they set.

@@ -3,23 +3,24 @@
 //! A notary can make a failed guess look like either one's failure. So such a session still runs to the release of its
 //! keys, which shows whose doing it was.
 
+use blindnotary_decisions::{
+    Error, Kind, Party,
+    ending::expectation::End,
+    login::{budget::Exposure, passed::Passed},
+};
 use blindnotary_proof::Binding;
 use blindnotary_session::borrower;
 use blindnotary_tls::{Collector, record::ContentType, v13::TicketLengths};
+use blindnotary_transport::{
+    Platform,
+    platform::{on_heap, random},
+    server::{Server, response::Response},
+};
 
 use super::{
-    Passed, Sending, Session,
+    Sending, Session,
     handshake::{Keyed, SentRecords},
     ready,
-};
-use crate::{
-    Error, Kind, Party, Platform,
-    fetch::budget::Exposure,
-    platform::{on_heap, random},
-    server::{
-        Server,
-        response::{End, Response},
-    },
 };
 
 /// How a response ended, in a session that goes on to commit to it.
@@ -149,12 +150,15 @@ impl<'a, P: Platform> Session<'a, P> {
     ) -> Result<Passed, Error> {
         let released = self.commit_after(failure, sent, collector, random()).await;
         self.admitted.notary.leave();
-        let keys = released?.keys;
+        let released = released?;
+        let keys = &released.keys;
         let version = keys.server_iv.version();
         let honest =
             keys.client_cipher().seal(ContentType::ApplicationData, version.first_data_seq(), sending.record);
-        let is_unchanged = collector.records().is_empty() || self.decrypt(collector, &keys).is_ok();
-        (honest == records.request && is_unchanged).then_some(Passed(())).ok_or_else(|| failure.clone())
+        let is_unchanged = collector.records().is_empty() || self.decrypt(collector, keys).is_ok();
+        (honest == records.request && is_unchanged)
+            .then_some(Passed::after(&released))
+            .ok_or_else(|| failure.clone())
     }
 
     /// Commits to whatever came before a `failure`, to get the keys and so check the notary.

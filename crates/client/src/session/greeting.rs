@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
+use blindnotary_decisions::{Error, Kind, Party};
 use blindnotary_session::borrower::{ClientValues, NotaryPoint};
 use blindnotary_tls as tls;
+use blindnotary_transport::{
+    Platform,
+    platform::on_heap,
+    server::{ClientHello, Greeting, Said, Server, direct::refuses_terms},
+};
 
 use super::{
     Start,
     handshake::{Greeted, Handshake},
     set_up::Dialling,
 };
-use crate::{
-    Error, Kind, Party, Platform, Progress,
-    fleet::notary::Phase,
-    platform::on_heap,
-    server::{ClientHello, Greeting, Said, Server, direct::refuses_terms},
-};
+use crate::{fleet::notary::Phase, progress::Progress};
 
 /// A dial that takes longer than this to fail has timed out, and wasn't turned away.
 const DROPPED_WITHIN: Duration = Duration::from_secs(5);

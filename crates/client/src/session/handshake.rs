@@ -1,17 +1,20 @@
 //! Deriving the keys with the notary, checking the notary, and sending the request.
 
+use blindnotary_decisions::{Error, login::budget::Exposure};
 use blindnotary_session::borrower::{self, ClientValues};
 use blindnotary_tls::{self as tls, Collector, record, v12, v13};
+use blindnotary_transport::{
+    Platform,
+    platform::on_heap,
+    server::{Greeting, Server, Target, response::Response},
+};
 use futures::FutureExt;
 
 use super::Session;
 use crate::{
-    Error, Platform, Progress,
     context::Context,
-    fetch::budget::Exposure,
     fleet::{Admitted, notary::Phase},
-    platform::on_heap,
-    server::{Greeting, Server, Target, response::Response},
+    progress::Progress,
 };
 
 /// The part of a session that needs the server, but of the request at most its length.

@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
+use blindnotary_decisions::ending::expectation::Expectation;
 use blindnotary_proof::Pipeline;
+use blindnotary_transport::{Platform, server::relay::RelayWatch};
 use futures::channel::mpsc;
 
 use crate::{
-    Platform,
     context::Context,
-    fetch::Order,
     fleet::{Admitted, Fleet, lookup::Wanted},
-    server::{relay::RelayWatch, response::Expectation},
+    session::Order,
 };
 
 /// One attempt at an order, with the notary that admitted it.

@@ -11,12 +11,17 @@ mod greeting;
 mod handshake;
 mod inputs;
 mod opening;
+mod order;
 mod outcome;
-mod passed;
 mod ready;
 mod set_up;
 
+use blindnotary_decisions::{Error, login::budget::Permit};
 use blindnotary_tls::v13::TicketLengths;
+use blindnotary_transport::{
+    Platform,
+    platform::{along_with, on_heap},
+};
 
 use self::{
     attestation::recording, commitment::Contents, handshake::Sealer, inputs::Sending, opening::Opening,
@@ -24,14 +29,9 @@ use self::{
 pub use self::{
     handshake::Handshake,
     inputs::Session,
+    order::Order,
     outcome::{Fetched, Outcome, Redirect, Served},
-    passed::Passed,
     set_up::Start,
-};
-use crate::{
-    Error, Platform,
-    fetch::budget::Permit,
-    platform::{along_with, on_heap},
 };
 
 impl<'a, P: Platform> Session<'a, P> {

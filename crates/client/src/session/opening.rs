@@ -2,20 +2,24 @@
 
 use std::time::Duration;
 
+use blindnotary_decisions::{
+    Error,
+    login::budget::{Exposure, Permit},
+    pulse::GLANCE,
+};
 use blindnotary_proof::Pipeline;
+use blindnotary_transport::{
+    Platform,
+    platform::{on_heap, within},
+    server::habits::Habits,
+};
 use futures::FutureExt;
 
 use super::{
     Handshake, Sending, Session, Start,
     handshake::{Keyed, Sealer},
 };
-use crate::{
-    Error, Platform,
-    fetch::budget::{Exposure, Permit},
-    fleet::{notary::Phase, pulse::GLANCE},
-    platform::{on_heap, within},
-    server::{habits::Habits, rehearsal::REHEARSAL},
-};
+use crate::{context::rehearsal::REHEARSAL, fleet::notary::Phase};
 
 /// How long a session keeps its server waiting for a rehearsal to end. It downloads nothing meanwhile, so the link
 /// drains. Without a rehearsal it sends no marker.

@@ -1,8 +1,8 @@
 //! How a session can end.
 
+use blindnotary_decisions::{Error, ending::expectation::Expectation};
 use blindnotary_proof::Capture;
-
-use crate::{Error, answer::ResponseSummary, server::response::Expectation};
+use blindnotary_transport::answer::ResponseSummary;
 
 /// A response that points elsewhere.
 pub struct Redirect {

@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
+use blindnotary_decisions::{Error, Kind, Party, login::budget::Permit};
 use blindnotary_session::{Plan, borrower};
 use blindnotary_tls::{ServerName, Version};
+use blindnotary_transport::{
+    Platform,
+    platform::{along_with, on_heap, within},
+};
 use futures::FutureExt;
 
 use super::{
     Start,
     handshake::{Handshake, Keyed, Sealer},
 };
-use crate::{
-    Error, Kind, Party, Platform,
-    fetch::{Order, budget::Permit},
-    fleet::notary::Phase,
-    platform::{along_with, on_heap, within},
-};
+use crate::{fleet::notary::Phase, session::Order};
 
 /// How long the server is kept waiting, from the dial. That is half of the 30 s that a bank allows.
 const HOLD: Duration = Duration::from_secs(15);

@@ -2,7 +2,12 @@
 
 use std::{future::pending, pin::pin, time::Duration};
 
+use blindnotary_decisions::Error;
 use blindnotary_session::{Plan, borrower};
+use blindnotary_transport::{
+    Platform,
+    platform::{output, race, within},
+};
 use futures::future::maybe_done;
 
 use super::{
@@ -10,11 +15,10 @@ use super::{
     ready::Ready,
 };
 use crate::{
-    Error, Platform, Progress,
     context::Context,
-    fetch::Order,
     fleet::{Admitted, notary::Phase},
-    platform::{output, race, within},
+    progress::Progress,
+    session::Order,
 };
 
 /// How far a session has got when it is given its request.

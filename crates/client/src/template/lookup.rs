@@ -3,19 +3,20 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use blindnotary_decisions::{Error, login::signal::AwaitedLogin};
 use blindnotary_proof::{Choices, Pipeline, Template, Values, learn, template::Request};
-use blindnotary_tls::{Details, Plaintext};
+use blindnotary_requests::answers::objections;
+use blindnotary_tls::Plaintext;
+use blindnotary_transport::{
+    Platform,
+    answer::ResponseSummary,
+    platform::within,
+    server::{direct::Direct, set_cookies::SetCookies},
+};
 use futures::future::join_all;
 
 use super::requests::{explain, target_of};
-use crate::{
-    answer::ResponseSummary,
-    context::Context,
-    error::Error,
-    fetch::login::AwaitedLogin,
-    platform::{Platform, within},
-    server::{direct::Direct, set_cookies::SetCookies},
-};
+use crate::context::Context;
 
 /// How long a connection waits for the login's end. Like a ready session's, that is half of what a bank allows.
 const HOLD: Duration = Duration::from_secs(15);
@@ -173,13 +174,4 @@ pub async fn connect<'a, P: Platform>(context: &'a Context<P>, request: &Request
     let name = request.host().parse().ok()?;
     let direct = Box::pin(context.connect_directly(target_of(context, &name, request))).await.ok()?;
     objections(request, direct.collector.details()).is_empty().then_some(direct)
-}
-
-/// Why a lender would refuse a session with this server for this request.
-pub fn objections(request: &Request, server: &Details) -> Vec<String> {
-    let pins = request.certificate().check(&server.names, &server.key_sha256);
-    let lacks_alpn = !server.alpn && !request.allows_no_alpn();
-    let alpn =
-        lacks_alpn.then_some("the server doesn't agree to HTTP/1.1 by ALPN, so it needs allow_no_alpn");
-    pins.err().map(|error| error.to_string()).into_iter().chain(alpn.map(str::to_owned)).collect()
 }

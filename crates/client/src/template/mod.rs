@@ -1,22 +1,27 @@
 //! The proof of a template: as few sessions as its requests and their servers allow, side by side where they can be.
 
-mod draft;
 mod lookup;
 mod options;
 mod paging;
 mod requests;
 mod run;
-mod secrets;
-mod sending;
 mod sessions;
 mod sharing;
-mod trial;
-mod values;
-mod vetting;
 
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 
+use blindnotary_decisions::{
+    Error, Party,
+    login::{budget::Budget, retry::Attempts, signal::AwaitedLogin},
+    machine::Roster,
+};
 use blindnotary_proof::{Kept, Template, TemplateCapture, Values};
+use blindnotary_requests::{secrets, sending, values};
+use blindnotary_transport::{
+    Platform,
+    platform::{along_with, output, race, within},
+    server::habits::Habits,
+};
 use blindnotary_trust::Trust;
 use futures::{
     FutureExt,
@@ -24,15 +29,6 @@ use futures::{
     future::{join, join_all, maybe_done},
 };
 
-pub use self::{
-    draft::{DraftOptions, Drafted, draft_template},
-    options::{Preview, TemplateOptions},
-    secrets::{LoginPart, login_parts},
-    sending::{ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, check_sending},
-    sessions::Share,
-    trial::{Needs, Sampled, TriedRequest, try_template},
-    vetting::vet_template,
-};
 use self::{
     lookup::Connections,
     requests::target_of,
@@ -40,16 +36,16 @@ use self::{
     sessions::{Cue, Ended, Sessions},
     sharing::Sharing,
 };
+pub use self::{
+    options::{Preview, TemplateOptions},
+    sessions::Share,
+};
 use crate::{
     context::Context,
-    error::{Error, Party},
-    fetch::{Expected, Fetch, budget::Budget, login::AwaitedLogin, retry::Attempts},
+    fetch::{Expected, Fetch},
     fleet::Fleet,
-    machine::Roster,
     options::Proved,
-    platform::{Platform, along_with, output, race, within},
     progress::{Progress, Stats},
-    server::habits::Habits,
     session::Served,
 };
 

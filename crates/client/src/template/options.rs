@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
+use blindnotary_decisions::login::{secrets::Secrets, signal::LoginSignal};
 use blindnotary_proof::{Choices, Contents, Draft, HeadStart, Template, TemplateCapture};
-
-use super::sending;
-use crate::fetch::{login::LoginSignal, secrets::Secrets};
+use blindnotary_requests::sending;
 
 /// What a template leaves to the borrower.
 #[derive(Clone, Default)]

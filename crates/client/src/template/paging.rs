@@ -5,7 +5,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use blindnotary_decisions::{Advice, Error};
 use blindnotary_proof::{Pages, Template, Values, template::Request};
+use blindnotary_requests::answers::ends_before;
+use blindnotary_transport::{
+    Platform, answer::ResponseSummary, request::MAX_REQUEST, server::set_cookies::SetCookies,
+};
 use zeroize::Zeroizing;
 
 use super::{
@@ -13,14 +18,7 @@ use super::{
     requests::{explain, target_of},
     sharing::may_be_followed,
 };
-use crate::{
-    answer::ResponseSummary,
-    context::Context,
-    error::{Advice, Error},
-    platform::Platform,
-    request::MAX_REQUEST,
-    server::set_cookies::SetCookies,
-};
+use crate::context::Context;
 
 /// The wait that a rate limit names buys only one request, and finding a list's end takes several.
 const LEAST_WAIT: Duration = Duration::from_secs(5);
@@ -31,27 +29,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 pub fn wait_after(answer: &ResponseSummary) -> Option<Duration> {
     let wait = answer.retry_after.unwrap_or_default().max(LEAST_WAIT);
     (answer.is_busy() && wait <= LONGEST_WAIT).then_some(wait)
-}
-
-/// Takes in that the `answer` to request `index` is no page that can be used, and says whether its list ends there.
-/// Banks answer a number beyond the last page in many ways, even with 500, and only some statuses are sure to mean that.
-pub fn ends_before(
-    pages: &mut Pages<'_>,
-    (index, request): (usize, &Request),
-    answer: &ResponseSummary,
-    is_too_long: bool,
-) -> bool {
-    let is_transient = answer.asks_to_wait() || answer.status > 500;
-    // Any other answer to a cursor may only mean that it has gone stale.
-    let may_be_stale = request.cursor().is_some() && !is_too_long && answer.status != 204;
-    if request.page() == 0 || may_be_stale || is_transient {
-        return false;
-    }
-    match answer.status {
-        204 | 400 | 404 | 416 | 422 if answer.status != request.status() => pages.end(index),
-        _ => pages.stop(index, is_too_long),
-    }
-    true
 }
 
 /// The server's refusal of a later page, by the declared request of its list.

@@ -1,9 +1,11 @@
 //! Where one of a template's requests goes, and what its answer means.
 
+use blindnotary_decisions::Error;
 use blindnotary_proof::template::Request;
 use blindnotary_tls::ServerName;
+use blindnotary_transport::{answer::ResponseSummary, server::Target};
 
-use crate::{answer::ResponseSummary, context::Context, error::Error, server::Target};
+use crate::context::Context;
 
 /// The server that a request goes to.
 pub fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: &'a Request) -> Target<'a> {

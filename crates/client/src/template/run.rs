@@ -2,16 +2,20 @@
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
+use blindnotary_decisions::{
+    Error,
+    ending::silence::SharedSilence,
+    login::{retry::Attempts, secrets::Secrets},
+};
 use blindnotary_proof::{Binding, Kept, Kind, Pages, Template, TemplateCapture, Values, WINDOW_MS};
+use blindnotary_requests::answers::ends_before;
+use blindnotary_requests::secrets;
+use blindnotary_transport::Platform;
 
-use super::{Share, TemplateOptions, lookup::Foreseen, paging, requests::explain, secrets};
+use super::{Share, TemplateOptions, lookup::Foreseen, paging, requests::explain};
 use crate::{
     context::Context,
-    error::Error,
-    fetch::{Order, retry::Attempts, secrets::Secrets},
-    platform::Platform,
-    server::silence::SharedSilence,
-    session::Fetched,
+    session::{Fetched, Order},
 };
 
 /// A template's proof, from the login on.
@@ -279,7 +283,7 @@ impl<'a> Run<'a> {
             let may_be_needless = request.page() > 1 && share.group.contains(&request.origin());
             if is_unfit
                 && kept.contains(&index)
-                && paging::ends_before(pages, (index, request), answer, read.is_too_long(index))
+                && ends_before(pages, (index, request), answer, read.is_too_long(index))
             {
                 paging::note_refusal(&mut self.refused, request, *answer);
                 kept.retain(|&it| it < index || template.request(it).origin() != request.origin());

@@ -1,5 +1,7 @@
 //! A template's open sessions: those that wait for their requests, and those that are under way.
 
+use blindnotary_decisions::{Error, login::retry::Attempts};
+use blindnotary_transport::{platform::race, request::MAX_REQUEST, server::habits::Habits};
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
 use blindnotary_proof::{Kept, Template};
@@ -7,13 +9,8 @@ use blindnotary_proof::{Kept, Template};
 use super::{run::Run, sharing::Sharing};
 use crate::{
     context::Context,
-    error::Error,
-    fetch::{Order, retry::Attempts},
-    platform::race,
     progress::Stats,
-    request::MAX_REQUEST,
-    server::habits::Habits,
-    session::Fetched,
+    session::{Fetched, Order},
 };
 
 /// How many bytes longer than the last a cursor may be, and still fit the session that was prepared for it.

@@ -7,8 +7,7 @@
 use std::collections::BTreeSet;
 
 use blindnotary_proof::{Template, template::Request};
-
-use crate::{request::MAX_REQUEST, server::habits::Habits};
+use blindnotary_transport::{request::MAX_REQUEST, server::habits::Habits};
 
 /// The requests that could share sessions, if their servers pipeline.
 pub struct Sharing {

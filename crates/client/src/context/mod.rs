@@ -1,0 +1,121 @@
+//! What all the sessions of one client share.
+
+pub mod idle;
+pub mod rehearsal;
+mod tickets;
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use blindnotary_decisions::{
+    Error,
+    choice::Memory,
+    login::budget::{Budget, Budgets},
+    watched::Watched,
+};
+use blindnotary_proof::{HeadStart, Kept};
+use blindnotary_tls::{Roots, ServerName};
+use blindnotary_transport::{
+    Platform,
+    platform::{meter::Meter, within},
+    request::Request,
+    server::{Target, direct::Direct, survey::Surveys},
+};
+use blindnotary_trust::SessionId;
+use parking_lot::Mutex;
+
+use crate::{context::idle::IdleWork, progress::Progress};
+
+/// More than heartbeats and short messages add up to in a few seconds.
+const DOWNLOAD: u64 = 16 << 10;
+
+/// Is told each step, and its session if it is the step of one.
+type Observer = dyn Fn(Option<SessionId>, &Progress<'_>) + Send + Sync;
+
+pub struct Context<P> {
+    pub platform: Arc<P>,
+    pub roots: Roots,
+    /// Whether every server is to be reached by TLS 1.3.
+    pub only_tls13: bool,
+    /// How long to wait for room in a fleet that refuses.
+    pub retry_for: Duration,
+    /// How long after a rehearsal a request may leave that can't be sent again.
+    pub rest: Duration,
+    /// When to stop waiting for a silent server to end a response that can't be fetched again.
+    pub responses_due: Option<Duration>,
+    pub observer: Box<Observer>,
+    /// Is given the sessions so far, whenever they hold an answer that can't be fetched again.
+    pub keeper: Option<Box<dyn Fn(Kept) + Send + Sync>>,
+    pub budgets: Budgets,
+    pub memory: Memory,
+    pub surveys: Surveys,
+    /// How far this machine's date is behind that of the notary which last admitted a session, once one has.
+    pub date_lag: Watched<Option<Duration>>,
+    /// When the last request left that can't be sent again.
+    pub unrepeatable_left: Mutex<Option<Duration>>,
+    pub idle_work: IdleWork,
+    /// The traffic of all sessions.
+    pub meter: Arc<Meter>,
+}
+
+impl<P: Platform> Context<P> {
+    /// The output of `work`, unless a whole `limit` passes in which no session downloads. A server's answer queues
+    /// behind our own bulk, so its silence means nothing until that has stopped.
+    pub async fn within_idle<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            let (_, before) = self.meter.totals();
+            let output = within(&*self.platform, limit, work.as_mut()).await;
+            let (_, after) = self.meter.totals();
+            if output.is_some() || after - before < DOWNLOAD {
+                return output;
+            }
+        }
+    }
+
+    /// Ends a call's use of the network, and gives what the lender's proof starts from. Every session must have ended.
+    ///
+    /// That proof takes longer if a hidden bound holds. So a notary or a relay would learn whether one does from anything
+    /// that waited for the proof, or that only shared a core with it.
+    pub fn conclude(&self) -> (HeadStart, Roots) {
+        self.platform.close_spares();
+        (self.idle_work.take(), self.roots.clone())
+    }
+
+    /// An ordinary connection to a server. With no notary to tell the time, this machine's clock judges the chain.
+    pub async fn connect_directly(&self, target: Target<'_>) -> Result<Direct<'_, P>, Error> {
+        let time_ms = self.platform.wall_clock().as_millis() as u64;
+        target.connect_directly(&*self.platform, &self.surveys, time_ms).await
+    }
+}
+
+impl<P> Context<P> {
+    /// `only_tls13` is the request's own demand.
+    pub fn target<'a>(&'a self, name: &'a ServerName, port: u16, only_tls13: bool) -> Target<'a> {
+        Target {
+            name,
+            port,
+            roots: &self.roots,
+            intermediates: &[],
+            only_tls13: only_tls13 || self.only_tls13,
+        }
+    }
+
+    pub fn report(&self, progress: Progress<'_>) {
+        (self.observer)(None, &progress);
+    }
+
+    /// Hands the keeper, if there is one, a copy of what can't be fetched again.
+    pub fn keep(&self, copy: impl FnOnce() -> Kept) {
+        if let Some(keeper) = &self.keeper {
+            keeper(copy());
+        }
+    }
+
+    pub fn report_in(&self, session: SessionId, progress: Progress<'_>) {
+        (self.observer)(Some(session), &progress);
+    }
+
+    pub fn budget(&self, request: &Request) -> Budget {
+        request.own_budget().cloned().unwrap_or_else(|| self.budgets.of(request.login_key()))
+    }
+}

@@ -1,0 +1,94 @@
+//! What one fetch is for.
+
+use std::{sync::Arc, time::Duration};
+
+use blindnotary_decisions::{
+    ending::{expectation::Expectation, silence::SharedSilence},
+    login::secrets::Secrets,
+    machine::Demand,
+};
+use blindnotary_proof::{Binding, Template};
+use blindnotary_tls::{Intermediate, ServerName};
+use blindnotary_transport::{
+    Platform,
+    request::MAX_REQUEST,
+    server::{Target, habits::Habits, set_cookies::SetCookies},
+};
+use zeroize::Zeroizing;
+
+use crate::context::Context;
+
+/// The requests of one session as they will be sent, and what is wanted of their answers.
+pub struct Order<'a> {
+    pub name: ServerName,
+    pub port: u16,
+    /// Certificates that the server may fail to send.
+    pub intermediates: Vec<Intermediate>,
+    /// Whether the lender requires TLS 1.3.
+    pub only_tls13: bool,
+    /// The method of each request.
+    pub methods: Vec<String>,
+    /// The requests, of which the last says `Connection: close`.
+    pub record: Zeroizing<Vec<u8>>,
+    /// The requests and then the marker, for a server that ignores that. See [`marked`](Self::marked).
+    pub marked: Option<Zeroizing<Vec<u8>>>,
+    /// Whether sending them twice is harmless.
+    pub repeatable: bool,
+    /// The silence that it shares with a proof's other sessions, if there are any and it isn't repeatable.
+    pub shared_silence: Option<Arc<SharedSilence>>,
+    /// The silence that ends the response, if the template declares one. It takes the place of the shared one.
+    pub declared_silence: Option<Duration>,
+    /// The template that they are from, if any.
+    pub template: Option<&'a Template>,
+    /// Where a template's proof keeps the cookies that their responses set.
+    pub set_cookies: Option<Arc<SetCookies>>,
+    /// What they hide, which limits the sessions that may fail.
+    pub secrets: Secrets,
+    /// Makes each session's binding. They differ, so that notaries can't link them.
+    pub binding: Box<dyn Fn() -> Binding + Send + Sync + 'a>,
+    pub follow_redirects: bool,
+}
+
+impl Order<'_> {
+    /// Whether it has several requests.
+    pub fn is_shared(&self) -> bool {
+        self.methods.len() > 1
+    }
+
+    /// What the machine needs to know of it. It waits for room as long as `patience`.
+    pub fn demand(&self, patience: Duration) -> Demand {
+        let expectation = match (self.repeatable, self.is_shared(), self.declared_silence) {
+            (false, _, Some(silence)) => Expectation::declared(silence),
+            (false, _, None) => {
+                self.shared_silence.as_deref().map_or(Expectation::ONCE, Expectation::once_among)
+            }
+            (true, true, _) => Expectation::SHARED,
+            (true, false, _) => Expectation::EAGER,
+        };
+        let only_once = (!self.repeatable).then(|| self.methods[0].clone());
+        Demand { secrets: self.secrets, only_once, expectation, patience }
+    }
+
+    /// The record with the marker, if that could help and do no harm. A lone repeatable request needs none, since
+    /// a brief silence ends it. A server may take a body that it doesn't expect for the next request.
+    pub fn marked(&self) -> Option<&[u8]> {
+        let expects_body = self.methods.last().is_some_and(|it| ["POST", "PUT", "PATCH"].contains(&&**it));
+        let helps = self.is_shared() || !self.repeatable;
+        let is_safe = expects_body || self.record.ends_with(b"\r\n\r\n");
+        self.marked.as_deref().map(Vec::as_slice).filter(|it| helps && is_safe && it.len() <= MAX_REQUEST)
+    }
+
+    /// Its server's habits.
+    pub async fn habits<P: Platform>(&self, context: &Context<P>) -> Habits {
+        let target = self.target(context);
+        if self.is_shared() { context.habits(target).await } else { context.lone_habits(target).await }
+    }
+
+    /// The server that the requests go to.
+    pub fn target<'a, P>(&'a self, context: &'a Context<P>) -> Target<'a> {
+        Target {
+            intermediates: &self.intermediates,
+            ..context.target(&self.name, self.port, self.only_tls13)
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Finding out on which terms a server talks, before a session is set up for them.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use blindnotary_decisions::{Error, Kind, watched::Watched};
+use blindnotary_tls::{Inquiry, Mode, Survey, Terms, Version, v13::TicketLengths};
+use futures::{future::join_all, lock};
+use parking_lot::Mutex;
+
+use crate::{
+    Platform,
+    platform::{random, within},
+    server::{GREETING, Server, Target, habits::Remembered},
+};
+
+/// The least time that an inquiry after the first gets. Some servers ignore a hello that they don't like.
+const INQUIRY: Duration = Duration::from_secs(2);
+/// The least time that it gets in a second survey. A server that is overloaded is as slow the second time as the first.
+const LAST_INQUIRY: Duration = Duration::from_secs(8);
+/// The pause between connections to a server that has dropped one, since it may allow an address only a few at once.
+const SPACING: Duration = Duration::from_millis(100);
+/// How many relays may fail under one survey, each giving way to another.
+const MAX_RELAYS_LOST: usize = 3;
+/// How many servers a client remembers.
+const MAX_KNOWN: usize = 1024;
+
+/// A server's name and port, and whether only TLS 1.3 will do.
+type Key = (String, u16, bool);
+
+fn key(target: Target<'_>) -> Key {
+    (target.name.to_string(), target.port, target.only_tls13)
+}
+
+/// What a client has learned about servers.
+#[derive(Default)]
+pub struct Surveys(Mutex<HashMap<Key, Arc<Notes>>>);
+
+/// What it has learned about one.
+#[derive(Default)]
+pub struct Notes {
+    finding: Watched<Option<Finding>>,
+    /// Held during a survey, so that others wait for its result and start none of their own.
+    surveying: lock::Mutex<()>,
+    /// Held during a rehearsal, for the same reason.
+    pub habits: lock::Mutex<Remembered>,
+    /// With the time until which they hold.
+    pub tickets: Mutex<(TicketLengths, Duration)>,
+    /// Held during the handshake that shows them. It has the time until which no other is needed.
+    pub learning_tickets: lock::Mutex<Duration>,
+}
+
+#[derive(Clone, Copy)]
+enum Finding {
+    /// It has refused the cheapest terms, and its survey has yet to succeed.
+    Hardened,
+    /// The same, but its refusal points to these terms.
+    Suggests(Terms),
+    Takes(Terms),
+}
+
+impl Surveys {
+    /// What is remembered of this server.
+    pub fn notes(&self, target: Target<'_>) -> Arc<Notes> {
+        let mut all = self.0.lock();
+        if all.len() > MAX_KNOWN {
+            all.clear();
+        }
+        all.entry(key(target)).or_default().clone()
+    }
+
+    fn finding(&self, target: Target<'_>) -> Option<Finding> {
+        *self.notes(target).finding.lock()
+    }
+
+    fn note(&self, target: Target<'_>, finding: Finding) {
+        let notes = self.notes(target);
+        *notes.finding.lock() = Some(finding);
+        notes.finding.wake();
+    }
+
+    /// Returns once a session of this mode would be a bad guess: the server has refused the cheapest, or takes another.
+    pub async fn rules_out(&self, target: Target<'_>, mode: Mode) {
+        let notes = self.notes(target);
+        // In TLS 1.3 a server may take several groups, and the session's own hello finds out.
+        let fits = |terms: &Terms| match mode.suite.version() {
+            Version::Tls12 => terms.mode == mode,
+            Version::Tls13 => terms.mode.suite == mode.suite,
+        };
+        let is_against = |finding: &Finding| !matches!(finding, Finding::Takes(terms) | Finding::Suggests(terms) if fits(terms));
+        notes.finding.until(|finding| finding.filter(is_against)).await;
+    }
+
+    /// Returns if a refusal points to other terms, two round trips before the survey can confirm them.
+    pub async fn suggested(&self, target: Target<'_>) -> Terms {
+        let suggestion = |finding: &Option<Finding>| match finding {
+            Some(Finding::Suggests(terms)) => Some(*terms),
+            _ => None,
+        };
+        self.notes(target).finding.until(|finding| suggestion(finding)).await
+    }
+
+    /// The terms for a hello in this mode.
+    pub fn for_mode(&self, target: Target<'_>, mode: Mode) -> Terms {
+        match self.finding(target) {
+            Some(Finding::Takes(terms) | Finding::Suggests(terms)) if terms.mode == mode => terms,
+            _ => mode.into(),
+        }
+    }
+
+    /// The server has completed a handshake on these terms.
+    pub(super) fn note_terms(&self, target: Target<'_>, terms: Terms) {
+        self.note(target, Finding::Takes(terms));
+    }
+
+    /// The terms that the server last took.
+    pub fn known(&self, target: Target<'_>) -> Option<Terms> {
+        match self.finding(target) {
+            Some(Finding::Takes(terms)) => Some(terms),
+            _ => None,
+        }
+    }
+
+    /// Whether the server has answered at all, so that there is no point in guessing.
+    pub fn has_heard_from(&self, target: Target<'_>) -> bool {
+        self.finding(target).is_some()
+    }
+
+    /// Makes a connection while the client has no survey, rehearsal or handshake for tickets under way at this server.
+    pub async fn alone<T>(
+        &self,
+        platform: &impl Platform,
+        target: Target<'_>,
+        dial: impl Future<Output = T>,
+    ) -> T {
+        let notes = self.notes(target);
+        // In the order in which a rehearsal takes them.
+        let _rehearsing = notes.habits.lock().await;
+        let _surveying = notes.surveying.lock().await;
+        let _learning = notes.learning_tickets.lock().await;
+        platform.sleep(SPACING).await;
+        dial.await
+    }
+
+    /// The known terms, or else those that a survey finds.
+    pub async fn terms(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
+        match self.known(target) {
+            Some(terms) => Ok(terms),
+            None => self.other_than(platform, target, None).await,
+        }
+    }
+
+    /// The server's terms, now that it has refused a hello on these. A survey under way is waited for.
+    pub async fn after_refusal(
+        &self,
+        platform: &impl Platform,
+        target: Target<'_>,
+        refused: Terms,
+    ) -> Result<Terms, Error> {
+        self.other_than(platform, target, Some(refused)).await
+    }
+
+    async fn other_than(
+        &self,
+        platform: &impl Platform,
+        target: Target<'_>,
+        refused: Option<Terms>,
+    ) -> Result<Terms, Error> {
+        let notes = self.notes(target);
+        let _surveying = notes.surveying.lock().await;
+        if let Some(terms) = self.known(target).filter(|&terms| Some(terms) != refused) {
+            return Ok(terms);
+        }
+        for _ in 0..MAX_RELAYS_LOST {
+            match self.renew(platform, target).await {
+                Err(error) if error.cause() == Kind::RelayLost => {}
+                outcome => return outcome,
+            }
+        }
+        self.renew(platform, target).await
+    }
+
+    /// Asks the server afresh. If no terms will do, the error names what it lacks.
+    async fn renew(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
+        let new = || if target.only_tls13 { Survey::of_tls13(target.name) } else { Survey::new(target.name) };
+        let mut first = new();
+        match self.survey(platform, target, &mut first, INQUIRY).await {
+            // A link that stalls or a server that is overloaded drops a hello, but seldom the same one twice.
+            Err(_) if first.is_in_doubt() => self.survey(platform, target, &mut new(), LAST_INQUIRY).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn survey(
+        &self,
+        platform: &impl Platform,
+        target: Target<'_>,
+        survey: &mut Survey,
+        patience: Duration,
+    ) -> Result<Terms, Error> {
+        let mut inquiries = survey.inquiries(random);
+        let began = platform.now();
+        let server = Server::new(platform, target.connect(platform).await?);
+        target.in_time(platform, ask(server, &mut inquiries[0])).await?;
+        // Any longer went on waiting for a relay.
+        let took = (platform.now() - began).min(GREETING);
+        let (limit, spacing) = (patience.max(4 * took), SPACING + took.min(INQUIRY));
+        let mut mishap = None;
+        let terms = loop {
+            if let Some(terms) = survey.conclude(&inquiries) {
+                break terms.map_err(|lack| mishap.unwrap_or(lack.into()))?;
+            }
+            self.note(target, survey.likely().map_or(Finding::Hardened, Finding::Suggests));
+            inquiries = survey.inquiries(random);
+            // Each connection is dropped at its answer, so a server that takes one at a time gets to all.
+            let asked = inquiries.iter_mut().zip(0..).map(|(inquiry, number)| async move {
+                if number > 0 && patience == LAST_INQUIRY {
+                    platform.sleep(spacing * number).await;
+                }
+                let asking =
+                    async { ask(Server::new(platform, target.connect(platform).await?), inquiry).await };
+                within(platform, limit, asking).await
+            });
+            let outcomes = join_all(asked).await;
+            mishap = mishap.or(outcomes.into_iter().flatten().find_map(Result::err));
+        };
+        self.note(target, Finding::Takes(terms));
+        Ok(terms)
+    }
+}
+
+async fn ask(mut server: Server<'_, impl Platform>, inquiry: &mut Inquiry) -> Result<(), Error> {
+    let hello = inquiry.hello().to_vec();
+    server.converse(hello, |bytes, _| Ok(bytes.is_empty() || inquiry.read(bytes))).await.map(drop)
+}
