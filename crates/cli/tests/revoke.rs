@@ -300,6 +300,9 @@ struct Impostor {
     _task: JoinSet<()>,
 }
 
+/// The level of the log's protocol at which a replica is heard.
+const LEVEL: u8 = 7;
+
 impl Impostor {
     fn start(stage: &Stage, name: &'static str, level: u8) -> Self {
         let credentials =
@@ -322,9 +325,10 @@ impl Impostor {
                         let (now_ms, leader, none) = (WallClock::default().now_ms(), 4u8, 0u8);
                         let more = Some((level, leader, now_ms, none, false));
                         let status = (2u8, name, 0u8, leader, 0u64, now_ms, 1u64 << 40, none, none, more);
-                        let reply = if frame[head] == 0 { canonical::encode(&status) } else { vec![0, 5] };
-                        // A notary begins each try at its first key by asking whether the log takes its entries.
-                        refusals.fetch_add(usize::from(frame[head] == 28), Relaxed);
+                        let is_poll = matches!(frame[head], 0 | 29);
+                        let reply = if is_poll { canonical::encode(&status) } else { vec![0, 5] };
+                        // A notary begins each try at its first key by asking which of its keys are active.
+                        refusals.fetch_add(usize::from(frame[head] == 5), Relaxed);
                         write_frame(&mut stream, &[&frame[..head], &reply].concat()).await.ok()?;
                     }
                     Some(())
@@ -339,7 +343,7 @@ impl Impostor {
 async fn a_revoked_replica_that_claims_to_lead_is_not_heard() {
     let mut stage = Stage::new(1, &[]);
     stage.cluster.kill("replica-0").unwrap();
-    let impostor = Impostor::start(&stage, "replica-0", 4);
+    let impostor = Impostor::start(&stage, "replica-0", LEVEL);
     until("the notary meets it", async || impostor.callers.load(Relaxed) > 0).await;
     revoke(&stage, "--name replica-0 --compromised-since always").ok();
     for restarts in [false, true] {
@@ -367,7 +371,7 @@ async fn a_stolen_replica_key_that_claims_to_lead_fails_no_request() {
         reader.status().await.is_ok_and(|it| it.state == blindnotary_log_client::State::Leader)
     };
     until("an honest seat leads", async || leads(&honest[0]).await || leads(&honest[1]).await).await;
-    let _impostor = Impostor::start(&stage, "replica-0", 4);
+    let _impostor = Impostor::start(&stage, "replica-0", LEVEL);
     let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
     let log = blindnotary_log_client::LogClient::connect(&stage.config.replicas, &notary);
     // Long enough for the client to have polled every replica several times.
@@ -641,8 +645,7 @@ async fn retired_keys_that_a_restore_brings_back_lose_their_dates() {
 async fn a_replicas_word_that_a_notary_is_revoked_ends_nothing() {
     let mut stage = Stage::new(1, &[]);
     [NOTARY, "replica-0", "replica-1", "replica-2"].iter().for_each(|name| stage.cluster.kill(name).unwrap());
-    // At an older level the notary would only wait for an upgrade.
-    let impostor = Impostor::start(&stage, "replica-0", 5);
+    let impostor = Impostor::start(&stage, "replica-0", LEVEL);
     stage.cluster.restart(NOTARY).unwrap();
     until("it tries again", async || {
         assert!(stage.cluster.is_running(NOTARY));

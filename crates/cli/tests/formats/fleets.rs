@@ -81,6 +81,10 @@ fn a_log_is_restored_from_a_stored_backup() {
         testbed::copy_sample("v5-fleet/backup", &dir.path().join("log2/data")).unwrap();
         succeed(&dir, &format!("replica --config log2/node.toml --describe {seat}.json"));
     }
+    // The sample has only one host, and the others must be no quorum.
+    for name in ["log3", "log4"] {
+        succeed(&dir, &format!("revoke --dir fleet --name {name} --retired --offline"));
+    }
     let signed = succeed(&dir, "restore --dir fleet --offline 0.json 1.json 2.json");
     assert_eq!([&signed["epoch"], &signed["entries"]], [2, 93]);
     succeed(&dir, "replica --config log2/node.toml --adopt fleet/epochs/2.toml");
