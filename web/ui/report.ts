@@ -47,7 +47,7 @@ function caution({ status }: SessionView): Child {
 
 function exchange(session: SessionView, open: boolean): HTMLElement {
   const { request, response, certificate } = session;
-  const sent = [...requestLine(session), { text: "\n" }, ...headers(request.headers), { text: "\n" }, ...request.body];
+  const sent = [...requestLine(session), ...headers(request.headers), { text: "\n" }, ...request.body];
   const facts = h(
     "dl",
     "facts",
@@ -60,7 +60,7 @@ function exchange(session: SessionView, open: boolean): HTMLElement {
   return h(
     "details",
     { open, className: "exchange" },
-    h("summary", {}, "The page at ", h("code", {}, foreign(session.server), pieces(target(session)))),
+    h("summary", {}, "The page at ", h("code", {}, foreign(session.server), pieces(withGaps(request.target)))),
     response.body.length > 0 && text("The page", response.body),
     text("The response's headers", head(response)),
     text("The request", sent),
@@ -80,14 +80,14 @@ function text(title: string, content: Piece[]): HTMLElement {
   return h("section", {}, heading, h("pre", { tabIndex: 0 }, pieces(content)));
 }
 
-/** A target is ASCII, so these brackets can only be the verifier's mark for a hidden value. */
-function target({ request }: SessionView): Piece[] {
-  const parts = request.target.split(/⟦(\d+) hidden⟧/);
+/** A target or a status line. The verifier escapes a server's own brackets, so these can only be its mark for a gap. */
+function withGaps(line: string): Piece[] {
+  const parts = line.split(/⟦(\d+) hidden⟧/);
   return parts.map((part, index) => (index % 2 === 1 ? { hidden: Number(part) } : { text: part }));
 }
 
-function requestLine(session: SessionView): Piece[] {
-  return [{ text: `${session.request.method} ` }, ...target(session)];
+function requestLine({ request }: SessionView): Piece[] {
+  return withGaps(`${request.method} ${request.target}\n`);
 }
 
 function headers(all: Header[]): Piece[] {
@@ -99,7 +99,7 @@ function head(response: ResponseView): Piece[] {
   const extensions = (response.chunk_extensions ?? []).flatMap((line) => [...line, { text: "\n" }]);
   return [
     ...(response.interim ?? []).flatMap((earlier) => [...head(earlier), { text: "\n" }]),
-    { text: `${response.status_line}\n` },
+    ...withGaps(`${response.status_line}\n`),
     ...headers(response.headers),
     ...after("(chunk extensions)", extensions),
     ...after("(trailers)", headers(response.trailers)),
