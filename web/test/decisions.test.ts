@@ -210,7 +210,11 @@ test("a link serves one computer, after the phone has entered its code, and outl
 
   assert.equal(await enter(code), "login");
   assert.deepEqual([await mayLogIn(stranger), await mayLogIn(phone)], [false, false]);
-  assert.equal((await logIn("ann")).outcome, "approved");
+  // The names are the same, as they would be if a fraudster had typed the victim's.
+  const { reference, outcome } = await logIn("ann");
+  assert.equal(outcome, "referred");
+  assert.match(await site.officersCard(reference), /It came by a link/);
+  await site.asOfficer(`/${reference}/approved`, "POST");
   assert.deepEqual([await phone.card(), await computer.card(), await mayLogIn()], ["approved", "", false]);
   await stranger.send(link);
   assert.doesNotMatch(stranger.heard, /Archer/);
@@ -265,7 +269,7 @@ test("another holder's proof by a link goes to an officer, and the phone hears n
     await site.officersCard(reference),
     /For you to decide[^]*Eve Evans[^]*another name\. It came by a link/,
   );
-  assert.deepEqual(await phone.call("/outcome"), { outcome: "referred" });
+  assert.deepEqual(await phone.call("/outcome"), { outcome, decided: { outcome, applicant: "Bob Barnes" } });
   for (const path of ["/", link, `${link}/visit`, `/applications/${reference}/outcome`]) await phone.send(path);
   assert.doesNotMatch(phone.heard, /Evans|at least|another name|LL-[\da-f]{20}/);
 });

@@ -1,7 +1,8 @@
 // Finishing on a computer what was begun on a phone.
 //
 // A fraudster could send the link to someone else, whose bank would then vouch for the fraudster's loan. So the link
-// works once, and the computer shows whose application it is and a code, which only the phone can enter.
+// works once, and the computer shows whose application it is and a code, which only the phone can enter. A
+// victim can be talked into reading out that code, so an officer decides every such application.
 
 import { randomBytes, randomInt } from "node:crypto";
 

@@ -79,9 +79,8 @@ function judge(store: Store, application: Application, holder: string): Pick<Dec
   const doubts = [
     match === "different" && OTHER_NAME,
     match === "similar" && "The names differ",
-    match !== "same" &&
-      application.wasHandedOver &&
-      "It came by a link, which the applicant may have sent to the holder",
+    // Equal names prove nothing here, since a fraudster can type the name of whoever gets the link.
+    application.wasHandedOver && "It came by a link, which the applicant may have sent to the holder",
     store.hasOtherLoan(application.reference, holder) && OTHER_LOAN,
     store.wasDeclined(application, holder) && WAS_DECLINED,
   ];
