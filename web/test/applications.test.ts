@@ -7,7 +7,7 @@ import { after, before, test, type TestContext } from "node:test";
 
 import type { Page } from "puppeteer-core";
 
-import { Browser, close, logIn, press, see, textOf, type } from "./browser.js";
+import { Browser, close, control, logIn, look, press, see, textOf, type } from "./browser.js";
 import { Customer, Ledgerlight } from "./customer.js";
 import { BANK, decide, FLOW, Market } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
@@ -70,7 +70,7 @@ async function scene(t: TestContext, settings = {}) {
 }
 
 /** A hidden page asks for no news. */
-async function inFront(page: Page, words: string): Promise<string> {
+async function inFront(page: Page, words: string | RegExp): Promise<string> {
   await page.bringToFront();
   return see(page, words);
 }
@@ -85,11 +85,11 @@ test("another applicant's unsent proof is delivered, and its decision isn't show
   await close(ann.computer);
 
   const computer = await browser.open((await getLink("Bob Barnes")).link);
-  await until("Ann's loan", async () => /Approved<\/b>\s*<p>Applicant: <bdi>Ann/.test(await office()));
+  await until("Ann's loan", async () => /For you to decide<\/b>\s*<p>Applicant: <bdi>Ann/.test(await office()));
   await press(computer, "Continue on this computer");
-  assert.doesNotMatch(await see(computer, "This loan is for Bob Barnes."), /approved/);
-  assert.doesNotMatch(await see(await browser.open(site.origin), "Confirm with my bank"), /approved/);
-  await inFront(ann.phone, "Your loan is approved.");
+  assert.doesNotMatch(await see(computer, "This loan is for Bob Barnes."), /will look/);
+  assert.doesNotMatch(await see(await browser.open(site.origin), "Confirm with my bank"), /will look/);
+  await inFront(ann.phone, "A loan officer will look at your application.");
 });
 
 test("an application that was given up on the phone becomes no loan", async (t) => {
@@ -98,7 +98,7 @@ test("an application that was given up on the phone becomes no loan", async (t) 
   const share = await review(computer);
   await inFront(phone, "Carry on at your computer.");
   await press(phone, "Start again");
-  await see(phone, "Get a link");
+  await see(phone, /Get a link[^]*This application was withdrawn/);
   await share();
   assert.doesNotMatch(await see(computer, "This application was withdrawn."), /Confirm with my bank/);
   assert.match(await office(), /Withdrawn by the applicant/);
@@ -176,6 +176,77 @@ test("a decline stands under the name that was declined, until a new application
   site.nowMs++;
   await customer.open("Ann B. Archer");
   assert.deepEqual(await form(), ["Ann B. Archer", ""]);
+});
+
+test("a decline shows in every tab, and stays through a retry until a decision that says whose it is", async (t) => {
+  const { site, browser, review } = await scene(t);
+  const cancel = async (page: Page) => {
+    await press(page, "Confirm with my bank");
+    await close(await browser.tab(FLOW));
+    return inFront(page, "Nothing was shared");
+  };
+  const [first, second] = [await browser.open(site.origin), await browser.open(site.origin)];
+  await cancel(second);
+  await type(first, "#applicant", "Bob Barnes");
+  await review(first).then((share) => share());
+  const declined = /We can't offer you this loan[^]*Applicant: Bob Barnes/;
+  await see(first, declined);
+  assert.doesNotMatch(await inFront(second, declined), /Nothing was shared/);
+
+  site.nowMs++;
+  assert.match(await cancel(second), declined);
+  await look(second, "declined-and-cancelled");
+  await second.reload();
+  await see(second, declined);
+  await close(await browser.tab(BANK));
+  await review(second).then((share) => share());
+  for (const page of [second, first]) {
+    assert.doesNotMatch(await inFront(page, /is approved[^]*Applicant: Ann Archer/), /can't offer/);
+  }
+});
+
+test("the form can't be changed during a check, and can afterwards", async (t) => {
+  const { site, browser } = await scene(t);
+  const page = await browser.open(site.origin);
+  const usable = () => page.$$eval("#application :enabled:not(option)", ({ length }) => length);
+  await press(page, "Confirm with my bank");
+  const flow = await browser.tab(FLOW);
+  assert.equal(await usable(), 0);
+  await close(flow);
+  await control(page, "Confirm with my bank");
+  assert.equal(await usable(), 3);
+});
+
+test("the second tap of a double tap withdraws nothing", async (t) => {
+  const { site, browser, office } = await scene(t);
+  const phone = await browser.openApart(site.origin);
+  await phone.evaluate(`void new MutationObserver(() => link.hidden || link.querySelector(".restart").click())
+    .observe(link, { attributeFilter: ["hidden"] })`);
+  await press(phone, "Get a link");
+  await control(phone, "Start again");
+  await phone.reload();
+  await see(phone, "Your application is saved.");
+  assert.doesNotMatch(await office(), /Withdrawn/);
+});
+
+test("a computer stops asking for a login once its link has ended", async (t) => {
+  const { site, handOver } = await scene(t);
+  const { computer } = await handOver("Ann Archer");
+  await inFront(computer, "Now log in at your bank.");
+  site.nowMs += 15 * 60_000;
+  assert.doesNotMatch(await see(computer, "The link no longer works."), /log in at|Confirm with my bank/);
+});
+
+test("a borrower who is offline is told so", async (t) => {
+  const { site, browser } = await scene(t);
+  const page = await browser.open(site.origin);
+  await control(page, "Confirm with my bank");
+  await page.setOfflineMode(true);
+  await press(page, "Confirm with my bank");
+  await see(page, "You're offline.");
+  await page.setOfflineMode(false);
+  await press(page, "Confirm with my bank");
+  await browser.tab(FLOW);
 });
 
 test("a computer without the extension isn't sent to a computer", async (t) => {

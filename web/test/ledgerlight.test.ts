@@ -214,15 +214,18 @@ test("the page gives up on a back end that doesn't answer, and its button works 
   const page = await browser.open(gate.url.replace("ws://127.0.0.1", "http://localhost"));
   await control(page, "Confirm with my bank");
   gate.mode = "hung";
-  // Every limit of up to 20 s runs out at once.
+  // Only the first request's limit runs out, when the test says so.
   await page.evaluate(`{
-    const { timeout } = AbortSignal;
-    AbortSignal.timeout = (ms) => (ms <= 20_000 ? timeout.call(AbortSignal, 0) : new AbortController().signal);
+    window.first = new AbortController();
+    const signals = [first.signal];
+    void (AbortSignal.timeout = () => signals.pop() ?? new AbortController().signal);
   }`);
   await press(page, "Confirm with my bank");
-  await see(page, "Something went wrong on our side.");
-  gate.reset();
+  await see(page, "One moment, please.");
+  await page.evaluate("first.abort()");
+  await see(page, "Our site didn't answer.");
   await control(page, "Confirm with my bank");
+  gate.reset();
 });
 
 test("without the extension, the page offers it, or a desktop on a phone", async (t) => {
@@ -315,6 +318,9 @@ test("a borrower applies on her phone, logs in on her computer, and sees the dec
   await computer.reload();
   await see(computer, "Sending your details.");
   own.site.settings.trust = "trust.json";
+  await see(computer, "A loan officer will look at your application.");
+  await onScreen(phone, "referred");
+  await own.asOfficer(`/${/LL-\w+/.exec(await (await own.asOfficer("", "GET")).text())![0]}/approved`, "POST");
   await see(computer, "Your loan is approved.");
   await onScreen(phone, "approved");
   assert.deepEqual(browser.errors, []);

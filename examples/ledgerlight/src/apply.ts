@@ -8,6 +8,8 @@ import {
   confirmWithBank,
   element,
   explain,
+  isDecision,
+  nameApplicant,
   outwait,
   pause,
   showCard,
@@ -27,11 +29,19 @@ const owner = form.dataset.owner!;
 const otherTabs = new BroadcastChannel("decisions");
 let asking = new AbortController();
 let shown = "";
+let decided: Progress["decided"];
 
+/** Beside the form, a decline stays in view until another decision replaces it. */
 function show(card: string): void {
   shown = card;
   form.hidden = card === "approved" || AWAITING.includes(card);
-  showCard(card);
+  nameApplicant(decided?.applicant ?? "");
+  showCard(card, form.hidden || card === "asking" ? undefined : decided?.outcome);
+}
+
+/** An application is made with the form's values, and a second ask would end the first. */
+function lockForm(isLocked: boolean): void {
+  for (const control of form.elements) control.toggleAttribute("disabled", isLocked);
 }
 
 /** What this browser needs. A phone can add an extension only from a store. */
@@ -41,7 +51,9 @@ function browserCard(): string {
 }
 
 /** Fills in a saved application, and returns the id of the card to show. */
-function resume({ outcome, handover }: Progress): string {
+function resume(progress: Progress): string {
+  const { outcome, handover } = progress;
+  decided = progress.decided;
   if (!handover) return outcome ?? browserCard();
   if (handover.step === shown) return shown;
   element<HTMLInputElement>("address").value = handover.link;
@@ -55,40 +67,45 @@ function resume({ outcome, handover }: Progress): string {
 
 /** Resolves with the id of the card to show. */
 async function apply(fields: FormData): Promise<string> {
-  const application = { applicant: fields.get("applicant"), bank: Number(fields.get("bank")) };
+  const application = { applicant: fields.get("applicant") as string, bank: Number(fields.get("bank")) };
   if (extensionStatus() !== "ready") return resume(await call<Progress>("/handover", application));
-  asking = new AbortController();
-  return confirmWithBank(await call<Asked>("/applications", application), owner, asking.signal);
+  const card = await confirmWithBank(await call<Asked>("/applications", application), owner, asking.signal);
+  if (isDecision(card)) decided = { outcome: card, applicant: application.applicant };
+  return card;
 }
 
-/** The back end has the last word: another tab may have got the loan, or its reply may have been lost. */
-async function loan(): Promise<string | undefined> {
-  const { outcome } = await call<Progress>("/outcome").catch((): Progress => ({}));
-  return outcome === "approved" || outcome === "referred" ? outcome : undefined;
+/** The back end has the last word: another tab may have got a decision, or its reply may have been lost. */
+async function catchUp(isFromOtherTab = false): Promise<void> {
+  const progress = await call<Progress>("/outcome").catch(() => undefined);
+  if (!progress?.outcome && !progress?.decided) return;
+  const { outcome } = progress;
+  decided = progress.decided;
+  if (outcome === "approved" || outcome === "referred") {
+    asking.abort();
+    show(outcome);
+  } else if (!button.disabled) {
+    show(isFromOtherTab && outcome ? resume(progress) : shown);
+  }
 }
 
 async function conclude(card: string): Promise<void> {
-  show((await loan()) ?? card);
+  show(card);
   otherTabs.postMessage("look again");
+  await catchUp();
 }
 
 form.onsubmit = async (event) => {
   event.preventDefault();
-  // A second ask would end the first.
-  button.disabled = true;
-  shown = "";
-  await conclude(await apply(new FormData(form)).catch(explain));
-  button.disabled = false;
+  const fields = new FormData(form);
+  asking = new AbortController();
+  lockForm(true);
+  show("asking");
+  const card = await apply(fields).catch(explain);
+  lockForm(false);
+  if (!asking.signal.aborted) await conclude(card);
 };
 
-async function showLoan(): Promise<void> {
-  const card = await loan();
-  if (!card) return;
-  asking.abort();
-  show(card);
-}
-
-otherTabs.onmessage = showLoan;
+otherTabs.onmessage = () => catchUp(true);
 
 element("send").onclick = async () => {
   const address = element<HTMLInputElement>("address");
@@ -115,19 +132,19 @@ element("code").onsubmit = async (event) => {
 };
 
 for (const restart of document.querySelectorAll<HTMLElement>(".restart")) {
-  restart.onclick = async () => conclude(await call("/handover/cancel", {}).then(browserCard, explain));
+  restart.onclick = async () => conclude(await call("/handover/cancel", {}).then(() => "withdrawn", explain));
 }
 
 show(resume(JSON.parse(form.dataset.progress!) as Progress));
 if (extensionStatus() !== "ready") {
   button.textContent = `Get a link to finish ${IS_PHONE ? "on a computer" : "in another browser"}`;
 }
-button.disabled = false;
+lockForm(false);
 
 void uploadUnsent(owner, () => show("sending")).then(async (card) => {
   if (!card) return;
   const progress = await outwait<Progress>("/outcome");
-  if (shown !== "sending") return showLoan();
+  if (shown !== "sending") return catchUp();
   show(progress.handover || (progress.outcome && card !== "unsent") ? resume(progress) : card);
   otherTabs.postMessage("look again");
 });

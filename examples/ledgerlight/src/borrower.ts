@@ -2,16 +2,21 @@
 
 import { requestProof, type SignedAsk } from "blindnotary/page";
 
-import type { Progress } from "./replies.js";
+import type { Progress, Told } from "./replies.js";
 
-const CALL_MS = 20_000;
+const CALL_MS = 10_000;
 const UPLOAD_MS = 300_000;
 const PAUSE_MS = 1000;
+/** A card can appear between the two taps of a double tap, so its "Start again" waits this long. */
+const ARMING_MS = 700;
 /** The browser keeps each proof here, under its upload's address, until the back end has stored or refused it. */
 const OUTBOX = "unsent proofs";
 
 /** The back end's refusal of a request, in words for the borrower. */
 class Refusal extends Error {}
+
+/** A request got no answer, which may be the fault of either end. */
+class Unanswered extends Error {}
 
 /** The back end stayed away for as long as a page tries. */
 class Unsent extends Error {}
@@ -20,19 +25,35 @@ export function element<Kind extends HTMLElement = HTMLElement>(id: string): Kin
   return document.getElementById(id) as Kind;
 }
 
-/** Shows the card with this id, and no other. */
-export function showCard(id: string): void {
+/** Shows the cards with these ids, and no others. */
+export function showCard(...ids: (string | undefined)[]): void {
   for (const card of element("outcomes").querySelectorAll<HTMLElement>(".card")) {
-    const isNew = card.hidden && card.id === id;
-    card.hidden = card.id !== id;
-    if (isNew) card.scrollIntoView({ block: "nearest" });
+    const wasHidden = card.hidden;
+    card.hidden = !ids.includes(card.id);
+    if (card.hidden || !wasHidden) continue;
+    card.scrollIntoView({ block: "nearest" });
+    for (const restart of card.querySelectorAll<HTMLButtonElement>(".restart")) {
+      restart.disabled = true;
+      setTimeout(() => (restart.disabled = false), ARMING_MS);
+    }
   }
+}
+
+/** Says on the cards whose application they are about. */
+export function nameApplicant(name: string): void {
+  for (const place of document.querySelectorAll(".applicant")) place.textContent = name;
+}
+
+/** Whether this card is a decision, or says that an officer will make one. */
+export function isDecision(card: string | undefined): card is Told {
+  return ["approved", "referred", "declined", "declined_by_officer"].some((it) => it === card);
 }
 
 /** The id of the card that explains an error. */
 export function explain(error: unknown): string {
   console.warn(error);
   if (error instanceof Unsent) return "unsent";
+  if (error instanceof Unanswered) return navigator.onLine ? "unanswered" : "offline";
   if (!(error instanceof Refusal)) return "failed";
   element("cause").textContent = error.message;
   return "refused";
@@ -49,7 +70,10 @@ async function replyOf<Reply>(response: Response): Promise<Reply> {
 
 export async function call<Reply>(path: string, fields?: object): Promise<Reply> {
   const request = fields && { method: "POST", body: JSON.stringify(fields) };
-  return replyOf(await fetch(path, { ...request, signal: AbortSignal.timeout(CALL_MS) }));
+  const response = await fetch(path, { ...request, signal: AbortSignal.timeout(CALL_MS) }).catch((cause: unknown) => {
+    throw new Unanswered(path, { cause });
+  });
+  return replyOf(response);
 }
 
 /** Asks until the back end answers, since its silence doesn't mean that it has no news. */

@@ -8,6 +8,8 @@ import {
   confirmWithBank,
   element,
   explain,
+  isDecision,
+  nameApplicant,
   outwait,
   pause,
   showCard,
@@ -19,30 +21,34 @@ const link = location.pathname;
 const start = element<HTMLButtonElement>("start");
 const confirm = element<HTMLButtonElement>("confirm");
 
-/** The cards that wait for the phone, for an officer or for an amendment. */
-const AWAITING = ["code", "referred", "changed"];
+/** The steps that the phone, an officer, an amendment or the clock can end. */
+const AWAITING = ["code", "login", "referred", "changed"];
 
-/** Shows whose application this is, and how it stands, for as long as someone else has the next step. */
-async function follow(visit: Visit): Promise<void> {
-  element("applicant").textContent = visit.applicant;
-  element("digits").textContent = visit.code.replace(/^.../, "$& ");
-  for (let before; ;) {
-    const card = visit.outcome ?? visit.step;
-    element("whose").hidden = card !== "code" && card !== "login";
-    confirm.hidden = card !== "login";
-    showCard(before === "changed" && card === "login" ? "again" : card);
-    if (!AWAITING.includes(card)) return;
-    before = card;
-    await pause();
-    visit = await call<Visit>(`${link}/visit`).catch(() => visit);
-  }
+/** How the application stood when this page last heard. */
+let step = "";
+/** Whether a shared proof is on its way, which counts even once the link has expired. */
+let isSending = false;
+
+function enter(next: string): void {
+  if (next === step) return;
+  element("whose").hidden = next !== "code" && next !== "login";
+  confirm.hidden = next !== "login";
+  showCard(step === "changed" && next === "login" ? "again" : next);
+  step = next;
 }
 
-/** The back end has the last word about this link's application. */
-async function conclude(card: string, visit: Visit | undefined): Promise<void> {
-  if (visit?.outcome) return follow(visit);
-  if (card === "withdrawn") element("whose").hidden = confirm.hidden = true;
-  showCard(card);
+/** Shows whose application this is, and how it stands. */
+function follow(visit: Visit): void {
+  nameApplicant(visit.applicant);
+  element("digits").textContent = visit.code.replace(/^.../, "$& ");
+  enter(visit.outcome ?? visit.step);
+}
+
+/** Shows how a try has ended, until the back end has other news. */
+function conclude(card: string): void {
+  isSending = card === "sending" || card === "unsent";
+  if (isDecision(card) || card === "changed" || card === "withdrawn") enter(card);
+  else showCard(card);
 }
 
 start.onclick = async () => {
@@ -55,17 +61,31 @@ start.onclick = async () => {
 
 confirm.onclick = async () => {
   confirm.disabled = true;
+  showCard("asking");
   const asked = call<Asked>(`${link}/ask`, {});
-  const card = await asked.then((ask) => confirmWithBank(ask, link)).catch(explain);
-  await conclude(card, await call<Visit>(`${link}/visit`).catch(() => undefined));
+  conclude(await asked.then((ask) => confirmWithBank(ask, link)).catch(explain));
   confirm.disabled = false;
 };
 
 // Only a press spends the link, so neither a chat program's preview nor a browser that can't finish does.
-const visit = JSON.parse(element("whose").dataset.visit!) as Visit;
-if (visit.step !== "link") void follow(visit);
+const first = JSON.parse(element("whose").dataset.visit!) as Visit;
+if (first.step !== "link") follow(first);
 else if (extensionStatus() === "ready") start.hidden = false;
 else showCard(extensionStatus());
 
-const unsent = await uploadUnsent(link, () => showCard("sending"));
-if (unsent && !confirm.disabled) await conclude(unsent, await outwait<Visit>(`${link}/visit`));
+void uploadUnsent(link, () => conclude("sending")).then(async (card) => {
+  if (!card) return;
+  const { outcome } = await outwait<Visit>(`${link}/visit`);
+  if (confirm.disabled) return;
+  // "Sending" has replaced the card of the present step.
+  if (outcome) step = "";
+  conclude(outcome ?? card);
+});
+
+for (; ; await pause()) {
+  const before = step;
+  if (!AWAITING.includes(before) || confirm.disabled) continue;
+  const visit = await call<Visit>(`${link}/visit`).catch(() => undefined);
+  // A press meanwhile has brought later news.
+  if (visit && step === before && !confirm.disabled && (visit.outcome || !isSending)) follow(visit);
+}

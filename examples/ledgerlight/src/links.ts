@@ -28,15 +28,17 @@ function beingHandedOver(store: Store, customer: string): Application | undefine
 export function progressOf({ settings, banks }: Site, store: Store, customer: string): Progress {
   const waits = store.of(customer).some((it) => store.awaitsAmendment(it));
   const outcome = waits ? "changed" : told(store.decisionOf(customer));
+  const last = store.lastDecidedOf(customer);
+  const decided = last && { outcome: told(last.decision)!, applicant: last.applicant };
   const application = beingHandedOver(store, customer);
-  if (waits || !application?.handover) return { outcome };
+  if (waits || !application?.handover) return { outcome, decided };
   const handover = {
     step: stepOf(application.handover, store.now()),
     link: `${settings.origin}/continue/${application.handover.token}`,
     applicant: application.applicant,
     bank: banks.findIndex(({ template }) => template === application.template),
   };
-  return { outcome, handover };
+  return { outcome, decided, handover };
 }
 
 export function linkRoutes(site: Site, store: Store): Hono {

@@ -24,21 +24,33 @@ export function page(title: string, content: Html): Html {
 }
 
 const RESTART = html`<button type="button" class="restart">Start again</button>`;
+const WHOSE = html`<p>Applicant: <bdi class="applicant"></bdi></p>`;
 
-/** The cards of both pages. A script shows one at a time. */
+/** The cards of both pages, which a script shows. */
 const cards = (device: "phone" | "computer"): Html =>
-  html`<p class="card" id="waiting" hidden>Carry on in the tab that has just opened.</p>
+  html`<p class="card" id="asking" hidden>One moment, please.</p>
+    <p class="card" id="waiting" hidden>Carry on in the tab that has just opened.</p>
     <p class="card" id="sending" hidden>Sending your details. Please keep this page open.</p>
-    <p class="card good" id="approved" hidden><b>Your loan is approved.</b> Your bank confirmed your details.</p>
-    <p class="card bad" id="declined" hidden>
-      <b>We can't offer you this loan.</b> We couldn't match the account's holder with your name.
-    </p>
-    <p class="card bad" id="declined_by_officer" hidden>
-      <b>We can't offer you this loan.</b> A loan officer has looked at your application.
-    </p>
-    <p class="card" id="referred" hidden>
-      <b>A loan officer will look at your application.</b> The decision will show on this page.
-    </p>
+    <div class="card good" id="approved" hidden>
+      <b>Your loan is approved.</b>
+      <p>Your bank confirmed your details.</p>
+      ${WHOSE}
+    </div>
+    <div class="card bad" id="declined" hidden>
+      <b>We can't offer you this loan.</b>
+      <p>We couldn't match the account's holder with your name.</p>
+      ${WHOSE}
+    </div>
+    <div class="card bad" id="declined_by_officer" hidden>
+      <b>We can't offer you this loan.</b>
+      <p>A loan officer has looked at your application.</p>
+      ${WHOSE}
+    </div>
+    <div class="card" id="referred" hidden>
+      <b>A loan officer will look at your application.</b>
+      <p>The decision will show on this page.</p>
+      ${WHOSE}
+    </div>
     <div class="card" id="changed" hidden>
       <b>We have your details.</b>
       <p>Your bank has changed its site, so we need to look at that first. The decision will show on this page.</p>
@@ -47,9 +59,9 @@ const cards = (device: "phone" | "computer"): Html =>
     <p class="card" id="again" hidden><b>We couldn't use the details that you shared.</b> Please confirm them again.</p>
     <p class="card" id="withdrawn" hidden><b>This application was withdrawn.</b> We won't use your details for it.</p>
     <p class="card" id="reported" hidden>
-      <b>Thank you for telling us.</b> We'll look into it. No details from your bank were shared.
+      <b>Thank you for telling us.</b> We'll look into it. No details from your bank were shared this time.
     </p>
-    <p class="card" id="not_shared" hidden><b>Nothing was shared.</b> You can try again whenever you like.</p>
+    <p class="card" id="not_shared" hidden><b>Nothing was shared this time.</b> You can try again whenever you like.</p>
     <p class="card" id="not_installed" hidden>
       <b>This needs our browser extension.</b> <a href="/install">Add it</a>, then <a href="">reload this page</a>.
     </p>
@@ -67,6 +79,10 @@ const cards = (device: "phone" | "computer"): Html =>
       <b>The code was wrong too often.</b> Get a new link${device === "computer" && " on your phone"}.
     </p>
     <p class="card bad" id="refused" hidden><b id="cause"></b></p>
+    <p class="card bad" id="offline" hidden><b>You're offline.</b> Connect, then try again.</p>
+    <p class="card bad" id="unanswered" hidden>
+      <b>Our site didn't answer.</b> That may be your connection or ours. Please try again.
+    </p>
     <p class="card bad" id="failed" hidden><b>Something went wrong on our side.</b> Please try again.</p>`;
 
 function script(name: string): Html {
@@ -139,7 +155,7 @@ export function continuePage(visit: Visit): Html {
     html`<h1>Finish your application</h1>
       <p>Carry on only if you have just applied for a loan on your own phone.</p>
       <div class="card" id="whose" data-visit="${JSON.stringify(visit)}" hidden>
-        <b>This loan is for <bdi id="applicant"></bdi>.</b>
+        <b>This loan is for <bdi class="applicant"></bdi>.</b>
         <p>
           If that isn't you, or someone sent you this link, close this page. They may be trying to borrow on your
           account.

@@ -9,6 +9,8 @@ export type Told = Outcome | "declined_by_officer" | "withdrawn" | "changed";
 /** For the applicant. */
 export interface Progress {
   outcome?: Told;
+  /** The loan, or else the newest decision, which stays while a later application is undecided. */
+  decided?: { outcome: Told; applicant: string };
   /** The application that is being finished on a computer. */
   handover?: { step: Step; link: string; applicant: string; bank: number };
 }

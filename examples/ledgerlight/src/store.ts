@@ -114,6 +114,13 @@ export class Store {
     return decisions.find(isStanding) ?? this.latestOf(customer)?.decision;
   }
 
+  /** The application that is this customer's loan, or else the one that was decided last. */
+  lastDecidedOf(customer: string): Application | undefined {
+    const decided = this.of(customer).filter(({ decision }) => decision);
+    decided.sort((a, b) => b.decision!.at.localeCompare(a.decision!.at));
+    return decided.find(({ decision }) => isStanding(decision)) ?? decided[0];
+  }
+
   /** Whether someone who may be this holder has a loan, or is waiting for one, under another reference. */
   hasOtherLoan(reference: string, holder: string): boolean {
     return this.#namesakes(reference, holder).some(isStanding);
