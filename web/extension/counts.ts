@@ -2,7 +2,7 @@
 
 import { COUNT_LIFETIME_MS, type Counts } from "blindnotary/host";
 
-import { change, type Ledger, load, replace } from "./storage.js";
+import { BANK_TABS, change, type Ledger, load, replace } from "./storage.js";
 
 const LEDGERS = ["lost-sessions", "unclaimed-sessions"] as const;
 /** The alarm for `forget`. It repeats, in case the browser stops the background before that is done. */
@@ -38,7 +38,7 @@ export async function forget(): Promise<void> {
 export async function rest(): Promise<void> {
   const ledgers = await Promise.all(LEDGERS.map(load));
   const hashed = Object.keys(await chrome.storage.session.get(null));
-  await chrome.storage.session.remove(hashed.filter((key) => !ledgers[0]?.[key]));
+  await chrome.storage.session.remove(hashed.filter((key) => key !== BANK_TABS && !ledgers[0]?.[key]));
   if (ledgers.every((ledger) => Object.keys(ledger ?? {}).length === 0)) await chrome.alarms.clear(ALARM);
 }
 

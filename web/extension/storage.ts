@@ -4,6 +4,9 @@
 import type { Counts } from "blindnotary/host";
 import { get, setMany, update } from "idb-keyval";
 
+/** The key of the bank's tabs in `chrome.storage.session`, which ends with their ids, and which no content script reaches. */
+export const BANK_TABS = "bank-tabs";
+
 /** The patterns of the sites that were asked for at run time. */
 type Borrowed = string[];
 /** Counts of lost sessions, and when each was written. */

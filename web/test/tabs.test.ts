@@ -8,8 +8,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Page } from "puppeteer-core";
 
-import { BRANDS, Browser, close, logIn, press, see } from "./browser.js";
-import { BANK, begin, FLOW, Market, request, REVIEW, servePage, useBrowser } from "./market.js";
+import { BRANDS, Browser, close, logIn, press, reloads, see } from "./browser.js";
+import { BANK, begin, decide, FLOW, Market, request, REVIEW, servePage, useBrowser } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
@@ -81,6 +81,62 @@ for (const brand of BRANDS) {
       await logIn(await browser.tab(BANK), "ann");
       await see(flow, REVIEW);
       assert.equal((await browser.tabs(/mail$/)).length, 1);
+    });
+
+    async function tryAgain(): Promise<Page> {
+      const [earlier] = await browser.tabs(FLOW);
+      await close(earlier!);
+      await request(browser, market.origin, await market.ask(demo.read("harbor-app.json")));
+      const flow = await browser.tab(FLOW);
+      await press(flow, "Agree and log in");
+      return flow;
+    }
+
+    test("another try uses the bank's tab of the last", async () => {
+      const { bank } = await begin(browser, market.origin, await market.ask(demo.read("harbor-app.json")));
+      await see(bank, "This bank is for testing");
+      let flow!: Page;
+      await reloads(bank, async () => void (flow = await tryAgain()));
+      await logIn(bank, "ann");
+      await see(flow, REVIEW);
+      assert.equal((await browser.tabs(BANK)).length, 1);
+    });
+
+    test("a login counts in an earlier try's tab that was at another site meanwhile", async () => {
+      const { bank } = await begin(browser, market.origin, await market.ask(demo.read("harbor-app.json")));
+      await see(bank, "This bank is for testing");
+      const login = await bank.evaluate(() => location.href);
+      await follow(bank, mail);
+      await browser.tab(/mail$/);
+      const flow = await tryAgain();
+      await browser.tab(BANK);
+      await follow(bank, login);
+      await logIn(bank, "ann");
+      await see(flow, REVIEW);
+    });
+
+    test("“Go to my bank” shows the bank, though its tab has gone blank", async () => {
+      const { flow, bank } = await begin(browser, market.origin, await market.ask(demo.read("harbor-app.json")));
+      await see(bank, "This bank is for testing");
+      await reloads(bank, () => follow(bank, "about:blank"));
+      await press(flow, "Go to my bank");
+      await logIn(bank, "ann");
+      await see(flow, REVIEW);
+    });
+
+    test("the tab of a check that is over doesn't claim that nothing was shared", async () => {
+      const { flow, answer } = await begin(
+        browser,
+        market.origin,
+        await market.ask(demo.read("harbor-app.json")),
+        "ann",
+      );
+      // As when the borrower restores the tab after it has closed.
+      await flow.evaluate(() => chrome.tabs.create({ url: "flow.html?restored" }));
+      const restored = await browser.tab(/restored/);
+      await decide(flow, "Share");
+      assert.equal((await answer()).status, "shared");
+      assert.doesNotMatch(await see(restored, "This tab was reloaded"), /Nothing was shared/);
     });
 
     test("the bank's tab isn't overwritten once it has gone to another site", async () => {
