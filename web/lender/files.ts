@@ -1,6 +1,6 @@
 // The files, and which of them a drop may supply.
 
-import { byId, fill } from "../ui/dom.js";
+import { byId, fill, h } from "../ui/dom.js";
 import { foreign } from "../ui/text.js";
 import { copiesOf, haveSameBytes, MAX_FILE } from "./copies.js";
 
@@ -10,6 +10,14 @@ type Slot = (typeof SLOTS)[number];
 export type Files = Record<Slot, File[]> & {
   /** Dropped on the page, though only the lender may supply such a file. */
   unused: File[];
+};
+
+const CONTENTS: Record<Slot, string> = {
+  proof: "this proof",
+  trust: "this trust file",
+  template: "this template",
+  amendments: "these amendments",
+  crl: "these lists",
 };
 
 const PROOF_START = "BNPROOF";
@@ -23,33 +31,33 @@ export async function asGiven(files: Files): Promise<Files> {
   return { ...files, proof, trust, template, amendments, crl };
 }
 
-/** Whether this is a PDF, as a borrower may send in place of a proof. None can revoke anything. */
-async function isPdf(file: File): Promise<boolean> {
+/** The start of a file as text, which is empty if the file can't be read. */
+async function textOf(file: File, end: number): Promise<string> {
   const [copy] = await copiesOf([file]);
-  return (
-    (await copy!
-      .slice(0, 5)
-      .text()
-      .catch(() => "")) === "%PDF-"
-  );
+  const start = copy!.slice(0, end);
+  return start.text().catch(() => "");
 }
 
 /** The box that a file's content is for, if that is plain. */
 async function slotOf(file: File): Promise<Slot | undefined> {
-  const [copy] = await copiesOf([file]);
-  const textUpTo = (end: number) =>
-    copy!
-      .slice(0, end)
-      .text()
-      .catch(() => "");
-  if ((await textUpTo(PROOF_START.length)) === PROOF_START) return "proof";
+  const start = await textOf(file, PROOF_START.length);
+  if (start === PROOF_START) return "proof";
   // A list in UTF-16 has zeros between its letters.
-  const text = (await textUpTo(MAX_FILE)).replaceAll("\0", "");
+  const text = (await textOf(file, MAX_FILE)).replaceAll("\0", "");
   if (/"requests"\s*:/.test(text)) return "template";
   if (/"revocations"\s*:/.test(text)) return "trust";
   if (/"amends"\s*:/.test(text)) return "amendments";
   // In DER, in bare Base64, or in PEM.
-  return /^(0|MI)|BEGIN X509 CRL/.test(text) ? "crl" : undefined;
+  return start.startsWith("0") || /^MI|BEGIN X509 CRL/.test(text) ? "crl" : undefined;
+}
+
+/**
+ * Whether a file that is for no box is only something else that a borrower has sent. That is any PDF, and whatever was
+ * taken for the proof unless it is in PEM, as a list in a rare form would be.
+ */
+async function isBorrowers(file: File, slot: Slot): Promise<boolean> {
+  const start = await textOf(file, 4096);
+  return start.startsWith("%PDF-") || (slot === "proof" && !start.replaceAll("\0", "").includes("-----BEGIN "));
 }
 
 /**
@@ -61,7 +69,7 @@ export function watchFiles(
   heeds: (trust: File) => Promise<boolean>,
 ): (change: Partial<Files> | "none") => void {
   let files = NONE;
-  /** Proofs, templates, amendments, PDFs, and trust files that are heeded. Any other file may revoke something, whatever it looks like. */
+  /** Proofs, templates, amendments, what else a borrower has sent, and trust files that are heeded. Any other file may revoke something, whatever it looks like. */
   const harmless = new WeakSet<File>();
   /** Those others that stay in a box, so that their fault is reported. */
   const faulty = new WeakSet<File>();
@@ -74,15 +82,26 @@ export function watchFiles(
       // So that choosing a newer file of the same name counts as a change.
       input.value = "";
     };
-    return { slot, label, note, hint: note.textContent };
+    const remove = h("button", { type: "button", className: "link remove", onclick: () => takeOut(slot) });
+    remove.textContent = `Take out ${CONTENTS[slot]}`;
+    label.after(remove);
+    return { slot, label, note, remove, hint: note.textContent };
   });
 
-  const clear = byId("button", "no-crl");
-  clear.onclick = () => take({ crl: [] });
+  /** The revocations of a trust file that is heeded count for good. */
+  const removable = (slot: Slot) => files[slot].filter((file) => slot !== "trust" || !harmless.has(file));
 
-  /** Lists add up, since any of them may revoke something that the others don't. */
+  /** The officer has seen these files and chosen to do without them, so they stand in no later proof's way. */
+  function takeOut(slot: Slot): void {
+    const leaving = removable(slot);
+    for (const file of leaving) harmless.add(file);
+    take({ [slot]: files[slot].filter((file) => !leaving.includes(file)) });
+  }
+
+  /** Lists add up, since any of them may revoke something that the others don't. Amendments go with their template. */
   function put(slot: Slot, chosen: File[]): void {
-    take({ [slot]: slot === "crl" ? [...files.crl, ...chosen] : chosen });
+    const amendments = slot === "template" && files.template.length > 0 ? [] : files.amendments;
+    take({ amendments, [slot]: slot === "crl" ? [...files.crl, ...chosen] : chosen });
   }
 
   /** An unused file stays in the way until the lender leaves it out, or puts it in its own box. A namesake won't do. */
@@ -96,9 +115,10 @@ export function watchFiles(
   /** A file that is plainly for another box leaves this one at once. Any other stays, so that its fault is reported. */
   async function examine(boxed: File, slot: Slot): Promise<void> {
     const own = await slotOf(boxed);
-    const revokesNothing = own === "proof" || own === "template" || own === "amendments" || (await isPdf(boxed));
+    const revokesNothing = own === undefined ? await isBorrowers(boxed, slot) : own !== "trust" && own !== "crl";
     if (revokesNothing || (slot === "trust" && (await heeds(boxed)))) {
       harmless.add(boxed);
+      drawBoxes();
       if (files.unused.includes(boxed)) take({ unused: files.unused.filter((file) => file !== boxed) });
     } else if (own !== undefined && own !== slot) {
       const unused = [...files.unused, boxed];
@@ -106,6 +126,15 @@ export function watchFiles(
     } else if (slot !== "crl") {
       faulty.add(boxed);
       take({});
+    }
+  }
+
+  function drawBoxes(): void {
+    for (const { slot, label, note, remove, hint } of slots) {
+      const names = files[slot].map(({ name }) => name).join(", ");
+      fill(note, names ? foreign(names) : hint);
+      label.classList.toggle("filled", names !== "");
+      remove.hidden = removable(slot).length === 0;
     }
   }
 
@@ -125,12 +154,7 @@ export function watchFiles(
       for (const unused of files.unused) for (const file of chosen) void clearIfSame(unused, file, slot);
       for (const file of chosen) void examine(file, slot);
     }
-    for (const { slot, label, note, hint } of slots) {
-      const names = files[slot].map(({ name }) => name).join(", ");
-      fill(note, names ? foreign(names) : hint);
-      label.classList.toggle("filled", names !== "");
-    }
-    clear.hidden = files.crl.length === 0;
+    drawBoxes();
     changed(files, [...files.unused, ...SLOTS.flatMap((slot) => files[slot].filter((it) => faulty.has(it)))]);
   }
 

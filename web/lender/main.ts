@@ -69,6 +69,20 @@ function aboutUnused(): HTMLElement {
   );
 }
 
+/** What a verdict is about, since a printed page has no form. */
+function subject({ proof, template }: Files, { url, bind }: Demands): HTMLElement {
+  const against = template[0]?.name ?? url;
+  return h(
+    "p",
+    "quiet",
+    "Checked ",
+    foreign(proof[0]!.name),
+    against && h("span", {}, " against ", foreign(against)),
+    bind ? h("span", {}, " for the reference ", foreign(bind)) : " for no reference",
+    `, ${new Date().toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })}.`,
+  );
+}
+
 /** No verdict outlives a change to what it was about. */
 async function check(pauseMs = 0): Promise<void> {
   if (!builtIn) {
@@ -94,8 +108,10 @@ async function check(pauseMs = 0): Promise<void> {
   if (turn !== latest) return;
   const outcome = await verifier.verify(builtIn, given, asked);
   if (turn !== latest) return;
-  const draw = (it: Judged) =>
-    fill(h("div"), ...(it.failure ? refusal(it.failure) : verdict(it.value.view, asked, builtIn, it.value.inputs)));
+  const draw = (it: Judged) => {
+    const [first, ...rest] = it.failure ? refusal(it.failure) : verdict(it.value.view, asked, builtIn, it.value.inputs);
+    return fill(h("div"), first, subject(given, asked), ...rest);
+  };
   result.replaceChildren(...draw(outcome).childNodes);
   if (outcome.failure === undefined) void keepTrue(turn, draw);
   if (pauseMs === 0) result.firstElementChild?.scrollIntoView({ block: "nearest" });
@@ -163,6 +179,10 @@ form.oninput = ({ target }) => {
   }
   if (!(target instanceof HTMLInputElement && target.type === "file")) void check(TYPING_MS);
 };
+new MutationObserver(() => {
+  const heading = result.querySelector("h2")?.textContent;
+  fill(byId("a", "heading"), heading && `See the result: ${heading}`);
+}).observe(result, { childList: true });
 form.onsubmit = (event) => event.preventDefault();
 // The fields are emptied only after this event.
 form.onreset = () => void setTimeout(() => take("none"));

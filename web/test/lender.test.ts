@@ -873,6 +873,83 @@ for (const brand of BRANDS) {
       await verdict(page, "Not met: it is (too old|dated ahead of this computer's clock)");
     });
 
+    async function openMet(): Promise<Page> {
+      const page = await open("template", "template");
+      await choose(page, "#template", demo.file("harbor-app.json"));
+      await verdict(page, "Met");
+      return page;
+    }
+
+    test("each part's heading counts all that is hidden below it", async () => {
+      const page = await openMet();
+      const parts = (await textsOf(page, ".exchange section")).filter((text) => /\d hidden/.test(text));
+      assert.ok(parts.some((text) => text.startsWith("The response's headers")));
+      for (const text of parts) assert.doesNotMatch(text, /nothing hidden|⟦/);
+      await press(page, "The page at");
+      await look(page, `${brand}-lender-exchange`);
+    });
+
+    test("an amendment or another fleet's trust file can be taken out, and then blocks nothing", async () => {
+      const page = await openMet();
+      await pressByKeyboard(page, "More settings");
+      for (const [box, file, button] of [
+        ["#amendments", demo.file("visit.json"), "Take out these amendments"],
+        ["#trust", join(SAMPLES, "trust.json"), "Take out this trust file"],
+      ] as const) {
+        await choose(page, box, file);
+        await verdict(page, "It couldn't be checked");
+        await look(page, `${brand}-lender-take-out`);
+        await press(page, button);
+        await verdict(page, "Met");
+      }
+      await choose(page, "#trust", demo.file("trust.json"));
+      await see(page, "Also heeding the revocations in trust.json");
+      await until("a heeded file to lose its button", async () => !/Take out this trust/.test(await textOf(page)));
+    });
+
+    test("an amendment leaves with its template", async () => {
+      const page = await open("template", "template");
+      await choose(page, "#template", demo.file("changed.json"));
+      await choose(page, "#amendments", demo.file("visit.json"));
+      await choose(page, "#template", demo.file("harbor-app.json"));
+      await verdict(page, "Met");
+    });
+
+    test("whatever was taken for the proof doesn't block the next one", async () => {
+      const page = await openMet();
+      const picture = readFileSync(join(web, "extension/icon.png"));
+      for (const [name, bytes] of Object.entries({ "picture.png": picture, empty: "", "page.html": "<p>Hello" })) {
+        writeFileSync(demo.file(name), bytes);
+        await choose(page, "#proof", demo.file(name));
+        await verdict(page, "Not genuine");
+        await choose(page, "#proof", demo.file("template.proof"));
+        await verdict(page, "Met");
+      }
+    });
+
+    test("a verdict is in view on a phone, and names its files and reference without the form", async () => {
+      const page = await openMet();
+      await page.setViewport({ width: 375, height: 553 });
+      await choose(page, "#proof", demo.file("part-1.proof"));
+      await type(page, "#bind", "loan-7");
+      assert.match(
+        await verdict(page, "Not genuine"),
+        /part-1\.proof against harbor-app\.json for the reference loan-7/,
+      );
+      await page.focus("#bind");
+      const inView = await page.$$eval("a, h2", (all) =>
+        all.filter((it) => it.getBoundingClientRect().bottom <= innerHeight).map((it) => it.textContent),
+      );
+      assert.match(inView.join(), /Not genuine/);
+      if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/lender-phone.png` });
+    });
+
+    test("the officer's own unfilled template isn't blamed on the borrower", async () => {
+      const page = await open("template", "filled");
+      await choose(page, "#template", demo.file("open.json"));
+      assert.match(await verdict(page, "It couldn't be checked"), /least/i);
+    });
+
     test("a bank's text stays text", async () => {
       const page = await openAccount("mallory");
       await verdict(page, "Met");
