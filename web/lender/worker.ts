@@ -40,6 +40,9 @@ async function add(file: File, fleets: Fleet[]): Promise<void> {
 async function ownTemplate(file: File, { templates, templateKeys }: BuiltIn) {
   const template = await file.text();
   const { hash, signer, inputs } = await readTemplate(template);
+  const unfilled = inputs.find(({ value }) => value === null);
+  if (unfilled)
+    throw new Error(`your template ${file.name} isn't filled in for this application: it lacks “${unfilled.label}”`);
   const own = templates[hash];
   const isSigned = templateKeys.some((key) => key.toLowerCase() === signer);
   if (own !== undefined && !isSigned) return { options: { template: own }, inputs: [] };
