@@ -307,10 +307,10 @@ test("a borrower applies on her phone, logs in on her computer, and sees the dec
   await press(phone, "Check the code");
   await onScreen(phone, "login");
 
-  // The back end can't take the proof until the computer's page has been reloaded.
-  own.site.settings.trust = "missing.json";
   await press(computer, "Confirm with my bank");
   const flow = await browser.tab(FLOW);
+  // The back end can't take the proof until the computer's page has been reloaded.
+  own.site.settings.trust = "missing.json";
   await press(flow, "Agree and log in");
   await logIn(await browser.tab(BANK), "ann");
   await decide(flow, "Share");
