@@ -155,7 +155,9 @@ impl Disclosure {
             ..Self::body()
         };
         for earlier in &self.earlier {
-            hiding.plan_request(&earlier.request, &mut secrets)?;
+            if !earlier.request.is_empty() {
+                hiding.plan_request(&earlier.request, &mut secrets)?;
+            }
             earlier.set_cookies.iter().for_each(|value| secrets.add_cookie(value));
         }
         Ok(secrets)
