@@ -62,7 +62,7 @@ fun main() {
         val url = "https://api.harbor.test:$port/v2/me"
         val page = PageRequest(url, mapOf("Authorization" to "Bearer ${read("ann")}"))
         check(read("ann") !in "$page" && "ticket" !in "$settings")
-        val name = prover.prove(page, Disclosure(reveal = listOf("/name"))).file
+        val name = prover.prove(page, Disclosure(reveal = listOf("/name"), agree = listOf("layout"))).file
         val ofPage = Expected(trust, url = url, cacert = ca)
         check(thrown { verify(name, ofPage) }.reason() == "part")
         check(verify(name, ofPage.copy(inspect = true)).fields == mapOf("/name" to read("ann.name")))

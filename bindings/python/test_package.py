@@ -30,6 +30,7 @@ def read(name: str) -> str:
 PORT = int(os.environ["BANK_PORT"])
 URL = f"https://api.harbor.test:{PORT}/v2/me"
 ALLOW = ["harbor.test", "reads"]
+NAME = Disclosure(reveal=["/name"], agree=["layout"])
 REVIEWED: dict[str, Any] = {"allow": ALLOW, "will_review": True}
 TRUST = [read("fleet/trust.json")]
 CA = read("bank/ca.pem")
@@ -239,9 +240,7 @@ class Package(unittest.TestCase):
             ("none", "usage", 3),
         ]:
             with self.assertRaises(Failure) as caught:
-                new_prover().prove(
-                    cut, Disclosure(reveal=["/name"]), budget=budget, secrets=secrets
-                )
+                new_prover().prove(cut, NAME, budget=budget, secrets=secrets)
             self.assertEqual(caught.exception.kind(), kind)
             self.assertEqual(budget.sessions_lost(), lost)
         values = {"token": read("ann")}
@@ -260,7 +259,7 @@ class Package(unittest.TestCase):
 
     def test_a_page_has_the_commands_forms_and_defaults(self) -> None:
         page = PageRequest(url=URL, headers={"Authorization": f"Bearer {read('ann')}"})
-        proof = PROVER.prove(page, Disclosure(reveal=["/name"])).file
+        proof = PROVER.prove(page, NAME).file
         expected = Expected(trust=TRUST, cacert=CA, url=URL)
         self.assertEqual(self.refusal(proof, expected), ("policy", "part"))
         expected.inspect = True
@@ -303,7 +302,7 @@ class Package(unittest.TestCase):
 
     def test_a_proof_advises_a_new_login_once_a_session_was_lost(self) -> None:
         headers = {"Authorization": f"Bearer {read('eve')}"}
-        name = Disclosure(reveal=["/name"])
+        name = NAME
         self.assertIsNone(
             PROVER.prove(PageRequest(url=URL, headers=headers), name).advice
         )

@@ -53,7 +53,7 @@ async function run(browser: Browser): Promise<Record<string, number>> {
   const session = await sessionOf(browser, demo);
   const padding = "x".repeat(Math.max(0, Number(flags.request) - UNPADDED));
   const request = { url, headers: { Cookie: `session=${session}; pad=${padding}` } };
-  const options = { ...fleet, cacert: demo.read("ca.pem"), reveal: ["/accounts/0/balance"] };
+  const options = { ...fleet, cacert: demo.read("ca.pem"), reveal: ["/accounts/0/balance"], agree: ["layout"] };
 
   const page = await browser.open(site);
   const devtools = await page.createCDPSession();

@@ -88,7 +88,8 @@ test("a dependent request shares the session, after a lookup over an ordinary co
 
 test("a POST is sent once, with the marker behind it", async () => {
   const request = { url: `https://${market.site}/pay`, headers: { Cookie: `id=${LOGIN}` }, body: "month=12" };
-  const proof = await proofOf("prove", request, { ...fleet, reveal: ["/sum"], revealRequestBody: true });
+  const shown = { reveal: ["/sum"], revealRequestBody: true, agree: ["layout"] };
+  const proof = await proofOf("prove", request, { ...fleet, ...shown });
   const { fields } = await verify(proof, { ...lender, server: "harbor.test", inspect: true });
   assert.deepEqual([fields, connections()], [{ "/sum": "7" }, [["POST /pay", "HEAD /"]]]);
 });

@@ -27,6 +27,7 @@ export async function sickFleet(demo: Demo, link: string) {
     cacert: demo.read("ca.pem"),
     secrets: "random" as const,
     reveal: ["/accounts/0/balance"],
+    agree: ["layout"],
   };
   const nodes = JSON.parse(demo.read("nodes.json")) as { name: string; addr: string }[];
   const names = demo.notaries.map((address) => nodes.find(({ addr }) => address.endsWith(addr))!.name);

@@ -25,6 +25,7 @@ const dir = mkdtempSync(join(tmpdir(), "blindnotary-"));
 const children: ChildProcess[] = [];
 const read = (name: string) => readFileSync(join(dir, name), "utf8");
 const BALANCE = "/accounts/0/balance";
+const LAYOUT = ["layout"];
 
 /** A template that shows the name. With `least`, it also proves that some account has that much. */
 function templateOf(url: string, least?: string): string {
@@ -110,7 +111,7 @@ before(
     const cacert = read("bank/ca.pem");
     request = { url: `https://${server}/api/accounts?size=32768`, headers: { Cookie: bank.cookie } };
     const resolve = { [server]: "127.0.0.1" };
-    borrower = { config: read("client.toml"), ...atOneNotary(), cacert, resolve, revealQuery: ["size"] };
+    borrower = { config: read("client.toml"), ...atOneNotary(), cacert, resolve, revealQuery: ["size"], agree: LAYOUT };
     lender = { trust: read("trust.json"), url: request.url, cacert };
   },
   { timeout: 120_000 },
@@ -181,7 +182,7 @@ test("proves over WebSocket with a prepared session, and discloses again offline
     onProgress: ({ step }) => steps.push(step),
   });
   assert.equal(steps[0], "handshake");
-  const { proof } = await api.disclose(capture, { atLeast: [`${BALANCE}=1`], revealQuery: ["size"] });
+  const { proof } = await api.disclose(capture, { atLeast: [`${BALANCE}=1`], revealQuery: ["size"], agree: LAYOUT });
   assert.deepEqual((await api.verify(proof, { ...lender, allowV1Template: true })).at_least, { [BALANCE]: "1" });
 });
 
@@ -202,7 +203,8 @@ test("a whole body comes as its exact bytes, and also as a field only if it is t
 test("a mistyped selector costs no second session", async () => {
   const error = await api.prove(request, { ...borrower, reveal: ["/balanse"] }).catch((error: unknown) => error);
   assert.ok(error instanceof api.BlindnotaryError && error.capture);
-  assert.equal((await api.disclose(error.capture, { reveal: [BALANCE] })).view.fields[BALANCE], bank.balance);
+  const { view } = await api.disclose(error.capture, { reveal: [BALANCE], agree: LAYOUT });
+  assert.equal(view.fields[BALANCE], bank.balance);
 });
 
 test("a code is shown only with consent to its very text, which costs no second session", async () => {
@@ -213,7 +215,7 @@ test("a code is shown only with consent to its very text, which costs no second 
   assert.ok(error instanceof api.BlindnotaryError && error.capture && error.reason === "consent");
   const { view } = await api.disclose(error.capture, { ...asked, willReview: true });
   const agree = view.needs_consent.map(({ text }) => text);
-  assert.deepEqual(agree, [code]);
+  assert.deepEqual(agree, [code, ...LAYOUT]);
   await api.disclose(error.capture, { ...asked, agree });
   await assert.rejects(api.disclose(error.capture, { ...asked, agree: ["another text"] }), { reason: "consent" });
 });

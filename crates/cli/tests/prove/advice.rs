@@ -198,7 +198,7 @@ fn a_file_on_standard_input_is_not_overwritten() {
     for (output, code) in [("login.txt", 2), ("page.proof", 0), ("page.proof", 0)] {
         let ran = Command::new(BINARY)
             .args(["prove", &stage.bank.url("/api/accounts"), "--resolve", &stage.bank.resolve()])
-            .args(["--cacert", "ca.pem", "--reveal", BALANCE, "-b", "-", "-o", output])
+            .args(["--cacert", "ca.pem", "--reveal", BALANCE, "--agree", "layout", "-b", "-", "-o", output])
             .current_dir(stage.cluster.dir())
             .env("XDG_STATE_HOME", stage.cluster.dir())
             .stdin(File::open(stage.cluster.path("login.txt")).unwrap())

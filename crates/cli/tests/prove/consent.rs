@@ -116,3 +116,18 @@ fn a_post_whose_shown_body_has_a_secret_is_refused_before_it_is_sent() {
     assert_eq!(error["advice"], "fix_input");
     stage.prove_url(&url, &[&flags[..], &["--show-credential", "id"]].concat(), "").ok();
 }
+
+#[test]
+fn a_part_of_a_page_needs_consent_to_its_layout_and_a_whole_page_does_not() {
+    let stage = Stage::simulated(1, &[]);
+    let (url, resolve) = (stage.bank.url("/api/accounts"), stage.bank.resolve());
+    let cookies = format!("lang=en; {}; theme=dark", stage.login.cookie);
+    let prove = |flags: &[&str]| {
+        let own = ["prove", &url, "--json", "--cacert", "ca.pem", "--resolve", &resolve, "-b", &cookies];
+        crate::rig::Ran::as_typed(stage.cluster.dir(), &[&own[..], &["-o", "page.proof"], flags].concat(), "")
+    };
+    prove(&["--reveal", "/name"]).refused(1, "the length of each hidden value");
+    assert!(!stage.cluster.path("page.proof").exists());
+    prove(&["--reveal", "/name", "--agree", "layout"]).ok();
+    assert_eq!(prove(&["--reveal", "body"]).ok()["needs_consent"], serde_json::json!([]));
+}

@@ -20,6 +20,7 @@ pub fn balance() -> Options {
     let mut options = Options::default();
     options.disclosure.reveal = vec![BALANCE.parse().unwrap()];
     options.disclosure.reveal_request_body = true;
+    options.disclosure.agree = vec!["layout".into()];
     options
 }
 

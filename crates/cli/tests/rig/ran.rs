@@ -25,6 +25,14 @@ pub struct Ran {
 
 impl Ran {
     pub fn new(dir: impl AsRef<Path>, args: &[&str], stdin: &str) -> Self {
+        let has = |words: &[&str]| args.iter().any(|arg| words.contains(arg));
+        let is_partial = has(&["disclose"]) || (has(&["prove"]) && has(&["--reveal", "--at-least"]));
+        let agreed: &[&str] = if is_partial { &["--agree", "layout"] } else { &[] };
+        Self::as_typed(dir, &[args, agreed].concat(), stdin)
+    }
+
+    /// Unlike [`Ran::new`], this doesn't agree to showing a page's layout.
+    pub fn as_typed(dir: impl AsRef<Path>, args: &[&str], stdin: &str) -> Self {
         let mut command = Command::new(BINARY);
         testbed::clock::impose(&mut command)
             .args(args)

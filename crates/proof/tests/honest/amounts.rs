@@ -10,7 +10,11 @@ fn threshold(text: &str, example: Option<&str>) -> Threshold {
 }
 
 fn bound(text: &str, example: Option<&str>) -> Disclosure {
-    Disclosure { at_least: vec![threshold(text, example)], ..Disclosure::default() }
+    Disclosure {
+        at_least: vec![threshold(text, example)],
+        agree: vec!["layout".into()],
+        ..Disclosure::default()
+    }
 }
 
 #[test]
@@ -90,7 +94,8 @@ fn a_word_beside_an_amount_is_shown_with_it_or_named_by_the_lenders_example() {
     ] {
         let page = format!("<html><table><tr><td>{line}</table></html>");
         let capture = world.page("text/html", &page);
-        let reveal = Disclosure { reveal: vec!["#b".parse().unwrap()], ..Disclosure::default() };
+        let reveal =
+            Disclosure { reveal: vec!["#b".parse().unwrap()], will_review: true, ..Disclosure::default() };
         let report = world.verify(&capture.disclose(&reveal).unwrap().0).unwrap().report().unwrap();
         assert_eq!(report.fields["#b"].as_str().unwrap().trim(), shown);
         let bare = if line.contains('$') { "$1,234.56" } else { "1,234.56" };

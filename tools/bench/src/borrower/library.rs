@@ -35,6 +35,7 @@ pub async fn prove(
     let job = Job::new(&stage.args, arrival.work, bank.port(), arrival.bank_delay)?;
     let request = job.request()?;
     let mut options = Options::default();
+    options.disclosure.agree = vec!["layout".into()];
     options.disclosure.reveal =
         job.reveal.iter().map(|selector| selector.parse()).collect::<Result<_, _>>()?;
 

@@ -73,6 +73,7 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Resu
         command.args([&job.url, "-H", &format!("Cookie: {}", job.cookies)]);
         command.args(job.form.iter().flat_map(|form| ["--data", form]));
         command.args(job.reveal.iter().flat_map(|selector| ["--reveal", selector]));
+        command.args(["--agree", "layout"]);
         harbor::HOST.to_owned()
     };
     command.args(["--json", "--resolve", &format!("{host}:{}:{address}", bank.port())]);

@@ -123,7 +123,8 @@ impl Trip {
             request = request.method("POST")?.body("transfer=1");
         }
         let reveal = vec![if self.kind == Kind::OpenPost { "body" } else { record::FIELD }.parse()?];
-        let disclosure = Disclosure { reveal, reveal_request_body: true, ..Disclosure::default() };
+        let agree = vec!["layout".to_owned()];
+        let disclosure = Disclosure { reveal, agree, reveal_request_body: true, ..Disclosure::default() };
         let options = Options { disclosure, ..Options::default() };
 
         let trip = self.clone();

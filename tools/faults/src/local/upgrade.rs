@@ -124,6 +124,6 @@ fn old_borrower(fleet: &Testbed, notary: &str, bank: &Bank, cookie: &str) -> Res
     command.current_dir(cluster.dir()).env("XDG_STATE_HOME", cluster.dir());
     command.args(["prove", &bank.url("/api/accounts"), "--resolve", &bank.resolve()]);
     command.args(["-H", &format!("Cookie: {cookie}"), "--reveal", record::FIELD]);
-    command.args(["--config", "old-client.toml"]);
+    command.args(["--agree", "layout", "--config", "old-client.toml"]);
     Ok(command)
 }

@@ -51,6 +51,7 @@ pub(super) fn list(contents: &Contents, private: &Private) -> BTreeSet<ConsentIt
     let (constants, texts) = (Known::new(constants), Known::new(texts.join("\n")));
     for view in &contents.views {
         items.extend(layout::extras(view, private.body(view), &constants, &texts));
+        items.extend(layout::plain(view).filter(|_| findings.is_none()));
     }
     let about = "a code, which may be a reference or a login";
     items.extend(codes.into_iter().map(|code| ConsentItem::new(ConsentKind::Code, about, code)));

@@ -1,4 +1,4 @@
-//! What a proof discloses on the way to its fields, beyond a page's plain layout.
+//! What a proof discloses on the way to its fields.
 //!
 //! A verifier walks the page, and so sees names of tags, attributes, keys and headers, some styles, the values that
 //! selectors test, and the length of every hidden value. Most of that is the same for every customer.
@@ -15,6 +15,9 @@ use crate::{Piece, View, view::with_gaps};
 const MOST_DIGITS: usize = 3;
 /// How many bytes before a hidden flag are searched for its name.
 const FLAG_CONTEXT: usize = 60;
+
+/// The text of the item for a page's plain layout. It is the same for every page, so that a script can agree to it.
+const LAYOUT: &str = "layout";
 
 /// A text that the lender gets anyway.
 pub(super) struct Known {
@@ -47,7 +50,14 @@ impl Known {
     }
 }
 
-/// What `view` tells of the customer unasked. `body` is all of its body, and `texts` are those of its fields.
+/// The one item for the plain layout of a page, unless all of it is shown.
+pub(super) fn plain(view: &View) -> Option<ConsentItem> {
+    let about =
+        "the names of the page's keys and tags, its number of rows, and the length of each hidden value";
+    view.body().is_none().then(|| ConsentItem::new(ConsentKind::Layout, about, LAYOUT))
+}
+
+/// What `view` tells besides what was chosen. `body` is all of its body, and `texts` are those of its fields.
 pub(super) fn extras(view: &View, body: &[u8], constants: &Known, texts: &Known) -> Vec<ConsentItem> {
     let extra = |about: &str, text: String| ConsentItem::new(ConsentKind::Extra, about, text);
     let is_new = |word: &str| !constants.has(word) && !texts.has(word);

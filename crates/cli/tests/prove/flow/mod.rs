@@ -159,6 +159,22 @@ async fn a_code_that_may_be_a_token_needs_the_borrowers_tick() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn ordinary_cookies_beside_the_login_cost_no_proof_and_only_a_shown_one_needs_a_tick() {
+    let scene = Scene::new();
+    scene.serve(json!({ "name": "Alexandra", "theme": "dark", "lang": "en" }));
+    let skeleton = json!({ "name": "{name}", "theme": "{any}", "lang": "en" });
+    let template = scene.template(json!({ "optional_cookies": ["lang", "theme", "who"], "json": skeleton }));
+    for (who, needs_tick) in [("guest", false), ("Alexandra", true)] {
+        let mut host = scene.logged_in(&template, Counts::default()).await;
+        host.jar = format!("lang=en; {LOGIN}; theme=dark; who={who}");
+        host.script("GET /me", &[], None);
+        assert_eq!(host.reach(Review).await.text().contains("Check these codes"), needs_tick);
+        host.share(&scene.stage).await;
+        assert_eq!(scene.inspect()["fields"], json!({ "name": "Alexandra" }));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_answer_in_place_of_the_page_has_its_trouble_and_passes() {
     let scene = Scene::new();
     for (status, body, is_for_all, trouble) in [

@@ -83,7 +83,11 @@ fn a_fragment_with_more_than_its_length_proves_no_total() {
 #[test]
 fn a_page_that_breaks_off_before_a_sign_meets_no_bound_without_a_template() {
     let world = World::new();
-    let disclosure = crate::Disclosure { at_least: vec!["#a=5".parse().unwrap()], ..Default::default() };
+    let disclosure = crate::Disclosure {
+        at_least: vec!["#a=5".parse().unwrap()],
+        agree: vec!["layout".into()],
+        ..Default::default()
+    };
     let proved = |body: &str| world.prove(&world.page("text/html", body), &disclosure);
     refused(proved("<html><p><b id=a>6</b>"), Kind::Selector, "cut short");
     refused(proved("<p><b id=a>6</b>"), Kind::Selector, "cut short");
