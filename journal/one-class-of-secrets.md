@@ -14,8 +14,9 @@ choosing a POST's operation. All five now pass as ordinary tests.
 left of it is one question: was any random value sent? If not, some setting is the login, and none may be uncovered.
 
 Choosing 16 over 22 has a cost. A password of 16 to 21 characters that looks random, sent beside a random cookie, may now lose three
-sessions and not one. Choosing 22 would have stopped asking about tokens of 16 to 21 characters in a page, which is worse. A wordy value of 80
-characters no longer counts as random.
+sessions and not one. Choosing 22 would have stopped asking about tokens of 16 to 21 characters in a page, which is worse. I also dropped the rule that
+80 characters of any form are beyond guessing. That took the failover from every request with a long plain header, the fault tester's among them, so
+it is back, for the limit on sessions alone.
 
 The lists of names in `crates/template/src/logins.rs` stay. They decide which stored templates parse, and guard no secret.
 

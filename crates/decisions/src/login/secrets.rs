@@ -12,6 +12,9 @@ use crate::login::headers::is_browsers_own;
 /// The hash by which a client knows a login, or a reference that stands for one.
 pub type Key = [u8; 32];
 
+/// This many characters hold a dozen words, which is more than anyone types as a password.
+const LONGER_THAN_TYPED: usize = 80;
+
 /// What a request hides from the notary, which decides how many of its login's sessions may fail.
 ///
 /// Unless the borrower declares them, a request's secrets are `random` only if it has a cookie or a bearer token that is
@@ -111,6 +114,7 @@ impl<'a> Hidden<'a> {
         match self.role {
             Role::HandedOut => false,
             Role::Typed => !self.bytes.is_empty(),
+            _ if decoded(self.bytes).chars().count() >= LONGER_THAN_TYPED => false,
             Role::Cookie => !matches!(Class::of(self.bytes), Class::Trivial | Class::Token),
             Role::Bearer | Role::InQuery | Role::Other => !decoded(self.bytes).is_empty() && !self.is_token(),
         }
