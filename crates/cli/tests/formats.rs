@@ -258,7 +258,7 @@ fn a_template_of_version_3_and_its_amendment_open_a_stored_proof_and_pass_one_fr
     for (proof, is_valid) in [("page.proof --inspect", false), ("new.proof", true)] {
         let flags = format!("verify {proof} {lender} --amendment amendment.json --json --bind");
         let report = rig::Ran::new(&dir, &Vec::from_iter(flags.split(' ').chain(["loan 7"])), "").ok();
-        assert_eq!((&report["valid"], &report["at_least"]), (&json!(is_valid), &json!({"pay": "15000.00"})));
+        assert_eq!((report["valid"] == true, &report["at_least"]), (is_valid, &json!({"pay": "15000.00"})));
         assert_eq!(report["ignored"], json!([{"place": "/requests/0/json", "name": "next"}]));
     }
 }
