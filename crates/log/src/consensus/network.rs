@@ -99,7 +99,13 @@ impl Channel {
 
     async fn send(&self, vote: Option<Vote>, message: RaftRequest) -> Result<PeerReply, Unreachable<Types>> {
         let request = self.address(vote, message);
-        self.network.peers.shared(self.to).call(request, PATIENCE).await.map_err(unreachable)
+        let peer = self.network.peers.shared(self.to);
+        let reply = tokio::select! {
+            biased;
+            reply = peer.call(request, PATIENCE) => reply,
+            () = self.network.peers.await_replaced(&peer) => Err(io::Error::other("its connection was replaced")),
+        };
+        reply.map_err(unreachable)
     }
 
     /// How many appends may be under way. To a quick follower, more would only be smaller ones.

@@ -242,6 +242,17 @@ impl Peers {
         peer
     }
 
+    /// Returns once `peer` is no longer the [shared](Self::shared) connection, as after a change of members. No greeting
+    /// goes by it then, so nothing would show that it is dead.
+    pub async fn await_replaced(&self, peer: &Arc<Peer>) {
+        loop {
+            sleep(ALIVE).await;
+            if !self.known.lock().links.get(&peer.id).is_some_and(|shared| Arc::ptr_eq(shared, peer)) {
+                return;
+            }
+        }
+    }
+
     /// A connection of its own, for bulk that must not delay heartbeats.
     pub fn separate(&self, id: RaftId) -> Peer {
         self.peer(id, self.shared(id).remote.another())
