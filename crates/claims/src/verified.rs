@@ -8,6 +8,7 @@ use blindnotary_trust::Attested;
 use crate::{
     Contents, Finding, FindingKind, Report, Selector, Template, Threshold, View,
     error::Result,
+    escape,
     evidence::Vouched,
     view::{TrustReport, rfc3339},
 };
@@ -79,7 +80,12 @@ impl Verified {
         let of_format = of_format.map(|_| {
             "The proof is of format 5, in which a row that the page hides or strikes out counts.".to_owned()
         });
-        let of_sessions = BTreeSet::from_iter(handshakes.chain(pages).chain(excused).chain(of_format));
+        let skips =
+            self.template().and_then(Template::shape).into_iter().flat_map(|shape| shape.skipped_values());
+        let skips =
+            skips.map(|place| format!("The template skips whatever the page has at {}.", escape(&place)));
+        let of_sessions =
+            BTreeSet::from_iter(handshakes.chain(pages).chain(excused).chain(of_format).chain(skips));
         // The template's is the same in each of its proofs, so it comes last.
         let is_asked = self.verdict.as_ref().is_some_and(|verdict| !verdict.at_least.is_empty());
         let of_bounds = (is_asked || self.has_bounds()).then(|| {

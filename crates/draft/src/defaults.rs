@@ -5,7 +5,7 @@
 use blindnotary_shape::Shape;
 use serde_json::{Map, Value};
 
-use crate::{Answers, check::Checked, file, interview::Applied, markup};
+use crate::{Answers, check::Checked, file, interview::Applied, json::tree::Node, markup};
 
 /// A request's shape under some answers, with no question left.
 pub struct Attempt {
@@ -19,6 +19,8 @@ pub struct Attempt {
     pub nestings: Vec<usize>,
     /// All of the template's fields.
     pub fields: Map<String, Value>,
+    /// Each customer's page, if it is JSON.
+    pub roots: Vec<Node>,
     pub checked: Checked,
     pub applied: Applied,
     pub notes: Vec<String>,

@@ -17,6 +17,7 @@ use crate::{
     format::{Format, response},
     head,
     interview::{Applied, Interview},
+    json::{closing, tree::Node},
     lengths, markup,
     old::{self, Old},
     spelling, unlike,
@@ -30,16 +31,22 @@ const USUAL_CURSOR: usize = 128;
 
 /// A template's requests, and the shapes that they have so far.
 pub struct Draft {
-    file: Value,
+    pub(crate) file: Value,
     /// For each request.
-    old: Vec<Old>,
+    pub(crate) old: Vec<Old>,
+    /// Whether the author's file was of version 4.
+    pub(crate) was_closed: bool,
     pointers: Vec<Pointer>,
-    fields: Map<String, Value>,
+    pub(crate) fields: Map<String, Value>,
     /// The fields that some request has, each with that request's index.
     placed: BTreeMap<String, usize>,
     /// Those of them that depend on which row a borrower picks.
     picked: Vec<String>,
-    applied: Applied,
+    pub(crate) applied: Applied,
+    /// By their requests' indexes, each customer's first page of JSON.
+    pub(crate) roots: BTreeMap<usize, Vec<Node>>,
+    /// The place of each value that [`Draft::close`] described.
+    pub(crate) described: Vec<String>,
     /// By their requests' indexes, the least `nesting` of each unit of markup.
     nestings: BTreeMap<usize, Vec<usize>>,
     /// Whether its only request is known to fit in a proof. Building readers takes seconds.
@@ -81,13 +88,16 @@ pub struct Body<'p> {
 }
 
 impl Draft {
-    /// Starts from a file of version 3, whose shapes it replaces. `link` names the id that all pages share, and
+    /// Starts from a file of version 3 or 4, whose shapes it replaces. `link` names the id that all pages share, and
     /// `now_ms` is the time since 1970.
     pub fn new(text: &str, pointers: Vec<Pointer>, link: Option<&str>, now_ms: u64) -> Result<Self> {
         let mut file = file::parse(text)?;
-        if file["version"] != 3 {
-            return Err(Error("only version 3 can be drafted, so run `template upgrade` first".to_owned()));
+        if !file::has_shapes(&file) {
+            return Err(Error(
+                "only versions 3 and 4 can be drafted, so run `template upgrade` first".to_owned(),
+            ));
         }
+        let was_closed = std::mem::replace(&mut file["version"], 3.into()) == 4;
         file::remove(&mut file, "signature");
         link.into_iter().for_each(|link| file["link"] = link.into());
         let old = file::requests(&file).iter().cloned().map(Old).collect();
@@ -131,12 +141,15 @@ impl Draft {
         Ok(Self {
             file,
             old,
+            was_closed,
             pointers,
             fields,
             placed: BTreeMap::new(),
             picked: Vec::new(),
             applied: Applied::default(),
             nestings: BTreeMap::new(),
+            roots: BTreeMap::new(),
+            described: Vec::new(),
             is_compiled: false,
             last_shape: Value::Null,
             today: blindnotary_shape::latest_day(now_ms),
@@ -236,6 +249,9 @@ impl Draft {
         self.picked.extend(if has_picked_hole { attempt.placed.clone() } else { attempt.checked.picked });
         self.placed.extend(attempt.placed.into_iter().map(|name| (name, request)));
         self.nestings.insert(request, attempt.nestings);
+        if !attempt.roots.is_empty() {
+            self.roots.insert(request, attempt.roots);
+        }
         self.applied = attempt.applied;
         self.is_compiled = defaults.is_compiled && self.old.len() == 1;
         self.fields = attempt.fields;
@@ -351,7 +367,7 @@ impl Draft {
         if let Some(id) = self.picked_hole(request) {
             body.placed.iter().try_for_each(|field| interview.check_picked(field, id))?;
         }
-        old::review(&mut interview, &body.keys)?;
+        old::review(&mut interview, &body.keys, self.was_closed)?;
         interview.applied.extend(self.applied.clone());
         if !interview.questions.is_empty() {
             // A misspelled hold is the likeliest cause of a doubt.
@@ -360,14 +376,14 @@ impl Draft {
             }
             return Ok(Err(interview.questions));
         }
-        let Interview { applied, notes, defaults, fields, .. } = interview;
+        let Interview { roots, applied, notes, defaults, fields, .. } = interview;
         let placed = body.placed.iter().map(|it| it.name.clone()).collect();
         let nestings = body.meant.nestings();
         let mut keys = body.keys;
         if interview.counts_bytes {
             keys[lengths::KEY] = true.into();
         }
-        Ok(Ok(Attempt { keys, shape, placed, nestings, fields, checked, applied, notes, defaults }))
+        Ok(Ok(Attempt { roots, keys, shape, placed, nestings, fields, checked, applied, notes, defaults }))
     }
 
     /// The template so far without its bounds, once every request has its shape. Every sample must fit that.
@@ -383,7 +399,14 @@ impl Draft {
         answers: &Answers,
     ) -> Result<Vec<Question>> {
         let mut interview = Interview::new(answers, 0, Map::new());
-        for new @ NewName { place, name } in BTreeSet::from_iter(names.iter().flatten()) {
+        let all = BTreeSet::from_iter(names.iter().flatten());
+        for &new in &all {
+            let change = new.change().filter(|_| self.file["version"] == 4);
+            let (place, name, free) = match change {
+                Some((None, _)) => continue,
+                Some((Some(key), sort)) => (&new.place, key, closing::of_new_key(sort)),
+                None => (&new.place, new.name.as_str(), ANY.into()),
+            };
             let values = Vec::from_iter(
                 names.iter().map(|it| it.contains(new).then(|| "(on a later page)".to_owned())),
             );
@@ -395,9 +418,14 @@ impl Draft {
             }
             let object = self.file.pointer_mut(place).filter(|it| place.contains("/json") && it.is_object());
             let held = (!is_needed).then(|| "missing".to_owned());
-            let beside = Beside { name: name.clone(), values, other_rows: Vec::new(), held };
+            let beside = Beside { name: name.to_owned(), values, other_rows: Vec::new(), held };
             match (object, interview.holds(beside)?) {
-                (Some(object), false) if interview.questions.is_empty() => object[name] = ANY.into(),
+                (Some(object), false) if interview.questions.is_empty() => {
+                    match (object.get_mut(name), change) {
+                        (Some(known), Some((_, sort))) if *known != free => closing::widen(known, sort),
+                        _ => object[name] = free,
+                    }
+                }
                 (Some(_), false) => {}
                 _ if !is_needed => {}
                 _ => {
@@ -406,6 +434,9 @@ impl Draft {
                     )));
                 }
             }
+        }
+        if interview.questions.is_empty() {
+            self.widen(&all);
         }
         self.applied.extend(interview.applied);
         Ok(interview.questions)
@@ -441,7 +472,7 @@ impl Draft {
         let text = file::write(&self.file);
         let refusal = |cause: String| Error(format!("no template can say this: {cause}"));
         let template = Template::parse(&text).map_err(|mistakes| refusal(mistakes.to_string()))?;
-        if !self.is_compiled {
+        if !self.is_compiled || template.version() > 3 {
             template.compiled().map_err(|error| refusal(error.to_string()))?;
         }
         Ok(text)

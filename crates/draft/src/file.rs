@@ -18,11 +18,16 @@ const LAST: &str = "json lists markup csv row requests fields";
 /// The widest value that stays on one line.
 const WIDTH: usize = 80;
 
-/// Whether `text` is a draft of version 3 in which some request has no shape yet.
+/// Whether `text` is a draft in which some request has no shape yet.
 pub fn is_unfinished(text: &str) -> bool {
     let lacks_shape =
         |request: &Value| !is_document(request) && BODY_KEYS.iter().all(|key| request.get(key).is_none());
-    parse(text).is_ok_and(|file| file["version"] == 3 && requests(&file).iter().any(lacks_shape))
+    parse(text).is_ok_and(|file| has_shapes(&file) && requests(&file).iter().any(lacks_shape))
+}
+
+/// Whether the file is of a version in which requests have shapes.
+pub fn has_shapes(file: &Value) -> bool {
+    file["version"] == 3 || file["version"] == 4
 }
 
 /// The draft `text`, with the requests of the draft `other` after its own, and with its word on any new hole.

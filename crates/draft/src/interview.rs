@@ -6,7 +6,7 @@ use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use crate::{Error, Pointer, Result, old::Old, wording::without_figures};
+use crate::{Error, Pointer, Result, json::tree::Node, old::Old, wording::without_figures};
 
 /// Among [`Answers::free`], [`Answers::keep`] or [`Answers::omit`], stands for all that have no answer of their own.
 pub const REST: &str = "rest";
@@ -184,6 +184,8 @@ pub struct Interview<'a> {
     pub below_zero: BTreeSet<String>,
     /// The template's `fields`.
     pub fields: Map<String, Value>,
+    /// Each customer's page, if it is JSON.
+    pub roots: Vec<Node>,
     pub questions: Vec<Question>,
     pub applied: Applied,
     /// The texts that were kept out of the template.
@@ -221,6 +223,7 @@ impl<'a> Interview<'a> {
             repeated: BTreeSet::new(),
             below_zero: BTreeSet::new(),
             fields,
+            roots: Vec::new(),
             questions: Vec::new(),
             applied: Applied::default(),
             omitted: Vec::new(),

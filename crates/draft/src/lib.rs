@@ -28,6 +28,7 @@ mod amend;
 mod calendar;
 mod charset;
 mod check;
+mod closing;
 mod csv;
 mod defaults;
 mod draft;

@@ -31,7 +31,10 @@ fn lists(request: &Value) -> impl Iterator<Item = &Value> {
 impl Old {
     /// The list of JSON at this pointer, or null.
     pub fn list_at(&self, pointer: &str) -> &Value {
-        bodies(&self.0).find_map(|body| body["lists"].get(pointer)).unwrap_or(&Value::Null)
+        let closed = pointer.replace(ANY, "{value}");
+        bodies(&self.0)
+            .find_map(|body| body["lists"].get(pointer).or(body["lists"].get(&closed)))
+            .unwrap_or(&Value::Null)
     }
 
     /// The unit of markup or the CSV whose row has `field`, or null.
@@ -56,17 +59,21 @@ impl Old {
     }
 }
 
-/// Asks about whatever the old request required, and its `new` keys don't.
-pub fn review(interview: &mut Interview, new: &Value) -> Result<()> {
+/// Asks about whatever the old request required, and its `new` keys don't. If they `will_close`, that may
+/// hold a literal or an empty list again.
+pub fn review(interview: &mut Interview, new: &Value, will_close: bool) -> Result<()> {
     let mut kept = demands(new);
     let words = interview.fields.values().flat_map(|field| field["take"].as_array()).flatten();
     let words = Vec::from_iter(words);
     words.iter().for_each(|word| add_words("row", word, &mut kept));
     let is_word_of_field =
         |demand: &String| words.iter().any(|word| demand.ends_with(&format!(" is {word}")));
-    let lost = Vec::from_iter(
-        demands(&interview.old.0).into_iter().filter(|it| !kept.contains(it) && !is_word_of_field(it)),
-    );
+    let may_return = |demand: &String| {
+        will_close
+            && demand.rsplit_once(" is ").is_some_and(|(_, it)| ["null", "true", "false", "[]"].contains(&it))
+    };
+    let mut lost = Vec::from_iter(demands(&interview.old.0));
+    lost.retain(|it| !kept.contains(it) && !is_word_of_field(it) && !may_return(it));
     if lost.is_empty() {
         return Ok(());
     }
@@ -112,8 +119,13 @@ fn empty_cells(row: &Value) -> usize {
 /// Adds each constant of a skeleton that stands at `place`.
 fn add_constants(value: &Value, place: &str, demands: &mut BTreeSet<String>) {
     match value {
+        // What only describes a page is drafted anew from the samples.
+        Value::Object(members) if members.contains_key("{or}") => {}
+        Value::Array(items) if items.last().is_some_and(|it| it == "{more}") => {}
         Value::Object(members) if !members.is_empty() => {
-            members.iter().for_each(|(key, it)| add_constants(it, &format!("{place}{key}."), demands));
+            for (key, it) in members {
+                add_constants(it, &format!("{place}{}.", if key == "{value}" { ANY } else { key }), demands);
+            }
         }
         Value::Array(items) if !items.is_empty() => {
             items.iter().for_each(|it| add_constants(it, place, demands))

@@ -26,7 +26,10 @@ pub struct Upgraded {
 pub fn upgrade(text: &str) -> Result<Upgraded> {
     let template = Template::parse(text).map_err(|mistakes| Error(mistakes.to_string()))?;
     if template.version() >= 3 {
-        return Err(Error("the template is of version 3 already".to_owned()));
+        return Err(Error(format!(
+            "the template is of version {} already, so run `template draft` on it",
+            template.version()
+        )));
     }
     let mut file = file::parse(text)?;
     let mut upgraded = Upgraded { text: String::new(), fields: Vec::new(), notes: Vec::new() };

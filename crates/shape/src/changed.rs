@@ -1,7 +1,9 @@
 //! A shape that ignores names which the bank has added since it was written.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use crate::closed::Sort;
 use crate::language::{Body, Field, Form, Kind, Node, Shape, Word};
 use crate::{MAX_NAME, MAX_NEW_NAMES, NewName, ShapeError};
 
@@ -14,11 +16,26 @@ impl Shape {
             return Err(ShapeError::new("", cause));
         }
         let mut shape = self.clone();
+        // Freeing a value takes away the places inside it, so that comes last, and from the inside out.
+        let mut names = Vec::from_iter(names);
+        names.sort_by_key(|new| match Sort::split(new) {
+            Some((key, Sort::Nested)) if self.is_closed => Some(Reverse((&new.place, key))),
+            _ => None,
+        });
         for new in names {
             let is_ignored = shape.fields.iter_mut().any(|field| field.ignore(new))
-                || shape.requests.iter_mut().any(|it| it.head.ignore(new) || it.body.ignore(new));
+                || shape.requests.iter_mut().any(|it| it.head.ignore(new) || it.body.ignore(self, new));
             if !is_ignored {
-                return Err(ShapeError::new(&new.place, format!("{:?} can't be a new name here", new.name)));
+                let lacks_sort = self.is_closed && Sort::split(new).is_none();
+                let hint = if lacks_sort {
+                    ". A new key says what it holds, as in tier:null or tier:{value}"
+                } else {
+                    ""
+                };
+                return Err(ShapeError::new(
+                    &new.place,
+                    format!("{:?} can't be a new name here{hint}", new.name),
+                ));
             }
         }
         for request in &shape.requests {
@@ -35,8 +52,9 @@ pub fn are_within_limits(names: &BTreeSet<NewName>) -> bool {
 }
 
 impl Body {
-    fn ignore(&mut self, new: &NewName) -> bool {
+    fn ignore(&mut self, shape: &Shape, new: &NewName) -> bool {
         match self {
+            Self::Json(node) if shape.is_closed => node.allow_change(new, &shape.end_flags),
             Self::Json(node) => node.ignore(new),
             Self::Markup(markup) => markup.ignore(new),
             Self::Csv(_) | Self::Outline(_) | Self::Document(_) => false,

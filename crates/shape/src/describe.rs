@@ -151,12 +151,15 @@ impl Shape {
         constants
     }
 
-    /// What the readers pass over in some page, in English, if anything. Rows that aren't taken don't count.
+    /// What the readers pass over in some page, in English, if anything. Rows that aren't taken don't count, and
+    /// nor do a closed shape's [skips](Shape::skipped_values), which its author declared.
     pub fn unread(&self) -> Option<&'static str> {
         self.requests.iter().find_map(|request| match &request.body {
             Body::Markup(_) => Some("the markup outside its rows"),
             Body::Csv(_) => Some("the free cells and lines of CSV"),
-            Body::Json(node) => node.has_free_part().then_some("whatever JSON has at each {any}"),
+            Body::Json(node) => {
+                (!self.is_closed && node.has_free_part()).then_some("whatever JSON has at each {any}")
+            }
             Body::Outline(_) | Body::Document(_) => None,
         })
     }

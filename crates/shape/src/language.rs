@@ -20,6 +20,8 @@ use crate::veil::Veil;
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub(crate) edition: Edition,
+    /// Whether it [describes all of its pages](crate::closed).
+    pub(crate) is_closed: bool,
     pub(crate) requests: Vec<Request>,
     /// In the order of their names, and then a copy of the link for each further home that it has.
     pub(crate) fields: Vec<Field>,
@@ -155,6 +157,17 @@ pub struct Node {
 #[derive(Clone, Debug)]
 pub enum Form {
     Free,
+    /// Any string, number, `true`, `false` or `null`.
+    Scalar,
+    /// One of these, which the first byte tells apart. None has a field.
+    Either(Vec<Node>),
+    /// The value of a key that may be missing.
+    Optional(Box<Node>),
+    /// A list of any number of items that have no field, or an object with such values under any keys.
+    Each {
+        has_keys: bool,
+        item: Box<Node>,
+    },
     /// A constant string.
     Text(String),
     /// A constant number, `true`, `false` or `null`, as it is spelled.
@@ -192,7 +205,7 @@ impl Node {
 
     /// Whether an object must have it exactly once.
     pub fn is_needed(&self) -> bool {
-        !matches!(self.form, Form::Free | Form::Cursor(_))
+        !matches!(self.form, Form::Free | Form::Scalar | Form::Optional(_) | Form::Cursor(_))
     }
 
     /// Calls `visit` on it, and on all that is inside it.
@@ -200,8 +213,12 @@ impl Node {
         visit(self);
         match &mut self.form {
             Form::Object(members) => members.iter_mut().for_each(|(_, node)| node.visit(visit)),
-            Form::Items(items) => items.iter_mut().for_each(|node| node.visit(visit)),
-            Form::Guarded(_, node) | Form::Quoted(node) | Form::Rows { row: node, .. } => node.visit(visit),
+            Form::Items(items) | Form::Either(items) => items.iter_mut().for_each(|node| node.visit(visit)),
+            Form::Guarded(_, node)
+            | Form::Quoted(node)
+            | Form::Optional(node)
+            | Form::Each { item: node, .. }
+            | Form::Rows { row: node, .. } => node.visit(visit),
             _ => {}
         }
     }

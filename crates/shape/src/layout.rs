@@ -69,7 +69,7 @@ fn clauses(object: &Value, is_wanted: impl Fn(&str) -> bool) -> String {
 /// JSON with fewer quotes, and with dots for what is free.
 fn plain(value: &Value) -> String {
     match value {
-        Value::String(text) if text == "{any}" => "…".to_owned(),
+        Value::String(text) if ["{any}", "{value}", "{skip}"].contains(&text.as_str()) => "…".to_owned(),
         Value::Array(items) => format!("[{}]", Vec::from_iter(items.iter().map(plain)).join(", ")),
         Value::Object(members) => {
             let member = |(key, value): (&String, &Value)| match key

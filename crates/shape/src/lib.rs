@@ -37,6 +37,7 @@
 //! ```
 
 mod changed;
+mod closed;
 mod compile;
 mod cut;
 mod describe;

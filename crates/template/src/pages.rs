@@ -57,7 +57,7 @@ impl std::fmt::Debug for Pages {
 }
 
 impl Template {
-    /// The shape of its pages. Only a template of version 3 has one.
+    /// The shape of its pages. Only a template of version 3 or 4 has one.
     pub fn shape(&self) -> Option<&Shape> {
         self.pages.as_ref().map(|pages| &pages.shape)
     }
@@ -158,7 +158,7 @@ impl Template {
     pub fn compiled(&self) -> Result<&Compiled, Mistakes> {
         let mut mistakes = Mistakes::default();
         let Some(pages) = &self.pages else {
-            mistakes.add("version", "only a template of version 3 has a shape");
+            mistakes.add("version", "only a template of version 3 or 4 has a shape");
             return Err(mistakes);
         };
         pages.compiled.get_or_init(|| pages.shape.compile()).as_ref().map_err(|error| {

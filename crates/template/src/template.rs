@@ -197,7 +197,7 @@ impl Template {
 pub(crate) fn check_current(version: u8) -> Result<(), String> {
     match version {
         old @ ..3 => Err(format!(
-            "the template is of version {old}, and new proofs need version 3. Its author makes one with \
+            "the template is of version {old}, and new proofs need version 3 or 4. Its author makes one with \
                  `blindnotary template upgrade`"
         )),
         _ => Ok(()),

@@ -129,7 +129,7 @@ pub fn of_whole_page(
     let hides_language = languages.any(|it| it.value.iter().any(|piece| matches!(piece, Piece::Hidden(_))));
     if view.body().is_none() || view.has_content_range() || hides_language {
         let problem = "it shows only a part of the page, and the rest may hold a sign, a currency or an error. Ask for \
-                       the whole body, or for a proof under a template of version 3";
+                       the whole body, or for a proof under a template";
         doubts.push(Doubt::new("part", problem));
     } else if !shows_end(view) {
         let problem = "nothing shows that the body is whole: it is no complete JSON, no HTML that ends with </html>, and \

@@ -110,7 +110,15 @@ pub(super) fn items(
         shown.push(value.clone());
     }
     for new in told.ignored {
-        let about = "a name that your page has and the template doesn't know, without its value";
+        let about = match new.change().filter(|_| shape.is_closed()) {
+            Some((Some(_), _)) => {
+                "a key that the template doesn't know, and its sort of value, without any text or number"
+            }
+            Some((None, _)) => {
+                &format!("the sort of value that your page has at {}, without any text or number", new.place)
+            }
+            None => "a name that your page has and the template doesn't know, without its value",
+        };
         items.push(ConsentItem::new(ConsentKind::Extra, about, &new.name));
         shown.push(new.name.clone());
     }

@@ -76,7 +76,10 @@ fn a_trial_tells_a_short_balance_from_a_changed_page_and_a_broken_one() {
     assert_eq!(desk.tried(&pretty, 0)["fields"], json!({"funds": ["6000.00"], "holder": ["Ann"]}));
     assert_eq!(desk.tried(&ANN.replace("6000", "-6000"), 1)["reason"], "unmet");
     let changed = desk.tried(&ANN.replace("\"no\"", "\"tier\""), 1);
-    assert_eq!(changed["new_names"], json!([{"place": "/requests/0/json/accounts/0", "name": "tier"}]));
+    assert_eq!(
+        changed["new_names"],
+        json!([{"place": "/requests/0/json/accounts/0", "name": "tier:{value}"}])
+    );
     let broken = desk.tried(&ANN.replace("6000.00", "6.000,00"), 1);
     assert!(
         broken["reason"] == "changed" && broken["near"].as_str().unwrap().contains("▶\"6.000,00"),
@@ -86,6 +89,55 @@ fn a_trial_tells_a_short_balance_from_a_changed_page_and_a_broken_one() {
         format!("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: {}\r\n", ANN.len());
     desk.tried(&format!("{head}Cache-Control: private, max-age=900000\r\n\r\n{ANN}"), 0);
     assert_eq!(desk.tried(&format!("{head}Cache-Control: max-age=900000\r\n\r\n{ANN}"), 1)["reason"], "age");
+}
+
+#[test]
+fn a_draft_of_json_is_closed_and_holds_what_its_samples_share() {
+    let desk = Desk::new();
+    let page = |name: &str, more: Value| {
+        let mut page = json!({"name": name, "actingFor": null, "notices": [], "beta": false, "seen": name.len(),
+            "accounts": [{"kind": "CHECKING", "sum": "6000.00", "lien": null, "tags": [name]},
+                {"kind": "LOAN", "sum": "7.00", "lien": {"owed": 7}}],
+            "home": {"city": name, "abroad": false}, "byId": {name: 1}});
+        page.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+        page.to_string()
+    };
+    desk.write(
+        "ann.json",
+        &page("Ann", json!({}))
+            .replace(r#"{"Ann":1}"#, r#"{"a1":1}"#)
+            .replace(r#"["Ann"]"#, "[]")
+            .replace(r#""city":"Ann""#, r#""city":"Ely""#),
+    );
+    desk.write("bob.json", &page("Bob", json!({"home": null})));
+    desk.run(&format!("{DRAFT} -o t.json --hold accounts.kind --free beta,rest --keep rest {CUSTOMERS}"))
+        .ok();
+    let template: Value = desk.read("t.json").unwrap().parse().unwrap();
+    assert_eq!(template["version"], 4);
+    assert_eq!(
+        template["requests"][0]["json"],
+        json!({"name": "{holder}", "actingFor": null, "notices": [], "beta": "{value}", "seen": "{value}",
+            "accounts": [{"kind": "CHECKING", "sum": "{funds}", "lien": null, "tags": ["{value}", "{more}"]}],
+            "home": {"{or}": [null, {"city": "{value}", "abroad": false}]}, "byId": {"{value}": "{value}"}})
+    );
+    desk.tried(&page("Cyril", json!({"beta": true})), 0);
+    for (more, place, name) in [
+        (json!({"actingFor": "Eve"}), "/actingFor", "{value}"),
+        (json!({"notices": ["These are debts"]}), "/notices", "{skip}"),
+        (json!({"seen": {"owed": 9}}), "/seen", "{skip}"),
+        (
+            json!({"accounts": [{"kind": "CHECKING", "sum": "6000.00", "lien": {"owed": 9}, "tags": []}]}),
+            "/accounts/0/lien",
+            "{skip}",
+        ),
+    ] {
+        let new_names = json!([{"place": format!("/requests/0/json{place}"), "name": name}]);
+        assert_eq!(desk.tried(&page("Cy", more), 1)["new_names"], new_names);
+    }
+    let again = DRAFT.replace("request.json", "t.json");
+    desk.run(&format!("{again} -o u.json --hold accounts.kind --free beta,rest --keep rest {CUSTOMERS}"))
+        .ok();
+    assert_eq!(desk.read("u.json"), desk.read("t.json"), "drafting anew changes nothing");
 }
 
 #[test]
@@ -113,15 +165,16 @@ fn an_amendment_needs_the_templates_key_and_a_name_that_is_new() {
     let amend = |ignore: &str| {
         desk.run(&format!("amend t.json --ignore /requests/0/json{ignore} --key key -o a.json"))
     };
-    amend("=tier").refused(1, "signed by one key");
+    amend("=tier:null").refused(1, "signed by one key");
     desk.run("sign t.json --key key").ok();
-    amend("/accounts/0=kind").refused(1, "can't be a new name");
-    amend("/nowhere=tier").refused(1, "can't be a new name");
+    amend("/accounts/0=kind:null").refused(1, "can't be a new name");
+    amend("/nowhere=tier:null").refused(1, "can't be a new name");
+    amend("=tier").refused(1, "as in tier:null");
     assert_eq!(desk.read("a.json"), None);
-    amend("=tier").ok();
+    amend("=tier:null").ok();
     let amendment = Amendment::parse(&desk.read("a.json").unwrap()).unwrap();
     amendment.check(&Template::parse(&desk.read("t.json").unwrap()).unwrap()).unwrap();
-    assert_eq!(json!(amendment.names()), json!([{"place": "/requests/0/json", "name": "tier"}]));
+    assert_eq!(json!(amendment.names()), json!([{"place": "/requests/0/json", "name": "tier:null"}]));
 }
 
 #[test]
@@ -255,11 +308,11 @@ fn an_amendment_is_checked_against_a_page() {
     };
     let tiered = || ANN.replace("\"no\"", "\"tier\"").replace("6000", "60");
     let closed = || ANN.replace("}]", r#"}, {"kind": "CHECKING", "sum": "9000.00", "closed": true}]"#);
-    amend(tiered(), "teir").refused(1, "the pages lack");
-    amend(closed(), "closed").refused(1, "only some rows have");
+    amend(tiered(), "teir:{value}").refused(1, "the pages lack");
+    amend(closed(), "closed:true").refused(1, "only some rows have");
     assert_eq!(desk.read("a.json"), None);
-    amend(tiered(), "tier").ok();
-    amend(closed(), "closed --free closed").ok();
+    amend(tiered(), "tier:{value}").ok();
+    amend(closed(), "closed:true --free closed:true").ok();
 }
 
 /// A desk with `t.json` for a total over two pages. `member` is in each row of the samples' second pages.
@@ -292,12 +345,21 @@ fn a_draft_frees_a_key_that_only_the_rows_of_later_pages_have() {
 }
 
 #[test]
+fn a_draft_allows_the_sorts_of_value_that_later_pages_have() {
+    let desk = drafted_from_two_pages(r#""note": null, "#);
+    desk.run("try t.json --response bob1.json --response bob2.json").ok();
+    desk.write("bob2.json", &desk.read("bob2.json").unwrap().replace("null", "[1]"));
+    let tried = desk.run("try t.json --response bob1.json --response bob2.json").json(1);
+    assert_eq!(tried["customers"][0]["new_names"][0]["name"], "{skip}");
+}
+
+#[test]
 fn an_amendment_is_checked_against_all_pages_together() {
     let desk = drafted_from_two_pages("");
     desk.run("sign t.json --key key").ok();
     let amend = |marked: &str| {
         desk.write(marked, &desk.read(marked).unwrap().replace(r#""no""#, r#""reversed": true, "no""#));
-        desk.run("amend t.json --key key -o a.json --response ann1.json --response ann2.json --ignore /requests/0/json/rows/0=reversed")
+        desk.run("amend t.json --key key -o a.json --response ann1.json --response ann2.json --ignore /requests/0/json/rows/0=reversed:true")
     };
     amend("ann2.json").refused(1, "only some rows have");
     amend("ann1.json").ok();
@@ -305,13 +367,13 @@ fn an_amendment_is_checked_against_all_pages_together() {
 
 #[test]
 fn an_author_is_told_at_each_step_if_lenders_must_accept_an_open_template() {
-    for (answers, is_open) in
-        [("--hold accounts.kind --free rest", true), ("--hold accounts.kind,accounts.no", false)]
-    {
+    for (kind, answers, is_open) in [("csv", "", true), ("json", "--hold accounts.kind", false)] {
         let desk = Desk::new();
+        desk.write("ann.csv", "Name,Sum,Branch\nAnn,6000.00,Quay\n");
+        desk.write("bob.csv", "Name,Sum,Branch\nBob,70.00,Mill\n");
         for step in [
-            &format!("{DRAFT} -o t.json {answers} {CUSTOMERS}"),
-            "try t.json --response ann.json",
+            &format!("{DRAFT} -o t.json {answers} --free rest {}", CUSTOMERS.replace("json", kind)),
+            &format!("try t.json --response ann.{kind}"),
             "check t.json",
         ] {
             let ran = rig::blindnotary(&desk.0, &format!("template {step}"));

@@ -1,5 +1,6 @@
 //! Drafting the skeleton of JSON: every key of each field's object, and of the objects above it.
 
+pub mod closing;
 pub mod meant;
 pub mod tree;
 mod unread;
@@ -45,6 +46,7 @@ pub fn draft<'p>(
     let marks = Vec::from_iter(located.iter().map(|(pointer, it)| (*pointer, &it.path[..])));
     let roots = Vec::from_iter(pages.iter().map(|it| &it.root));
     let (mut keys, meant) = skeleton(interview, (&roots, pages[0].span.clone()), &marks)?;
+    interview.roots = roots.into_iter().cloned().collect();
     let guards = Vec::from_iter(pages.iter().map(|it| format!("{}{{json}}{}", it.before, it.after)));
     if guards[0] != "{json}" {
         interview.must_write(&guards[0], guards.iter().filter(|it| **it == guards[0]).count())?;

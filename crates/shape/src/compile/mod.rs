@@ -41,6 +41,7 @@ impl Shape {
     pub fn compile(&self) -> Result<Compiled, ShapeError> {
         let advice = match self.outlines().next() {
             Some(_) => "write what repeats as {rows}, {skip} menus",
+            None if self.is_closed => "make more parts {value} or {skip}",
             None => "make more parts {any}, lower `nesting`",
         };
         Compiled::of(self).map_err(|error| {

@@ -137,6 +137,10 @@ impl<'a> Parts<'a> {
         self.add(within, Expects::Free { depth, is_key: false, then })
     }
 
+    fn scalar(&mut self, within: Within, then: usize) -> usize {
+        self.add(within, Expects::Free { depth: 0, is_key: false, then })
+    }
+
     /// Each choice has a string's pattern up to its end, a bare value's, a label and the next part.
     fn token(
         &mut self,
@@ -184,7 +188,11 @@ impl<'a> Parts<'a> {
             }
             Form::Cursor(cursor) => {
                 let Some(cursors) = self.layout.cursors[self.request] else {
-                    return Ok(self.free(within, then));
+                    return Ok(if self.shape.is_closed {
+                        self.scalar(within, then)
+                    } else {
+                        self.free(within, then)
+                    });
                 };
                 let literal = |text: &str| Pattern::bytes(text, Out::Nothing);
                 // In a string, an empty cursor's last backslash could as well start a value.
@@ -199,6 +207,21 @@ impl<'a> Parts<'a> {
                 return self.token(within, Some(cursors.given), vec![none, some]);
             }
             Form::Free => return Ok(self.free(within, then)),
+            Form::Scalar => return Ok(self.scalar(within, then)),
+            Form::Optional(node) => return self.value(node, within, then),
+            Form::Either(options) => {
+                // A token would take the quote that starts any string, so a literal is read by its first byte.
+                let ways = options.iter().map(|option| match &option.form {
+                    Form::Bare(text) => {
+                        let rest = self.exactly(within, &text.as_bytes()[1..], then);
+                        Ok(Way::Byte(text.as_bytes()[0], Label::None, rest))
+                    }
+                    _ => self.value(option, within, then).map(Way::Enter),
+                });
+                let ways = ways.collect::<Result<Vec<_>, _>>()?;
+                return Ok(self.ways(within, ways));
+            }
+            Form::Each { has_keys, item } => return self.each(*has_keys, item, within.deeper(), then),
             Form::Text(text) => {
                 (None, [words(&[Word { text: text.clone(), is_prefix: false }]), Pattern::NEVER])
             }
@@ -228,8 +251,23 @@ impl<'a> Parts<'a> {
         Ok(self.byte(within, b'[', next))
     }
 
+    fn each(&mut self, has_keys: bool, item: &Node, within: Within, then: usize) -> Added {
+        let [open, close] = if has_keys { *b"{}" } else { *b"[]" };
+        let close = Way::Byte(close, Label::None, then);
+        let after = self.ways(within, []);
+        let mut item = self.value(item, within, after)?;
+        if has_keys {
+            let then = self.byte(within, b':', item);
+            item = self.add(within, Expects::Free { depth: 0, is_key: true, then });
+        }
+        self.close_loop(after, [close, Way::Byte(b',', Label::None, item)]);
+        let first = self.ways(within, [close, Way::Enter(item)]);
+        Ok(self.byte(within, open, first))
+    }
+
     fn object(&mut self, members: &[(String, Node)], within: Within, then: usize) -> Added {
-        let has_held = members.iter().any(|(_, node)| !node.is_free());
+        let is_cursor = |node: &Node| matches!(node.form, Form::Cursor(_));
+        let has_held = members.iter().any(|(_, node)| node.is_needed() || is_cursor(node));
         let lead = within.per.filter(|_| has_held).map(|per| self.layout.mark(per));
         let close = Way::Byte(b'}', Label::None, then);
         let after = self.ways(within, []);
@@ -238,7 +276,7 @@ impl<'a> Parts<'a> {
             let mark = within.per.filter(|_| node.is_needed()).map(|per| self.layout.mark(per));
             match (lead, mark, self.layout.cursors[self.request]) {
                 (Some(lead), Some(mark), _) => self.layout.follows(lead, mark),
-                (Some(lead), None, Some(cursors)) => {
+                (Some(lead), None, Some(cursors)) if is_cursor(node) => {
                     self.layout.checks.push(Check::Follows { lead, field: cursors.given, but_last: true });
                 }
                 _ => {}

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::{Matched, Row, Value};
+use crate::closed::Sort;
 use crate::escapes::forms;
 use crate::json::{Inside, Json, JsonError, unescape};
 use crate::language::{Field, Form, Node, Shape, Take};
@@ -99,8 +100,23 @@ impl<'a> Walk<'a> {
     }
 
     fn value(&self, node: &Node, json: &Json, depth: usize, out: &mut Matched) -> Result<(), Unmet> {
+        if let Some(sort) = self.change(node, json) {
+            out.new_names.insert(sort.at(&node.place));
+            return Ok(());
+        }
         match (&node.form, &json.inside) {
-            (Form::Free, _) => {}
+            (Form::Free, _) | (Form::Scalar, Inside::Nothing) => {}
+            (Form::Optional(inner), _) => self.value(inner, json, depth, out)?,
+            (Form::Either(options), _) => {
+                let differs = || Unmet::at(&node.place, Fault::Differs).near(self.offset(json.raw));
+                self.value(self.option(options, json).ok_or_else(differs)?, json, depth, out)?;
+            }
+            (Form::Each { has_keys: false, item }, Inside::Items(items)) => {
+                items.iter().try_for_each(|it| self.value(item, it, depth + 1, out))?;
+            }
+            (Form::Each { has_keys: true, item }, Inside::Members(members)) => {
+                members.iter().try_for_each(|(_, it)| self.value(item, it, depth + 1, out))?;
+            }
             (Form::Object(expected), Inside::Members(_)) => {
                 self.object(node, expected, json, depth + 1, out)?
             }
@@ -144,6 +160,34 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
+    fn sort(&self, json: &Json) -> Sort {
+        let is_bare = matches!(json.inside, Inside::Nothing) && json.quoted().is_none();
+        Sort::of(json, is_bare && self.shape.veil.within(self.span(json)).is_some())
+    }
+
+    /// The option that starts as `json` does.
+    fn option<'n>(&self, options: &'n [Node], json: &Json) -> Option<&'n Node> {
+        let sort = self.sort(json);
+        options.iter().find(|option| option.start().is_some_and(|start| start.fits(json, sort)))
+    }
+
+    /// The sort of `json`, if a closed shape only describes this value, and describes another.
+    fn change(&self, node: &Node, json: &Json) -> Option<Sort> {
+        let options = match &node.form {
+            _ if !self.shape.is_closed => return None,
+            Form::Optional(inner) => return self.change(inner, json),
+            Form::Either(options) => &options[..],
+            Form::Free => return None,
+            _ => std::slice::from_ref(node),
+        };
+        let sort = match self.option(options, json).map(|it| (&it.form, &json.inside)) {
+            Some((Form::Items(nodes), Inside::Items(items))) if nodes.len() != items.len() => Sort::Nested,
+            Some(_) => return None,
+            None => self.sort(json),
+        };
+        node.only_describes(&self.shape.end_flags).then_some(sort)
+    }
+
     fn scalar(&self, form: &Form, json: &Json, out: &mut Matched) -> Result<(), Fault> {
         self.check_quotes(json)?;
         let is_bare = json.quoted().is_none();
@@ -152,6 +196,9 @@ impl<'a> Walk<'a> {
         let (veil, span) = (&self.shape.veil, self.span(json));
         let (at, has_secret) = (span.start, veil.within(span.clone()).is_some());
         match form {
+            Form::Cursor(_) if self.shape.is_closed && !matches!(json.inside, Inside::Nothing) => {
+                return Err(Fault::Differs);
+            }
             Form::Cursor(_) => veil.check_whole(span)?,
             Form::Count(_) if has_secret => return Err(Fault::Differs),
             _ => {}
@@ -232,7 +279,10 @@ impl<'a> Walk<'a> {
                 self.shape.veil.check_name(self.span(key)).map_err(unmet)?;
             }
             let Ok(at) = known else {
-                out.new_names.insert(NewName { place: object.place.clone(), name });
+                out.new_names.insert(match self.shape.is_closed {
+                    true => self.sort(value).under(&object.place, &name),
+                    false => NewName { place: object.place.clone(), name },
+                });
                 continue;
             };
             let (name, node) = &expected[at];
@@ -241,9 +291,12 @@ impl<'a> Walk<'a> {
             }
             self.value(node, value, depth, out)?;
         }
-        let missing = expected.iter().find(|(key, node)| node.is_needed() && !seen.contains(key.as_str()));
+        let missing = expected.iter().filter(|(key, node)| node.is_needed() && !seen.contains(key.as_str()));
+        let (changes, missing): (Vec<_>, Vec<_>) =
+            missing.partition(|(_, node)| self.shape.is_closed && node.only_describes(&self.shape.end_flags));
+        out.new_names.extend(changes.iter().map(|(_, node)| Sort::Absent.at(&node.place)));
         let end = self.offset(&json.raw[json.raw.len() - 1..]);
-        missing.map_or(Ok(()), |(_, node)| Err(Unmet::at(&node.place, Fault::Missing).near(end)))
+        missing.first().map_or(Ok(()), |(_, node)| Err(Unmet::at(&node.place, Fault::Missing).near(end)))
     }
 
     /// Each row comes with its key and the key's skeleton, if it has one.

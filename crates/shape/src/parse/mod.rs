@@ -18,6 +18,9 @@ use crate::{
     Document, Edition, Escapes, MAX_CLOSED, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError,
 };
 
+/// The names in braces that a closed skeleton keeps for itself.
+const MARKS: [&str; 5] = ["value", "skip", "more", "or", "absent"];
+
 impl Shape {
     /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
     /// response. The caller takes out all other keys, and fills in the inputs.
@@ -30,13 +33,13 @@ impl Shape {
         Self::parse_with(text, edition, false)
     }
 
-    /// Like [`Shape::parse`], for a template of version 4. A request may then have an [outline](crate::outline).
+    /// Like [`Shape::parse`], but a request may have an [outline](crate::outline). No template has one yet.
     pub fn parse_closed(text: &str) -> Result<Self, ShapeError> {
         Self::parse_with(text, Edition::V7, true)
     }
 
-    fn parse_with(text: &str, edition: Edition, is_closed: bool) -> Result<Self, ShapeError> {
-        let longest = if is_closed { MAX_CLOSED } else { MAX_SHAPE };
+    fn parse_with(text: &str, edition: Edition, takes_outlines: bool) -> Result<Self, ShapeError> {
+        let longest = if takes_outlines { MAX_CLOSED } else { MAX_SHAPE };
         if text.len() > longest {
             return Err(ShapeError::new("", format!("a shape may have {longest} bytes")));
         }
@@ -54,8 +57,10 @@ impl Shape {
         let text = serde_json::from_str::<serde_json::Value>(text)
             .map_err(|error| ShapeError::new("", error))?
             .into();
+        let is_closed = edition > Edition::V6 && object.optional("version", |it| it.number(4..=4))?.is_some();
         let mut shape = Self {
             edition,
+            is_closed,
             requests: Vec::new(),
             fields,
             lists: Vec::new(),
@@ -67,11 +72,21 @@ impl Shape {
             charset: None,
         };
 
+        if let Some(field) = shape.fields.iter().find(|it| is_closed && MARKS.contains(&it.name.as_str())) {
+            return Err(ShapeError::new(
+                &field.place,
+                "a skeleton has its own meaning for this name, so choose another",
+            ));
+        }
+
         let link = object.optional("link", |source| list::id(source, &shape.fields))?;
         link.into_iter().for_each(|link| shape.fields[link].is_link = true);
 
         let requests = object.needed("requests")?;
-        requests.items(MAX_PAGES)?.iter().try_for_each(|request| shape.add_request(request, is_closed))?;
+        requests
+            .items(MAX_PAGES)?
+            .iter()
+            .try_for_each(|request| shape.add_request(request, takes_outlines))?;
         let pages: usize = shape.requests.iter().map(|request| request.most_pages).sum();
         requests.require(pages <= MAX_PAGES, format!("they may have {MAX_PAGES} pages together"))?;
         let rows: usize = shape.lists.iter().map(|list| list.most).sum();
@@ -123,7 +138,7 @@ impl Shape {
         })
     }
 
-    fn add_request(&mut self, source: &Source, is_closed: bool) -> Result<(), ShapeError> {
+    fn add_request(&mut self, source: &Source, takes_outlines: bool) -> Result<(), ShapeError> {
         let mut object = source.object()?;
         let most_pages = object.optional("pages", |it| it.number(1..=MAX_PAGES))?.unwrap_or(1);
         let content_type =
@@ -133,10 +148,13 @@ impl Shape {
         let earlier = self.lists.len();
         let charset = charset(&mut object, &content_type, self.edition)?;
         self.charset = Some(charset).filter(|_| self.edition > Edition::V6);
+        if let Some(open) = ["markup", "csv"].iter().find_map(|&key| object.members.get(key)) {
+            open.require(!self.is_closed, "version 4 doesn't read this kind of page yet, so use version 3")?;
+        }
         let body = if let Some(units) = object.members.remove("markup") {
             let dialect = dialect(&mut object, source, &content_type, self.edition)?;
             Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
-        } else if is_closed && let Some(lines) = object.members.remove("outline") {
+        } else if takes_outlines && let Some(lines) = object.members.remove("outline") {
             source.require(paging.cursor.is_none(), "an outline has no `cursor`")?;
             let is_html = dialect(&mut object, source, &content_type, self.edition)? == Dialect::Html;
             Body::Outline(Outline::parse(self, &lines, &mut object, is_html, charset)?)
@@ -213,7 +231,10 @@ impl Shape {
         escapes: Escapes,
     ) -> Result<usize, &'static str> {
         let index = self.fields.iter().position(|field| field.name == name);
-        let index = index.ok_or("expected {any}, or one of `fields` alone in braces")?;
+        let index = index.ok_or(match self.is_closed {
+            true => "expected {value}, {skip}, or one of `fields` alone in braces",
+            false => "expected {any}, or one of `fields` alone in braces",
+        })?;
         let is_picked = list.is_some_and(|list| self.may_omit(&self.lists[list]));
         let (request, list) = (self.requests.len(), self.owner(list));
         let index = if self.fields[index].is_link { self.link_for(index, list) } else { index };

@@ -38,13 +38,13 @@ pub fn parse(
     }
     parser.cursor = paging.cursor.clone();
 
-    let node = parser.node(json, Within { list: None, escapes: Escapes::Json })?;
+    let node = parser.node(json, Within { list: None, escapes: Escapes::Json, is_unread: false })?;
     if let Some((_, source)) = parser.lists.values().next() {
         return Err(source.error("`json` has no list with a row at this pointer"));
     }
     if let Some((_, source)) = parser.ends.values().next() {
         return Err(source.error(
-            "expected a pointer into `json`: to a constant outside the list's rows for a flag, or to {any} \
+            "expected a pointer into `json`: to a constant outside the list's rows for a flag, or to a free value \
              outside lists for a count",
         ));
     }
@@ -86,6 +86,8 @@ struct Within {
     /// The list of the nearest row.
     list: Option<usize>,
     escapes: Escapes,
+    /// Whether it is inside `{or}` or a repeated item, where nothing can be read.
+    is_unread: bool,
 }
 
 impl Parser<'_> {
@@ -97,6 +99,11 @@ impl Parser<'_> {
                 let rows =
                     source.items(1).map_err(|_| source.error("a list has one row, which stands for all"))?;
                 self.rows(source, None, &rows[0], within)?
+            }
+            Inside::Items(items) if self.shape.is_closed && items.last().is_some_and(|it| it.raw == MORE) => {
+                let items = source.items(2).ok().filter(|items| items.len() == 2);
+                let items = items.ok_or_else(|| source.error("{more} follows a list's only item"))?;
+                Form::Each { has_keys: false, item: self.unread(&items[0], within)?.into() }
             }
             Inside::Items(_) => {
                 let items = source.items(MAX_ITEMS)?;
@@ -115,8 +122,12 @@ impl Parser<'_> {
                 Form::Bare(source.json.raw.to_owned())
             }
         };
-        if let Some(end) =
-            self.ends.get(&source.place).map(|it| it.0).and_then(|it| self.end(it, &form, within))
+        if let Some(end) = self
+            .ends
+            .get(&source.place)
+            .map(|it| it.0)
+            .filter(|_| !within.is_unread)
+            .and_then(|it| self.end(it, &form, within))
         {
             self.ends.remove(&source.place);
             form = end;
@@ -130,7 +141,7 @@ impl Parser<'_> {
         let is_around =
             within.list.is_none_or(|it| lists[list].place.starts_with(&format!("{}~1", lists[it].place)));
         match (lists[list].take, form, within.list) {
-            (Take::All(End::Count), Form::Free, None) => Some(Form::Count(list)),
+            (Take::All(End::Count), Form::Free | Form::Scalar, None) => Some(Form::Count(list)),
             (Take::All(End::Flag), Form::Bare(text), None)
                 if self.has_pages && text.parse::<bool>().is_ok() =>
             {
@@ -151,6 +162,12 @@ impl Parser<'_> {
                 continue;
             }
             value.require(declared.len() == 1, "a key in braces must be its object's only key")?;
+            if self.shape.is_closed && key == "{or}" {
+                return self.either(value, within);
+            }
+            if self.shape.is_closed && key == "{value}" && !self.lists.contains_key(&source.place) {
+                return Ok(Form::Each { has_keys: true, item: self.unread(value, within)?.into() });
+            }
             if key != "{json}" {
                 return self.rows(source, Some(key), value, within);
             }
@@ -163,6 +180,37 @@ impl Parser<'_> {
         Ok(Form::Object(members))
     }
 
+    /// A part that a page may have any number of times.
+    fn unread(&mut self, source: &Source, within: Within) -> Result<Node, ShapeError> {
+        let mut node = self.node(source, Within { is_unread: true, ..within })?;
+        node.loosen();
+        Ok(node)
+    }
+
+    /// The options of `{or}`.
+    fn either(&mut self, source: &Source, within: Within) -> Result<Form, ShapeError> {
+        let (absent, declared): (Vec<_>, Vec<_>) =
+            source.items(MAX_OPTIONS)?.into_iter().partition(|it| it.json.raw == ABSENT);
+        source.require(!declared.is_empty(), "expected an option besides {absent}")?;
+        let mut options: Vec<Node> = Vec::new();
+        for source in declared {
+            let option = self.unread(&source, within)?;
+            let start = option.start().ok_or_else(|| {
+                source.error("an option is null, true, false, {value}, {absent}, a list or an object")
+            })?;
+            source.require(
+                !options.iter().filter_map(Node::start).any(|it| it.overlaps(start)),
+                "{or} may have one list and one object, and {value} already allows null, true and false",
+            )?;
+            options.push(option);
+        }
+        let either = Form::Either(options);
+        Ok(match absent.is_empty() {
+            true => either,
+            false => Form::Optional(Node { place: source.place.clone(), form: either }.into()),
+        })
+    }
+
     fn rows(
         &mut self,
         source: &Source,
@@ -170,6 +218,7 @@ impl Parser<'_> {
         row: &Source,
         outer: Within,
     ) -> Result<Form, ShapeError> {
+        source.require(!outer.is_unread, UNREAD)?;
         let declared = self.lists.remove(&source.place);
         let (list, _) = declared.ok_or_else(|| source.error("`lists` must say which of its rows to take"))?;
         self.shape.lists[list].parent = outer.list;
@@ -191,8 +240,16 @@ impl Parser<'_> {
             return Ok(Form::Text(text.to_owned()));
         }
         let name = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or_default();
-        if name == "any" {
-            return Ok(Form::Free);
+        match (name, self.shape.is_closed) {
+            ("any", false) | ("skip", true) => return Ok(Form::Free),
+            ("value", true) => return Ok(Form::Scalar),
+            ("any", true) => {
+                return Err(source.error(
+                    "version 4 has no {any}. Write {value} for a string, a number, true, false or null. Describe an \
+                     object or a list, or write {skip} to pass over it",
+                ));
+            }
+            _ => source.require(!within.is_unread, UNREAD)?,
         }
         if let Some(cursor) = self.cursor.clone().filter(|_| within.list.is_none()) {
             let parameter =
@@ -215,3 +272,10 @@ impl Parser<'_> {
 
 /// The most items of a list that isn't one of rows.
 const MAX_ITEMS: usize = 128;
+
+/// The most options of `{or}`: three literals, a list, an object, and the key's absence.
+const MAX_OPTIONS: usize = 6;
+
+const MORE: &str = "\"{more}\"";
+const ABSENT: &str = "\"{absent}\"";
+const UNREAD: &str = "nothing inside {or}, {more} or an object of free keys can be read. To read rows, name their list in `lists`";

@@ -1,6 +1,7 @@
 //! Shapes as their users meet them: the language, the interpreter, and the compiled readers beside it.
 
 mod changed;
+mod closed;
 mod exponents;
 mod generate;
 mod heads;

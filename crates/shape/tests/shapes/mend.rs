@@ -21,7 +21,11 @@ fn mend(skeleton: &Value, text: &[u8]) -> Option<Vec<u8>> {
         let Ok(text) = serde_json::from_slice::<String>(text) else { return Some(b"0".to_vec()) };
         return mend(inner, text.trim().as_bytes()).filter(|mended| is_json(mended));
     }
-    if skeleton == "{any}" {
+    if let Some(options) = skeleton["{or}"].as_array() {
+        let starts_alike = |it: &&Value| it.to_string().as_bytes().first() == text.first();
+        return mend(options.iter().find(starts_alike).unwrap_or(&"{any}".into()), text);
+    }
+    if ["{any}", "{value}", "{skip}"].iter().any(|mark| skeleton == mark) {
         return Some(b"0".to_vec());
     }
     if !skeleton.is_object() && !skeleton.is_array() {

@@ -27,7 +27,7 @@ pub(super) fn read(
     inner_equals: bool,
     mistakes: &mut Mistakes,
 ) -> Vec<Hole> {
-    let declares = top.get("version") == Some(&Json::Number(3.into()));
+    let declares = [3, 4].iter().any(|&it| top.get("version") == Some(&Json::Number(it.into())));
     let mut uses: Vec<(&str, Vec<&Place>, Alphabet)> = Vec::new();
     for request in requests {
         let in_fields = request.fields.iter().filter_map(Field::hole).map(|name| (name, &Place::Field));

@@ -181,8 +181,8 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
 /// A missing version counts as 1, so that the other mistakes are found too.
 fn version(top: &Object, mistakes: &mut Mistakes) -> Option<u8> {
     let Some(stated) = top.get("version") else { return Some(1) };
-    let known = (1..=3_u8).find(|&version| *stated == Json::Number(version.into()));
-    let problem = || format!("this program reads versions 1 to 3, not {}", stated.compact());
+    let known = (1..=4_u8).find(|&version| *stated == Json::Number(version.into()));
+    let problem = || format!("this program reads versions 1 to 4, not {}", stated.compact());
     mistakes.note("version", known.ok_or_else(problem))
 }
 

@@ -66,6 +66,11 @@ pub(super) fn read<'i>(
     let labels = take_labels(&mut fields, mistakes);
     let mut members = vec![("fields".to_owned(), fields), ("requests".to_owned(), Json::Array(skeletons))];
     members.extend(top.get("link").map(|link| ("link".to_owned(), link.clone())));
+    members.extend(
+        top.get("version")
+            .filter(|it| **it != Json::Number(3.into()))
+            .map(|it| ("version".to_owned(), it.clone())),
+    );
     // The hash ignores the order of keys, so the shape must not see it.
     let json = Json::Object(members).sorted();
     let problem = "a number with a fraction or over 18 digits may not keep its spelling. Write a bound as a \

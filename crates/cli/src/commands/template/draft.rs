@@ -125,6 +125,13 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
             }
         }
     }
+    let notes = loop {
+        match draft.close(&answers)? {
+            Ok(notes) => break notes,
+            Err(asked) => interview(&asked, &mut answers, output)?,
+        }
+    };
+    report(&Shaped { readings: Vec::new(), notes }, output);
     let unbounded = draft.unbounded()?;
     let mut new_names = Vec::new();
     let mut needed = std::collections::BTreeSet::new();

@@ -4,6 +4,7 @@ mod bounds;
 mod caches;
 mod changes;
 mod charsets;
+mod closed;
 mod consent;
 mod dates;
 mod documents;

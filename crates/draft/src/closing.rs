@@ -1,0 +1,62 @@
+//! Making a draft one of version 4, once each of its requests has a skeleton of JSON or a document.
+
+use std::collections::BTreeSet;
+
+use blindnotary_shape::NewName;
+
+use crate::{
+    Answers, Draft, Question, Result, file,
+    interview::Interview,
+    json::closing::{self, Closer},
+    old,
+};
+
+impl Draft {
+    /// Describes all that the skeletons leave free, unless some page is markup or CSV. It gives the questions that must
+    /// be answered first, or else what the author should know.
+    pub fn close(&mut self, answers: &Answers) -> Result<Result<Vec<String>, Vec<Question>>> {
+        let mut file = self.file.clone();
+        if !file::requests(&file).iter().all(|it| file::is_document(it) || it.get("json").is_some()) {
+            return Ok(Ok(Vec::new()));
+        }
+        let (mut questions, mut held, mut described) = (Vec::new(), Vec::new(), Vec::new());
+        for (&request, roots) in &self.roots {
+            let mut interview = Interview::new(answers, request, self.fields.clone());
+            let closer = Closer::run(&mut interview, &mut file["requests"][request], roots)?;
+            described.extend(closer.described.iter().map(|it| format!("/requests/{request}/json{it}")));
+            held.extend(closer.held);
+            if self.was_closed {
+                interview.old = self.old[request].clone();
+                old::review(&mut interview, &file["requests"][request], false)?;
+            }
+            questions.extend(interview.questions);
+            self.applied.extend(interview.applied);
+        }
+        if !questions.is_empty() {
+            return Ok(Err(questions));
+        }
+        file["version"] = 4.into();
+        (self.file, self.described) = (file, described);
+        let note = format!(
+            "All samples have the same null, true, false or [] at {}. A page that differs there gets the verdict \
+             `changed`, unless you free that value by name.",
+            held.join(", ")
+        );
+        Ok(Ok(Vec::from_iter((!held.is_empty()).then_some(note))))
+    }
+
+    /// Widens what [`Draft::close`] described, where the samples' later pages have other sorts of value.
+    pub(crate) fn widen(&mut self, names: &BTreeSet<&NewName>) {
+        // A place inside another comes first, since widening that moves it.
+        for new in names.iter().rev() {
+            let is_described =
+                |place: &String| new.place == *place || new.place.starts_with(&format!("{place}/"));
+            if let Some((None, sort)) = new.change()
+                && self.described.iter().any(is_described)
+                && let Some(described) = self.file.pointer_mut(&new.place)
+            {
+                closing::widen(described, sort);
+            }
+        }
+    }
+}
