@@ -28,7 +28,7 @@ export function draw(screen: FlowScreen, onPress: (button: Button, isChecked: bo
 
 /** The one screen that isn't the flow's, for when the flow can't run. */
 export function drawBreakdown(cause: string): void {
-  const text = "Nothing was shared. Close this tab, and try again.";
+  const text = "Close this tab. If your application still asks for your details, try again.";
   fill(byId("main", "screen"), notice("bad", "Something went wrong", text, foreign(cause)));
 }
 

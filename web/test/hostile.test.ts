@@ -194,6 +194,16 @@ for (const brand of BRANDS) {
       assert.deepEqual(posts(), ["/pay?do=preview", "/pay?do=send"]);
     });
 
+    test("a POST that the bank refuses isn't called a logout, and can be reported", async () => {
+      serveSite(postScript("/pay"), (_, response) => void response.writeHead(403).end());
+      const template = market.sign(repeatable(post(`${site}/pay`)));
+      const { flow, answer } = await begin(browser, market.origin, await market.ask(template));
+      await see(flow, "Your bank refused the check");
+      await look(flow, `${brand}-refused-post`);
+      await press(flow, "Tell Ledgerlight");
+      assert.equal((await answer()).report?.failure, "turned_away");
+    });
+
     test("a form that the bank's own page has just posted is proved", async () => {
       serveSite(postScript("/pay?do=preview"));
       const { flow } = await begin(

@@ -40,6 +40,8 @@ pub enum Trouble {
     OtherPage,
     /// The bank refused the session's request, and accepts the login from this device.
     TurnedAway,
+    /// The bank refused a request that this device may not make again to learn why, such as a POST.
+    Refused,
     /// The bank has turned two sessions away, one after the other.
     TiedToAddress,
     /// The account doesn't meet a condition.
@@ -200,7 +202,7 @@ impl Trouble {
             Self::ListGoesOn => &[],
             Self::Outdated => &[Choice::Update],
             Self::BankClosed | Self::BankHidden | Self::NotLoggedIn | Self::LoginLapsed => &[Choice::LogIn],
-            Self::TurnedAway | Self::TiedToAddress => &[Choice::LogIn],
+            Self::TurnedAway | Self::Refused | Self::TiedToAddress => &[Choice::LogIn],
             Self::OtherPage => &[Choice::Retry, Choice::LogIn],
             Self::Unmet | Self::LoginSpent => &[Choice::Another],
             Self::BankUnavailable | Self::BankSilent | Self::Unreadable => &[Choice::Retry],
@@ -213,7 +215,7 @@ impl Trouble {
         match self {
             Self::NotLoggedIn => Some(Reported::LoginNotSeen),
             Self::OtherPage | Self::Unreadable => Some(Reported::PageChanged),
-            Self::TurnedAway | Self::TiedToAddress => Some(Reported::TurnedAway),
+            Self::TurnedAway | Self::Refused | Self::TiedToAddress => Some(Reported::TurnedAway),
             Self::BankUnavailable | Self::BankSilent => Some(Reported::BankUnavailable),
             Self::ServiceBusy | Self::ServiceSilent => Some(Reported::ServiceUnavailable),
             Self::RelayRefuses | Self::RelayDown => Some(Reported::ServiceUnavailable),

@@ -224,7 +224,9 @@ impl Machine {
     /// The bank didn't give a session the page. What it gives this device tells why.
     pub(super) fn ask_directly(&mut self, accepted: &Accepted, login: &Login) {
         let Some(asked) = self.rehearse(accepted, login) else {
-            return self.conclude(accepted, Rehearsed::Refused);
+            // A GET's login is still at hand unless the bank has taken it back. What a POST needs soon grows stale.
+            let is_gone = accepted.only_gets() && login.hindrance.is_some();
+            return self.blame(accepted, if is_gone { Trouble::LoginLapsed } else { Trouble::Refused });
         };
         if let Phase::Diagnosing { id, index, .. } = &mut self.phase {
             (*id, *index) = (asked.0, Some(asked.1));
@@ -232,13 +234,17 @@ impl Machine {
     }
 
     pub(super) fn conclude(&mut self, accepted: &Accepted, rehearsed: Rehearsed) {
-        let Phase::Diagnosing { message, .. } = &self.phase else { return };
         let trouble = match rehearsed {
             Rehearsed::Accepted => Trouble::TurnedAway,
             Rehearsed::Refused => Trouble::LoginLapsed,
             Rehearsed::Unavailable => Trouble::BankUnavailable,
             Rehearsed::OtherPage => Trouble::OtherPage,
         };
+        self.blame(accepted, trouble);
+    }
+
+    fn blame(&mut self, accepted: &Accepted, trouble: Trouble) {
+        let Phase::Diagnosing { message, .. } = &self.phase else { return };
         self.explain(accepted, trouble.because(message));
     }
 }

@@ -53,7 +53,7 @@ impl Names {
             Untrusted | Unreadable | ServiceBusy | ServiceSilent | RelayRefuses | RelayDown => {
                 format!("On {}'s side", self.market)
             }
-            NotLoggedIn | LoginLapsed | BankUnavailable | BankSilent | OtherPage | TurnedAway
+            NotLoggedIn | LoginLapsed | BankUnavailable | BankSilent | OtherPage | TurnedAway | Refused
             | TiedToAddress | ListGoesOn => "At your bank".into(),
             Unmet => "About your account".into(),
             LoginSpent => "For your safety".into(),
@@ -79,6 +79,7 @@ impl Names {
             BankSilent => format!("{bank} isn't answering"),
             OtherPage => "Your bank showed another page".into(),
             TurnedAway => "Your bank turned the check away".into(),
+            Refused => "Your bank refused the check".into(),
             TiedToAddress => "Your bank may accept your login only from this device".into(),
             Unmet => format!("Your account doesn't meet {market}'s condition"),
             ListGoesOn => "Your list may go on to another page".into(),
@@ -100,9 +101,14 @@ impl Names {
         let other_way = format!("Ask {market} for another way to confirm your details.");
         let tell = format!("Please tell {market}, or ask for another way to confirm your details.");
         match trouble {
-            AskerGone | Reloaded => {
+            AskerGone => {
                 format!("Nothing was shared. To start again, open your application at {market} and press its button.")
             }
+            // A browser also reloads a closed tab that it restores, whose proof may have been shared.
+            Reloaded => format!(
+                "This check is over. Your application at {market} shows whether it has your details. If it doesn't, \
+                 press its button again."
+            ),
             Expired => format!(
                 "For your safety, a request lasts only a few minutes. Go back to {market} and press its button again. \
                  If it expires at once, check this device's clock."
@@ -135,6 +141,10 @@ impl Names {
             TurnedAway => "You are still logged in. This can happen during maintenance, or when a one-time code has \
                            been used up. Another try reloads your bank's page first."
                 .into(),
+            Refused => format!(
+                "It may have logged you out, so look at {bank} and log in again. If you were still logged in, please \
+                 tell {market}: your bank may not accept this check."
+            ),
             TiedToAddress => format!(
                 "The check reaches {bank} by way of {market}'s service, and your bank has turned that away again. Your \
                  login is fine. If it keeps happening, ask {market} for another way to confirm your details."

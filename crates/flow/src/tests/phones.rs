@@ -128,7 +128,9 @@ fn the_device_never_makes_the_flow_send_a_post_again() {
     let mut sim = Sim::in_app(&template(post("/pay")));
     sim.direct = None;
     sim.visit(page("/pay").posting("a=1")).send(ONLINE).send(Background).send(Foreground).wait(30_000);
-    sim.fail(failure("status", Party::Server, Advice::LogInAgain)).is_in(Trouble::LoginLapsed);
+    sim.fail(failure("status", Party::Server, Advice::LogInAgain))
+        .is_in(Trouble::Refused)
+        .says("Tell Ledgerlight");
     assert_eq!((sim.logins().len(), sim.fetches().len()), (1, 0));
 }
 
