@@ -68,36 +68,44 @@ export function cookieHeader(url: string): Promise<string> {
   return CookieManager.getCookieHeader(url, WEB_VIEWS);
 }
 
-/** Android can't list cookies, so all go, and those of `origin` are put back, after a crash by the next wipe. */
-export function wipeCookiesExcept(origin: string): Promise<void> {
+/** Runs `wipe`, which deletes all cookies, and puts those of `origin` back. After a crash the next wipe does that. */
+function sparing(origin: string, wipe: () => Promise<unknown>): Promise<void> {
   return inTurn(async () => {
     const unfinished = await read("spared");
     const kept = unfinished?.length ? unfinished : await CookieManager.getAsArray(origin, WEB_VIEWS);
     // A full disk mustn't leave the login in place.
     await write("spared", kept).catch(() => {});
-    await CookieManager.clearAll(WEB_VIEWS);
-    try {
+    const putBack = async () => {
       for (const cookie of kept) await CookieManager.set(origin, cookie, WEB_VIEWS);
       await CookieManager.flush();
-    } finally {
-      await write("spared", []);
-    }
+    };
+    await wipe()
+      .finally(putBack)
+      .finally(() => write("spared", []));
   });
 }
 
-/** Android doesn't tell an app of frames, so every origin's storage goes. On iOS a WebView's `clearCache` does that. */
-export async function wipeAndroidsStorage(): Promise<void> {
+/** Android can't list cookies, so all go but those of `origin`. */
+export function wipeCookiesExcept(origin: string): Promise<void> {
+  return sparing(origin, () => CookieManager.clearAll(WEB_VIEWS));
+}
+
+/**
+ * Android doesn't tell an app of frames, so all that any site has stored goes, but the cookies of `origin`. It rejects
+ * if the phone can't do that. On iOS a WebView's `clearCache` does the job.
+ */
+export async function wipeAndroidsStorage(origin: string): Promise<void> {
   if (Platform.OS === "ios") return;
-  const storage = NativeModules.BlindnotaryWebStorage as { deleteAllData(): Promise<void> } | undefined;
+  const storage = NativeModules.BlindnotaryWebStorage as { deleteBrowsingData(): Promise<void> } | undefined;
   if (!storage) throw new Error("the app was built without the Android module of blindnotary-react-native");
-  await storage.deleteAllData();
+  await sparing(origin, () => storage.deleteBrowsingData());
 }
 
 /** Deletes a login that a killed app left behind, and expired proofs. Call it once a WebView is mounted. */
 export async function wipeLeftovers(origin: string): Promise<void> {
   const hasLogin = !!(await load("visited"))?.length;
   if (hasLogin || (await load("spared"))?.length) await wipeCookiesExcept(origin);
-  if (hasLogin) await wipeAndroidsStorage();
+  if (hasLogin) await wipeAndroidsStorage(origin);
   await inTurn(async () => {
     const parcels = await readParcels();
     const kept = parcels.filter((parcel) => parcel.expiresMs > Date.now());

@@ -1,5 +1,5 @@
-// The app's end of page/errand.ts. React Native's own `fetch` follows every redirect, and Android's WebView gives the
-// app no way to delete service workers, so an empty page at that origin does both.
+// The app's end of page/errand.ts. React Native's own `fetch` follows every redirect, and `clearCache` on iOS leaves
+// an origin's caches and files, so an empty page at that origin does both.
 
 import { type Errand, telling } from "./messages";
 

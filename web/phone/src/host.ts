@@ -115,7 +115,9 @@ export class Host {
 
   /** The app has stopped rendering the flow. The next flow wipes what takes a WebView. */
   abandon(): void {
-    if (this.state.bank) wipeCookiesExcept(this.check.origin).then(wipeAndroidsStorage).catch(this.#fail);
+    if (!this.state.bank) return;
+    wipeCookiesExcept(this.check.origin).catch(this.#fail);
+    wipeAndroidsStorage(this.check.origin).catch(this.#fail);
   }
 
   async #start(): Promise<void> {
@@ -138,7 +140,7 @@ export class Host {
       case "open_bank":
         await this.#wiped;
         // An earlier release may have left a frame's login, and no login may begin that couldn't be wiped.
-        await wipeAndroidsStorage();
+        await wipeAndroidsStorage(this.check.origin);
         return this.#openBank(action, secret);
       case "show_bank":
         return this.#change({ isBankInFront: !!this.state.bank });
@@ -186,7 +188,7 @@ export class Host {
       this.#change({ bank: undefined, isBankInFront: false });
       await wipeCookiesExcept(this.check.origin);
       if (this.#visited.size === 0) return;
-      await wipeAndroidsStorage();
+      await wipeAndroidsStorage(this.check.origin);
       for (const origin of [...this.#visited]) {
         const page = this.#errandsAt(origin);
         if (await page.run({ type: "wipe" })) this.#visited.delete(origin);

@@ -55,9 +55,12 @@ export async function chromium(demo: Demo): Promise<Engine & { browser: Browser 
       jar.send("Network.setCookie", { name, value, domain, path, secure, httpOnly }),
     clearCookies: () => jar.send("Network.clearBrowserCookies"),
     clearCache: () => jar.send("Network.clearBrowserCache"),
-    // These are the kinds in Chromium's source for that call, and no origin means all.
-    deleteAllData: () =>
-      jar.send("Storage.clearDataForOrigin", { origin: "", storageTypes: "file_systems,indexeddb,local_storage" }),
+    async deleteBrowsingData() {
+      // No origin means all.
+      await jar.send("Storage.clearDataForOrigin", { origin: "", storageTypes: "all" });
+      await jar.send("Network.clearBrowserCookies");
+      return true;
+    },
     stop: () => browser.driver.close(),
   };
 }

@@ -38,7 +38,7 @@ export interface Engine {
   clearCookies(): Promise<unknown>;
   /** A WebView's `clearCache(true)`. On iOS that also deletes every origin's web storage and databases. */
   clearCache(): Promise<unknown>;
-  /** Android's `WebStorage.deleteAllData`. */
-  deleteAllData?(): Promise<unknown>;
+  /** AndroidX's `WebStorageCompat.deleteBrowsingData`. Resolves with whether the WebView has that. */
+  deleteBrowsingData?(): Promise<boolean>;
   stop(): Promise<unknown>;
 }

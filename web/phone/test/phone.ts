@@ -136,7 +136,7 @@ export class Phone {
     set: (_: string, cookie: Cookie) => this.engine.setCookie(cookie),
     clearAll: () => this.engine.clearCookies(),
     clearCache: () => this.engine.clearCache(),
-    deleteAllData: () => this.engine.deleteAllData?.(),
+    deleteBrowsingData: () => this.engine.deleteBrowsingData?.() ?? true,
     getItem: (key: string) => this.disk.get(key) ?? null,
     setItem: (key: string, value: string) => void this.disk.set(key, value),
   };

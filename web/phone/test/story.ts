@@ -153,6 +153,8 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
     const request = { url: `${origin}/me`, headers: { Authorization: "Bearer {{token}}" }, ...NAME_PAGE };
     const template = market.sign({ login: `${origin}/`, requests: [request] });
     const page = await phone.launch(market.origin);
+    await until("the page's script", () => page.evaluate("'requestProof' in window"));
+    await page.evaluate("document.cookie = 'customer=ann'");
     for (let check = 0; check < 2; check++) {
       await ask(page, template);
       await phone.choose("Agree and log in");
@@ -160,6 +162,7 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
       await page.evaluate("dispatchEvent(new Event('pagehide'))");
       await until("the check to end", () => phone.views.size === 1);
     }
+    assert.equal(await page.evaluate("document.cookie"), "customer=ann");
   }
 
   test(`${brand}: a login that the bank's frame has stored is wiped too`, () => checkTwice("frame"));
@@ -170,8 +173,16 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
 
   if (brand === "chromium") {
     test(`${brand}: so is one in a storage bucket`, () => checkTwice("bucket"));
-    test("known_issue_android_keeps_the_cache_storage_of_a_frame_that_sent_no_message", () =>
-      assert.rejects(checkTwice("cached"), /found 1 items/));
+    test(`${brand}: so is one in the caches of a frame that sent no message`, () => checkTwice("cached"));
+
+    test(`${brand}: no bank opens in a WebView that is too old to wipe all that`, async (t) => {
+      t.mock.method(phone.engine as Required<Engine>, "deleteBrowsingData", () => Promise.resolve(false));
+      await ask(await phone.launch(market.origin), demo.read("harbor-app.json"));
+      await phone.choose("Agree and log in");
+      await press(phone.app, "Details");
+      await see(phone.app, "update Android System WebView");
+      assert.ok(![...phone.views.values()].some(({ source }) => source.uri?.includes("harbor.test")));
+    });
 
     test("known_issue_the_review_cannot_open_a_document", async () => {
       const [login, cookie] = [`https://${market.site}/`, `id=${crypto.randomUUID()}`];

@@ -18,7 +18,11 @@ function call<Result>(name: string, ...args: unknown[]): Promise<Result> {
   return new Promise((resolve) => listeners.set(from, resolve));
 }
 
-NativeModules.BlindnotaryWebStorage = { deleteAllData: () => call("deleteAllData") };
+NativeModules.BlindnotaryWebStorage = {
+  async deleteBrowsingData() {
+    if (!(await call("deleteBrowsingData"))) throw new Error("update Android System WebView");
+  },
+};
 
 export const cookies: Partial<typeof Cookies> = {
   getCookieHeader: (url: string) => call("getCookieHeader", url),
