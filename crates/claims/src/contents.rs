@@ -16,7 +16,7 @@ use crate::{
     findings::Findings,
     selector::Part,
     shaped::{Established, documents::summary},
-    view::quoted,
+    view::{escape, marked, quoted},
 };
 
 /// All that a proof shows. It dereferences to the [`View`] of its first page, and `Display` lays all
@@ -66,6 +66,18 @@ impl Contents {
     /// All that a template's proof establishes, laid out for a terminal without its requests and responses.
     pub fn template_findings(&self) -> Option<impl fmt::Display> {
         Some(TemplateFindings(self, self.findings.as_ref()?))
+    }
+
+    /// What the proof establishes, of which server and when, laid out for a terminal.
+    pub fn brief(&self) -> String {
+        let Some(findings) = self.template_findings() else { return self.summary(&[]).to_string() };
+        let servers = Vec::from_iter(BTreeSet::from_iter(self.views.iter().map(View::server)));
+        let oldest = self.views.iter().map(View::time).min().unwrap_or_default();
+        let bind = marked(self.bind().unwrap_or_default());
+        format!(
+            "{findings:#}\nServer    {}\nTime      {oldest}\nBound to  {bind}",
+            escape(&servers.join(", "))
+        )
     }
 
     /// The text of each match of a template's shown field: none if it is absent, and several only for `all`.

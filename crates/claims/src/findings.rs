@@ -275,10 +275,12 @@ impl Findings {
     }
 }
 
+/// With `{:#}` it leaves out the holes that the borrower filled, which are the same in each of the template's proofs.
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Template  {}", marked(self.template.title().unwrap_or("(no title)")))?;
-        for (name, place) in self.template.chosen() {
+        let chosen = if f.alternate() { Default::default() } else { self.template.chosen() };
+        for (name, place) in chosen {
             write!(f, "\nChosen    {}, by the borrower: {}", escape(&name), escape(&place))?;
         }
         for input in self.template.inputs() {

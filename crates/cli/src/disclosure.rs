@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
-use blindnotary_proof::{Choices, Contents, DiscloseOptions, Disclosure, Error};
+use blindnotary_proof::{Choices, ConsentItem, ConsentKind, Contents, DiscloseOptions, Disclosure, Error};
 
 use crate::{failure::Failure, output::Output};
 
@@ -47,6 +47,9 @@ pub struct Flags {
     /// Let a template send your values to this host and those under it, or make this request, as in 'GET bank.example/me?all=1'. `reads` allows every GET, and `repeats` lets a POST be sent again
     #[arg(long, value_name = "HOST or REQUEST")]
     allow: Vec<String>,
+    /// Also print each session's id, and all that needs consent in the template's own terms
+    #[arg(short = 'v', long)]
+    pub verbose: bool,
 }
 
 fn pick(text: &str) -> Result<(String, usize), &'static str> {
@@ -106,6 +109,17 @@ impl Flags {
         let can_ask = io::stdin().is_terminal() && io::stderr().is_terminal();
         if self.will_review || (can_ask && asks(output, view, &agree)) { Ok(()) } else { Err(refusal) }
     }
+
+    /// Shows the borrower what a lender will see in a proof of `proof_len` bytes.
+    pub fn preview(&self, output: &Output, view: &Contents, proof_len: usize) {
+        if self.verbose {
+            output.note(format_args!("The lender will see:\n\n{view}\n"));
+            view.needs_consent().iter().for_each(|item| output.note(format_args!("Needs consent: {item}")));
+        } else {
+            output.note(briefly(view));
+        }
+        warn(output, view, proof_len);
+    }
 }
 
 /// Whether the borrower says yes to the items that `agree` doesn't cover.
@@ -117,10 +131,31 @@ fn asks(output: &Output, view: &Contents, agree: &[String]) -> bool {
     io::stdin().read_line(&mut answer).is_ok() && ["y", "yes"].contains(&&*answer.trim().to_lowercase())
 }
 
-/// Shows the borrower what a lender will see in a proof of `proof_len` bytes.
-pub fn preview(output: &Output, view: &Contents, proof_len: usize) {
-    output.note(format_args!("The lender will see:\n\n{view}\n"));
-    view.needs_consent().iter().for_each(|item| output.note(format_args!("Needs consent: {item}")));
+/// All that a proof shows, each thing once. Only the template's layout of the pages is summed up, since whoever is asked
+/// for consent gets that in full.
+fn briefly(view: &Contents) -> String {
+    let facts = view.brief();
+    let mut text = format!("The lender will see:\n\n{facts}\n\n");
+    let (layout, others): (Vec<&ConsentItem>, _) =
+        view.needs_consent().iter().partition(|item| item.kind == ConsentKind::Layout);
+    let is_told = |item: &ConsentItem| match item.kind {
+        ConsentKind::Text => facts.contains(&format!(" = \"{}\"", item.text)),
+        ConsentKind::Test => facts.lines().any(|line| line.strip_prefix("Tested    ") == Some(&item.text)),
+        _ => false,
+    };
+    let mut more = Vec::from_iter(others.into_iter().filter(|item| !is_told(item)).map(ToString::to_string));
+    more.extend(
+        layout.first().map(|_| "that your pages have the template's layout, which --verbose prints".into()),
+    );
+    if !more.is_empty() {
+        text += &format!("With your consent, they also learn:\n  - {}\n\n", more.join("\n  - "));
+    }
+    text.extend(view.views().iter().map(|page| page.messages().to_string()));
+    text.pop();
+    text
+}
+
+fn warn(output: &Output, view: &Contents, proof_len: usize) {
     if view.template().is_none() && view.hides_request_body() {
         output.note(
             "warning: the request's body is hidden, which a lender refuses by default. \

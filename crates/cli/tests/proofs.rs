@@ -68,9 +68,10 @@ fn the_lender_sees_what_the_borrower_was_shown() {
     desk.verify("--json").refused(1, "a bound needs a template");
     let checked = desk.verify("--allow-v1-template");
     assert_eq!((made.code, checked.code), (0, 0), "{}{}", made.stderr, checked.stderr);
-    let (view, verdict) = checked.stdout.rsplit_once("\n\n").unwrap();
-    assert!(made.stderr.contains(view) && made.stderr.contains("The proof takes"), "{}", made.stderr);
-    assert!(verdict.starts_with("The proof is valid."));
+    let (view, cautions) =
+        checked.stdout.strip_prefix("The proof is valid.\n\n").unwrap().rsplit_once("\n\n").unwrap();
+    assert!(view.lines().all(|line| made.stderr.contains(line)), "{}", made.stderr);
+    assert!(made.stderr.contains("The proof takes") && cautions.contains("The bound has no template"));
     let login = &desk.world.login;
     assert!(view.contains(&login.name) && !view.contains(&login.balance) && !view.contains("hush"), "{view}");
 

@@ -46,8 +46,14 @@ fn a_lender_gets_a_name_and_a_bound_and_nothing_else() {
     let made = run("disclose capture -o proof");
     let checked = run(&format!("{LENDER} --bind loan-7"));
     assert_eq!((made.code, checked.code), (0, 0), "{}{}", made.stderr, checked.stderr);
-    let (shown, verdict) = checked.stdout.rsplit_once("\n\n").unwrap();
-    assert!(made.stderr.contains(shown) && verdict.starts_with("The proof is valid."), "{}", checked.stdout);
+    let (shown, _) =
+        checked.stdout.strip_prefix("The proof is valid.\n\n").unwrap().rsplit_once("\n\n").unwrap();
+    assert!(made.stderr.contains(shown) && !shown.contains("  | "), "{}", checked.stdout);
+    // Without being asked, the borrower is shown every byte that the lender can look at.
+    let all = run(&format!("{LENDER} --bind loan-7 --verbose")).stdout;
+    let mut bytes = all.lines().filter(|line| line.starts_with("  | ")).peekable();
+    assert!(bytes.peek().is_some() && bytes.all(|line| made.stderr.contains(line)), "{all}");
+    assert!(all.contains("Attested by") && !checked.stdout.contains("Attested by"), "{all}");
     assert!(
         shown.contains(r#"Field     holder = "Ann Lee""#)
             && !shown.contains("47511")

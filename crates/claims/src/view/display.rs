@@ -108,7 +108,12 @@ impl View {
         Summary { view: self, get, at_least: &[] }
     }
 
-    fn messages(&self, f: &mut Formatter) -> fmt::Result {
+    /// Only the request and the response, with an empty line after them.
+    pub fn messages(&self) -> impl fmt::Display {
+        fmt::from_fn(|f| self.write_messages(f))
+    }
+
+    fn write_messages(&self, f: &mut Formatter) -> fmt::Result {
         writeln!(f, "Request\n{MARGIN}{} {} HTTP/1.1", self.request.method, self.request.target)?;
         headers(f, &self.request.headers)?;
         block(f, &self.request.body)?;
@@ -175,7 +180,7 @@ pub fn quoted(selector: &str) -> String {
 
 impl fmt::Display for View {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        self.messages(f)?;
+        self.write_messages(f)?;
         // The facts come last, where a long page can't push them off the screen.
         self.summary(&[]).fmt(f)
     }

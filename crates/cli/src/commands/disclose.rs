@@ -7,7 +7,7 @@ use serde_json::json;
 use zeroize::Zeroizing;
 
 use crate::{
-    disclosure::{Flags, preview},
+    disclosure::Flags,
     failure::Failure,
     files,
     output::{Output, escape},
@@ -38,7 +38,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         Kept::Template(all) => (all.disclose(&args.disclosure.choices()?), all.captures.first()),
     };
     let (proof, view) = made.map_err(failure)?;
-    preview(output, &view, proof.len());
+    args.disclosure.preview(output, &view, proof.len());
     args.disclosure.get_consent(output, &view, &[]).map_err(blindnotary_client::Error::from)?;
     files::write(&args.proof, &proof)?;
     let path = args.proof.display().to_string();

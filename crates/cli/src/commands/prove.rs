@@ -117,7 +117,7 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         false => failure,
     };
     if !args.silent {
-        disclosure::preview(output, verified, proof.len());
+        args.disclosure.preview(output, verified, proof.len());
     }
     if let Err(refusal) = args.disclosure.get_consent(output, verified, &args.var) {
         let mut failure = Failure::from(Error::from(refusal));
@@ -182,10 +182,8 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
     });
     let path = args.proof.display();
     let more = if sessions.len() > 1 { format!(", the first of {}", sessions.len()) } else { String::new() };
-    output.result(
-        &report,
-        format_args!("Wrote {path} in {seconds:.2} s: session {session}, log entry {log_index}{more}."),
-    )
+    let detail = args.disclosure.verbose.then(|| format!(": session {session}, log entry {log_index}{more}"));
+    output.result(&report, format_args!("Wrote {path} in {seconds:.2} s{}.", detail.unwrap_or_default()))
 }
 
 impl Args {

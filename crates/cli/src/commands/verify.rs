@@ -31,6 +31,9 @@ pub struct Args {
     /// Write the response's body here. All of it must be disclosed
     #[arg(long, value_name = "FILE")]
     body_out: Option<PathBuf>,
+    /// Also print each request and response, and who attested them
+    #[arg(short = 'v', long)]
+    verbose: bool,
     #[command(flatten)]
     service: verifier::Args,
 }
@@ -73,24 +76,32 @@ fn check(proof: &Path, args: &Args, output: &Output) -> Result<(), Failure> {
     if output.is_json() {
         return output.json_line(&verified.report().map_err(refused)?);
     }
-    if policy.get.is_empty() && policy.at_least.is_empty() && args.body_out.is_none() {
-        output.line(&verified)?;
+    output.line(if verified.is_valid() {
+        "The proof is valid.\n"
     } else {
+        "The proof is genuine. Whether it is of the right page is for you to judge.\n"
+    })?;
+    if !policy.get.is_empty() || !policy.at_least.is_empty() || args.body_out.is_some() {
         output.line(page.summary(&policy.get).under(&policy.at_least))?;
         verified.template_findings().map_or(Ok(()), |findings| output.line(findings))?;
+    } else if args.verbose || !verified.is_valid() || verified.template().is_none() {
+        // Unless a template has judged the page, the lender must read it.
+        output.line(&verified)?;
+    } else {
+        output.line(verified.brief())?;
     }
     for threshold in &policy.at_least {
         output.line(format_args!("Met       {}", escape(&threshold.to_string())))?;
     }
-    output.line(verdict(&verified))
+    if args.verbose {
+        output.line(witnesses(&verified))?;
+    }
+    output.line(cautions(&verified))
 }
 
-fn verdict(verified: &Verified) -> String {
-    let mut text = String::from(if verified.is_valid() {
-        "\nThe proof is valid."
-    } else {
-        "\nThe proof is genuine. Whether it is of the right page is for you to judge."
-    });
+/// Who vouches for the proof, each line after a line break.
+fn witnesses(verified: &Verified) -> String {
+    let mut text = String::new();
     for attested in verified.attested() {
         text += &format!("\nAttested by {}, log entry {}.", escape(&attested.notary), attested.log_index);
         let view = verified.views().iter().find(|view| view.session() == attested.session);
@@ -102,9 +113,12 @@ fn verdict(verified: &Verified) -> String {
         let names = escape(&certificate.names.join(", "));
         text += &format!("\nThe certificate is for {names}; its key's SHA-256 is {}.", certificate.key);
     }
-    for caution in verified.cautions() {
-        text += &format!("\n{caution}");
-    }
+    text
+}
+
+/// Comes last, where a long page can't push it off the screen.
+fn cautions(verified: &Verified) -> String {
+    let text = String::from_iter(verified.cautions().iter().map(|caution| format!("\n{caution}")));
     text + &match verified.trust() {
         Some(trust) => format!("\ntrust.json is {} old.", roughly(Duration::from_millis(trust.age_ms))),
         None => "\ntrust.json doesn't say how old it is.".to_owned(),

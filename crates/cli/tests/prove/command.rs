@@ -22,6 +22,22 @@ fn the_demo_proves_a_balance_and_refuses_a_forgery() {
 }
 
 #[test]
+fn the_demo_tells_its_story_on_one_screen() {
+    let ran = blindnotary(".", "demo");
+    let printed = ran.stdout + &ran.stderr;
+    assert!(ran.code == 0 && printed.lines().count() <= 32, "{printed}");
+    for words in ["The proof is valid.", r#"holder = "Ann Archer""#, "the proof was changed"] {
+        assert!(printed.contains(words), "{printed}");
+    }
+    let all = blindnotary(".", "demo --verbose");
+    assert!(
+        all.stdout.contains("Attested by") && all.stderr.contains("Needs consent: how"),
+        "{}",
+        all.stderr
+    );
+}
+
+#[test]
 fn the_report_counts_what_crossed_the_link_and_the_preview_hides_the_login() {
     let stage = Stage::new(1, &[]);
     let seen = Arc::new(Mutex::new([0, 0]));

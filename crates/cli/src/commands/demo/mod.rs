@@ -26,6 +26,9 @@ pub struct Args {
     /// Keep the cluster, the bank and a relay running, and print the steps to take in Chromium
     #[arg(long)]
     browser: bool,
+    /// Also print the template, and all that the borrower and the lender see
+    #[arg(short = 'v', long, conflicts_with = "browser")]
+    verbose: bool,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
@@ -39,31 +42,29 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 
     tour.say("1. Starting two notaries, three log replicas and Harbor Savings, a test bank.")?;
     let (cluster, bank) = crate::block_on(start(dir))?;
-    for node in cluster.nodes() {
-        tour.say(&format!("   {:<12} {}", node.name, node.addr))?;
-    }
-    tour.say(&format!("   {:<12} {}", bank.host(), bank.addr()))?;
 
     let template = TEMPLATE.replace("api.harbor.test", &format!("api.harbor.test:{}", bank.addr().port()));
     files::write(&dir.join("template.json"), template.as_bytes())?;
-    tour.say(&format!(
-        "\n2. The lender wants a name, and at least 5,000 in checking. Its template.json:\n\n{template}"
-    ))?;
+    tour.say("2. The lender asks in template.json for a name, and at least 5,000 in checking.")?;
+    if args.verbose {
+        tour.say(&format!("\n{template}"))?;
+    }
 
     let resolve = bank.api_resolve();
     let common = ["--template", "template.json", "--bind", APPLICATION, "--cacert", "ca.pem"];
+    let (to_prove, to_verify): (&[_], &[_]) = if args.verbose { (&["-v"], &["-v"]) } else { (&["-s"], &[]) };
     let prove = |login: &Login, proof, code| {
         files::write_secret(&dir.join("token.txt"), login.token.as_bytes())?;
         let login = ["--var", "token=@token.txt", "--allow", "harbor.test", "--allow", "reads"];
         tour.expect(
             code,
-            &[&["prove", "--will-review"][..], &common, &login, &["--resolve", &resolve, "-o", proof]]
+            &[&["prove", "--will-review"], to_prove, &common, &login, &["--resolve", &resolve, "-o", proof]]
                 .concat(),
         )
     };
     let ann = Login::of("ann");
     tour.say(&format!(
-        "3. {} has logged in, and proves that. The balance and the login stay hidden.",
+        "\n3. {} has logged in, and proves that. The balance and the login stay hidden.",
         ann.name
     ))?;
     prove(&ann, "loan.proof", 0)?;
@@ -74,10 +75,8 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     tour.say("\n5. The lender verifies the proof offline: the cluster and the bank have been stopped.")?;
     drop((cluster, bank));
     let verify = |proof, code| {
-        tour.expect(
-            code,
-            &[&["verify", proof, "--trust", "trust.json", "--allow-open-template"][..], &common].concat(),
-        )
+        let lender = ["verify", proof, "--trust", "trust.json", "--allow-open-template"];
+        tour.expect(code, &[&lender, to_verify, &common].concat())
     };
     verify("loan.proof", 0)?;
 
@@ -125,7 +124,7 @@ impl Tour<'_> {
     }
 
     fn expect(&self, code: i32, arguments: &[&str]) -> Result<(), Failure> {
-        self.say(&format!("\n$ blindnotary {}", arguments.join(" ")))?;
+        self.say(&format!("$ blindnotary {}", arguments.join(" ")))?;
         let stdout = if self.output.is_json() { std::io::stderr().into() } else { Stdio::inherit() };
         let step = format!("run {}", arguments[0]);
         let status = std::env::current_exe()
