@@ -186,6 +186,7 @@ test("a decline shows in every tab, and stays through a retry until a decision t
     return inFront(page, "Nothing was shared");
   };
   const [first, second] = [await browser.open(site.origin), await browser.open(site.origin)];
+  await type(second, "#applicant", "Ann");
   await cancel(second);
   await type(first, "#applicant", "Bob Barnes");
   await review(first).then((share) => share());
@@ -194,6 +195,7 @@ test("a decline shows in every tab, and stays through a retry until a decision t
   assert.doesNotMatch(await inFront(second, declined), /Nothing was shared/);
 
   site.nowMs++;
+  await type(second, "#applicant", "Ann Archer");
   assert.match(await cancel(second), declined);
   await look(second, "declined-and-cancelled");
   await second.reload();
