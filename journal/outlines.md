@@ -55,6 +55,8 @@ Before proving, parsing with the test for two matches takes 35 to 110 ms, compil
 
 States are the limit to watch. Six of the seven for each tag or text are for a comment that might follow it. No bank's page was measured, and no share of honest customers.
 
+**Insertions.** With `OUTLINE_EFFORT=190`, the property test made 11,400 layouts, and used the nine in ten or more that pass the test for two matches. It put four kinds of element at every gap of a page, and two words at every gap outside slots. No compiled reader accepted one, with any picks. CI runs 60 layouts. Breaking 17 rules on purpose, in three batches, made their tests fail.
+
 ## What went wrong
 
 - The draft trimmed a no-break space as white space. Generated pages never showed it, and 16 of the real files did.
@@ -68,7 +70,7 @@ States are the limit to watch. Six of the seven for each tag or text are for a c
 
 To use outlines in a template:
 
-1. Parse with `Shape::parse_closed`, and raise the template's own limit to 256 KiB. `Shape::layout` prints an outline whole, so give consent a short form.
+1. Let `"version": 4` allow the key `outline`, which only `Shape::parse_closed` does today, and delete that function. Raise the template's own limit to 256 KiB. `Shape::layout` prints an outline whole, so give consent a short form.
 2. The prover calls `find_edits` on the veiled shape, and then reads and compiles `edited`. Each page that is peeked at needs its edits first. A proof carries the `BTreeSet<Edit>`, which must be bound to its context, and the verifier compiles `edited` too. `Compiled::picks` must be called, since a reader's picks aren't the interpreter's.
 3. Any edit gives `changed`. Amendments compare `Placed` with their patterns, and must obey `is_amendable`. `Fault::TooManyEdits` needs its advice.
 4. Consent lists `edits` and `confirmed`, and reports list `skips`. `Shape::constants` has nothing of an outline.

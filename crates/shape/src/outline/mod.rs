@@ -1,7 +1,8 @@
 //! Outlines of HTML and XML: a page's tags and texts in order, so that a page with anything else doesn't match.
 //!
 //! A request has one under the key `outline`. It is parsed, read and compiled with the rest of its [`Shape`], so this
-//! module adds only what other formats lack: [`draft`], edits, and folding those in. `docs/spec/outlines.md` has the language.
+//! module adds only what other formats lack: [`draft`], edits, and folding those in.
+//! `docs/spec/outlines.md` has the language.
 //!
 //! ```
 //! use blindnotary_shape::{Page, Shape};
