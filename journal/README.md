@@ -25,7 +25,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
 | [Holding the bound on a notary's guesses](guess-budget.md) | Current |
 | [Telling logins apart](telling-logins-apart.md) | Replaced, by the next |
-| [Secrets are declared, and the caller keeps the count](declared-secrets.md) | Current |
+| [Secrets are declared, and the caller keeps the count](declared-secrets.md) | Replaced in part, by [one-class-of-secrets.md](one-class-of-secrets.md) |
 | [Doing the handshake before the login ends](ready-sessions.md) | Current |
 | [The speed targets of 0.3.0, and which were missed](speed-targets.md) | Current |
 | [Speed work that 0.4.0 leaves out](dropped-speed-work.md) | Current |
@@ -98,7 +98,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A list of all rows closes its container](closed-containers.md) | Current |
 | [A template reads pages with their secrets veiled](veiled-secrets.md) | Current |
 | [A draft checks its own result](a-draft-checks-its-result.md) | Current |
-| [How much of a cookie is veiled](covers-for-cookies.md) | Current |
+| [How much of a cookie is veiled](covers-for-cookies.md) | Replaced in part, by [one-class-of-secrets.md](one-class-of-secrets.md) |
 | [Two editions of the shape's readers](editions-of-shapes.md) | Current |
 | [Leaks on the borrower's side that have no fix](leaks-without-a-fix.md) | Current |
 | [Reading a page twice](reading-a-page-twice.md) | Current |
@@ -112,6 +112,11 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Two things that `--url` can't prove](what-url-cannot-prove.md) | Current |
 | [What a certificate revocation list vouches for](revocation-lists.md) | Current |
 | [Where the list of public suffixes comes from](public-suffixes.md) | Current |
+| [Reading pages in their own charset](charsets.md) | Current |
+| [Dates after the session](dates-after-the-session.md) | Current |
+| [Closed JSON](closed-json.md) | Current |
+| [One class for each value, and failing closed](one-class-of-secrets.md) | Current |
+| [Outlines: accounting for a whole page of HTML or XML](outlines.md) | Current, though no template uses them yet |
 
 ## Borrowers and browsers
 
@@ -198,6 +203,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What no replica can know](what-no-replica-can-know.md) | Current |
 | [Callers ask the other seats who leads](second-opinions.md) | Current |
 | [Notaries sign their requests to the log](signed-requests.md) | Current |
+| [The log's three crates](log-crates.md) | Current |
 
 ## Testing
 

@@ -39,6 +39,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A seat that starts twice from one backup halts the log if the power fails before it catches up. No test | Run `log declare-gone` | |
 | A backup with entries that were never confirmed can raise the `lost/` alarm | Run `log recover` on that folder | |
 | Nothing sends the log's checkpoints to outside witnesses, and their signers vary. One replica's tiles can lag another's checkpoint. Sending has no test | Read both from one replica | |
+| A replica that loses power just after a change of seats may catch up 30 s late. The likely cause is fixed, but no test confirms that | None | [Cause](append-waited-on-a-replaced-connection.md) |
 
 ### Load
 
@@ -81,6 +82,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A bank whose pages are cacheable for a minute or more can't serve a template of several pages. `template try` says so | Use one template per page, and don't add up money across them | |
 | JSON that isn't UTF-8 is refused, and picks in nested lists give up after 2,000 sets. The phone package misses requests of frames, workers and `form.submit()`. The native packages can't agree by digest to a page with a fresh token. No test | Try each template where borrowers will use it | |
 | Under `--url`, a PDF in chunks is only genuine. A stored proof under a root that has been removed is refused, and so is one that the log lost and that was dated over an hour ahead. No test | Use `--inspect`, `--cacert` and `log recover`, in that order | |
+| A draft of markup holds what its samples' order happens to share, so it refuses a borrower whose rows come in another order | Draft with `--free funds.lead,funds.unheld` | [Cause](a-draft-holds-its-samples-order.md) |
+| The extension and the phone package can't page a POST by a cursor with letters, show a random id that comes only from the URL, or hold markup that repeats a cookie's word on a page that fills a hole or has a next page | Use the command, with `--allow 'POST HOST/PATH'` or `--show-credential NAME` | [Cause](../one-class-of-secrets.md) |
+| After a failover, a template that shows a random code, such as a UUID, is refused | Try again, or add `--show-credential renewed` | [Cause](../one-class-of-secrets.md) |
+| A held or read character is refused if it has three or four bytes in GB18030 or EUC-JP, or is of Big5's Hong Kong set. So is a class, an ancestor or a script's JSON beyond ASCII, in a page that isn't UTF-8. Only GB18030 has a test | Hold other text | [Cause](../charsets.md) |
 
 ### Misleading messages
 
@@ -95,6 +100,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | If log time was ahead when the restored backup was taken, `log recover` says that honest proofs are dated as a forger's would be | Give `--since` | [Cause](lost-interval-lay-in-the-future.md) |
 | A report says only `turned_away` if a needed cookie was left out. No test | Run `template try` | |
 | A row whose amount or date spells a declared PIN can't be taken, so its borrower may be told that they fall short | Add `--show-credential` | |
+| Given a template whose inputs aren't filled, `verify` and the packages say that the proof was made from another template. Only the lender's page and the service name the cause | Run `template fill` | |
 
 ### Lax parsers and missing parts
 
@@ -358,6 +364,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A draft held a greeting as the rows' title (open)](draft-held-a-greeting.md)
 - [A draft asked needless questions about XML and empty sections](draft-asked-needless-questions.md)
 - [A total that no sample had passed for an account (partly open)](total-that-no-sample-has.md)
+- [A draft of markup holds what its samples' order happens to share (open)](a-draft-holds-its-samples-order.md)
 
 ## Where a login is sent, and how often
 
@@ -651,6 +658,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [With two syncs an append, proofs failed on slow disks](second-sync-failed-proofs.md)
 - [Three faults in the store's newest files](new-files-of-the-store-met-damage.md)
 - [A replica without its newest sealed file copied the whole log again](newest-sealed-file-cost-the-whole-log.md)
+- [A replica's start synced every file of the log](start-synced-every-file.md)
 
 ## Elections, peers and slow disks
 
@@ -685,6 +693,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A replica that missed the upgrade forked from the others](old-leader-forked-on-a-strict-notary.md)
 - [Two guards against thieves halted honest logs](guards-against-thieves-halted-honest-logs.md)
 - [A notary behind one follower got no key](lone-followers-refusal-never-counted.md)
+- [A replica that lost power during a change of seats waited 30 s for its leader](append-waited-on-a-replaced-connection.md)
 
 ## Reading and auditing the log
 
