@@ -45,8 +45,8 @@ impl Draft {
         Ok(Ok(Vec::from_iter((!held.is_empty()).then_some(note))))
     }
 
-    /// Widens what [`Draft::close`] described, where the samples' later pages have other sorts of value.
-    pub(crate) fn widen(&mut self, names: &BTreeSet<&NewName>) {
+    /// Widens what [`Draft::close`] described, where a sample fits only with these `names` of its later pages.
+    pub(crate) fn widen(&mut self, names: &BTreeSet<NewName>) {
         // A place inside another comes first, since widening that moves it.
         for new in names.iter().rev() {
             let is_described =

@@ -399,8 +399,7 @@ impl Draft {
         answers: &Answers,
     ) -> Result<Vec<Question>> {
         let mut interview = Interview::new(answers, 0, Map::new());
-        let all = BTreeSet::from_iter(names.iter().flatten());
-        for &new in &all {
+        for new in BTreeSet::from_iter(names.iter().flatten()) {
             let change = new.change().filter(|_| self.file["version"] == 4);
             let (place, name, free) = match change {
                 Some((None, _)) => continue,
@@ -436,7 +435,7 @@ impl Draft {
             }
         }
         if interview.questions.is_empty() {
-            self.widen(&all);
+            self.widen(needed);
         }
         self.applied.extend(interview.applied);
         Ok(interview.questions)

@@ -145,7 +145,10 @@ impl Node {
     fn allow(&mut self, sort: Sort) -> Option<()> {
         match (sort, &mut self.form) {
             (_, Form::Free) => return None,
-            (Sort::Absent, _) => self.allow_absence(),
+            (Sort::Absent, _) => {
+                self.loosen();
+                self.allow_absence();
+            }
             (Sort::Nested, _) => self.form = Form::Free,
             (_, Form::Optional(node)) => node.allow(sort)?,
             (Sort::Value, _) => self.add_option(Form::Scalar)?,

@@ -140,6 +140,51 @@ fn a_draft_of_json_is_closed_and_holds_what_its_samples_share() {
     assert_eq!(desk.read("u.json"), desk.read("t.json"), "drafting anew changes nothing");
 }
 
+/// Ann's page, with `more` under a further key.
+fn with_more(more: &Value) -> String {
+    ANN.replacen('{', &format!(r#"{{"more": {more}, "#), 1)
+}
+
+/// A desk whose two samples have these further values, and the command that drafts from them with `answers`.
+fn drafting_with([ann, bob]: [Value; 2], answers: &str) -> (Desk, rig::Ran) {
+    let desk = Desk::new();
+    desk.write("ann.json", &with_more(&ann));
+    desk.write("bob.json", &with_more(&bob).replace("Ann", "Bob").replace("6000", "70"));
+    let ran = desk.run(&format!("{DRAFT} -o t.json --hold accounts.kind --free rest {answers} {CUSTOMERS}"));
+    (desk, ran)
+}
+
+#[test]
+fn a_value_that_is_null_or_false_in_the_samples_may_be_nothing_else() {
+    let (desk, ran) = drafting_with([json!(null), json!(false)], "");
+    ran.ok();
+    for (more, code) in [(json!(null), 0), (json!(false), 0), (json!(true), 1), (json!(9000), 1)] {
+        desk.tried(&with_more(&more), code);
+    }
+}
+
+#[test]
+fn words_that_differ_between_the_samples_are_not_taken_for_ids() {
+    let samples = || [json!({"paperless": true}), json!({"student": true})];
+    drafting_with(samples(), "").1.json(2);
+    let (desk, ran) = drafting_with(samples(), "--keep rest");
+    ran.ok();
+    desk.tried(&with_more(&json!({"student": true})), 0);
+    assert_eq!(desk.tried(&with_more(&json!({"frozen": true})), 1)["new_names"][0]["name"], "frozen:true");
+}
+
+#[test]
+fn a_draft_asks_before_it_frees_keys_that_the_samples_share() {
+    let wide = Value::from_iter((0..140).map(|it| (format!("key{it}"), Value::Null)));
+    let own = [json!({"lien": null, "holiday": 1}), json!({"lien": null})];
+    for (samples, answers) in [([wide.clone(), wide], ""), (own, "--omit rest")] {
+        assert_eq!(drafting_with(samples.clone(), answers).1.json(2)["questions"][0]["name"], "more.keys");
+        let (desk, ran) = drafting_with(samples, &format!("{answers} --free more.keys"));
+        ran.ok();
+        desk.tried(&with_more(&json!({"other": null})), 0);
+    }
+}
+
 #[test]
 fn no_command_overwrites_one_of_its_inputs() {
     let desk = Desk::drafted();
@@ -315,6 +360,10 @@ fn an_amendment_is_checked_against_a_page() {
     amend(closed(), "closed:true --free closed:true").ok();
 }
 
+const DRAFT_OF_TWO_PAGES: &str = "draft request.json -o t.json --id owner=10203 --link owner --set owner.pattern=[0-9]{5} --id tx=t1 \
+    --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest \
+    --response ann1.json --response ann2.json --next --response bob1.json --response bob2.json";
+
 /// A desk with `t.json` for a total over two pages. `member` is in each row of the samples' second pages.
 fn drafted_from_two_pages(member: &str) -> Desk {
     let desk = Desk::new();
@@ -328,12 +377,7 @@ fn drafted_from_two_pages(member: &str) -> Desk {
             desk.write(&format!("{name}{page}.json"), &format!(r#"{{"id": "{id}", "rows": [{row}]}}"#));
         }
     }
-    desk.run(
-        "draft request.json -o t.json --id owner=10203 --link owner --set owner.pattern=[0-9]{5} --id tx=t1 \
-         --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest \
-         --response ann1.json --response ann2.json --next --response bob1.json --response bob2.json",
-    )
-    .ok();
+    desk.run(DRAFT_OF_TWO_PAGES).ok();
     desk
 }
 
@@ -351,6 +395,23 @@ fn a_draft_allows_the_sorts_of_value_that_later_pages_have() {
     desk.write("bob2.json", &desk.read("bob2.json").unwrap().replace("null", "[1]"));
     let tried = desk.run("try t.json --response bob1.json --response bob2.json").json(1);
     assert_eq!(tried["customers"][0]["new_names"][0]["name"], "{skip}");
+}
+
+#[test]
+fn a_row_of_a_later_page_does_not_undo_what_a_draft_says_it_holds() {
+    let desk = drafted_from_two_pages("");
+    let mark = |name: &str, value: &str| {
+        desk.write(
+            name,
+            &desk.read(name).unwrap().replace(r#""no""#, &format!(r#""reversed": {value}, "no""#)),
+        );
+    };
+    ["ann1.json", "ann2.json", "bob1.json"].into_iter().for_each(|name| mark(name, "null"));
+    mark("bob2.json", "true");
+    desk.run(DRAFT_OF_TWO_PAGES).ok();
+    desk.run("try t.json --response ann1.json --response ann2.json").ok();
+    let tried = desk.run("try t.json --response bob1.json --response bob2.json").json(1);
+    assert_eq!(tried["customers"][0]["new_names"][0]["name"], "true");
 }
 
 #[test]

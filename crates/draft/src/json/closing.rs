@@ -9,7 +9,7 @@ use super::{
     MAX_KEYS,
     tree::{Node, dotted},
 };
-use crate::{Result, interview::Interview, wording::ANY};
+use crate::{Beside, Result, interview::Interview, wording::ANY};
 
 const VALUE: &str = "{value}";
 const SKIP: &str = "{skip}";
@@ -137,7 +137,11 @@ impl<'i, 'a> Closer<'i, 'a> {
         let literals = BTreeSet::from_iter(scalars.iter().map(|(_, node)| literal(node)));
         match Vec::from_iter(literals)[..] {
             [] if !seen.is_empty() => {}
-            [Some(shared)] if !is_freed => options.push(shared.parse().expect("a literal is JSON")),
+            ref held @ ([Some(_)] | [Some("false"), Some("null")] | [Some("null"), Some("true")])
+                if !is_freed =>
+            {
+                options.extend(held.iter().flatten().map(|it| spelled(it)));
+            }
             _ => options.push(Value::from(VALUE)),
         }
         if !lists.is_empty() {
@@ -166,21 +170,26 @@ impl<'i, 'a> Closer<'i, 'a> {
         for (customer, object) in objects {
             object.members().iter().for_each(|(key, _)| _ = keys.entry(key).or_default().insert(*customer));
         }
-        // Keys that no two customers share are their ids.
+        // Keys that no two customers share are their ids, unless all are words.
         let customers = BTreeSet::from_iter(keys.values().flatten());
-        let are_ids = customers.len() > 1 && keys.values().all(|customers| customers.len() == 1);
-        if are_ids || keys.len() > MAX_KEYS || keys.keys().any(|key| key.contains(['{', '}'])) {
-            return Ok(
-                json!({VALUE: self.describe(&dotted(name, "item"), &inside(objects, Node::children), false)?}),
-            );
+        let shared = Vec::from_iter(keys.iter().filter(|it| it.1.len() > 1).map(|it| it.0.to_string()));
+        let has_digit = keys.keys().any(|key| key.contains(|c: char| c.is_ascii_digit()));
+        let are_ids = customers.len() > 1 && shared.is_empty() && has_digit;
+        let is_unwritable = keys.len() > MAX_KEYS || keys.keys().any(|key| key.contains(['{', '}']));
+        let omitted = keys.iter().filter(|(key, it)| !self.interview.may_write(key, it.len()));
+        if are_ids || is_unwritable || omitted.count() > 0 {
+            if let Some(key) = shared.first().cloned() {
+                self.interview.doubt(
+                    Beside::of_rows(dotted(name, "keys"), key, Vec::new()),
+                    &format!("{name} may have any keys, so a new one or a null that fills goes unseen"),
+                    &format!("omit none of its keys, and use a page where it has at most {MAX_KEYS}, without braces"),
+                )?;
+            }
+            let item = self.describe(&dotted(name, "item"), &inside(objects, Node::children), false)?;
+            return Ok(json!({VALUE: item}));
         }
         let mut members = Map::new();
-        for (key, customers) in keys {
-            if !self.interview.may_write(key, customers.len()) {
-                return Ok(
-                    json!({VALUE: self.describe(&dotted(name, "item"), &inside(objects, Node::children), false)?}),
-                );
-            }
+        for key in keys.into_keys() {
             let seen = inside(objects, |object| object.get(key));
             members.insert(
                 key.to_owned(),

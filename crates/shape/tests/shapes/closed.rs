@@ -106,6 +106,20 @@ fn each_change_is_named_and_then_allows_only_itself() {
 }
 
 #[test]
+fn a_missing_object_is_a_change_though_it_has_keys_that_must_be_there() {
+    let rig =
+        Rig::new(text(json!({"balance": "{funds}", "summary": {"loans": []}, "pair": [{"lien": null}]})));
+    let whole = r#"{"balance":9000,"summary":{"loans":[]},"pair":[{"lien":null}]}"#;
+    let bare = r#"{"balance":9000}"#;
+    let named = names(&[("/summary", "{absent}"), ("/pair", "{absent}")]);
+    assert_eq!(rig.verdict(bare), Err(Unmet::NewNames(named.clone())));
+    let amended = ignoring(&rig, &named);
+    amended.accepts(bare);
+    amended.accepts(whole);
+    assert!(amended.verdict(&whole.replace("[]", "[9]")).is_err());
+}
+
+#[test]
 fn changes_of_one_place_add_up() {
     let offers = json!([{"taken": true}, {"taken": null}, {"new": 1}, {"new": []}, {"new": {}}, 7, [1]]);
     let page = with("/offers", Some(offers));
