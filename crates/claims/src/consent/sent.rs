@@ -78,7 +78,7 @@ pub(super) enum Cover {
 pub enum Settings {
     /// As secrets. Whatever leaves without the borrower's consent comes from such a reading.
     Veiled,
-    /// Each by its [`Cover`].
+    /// Each by its `Cover`.
     Consented,
 }
 

@@ -6,7 +6,7 @@
 //!
 //! ```
 //! use std::time::Duration;
-//! use blindnotary_client::choice::{Chooser, Memory, Purpose, Search, Step};
+//! use blindnotary_decisions::choice::{Chooser, Memory, Purpose, Search, Step};
 //!
 //! let listed = ["eu=a.example:7001".to_owned(), "us=b.example:7001".to_owned()];
 //! let mut chooser = Chooser::new(&listed, Memory::default(), 7, Duration::ZERO);
