@@ -11,81 +11,81 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | Symptom | Remedy | Journal |
 |---|---|---|
 | If a picked row's id fills a later request, a row that isn't on its list's first page gives no proof | Give its id with `--var` | |
-| In npm, a large page's proof delays other calls, and can cost a waiting session. No test | Use another process | [Cause](npm-large-page-kills-others.md) |
-| At a bank that keeps its connection open, a POST's proof is lost if its page pauses at a misleading place and the server gives up at a half-close, or if the bank takes no marker and a GET beside it takes over 15 s | Declare it `repeatable` if it only reads | [Cause](two-bytes-passed-for-close-notify.md) |
-| A POST fails if its page holds a whole HTTP status line and the bank closes unannounced | Declare it `repeatable` if it only reads | [Cause](post-lost-to-marker.md) |
-| A POST within about 60 bytes of the limit of 16,384 waits 60 s at such a bank. A rate limit of under one request a second, with no burst, turns a POST away after its rehearsal | Declare it `repeatable` if it only reads | [Cause](rehearsal-spent-a-rate-limit.md) |
-| A genuine proof of your own bank can use the verifier's whole limit of effort | Lower `--jobs` | [Cause](small-proof-stalls-verify.md) |
+| In npm, a large page's proof delays other calls, and can cost a waiting session. No test | Use another process | [More](npm-large-page-kills-others.md) |
+| At a bank that keeps its connection open, a POST's proof is lost if its page pauses at a misleading place and the server gives up at a half-close, or if the bank takes no marker and a GET beside it takes over 15 s | Declare it `repeatable` if it only reads | [More](two-bytes-passed-for-close-notify.md) |
+| A POST fails if its page holds a whole HTTP status line and the bank closes unannounced | Declare it `repeatable` if it only reads | [More](post-lost-to-marker.md) |
+| A POST within about 60 bytes of the limit of 16,384 waits 60 s at such a bank. A rate limit of under one request a second, with no burst, turns a POST away after its rehearsal | Declare it `repeatable` if it only reads | [More](rehearsal-spent-a-rate-limit.md) |
+| A genuine proof of your own bank can use the verifier's whole limit of effort | Lower `--jobs` | [More](small-proof-stalls-verify.md) |
 | A login far above its `usual_length`, or with none above 4 KB a session, needs a second download | Raise `usual_length` | |
-| Pages by a cursor that isn't `stable`, or with shown rows, take a session each, so a long list can miss its minute | Ask the bank for longer pages | [Cause](long-list-by-cursor-gave-no-proof.md) |
+| Pages by a cursor that isn't `stable`, or with shown rows, take a session each, so a long list can miss its minute | Ask the bank for longer pages | [More](long-list-by-cursor-gave-no-proof.md) |
 | A 10 KB request on a fast, distant link [takes 5% longer](../targets-0.5.0.md). No test | None | |
-| The module that an app carries takes 2.8 MB of gzip, against a target of 2.5 | None | [Cause](module-outgrew-its-target.md) |
+| The module that an app carries takes 2.8 MB of gzip, against a target of 2.5 | None | [More](module-outgrew-its-target.md) |
 | Some borrowers with under 1 Mbit/s fail | Use a faster link | |
-| A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [Cause](sick-relay-over-five-seconds.md) |
+| A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [More](sick-relay-over-five-seconds.md) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |
 
 ### The log
 
 | Symptom | Remedy | Journal |
 |---|---|---|
-| If syncs take 1 s, a crash in a new log's first seconds can cost over 30 s. After a refused candidate, slow replicas can wait out an election that is already lost | Give replicas faster disks | [Cause](untraced-seeds.md) |
-| Replicas' signed promises to adopt a restore that was later given up can be joined into a proof that halts the log | Restore the log | [Cause](../limits-of-epochs-and-stolen-keys.md) |
-| Rehearsing a restore with the real root key ends the live log once anyone who saw it calls. So can an unused record with the number of a restore that began | Test a backup with `replica --compare`, which signs nothing | [Cause](../limits-of-epochs-and-stolen-keys.md) |
-| `restore` counts only keys whose certificates are in the fleet's folder or beside the root key | Keep that folder whole | [Cause](restore-into-more-seats-forked-the-log.md) |
+| If syncs take 1 s, a crash in a new log's first seconds can cost over 30 s. After a refused candidate, slow replicas can wait out an election that is already lost | Give replicas faster disks | [More](untraced-seeds.md) |
+| Replicas' signed promises to adopt a restore that was later given up can be joined into a proof that halts the log | Restore the log | [More](../limits-of-epochs-and-stolen-keys.md) |
+| Rehearsing a restore with the real root key ends the live log once anyone who saw it calls. So can an unused record with the number of a restore that began | Test a backup with `replica --compare`, which signs nothing | [More](../limits-of-epochs-and-stolen-keys.md) |
+| `restore` counts only keys whose certificates are in the fleet's folder or beside the root key | Keep that folder whole | [More](restore-into-more-seats-forked-the-log.md) |
 | Shrinking away from two dead seats of five halts the log at each restart. So a log of three pauses if a replica was replaced during the change | Replace the dead seats first | |
-| After an outage, one slow clock holds log time back if the log has two seats | Mend the clock | [Cause](slow-clock-held-two-seats-back.md) |
-| A new log that crashes before all of its first replicas have joined waits for the missing seat | Run `log declare-gone` | [Cause](new-log-crashed-before-a-founder-had-a-batch.md) |
-| A replica that missed the upgrade can return if all new notaries are leased and idle, and old ones have registered 1,024 keys since. No test | Upgrade it | [Cause](old-replica-failed-every-proof.md) |
+| After an outage, one slow clock holds log time back if the log has two seats | Mend the clock | [More](slow-clock-held-two-seats-back.md) |
+| A new log that crashes before all of its first replicas have joined waits for the missing seat | Run `log declare-gone` | [More](new-log-crashed-before-a-founder-had-a-batch.md) |
+| A replica that missed the upgrade can return if all new notaries are leased and idle, and old ones have registered 1,024 keys since. No test | Upgrade it | [More](old-replica-failed-every-proof.md) |
 | A seat that starts twice from one backup halts the log if the power fails before it catches up. No test | Run `log declare-gone` | |
 | A backup with entries that were never confirmed can raise the `lost/` alarm | Run `log recover` on that folder | |
 | Nothing sends the log's checkpoints to outside witnesses, and their signers vary. One replica's tiles can lag another's checkpoint. Sending has no test | Read both from one replica | |
-| A replica that loses power just after a change of seats may catch up 30 s late. The likely cause is fixed, but no test confirms that | None | [Cause](append-waited-on-a-replaced-connection.md) |
+| A replica that loses power just after a change of seats may catch up 30 s late. The likely cause is fixed, but no test confirms that | None | [More](append-waited-on-a-replaced-connection.md) |
 
 ### Load
 
 | Symptom | Remedy | Journal |
 |---|---|---|
-| Without `bandwidth_mbit`, a burst's first sessions on a link of up to 100 Mbit/s can be lost, and at 5 Mbit/s all of a flood's. A dozen slow borrowers can pass for a full link. Beside a slow one, several who download nothing delay everyone for seconds, and many who abandon slow downloads keep most of their own tenant out | Set `bandwidth_mbit` | [Cause](flood-overfills-a-narrow-link.md) |
-| A burst delays its tenant's later borrowers until it is served | Add notaries | [Cause](burst-delays-later-borrowers.md) |
+| Without `bandwidth_mbit`, a burst's first sessions on a link of up to 100 Mbit/s can be lost, and at 5 Mbit/s all of a flood's. A dozen slow borrowers can pass for a full link. Beside a slow one, several who download nothing delay everyone for seconds, and many who abandon slow downloads keep most of their own tenant out | Set `bandwidth_mbit` | [More](flood-overfills-a-narrow-link.md) |
+| A burst delays its tenant's later borrowers until it is served | Add notaries | [More](burst-delays-later-borrowers.md) |
 | A holder of many tickets, or of one without a `jti`, who saves up places and shows them from many addresses, keeps that tenant's other borrowers out | Give each borrower one ticket, with a `jti` | |
-| A fleet [under load](../../docs/performance.md#load) misses [its targets](../targets-0.5.0.md#a-fleet) for waits, goodput and capacity | Add notaries | [Cause](waits-near-capacity.md) |
-| When the leader's region is lost, the log can pause for just over 2 s, and a borrower elsewhere can wait just over 5 s. A POST can fail if its notary is cut off from the log for 12 s | Leave spare notaries in each region | [Cause](lost-region-over-five-seconds.md) |
-| On real machines, a flood of three times the capacity failed small tenants' borrowers too, and at 80% load 4 to 5% went to another region. From cold, a notary that dies just before its challenge costs the login a session | Add notaries | [Cause](left-open-in-admission-and-failover.md) |
-| Tenants take turns, so the largest bears an overload, and waits up to 40% longer than in one line | Add notaries | [Cause](burst-delays-later-borrowers.md) |
-| In an upgrade that changes the protocol, old and new notaries can't take each other's overflow | Leave spare room in both pools | [Cause](old-pool-cannot-overflow.md) |
+| A fleet [under load](../../docs/performance.md#load) misses [its targets](../targets-0.5.0.md#a-fleet) for waits, goodput and capacity | Add notaries | [More](waits-near-capacity.md) |
+| When the leader's region is lost, the log can pause for just over 2 s, and a borrower elsewhere can wait just over 5 s. A POST can fail if its notary is cut off from the log for 12 s | Leave spare notaries in each region | [More](lost-region-over-five-seconds.md) |
+| On real machines, a flood of three times the capacity failed small tenants' borrowers too, and at 80% load 4 to 5% went to another region. From cold, a notary that dies just before its challenge costs the login a session | Add notaries | [More](left-open-in-admission-and-failover.md) |
+| Tenants take turns, so the largest bears an overload, and waits up to 40% longer than in one line | Add notaries | [More](burst-delays-later-borrowers.md) |
+| In an upgrade that changes the protocol, old and new notaries can't take each other's overflow | Leave spare room in both pools | [More](old-pool-cannot-overflow.md) |
 
 ### Honest borrowers who are refused
 
 | Symptom | Remedy | Journal |
 |---|---|---|
-| In Firefox with first-party isolation, the extension doesn't notice a login at a bank whose page fetches nothing by script | Press "I've logged in" | [Cause](firefox-isolation-hides-cookies.md) |
-| The extension can't prove a POST with a one-time token | Use a GET of the same data | [Cause](extension-post-with-one-time-token.md) |
-| A row of markup is refused if it gains a tag outside its free cells, or if four or more of a tag's held classes change order | Hold less, or use the bank's JSON | [Cause](row-with-a-badge.md) |
-| A new notice, picture or higher heading above the rows, or a new class or attribute on their table or section, refuses borrowers, and no amendment covers it. So does an earlier row that no sample had, if it has only a link, a bare `$0`, a `colspan`, or a rate after its sum | Draft from customers with two accounts, or with `--free funds.lead` | [Cause](rate-after-a-sum-is-a-title.md) |
-| An older template of markup refuses a page with a wrapper around its row, or with any amount, even `9.00`, outside a list of all | Add `depth` or `other_amounts`, or draft again | [Cause](depth-was-optional.md) |
-| Rows are called hidden after a hidden element that nests too deep | Use the bank's JSON | [Cause](hidden-menu-refuses-the-page.md) |
-| A cap refuses a customer whose page omits the empty list of debts. Two sections of CSV can't have a limit each, and a limit on deeply nested HTML can be too large to draft | Use the bank's JSON | [Cause](drafted-limits-refused-honest-pages.md) |
+| In Firefox with first-party isolation, the extension doesn't notice a login at a bank whose page fetches nothing by script | Press "I've logged in" | [More](firefox-isolation-hides-cookies.md) |
+| The extension can't prove a POST with a one-time token | Use a GET of the same data | [More](extension-post-with-one-time-token.md) |
+| A row of markup is refused if it gains a tag outside its free cells, or if four or more of a tag's held classes change order | Hold less, or use the bank's JSON | [More](row-with-a-badge.md) |
+| A new notice, picture or higher heading above the rows, or a new class or attribute on their table or section, refuses borrowers, and no amendment covers it. So does an earlier row that no sample had, if it has only a link, a bare `$0`, a `colspan`, or a rate after its sum | Draft from customers with two accounts, or with `--free funds.lead` | [More](rate-after-a-sum-is-a-title.md) |
+| An older template of markup refuses a page with a wrapper around its row, or with any amount, even `9.00`, outside a list of all | Add `depth` or `other_amounts`, or draft again | [More](depth-was-optional.md) |
+| Rows are called hidden after a hidden element that nests too deep | Use the bank's JSON | [More](hidden-menu-refuses-the-page.md) |
+| A cap refuses a customer whose page omits the empty list of debts. Two sections of CSV can't have a limit each, and a limit on deeply nested HTML can be too large to draft | Use the bank's JSON | [More](drafted-limits-refused-honest-pages.md) |
 | A borrower whose outer list is empty, as with no credit card, can't meet a cap on the rows within | Give the outer list `"least": 0`, as the draft says | |
-| A borrower with no debts is refused if the holder's name stands only in the list's rows. `prove` makes the proof, and only `verify` and `template try` say so | Take the holder from outside the list | [Cause](../open-templates.md) |
-| An escaped digit isn't read, nor are exponents such as `50000e-1` and `5e003` | None | [Cause](exponent-is-not-read.md) |
-| All rows of CSV or of a fragment can't be proved if the page has an accent, unless the template has `length_counts_bytes`. `template try` notices only if its own customer has one | Draft from a customer with an accent | [Cause](a-length-that-counts-characters.md) |
-| In the extension and the app, two differing cookies of the login's name stop a POST | Clear the bank's cookies | [Cause](second-cookie-stopped-the-flow.md) |
+| A borrower with no debts is refused if the holder's name stands only in the list's rows. `prove` makes the proof, and only `verify` and `template try` say so | Take the holder from outside the list | [More](../open-templates.md) |
+| An escaped digit isn't read, nor are exponents such as `50000e-1` and `5e003` | None | [More](exponent-is-not-read.md) |
+| All rows of CSV or of a fragment can't be proved if the page has an accent, unless the template has `length_counts_bytes`. `template try` notices only if its own customer has one | Draft from a customer with an accent | [More](a-length-that-counts-characters.md) |
+| In the extension and the app, two differing cookies of the login's name stop a POST | Clear the bank's cookies | [More](second-cookie-stopped-the-flow.md) |
 | After the extension or the app restarts, one new login in 16 inherits an old one's lost sessions | Log in again | |
 | A field's row after the text of a held table's last title gives no proof | Take it from elsewhere | |
-| A draft holds a greeting before a name. Above the rows it also holds a greeting, a notice, a month in another language or the groups of an amount. So `Good morning` refuses the evening's borrowers. Two notaries refuse a document with a timestamp | Free that text, or make it a `word`. Use one notary | [Cause](draft-held-a-greeting.md) |
+| A draft holds a greeting before a name. Above the rows it also holds a greeting, a notice, a month in another language or the groups of an amount. So `Good morning` refuses the evening's borrowers. Two notaries refuse a document with a timestamp | Free that text, or make it a `word`. Use one notary | [More](draft-held-a-greeting.md) |
 | A page shown whole can hold a hidden number of the query by chance. `prove` then asks for consent | Add `--reveal-query` | |
-| The borrower can't choose which of several rows is proved | Hold the kind of account | [Cause](borrower-cannot-choose-a-row.md) |
+| The borrower can't choose which of several rows is proved | Hold the kind of account | [More](borrower-cannot-choose-a-row.md) |
 | The phone package names a document's kind and size, and can't open it | Read it at the bank | |
-| Under `--at-least`, a hidden amount is refused if a digit is a character reference, or a reference has no semicolon | Show the amount | [Cause](unusual-reference-in-an-amount.md) |
+| Under `--at-least`, a hidden amount is refused if a digit is a character reference, or a reference has no semicolon | Show the amount | [More](unusual-reference-in-an-amount.md) |
 | A template that holds indices, as in Nuxt's payload, refuses customers whose indices differ, perhaps as falling short. Data in Next.js's App Router scripts can't be read | Use the page's HTML or API | |
-| Under `--url`, a body of several JSON values is genuine but not valid if its type is one of JSON's | Use `--inspect`, and parse it yourself | [Cause](json-lines-cut-after-the-first.md) |
+| Under `--url`, a body of several JSON values is genuine but not valid if its type is one of JSON's | Use `--inspect`, and parse it yourself | [More](json-lines-cut-after-the-first.md) |
 | A bank whose pages are cacheable for a minute or more can't serve a template of several pages. `template try` says so | Use one template per page, and don't add up money across them | |
 | JSON that isn't UTF-8 is refused, and picks in nested lists give up after 2,000 sets. The phone package misses requests of frames, workers and `form.submit()`. The native packages can't agree by digest to a page with a fresh token. No test | Try each template where borrowers will use it | |
 | Under `--url`, a PDF in chunks is only genuine. A stored proof under a root that has been removed is refused, and so is one that the log lost and that was dated over an hour ahead. No test | Use `--inspect`, `--cacert` and `log recover`, in that order | |
-| A draft of markup holds what its samples' order happens to share, so it refuses a borrower whose rows come in another order | Draft with `--free funds.lead,funds.unheld` | [Cause](a-draft-holds-its-samples-order.md) |
-| The extension and the phone package can't page a POST by a cursor with letters, show a random id that comes only from the URL, or hold markup that repeats a cookie's word on a page that fills a hole or has a next page | Use the command, with `--allow 'POST HOST/PATH'` or `--show-credential NAME` | [Cause](../one-class-of-secrets.md) |
-| After a failover, a template that shows a random code, such as a UUID, is refused | Try again, or add `--show-credential renewed` | [Cause](../one-class-of-secrets.md) |
-| A held or read character is refused if it has three or four bytes in GB18030 or EUC-JP, or is of Big5's Hong Kong set. So is a class, an ancestor or a script's JSON beyond ASCII, in a page that isn't UTF-8. Only GB18030 has a test | Hold other text | [Cause](../charsets.md) |
+| A draft of markup holds what its samples' order happens to share, so it refuses a borrower whose rows come in another order | Draft with `--free funds.lead,funds.unheld` | [More](a-draft-holds-its-samples-order.md) |
+| The extension and the phone package can't page a POST by a cursor with letters, show a random id that comes only from the URL, or hold markup that repeats a cookie's word on a page that fills a hole or has a next page | Use the command, with `--allow 'POST HOST/PATH'` or `--show-credential NAME` | [More](../one-class-of-secrets.md) |
+| After a failover, a template that shows a random code, such as a UUID, is refused | Try again, or add `--show-credential renewed` | [More](../one-class-of-secrets.md) |
+| A held or read character is refused if it has three or four bytes in GB18030 or EUC-JP, or is of Big5's Hong Kong set. So is a class, an ancestor or a script's JSON beyond ASCII, in a page that isn't UTF-8. Only GB18030 has a test | Hold other text | [More](../charsets.md) |
 
 ### Misleading messages
 
@@ -94,10 +94,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A borrower whose only rows of markup differ in a held text, such as the currency, is told that the page has changed | Make that text a `word` | |
 | If a bank respells a constant of JSON, borrowers are told that they fall short | Run `template try` | |
 | The metric `margin` misses a cut link between two other replicas, and `ticket -o` can list a node that has just died | Ask `status` | |
-| A notary's own page of the fleet doesn't know who is enrolled. Without relays it is neither green nor red, and after a revocation an idle notary's can be red until its first ticket | Ask `status` | [Cause](notarys-page-knew-no-members.md) |
-| A bot filter that spares the home page is blamed on the login | Try the request with curl | [Cause](filter-blamed-on-the-login.md) |
-| After a restore of the log, `revoke --publish` can advise revoking an honest pod that has a revoked one's name, if an earlier release revoked that, or if a restored `fleet/` is on another machine | Give `--root-key`, or take the name out of `unfinished.json` | [Cause](carried-thefts-were-misjudged.md) |
-| If log time was ahead when the restored backup was taken, `log recover` says that honest proofs are dated as a forger's would be | Give `--since` | [Cause](lost-interval-lay-in-the-future.md) |
+| A notary's own page of the fleet doesn't know who is enrolled. Without relays it is neither green nor red, and after a revocation an idle notary's can be red until its first ticket | Ask `status` | [More](notarys-page-knew-no-members.md) |
+| A bot filter that spares the home page is blamed on the login | Try the request with curl | [More](filter-blamed-on-the-login.md) |
+| After a restore of the log, `revoke --publish` can advise revoking an honest pod that has a revoked one's name, if an earlier release revoked that, or if a restored `fleet/` is on another machine | Give `--root-key`, or take the name out of `unfinished.json` | [More](carried-thefts-were-misjudged.md) |
+| If log time was ahead when the restored backup was taken, `log recover` says that honest proofs are dated as a forger's would be | Give `--since` | [More](lost-interval-lay-in-the-future.md) |
 | A report says only `turned_away` if a needed cookie was left out. No test | Run `template try` | |
 | A row whose amount or date spells a declared PIN can't be taken, so its borrower may be told that they fall short | Add `--show-credential` | |
 | Given a template whose inputs aren't filled, `verify` and the packages say that the proof was made from another template. Only the lender's page and the service name the cause | Run `template fill` | |
@@ -107,7 +107,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | Symptom | Remedy | Journal |
 |---|---|---|
 | A JSONPath filter reads `@.days late` as one name, and should refuse it | Write `@['days late']` | |
-| The Helm chart has no steps for replacing or restoring a replica, needs IPv4, and gives relays no region | Follow [the log's guide](../../docs/log.md) by hand | [Cause](../helm-chart.md) |
+| The Helm chart has no steps for replacing or restoring a replica, needs IPv4, and gives relays no region | Follow [the log's guide](../../docs/log.md) by hand | [More](../helm-chart.md) |
 | A TLS 1.3 server may put any offered extension in EncryptedExtensions, even one that belongs in its hello | None | |
 
 ## Signs and currencies beside an amount
