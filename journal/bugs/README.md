@@ -28,14 +28,15 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
+| If most replicas' disks take over 100 ms to sync, losing the leader can pause the log for more than 2 s, and at 400 ms for 4 to 12 s. At 2 s, proofs fail | Give replicas faster disks | [More](slow-syncs-halt-the-log.md) |
 | If syncs take 1 s, a crash in a new log's first seconds can cost over 30 s. After a refused candidate, slow replicas can wait out an election that is already lost | Give replicas faster disks | [More](untraced-seeds.md) |
 | Replicas' signed promises to adopt a restore that was later given up can be joined into a proof that halts the log | Restore the log | [More](../limits-of-epochs-and-stolen-keys.md) |
 | Rehearsing a restore with the real root key ends the live log once anyone who saw it calls. So can an unused record with the number of a restore that began | Test a backup with `replica --compare`, which signs nothing | [More](../limits-of-epochs-and-stolen-keys.md) |
 | `restore` counts only keys whose certificates are in the fleet's folder or beside the root key | Keep that folder whole | [More](restore-into-more-seats-forked-the-log.md) |
+| Of three replicas, one dead and one restarting are enough to halt the log | Run five | |
 | Shrinking away from two dead seats of five halts the log at each restart. So a log of three pauses if a replica was replaced during the change | Replace the dead seats first | |
 | After an outage, one slow clock holds log time back if the log has two seats | Mend the clock | [More](slow-clock-held-two-seats-back.md) |
 | A new log that crashes before all of its first replicas have joined waits for the missing seat | Run `log declare-gone` | [More](new-log-crashed-before-a-founder-had-a-batch.md) |
-| A replica that missed the upgrade can return if all new notaries are leased and idle, and old ones have registered 1,024 keys since. No test | Upgrade it | [More](old-replica-failed-every-proof.md) |
 | A seat that starts twice from one backup halts the log if the power fails before it catches up. No test | Run `log declare-gone` | |
 | A backup with entries that were never confirmed can raise the `lost/` alarm | Run `log recover` on that folder | |
 | Nothing sends the log's checkpoints to outside witnesses, and their signers vary. One replica's tiles can lag another's checkpoint. Sending has no test | Read both from one replica | |
@@ -86,6 +87,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | The extension and the phone package can't page a POST by a cursor with letters, show a random id that comes only from the URL, or hold markup that repeats a cookie's word on a page that fills a hole or has a next page | Use the command, with `--allow 'POST HOST/PATH'` or `--show-credential NAME` | [More](../one-class-of-secrets.md) |
 | After a failover, a template that shows a random code, such as a UUID, is refused | Try again, or add `--show-credential renewed` | [More](../one-class-of-secrets.md) |
 | A held or read character is refused if it has three or four bytes in GB18030 or EUC-JP, or is of Big5's Hong Kong set. So is a class, an ancestor or a script's JSON beyond ASCII, in a page that isn't UTF-8. Only GB18030 has a test | Hold other text | [More](../charsets.md) |
+| A harmless setting is taken for a secret if it fills a hole in one of the bank's own headers, or shares a cookie with a random code, as in `checking-UUID`. A page that repeats it where the template reads then gives no proof | Add the `--show-credential` that the error names | [More](setting-taken-for-a-login.md) |
+| A page with more than 32 changes gives no proof. An amount with a no-break space between its groups is refused if the samples had a plain space. No test | Draft again, with that page | [More](closed-json-that-was-not.md) |
 
 ### Misleading messages
 
@@ -365,6 +368,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A draft asked needless questions about XML and empty sections](draft-asked-needless-questions.md)
 - [A total that no sample had passed for an account (partly open)](total-that-no-sample-has.md)
 - [A draft of markup holds what its samples' order happens to share (open)](a-draft-holds-its-samples-order.md)
+- [Closed JSON that wasn't (partly open)](closed-json-that-was-not.md)
 
 ## Where a login is sent, and how often
 
@@ -596,6 +600,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [After a restore from a backup whose log time was ahead, `log recover` refused honest proofs (open)](lost-interval-lay-in-the-future.md)
 - [`log recover` took a deposed leader's digest, though another folder had the confirmed one](recovery-preferred-a-deposed-leaders-digest.md)
 - [A restore into more seats forked the log](restore-into-more-seats-forked-the-log.md)
+- [Hosts that were described resumed the old log before they adopted (open)](described-hosts-resumed-before-adopting.md)
 
 ## Old, copied and cloned disks
 
