@@ -65,7 +65,7 @@ fn about_stray(word: &str, similar: &str) -> String {
             let guess = if similar.is_empty() { String::new() } else { format!(" Did you mean {similar}?") };
             format!(
                 "there is no flag {word}.{guess} If it came with a pasted request and doesn't change what is asked, as \
-                 -v and --http2 don't, leave it out"
+                 -i and --http2 don't, leave it out"
             )
         }
         _ => "a word is neither a flag nor the URL. It isn't repeated here, since it may be your login. Put each \

@@ -19,7 +19,7 @@ fn a_usage_error_gives_advice_and_never_repeats_a_pasted_login() {
         ("URL --form a=LOGIN", "--data-binary @FILE"),
         ("URL -Fa=LOGIN", "--data-binary @FILE"),
         ("URL -b S=LOGIN --http2", "no flag --http2"),
-        ("URL -b S=LOGIN -v", "leave it out"),
+        ("URL -b S=LOGIN -i", "leave it out"),
         ("URL -b S=LOGIN -k", "--cacert"),
         ("URL --cookies=S=LOGIN", "Did you mean --cookie?"),
         ("^URL^ -b ^S=LOGIN^", "for Bash"),
