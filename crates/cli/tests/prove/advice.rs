@@ -251,5 +251,5 @@ fn a_part_of_a_page_is_refused_with_advice_that_a_borrower_can_follow() {
     stage.prove("/api/accounts", &["--reveal", "/name"]).ok();
     let url = stage.bank.url("/api/accounts");
     let verify = ["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--url", &url];
-    stage.run(&verify).refused(1, "under a template of version 3");
+    stage.run(&verify).refused(1, "Ask for the whole body, or for a proof under a template.");
 }
