@@ -93,7 +93,9 @@ def build(copy: Path) -> Path:
     for name, (file, code, switched) in GUARDS.items():
         first, _, inside = file.partition("/")
         crate = {"openraft": "openraft", "log-client": "crates/log-client"}.get(first)
-        path = copy / crate / "src" / inside if crate else copy / "crates/log/src" / file
+        path = (
+            copy / crate / "src" / inside if crate else copy / "crates/log/src" / file
+        )
         source = path.read_text(encoding="utf-8")
         if code not in source:
             sys.exit(f"{file} no longer has the guard {name}: {code}")

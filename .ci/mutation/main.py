@@ -21,8 +21,18 @@ from trials import PARTS, Trials, survey, tests_of
 
 # Each group's crates are built together, so a mutant of one meets the tests of all.
 GROUPS = {
-    "verifier": ["proof", "claims", "old", "evidence", "http", "template", "trust", "statement", "page"],
-    "log": ["log"],
+    "verifier": [
+        "proof",
+        "claims",
+        "old",
+        "evidence",
+        "http",
+        "template",
+        "trust",
+        "statement",
+        "page",
+    ],
+    "log": ["log", "log-client", "log-tools"],
     "session": ["session"],
 }
 # Their own tests leave out what only a whole proof shows.
