@@ -36,6 +36,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Cheaper arithmetic, with the same bytes on the wire](cheaper-arithmetic.md) | Current |
 | [Computing while the other party has the turn](overlapping-arithmetic.md) | Current |
 | [What the fixes of 0.4.0 cost a plain proof](cost-of-the-fixes.md) | Current |
+| [What ending the leaks cost a borrower](cost-of-the-late-proof.md) | Current |
 | [The timeline of a cold proof](cold-timeline.md) | Current |
 
 ## TLS
