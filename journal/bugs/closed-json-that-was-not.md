@@ -11,13 +11,15 @@ A model that wrote none of [closed JSON](../closed-json.md) drafted templates fo
 | `null` and `false`, and then `true` or `9000` | Valid | Two literals became `{value}` | Just those two, unless they are `true` and `false` |
 | `{"paperless": true}` and `{"student": true}`, and then `{"frozen": true}` | Valid | Keys that no two customers share passed for ids | Some key must have a digit, or else the author keeps or omits them |
 | An object of 140 nulls and a note, or one with an omitted key, and then a null that fills | Valid | It got free keys without a word | The question `NAME.keys` |
+| `"frozen": false`, an amendment for `"N"`, and then `true` from a cheating prover | Valid, by reading | The change `{value}` allowed any scalar | It allows only a string or a number |
+| `"{\"holds\":[]}"`, and then that list filled | Valid | JSON in a string without a field is one `{value}` | The question `NAME.inside` |
+| More than 48 held keys, and then a page without `"loans": []` | Valid | Further keys became optional without a word | 100 are required, and then the question `required` |
+| Two logins in holes that the author calls `public` | Valid without `unique` | Only secrets counted as logins | With no secret, every hole does |
+| In version 3, an object as a cursor that isn't proved | Valid with no flag | It was free, and not counted as open | The template is open |
 
 ## Open
 
-- **An amendment allows more than the honest prover shows.** After `{value}` is accepted in place of `"frozen": false`, for a page with `"N"`, an honest prover with `true` states `true` and is `changed`. By the readers' code, one that states `{value}` is valid. It needs a form that takes only a string or a number. Likewise `null` in an object's place lets its keys be missing.
-- **JSON in a string is closed only if it has a field.** Otherwise it is one `{value}`, so `"{\"holds\":[]}"` may fill.
-- **A draft requires only 48 keys**, counted in the order of their names. Further ones may be missing, as may the objects around them, so a page without `"loans": []` is valid. Only the template's `{absent}` says so.
-- **A later page that a sample needs still widens without a question**, outside rows or under a limit. The note on held values is printed before that.
+- **A later page that a sample needs widens a held value without a question**, outside rows or under a limit. The note on held values is printed before that, and only the template shows it.
+- Once `null` is accepted in an object's place, that object's keys may be missing.
+- A login in a `public` hole still isn't counted if every request also sends one and the same secret.
 - **More than 32 changes give no proof.**
-- **Two logins in holes that the author calls `public` need no `unique`.** One customer's name and another's funds were valid under a shared id.
-- **Version 3's cursor may be any JSON** unless its list takes all, and needs no `--allow-open-template`.

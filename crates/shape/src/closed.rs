@@ -39,12 +39,11 @@ pub enum Sort {
 }
 
 impl Sort {
-    /// That of `json`. A value that has a secret is compared with nothing.
-    pub fn of(json: &Json, has_secret: bool) -> Self {
+    /// That of `json`.
+    pub fn of(json: &Json) -> Self {
         match &json.inside {
             Inside::Items(items) if items.is_empty() => Self::EmptyList,
             Inside::Items(_) | Inside::Members(_) => Self::Nested,
-            Inside::Nothing if has_secret => Self::Value,
             Inside::Nothing => json.raw.parse().unwrap_or(Self::Value),
         }
     }
@@ -76,7 +75,8 @@ impl NewName {
 /// What the first byte of a value can tell. No two options of a choice may have one start.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Start {
-    Literal(Sort),
+    /// A literal, or with [`Sort::Value`] a string or a number.
+    Only(Sort),
     /// Any string, number or literal.
     Scalar,
     List,
@@ -87,13 +87,13 @@ impl Start {
     /// Whether a value could have both.
     pub fn overlaps(self, other: Self) -> bool {
         self == other
-            || matches!((self, other), (Self::Scalar, Self::Literal(_)) | (Self::Literal(_), Self::Scalar))
+            || matches!((self, other), (Self::Scalar, Self::Only(_)) | (Self::Only(_), Self::Scalar))
     }
 
-    /// Whether `json`, which is of this `sort`, starts so.
-    pub fn fits(self, json: &Json, sort: Sort) -> bool {
+    /// Whether `json` starts so.
+    pub fn fits(self, json: &Json) -> bool {
         match (self, &json.inside) {
-            (Self::Literal(literal), _) => literal == sort,
+            (Self::Only(sort), _) => sort == Sort::of(json),
             (Self::Scalar, Inside::Nothing) | (Self::List, Inside::Items(_)) => true,
             (Self::Object, Inside::Members(_)) => true,
             _ => false,
@@ -105,7 +105,8 @@ impl Node {
     /// How its values start, if it can be an option of a choice.
     pub fn start(&self) -> Option<Start> {
         Some(match &self.form {
-            Form::Bare(text) => Start::Literal(text.parse().ok()?),
+            Form::Bare(text) => Start::Only(text.parse().ok()?),
+            Form::TextOrNumber => Start::Only(Sort::Value),
             Form::Scalar => Start::Scalar,
             Form::Items(_) | Form::Each { has_keys: false, .. } => Start::List,
             Form::Object(_) | Form::Each { has_keys: true, .. } => Start::Object,
@@ -117,7 +118,7 @@ impl Node {
     pub fn only_describes(&self, end_flags: &[String]) -> bool {
         let inner = |node: &Self| node.only_describes(end_flags);
         match &self.form {
-            Form::Free | Form::Scalar => true,
+            Form::Free | Form::Scalar | Form::TextOrNumber => true,
             Form::Bare(_) => self.start().is_some() && !end_flags.contains(&self.place),
             Form::Object(members) => members.iter().all(|(_, node)| inner(node)),
             Form::Items(nodes) | Form::Either(nodes) => nodes.iter().all(inner),
@@ -151,7 +152,7 @@ impl Node {
             }
             (Sort::Nested, _) => self.form = Form::Free,
             (_, Form::Optional(node)) => node.allow(sort)?,
-            (Sort::Value, _) => self.add_option(Form::Scalar)?,
+            (Sort::Value, _) => self.add_option(Form::TextOrNumber)?,
             (Sort::EmptyList, _) => self.add_option(Form::Items(Vec::new()))?,
             _ => self.add_option(Form::Bare(sort.as_ref().to_owned()))?,
         }
@@ -167,7 +168,6 @@ impl Node {
             Form::Either(options) => options.clone(),
             _ => vec![self.clone()],
         };
-        options.retain(|it| start != Start::Scalar || !matches!(it.start(), Some(Start::Literal(_))));
         if !options.iter().any(|it| it.start().is_some_and(|it| it.overlaps(start))) {
             options.push(added);
         }

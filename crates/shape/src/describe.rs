@@ -264,12 +264,15 @@ impl Node {
         }
     }
 
-    /// Whether any value in it is free, or the keys of any rows are.
+    /// Whether any value in it is free, as a cursor that isn't proved is, or the keys of any rows are.
     fn has_free_part(&self) -> bool {
         let mut has_any = false;
         self.clone().visit(&mut |node| {
-            has_any |=
-                node.is_free() || matches!(&node.form, Form::Rows { key: Some(key), .. } if key.is_free());
+            has_any |= match &node.form {
+                Form::Rows { key: Some(key), .. } => key.is_free(),
+                Form::Cursor(cursor) => !cursor.is_proved,
+                _ => node.is_free(),
+            };
         });
         has_any
     }

@@ -159,6 +159,8 @@ pub enum Form {
     Free,
     /// Any string, number, `true`, `false` or `null`.
     Scalar,
+    /// Any string or number. Only a change gives this, which must not allow a literal unseen.
+    TextOrNumber,
     /// One of these, which the first byte tells apart. None has a field.
     Either(Vec<Node>),
     /// The value of a key that may be missing.

@@ -128,11 +128,21 @@ impl Template {
             // A link by login compares no value of the pages.
             None => self.hole(link).unique || !self.requests.iter().all(|request| request.answers(link)),
         };
-        let mut secrets = BTreeSet::from_iter(self.logins().into_iter().flatten());
+        let mut logins = self.logins();
+        // Pages of one customer need some login, so with no secret any hole may be that.
+        if logins.iter().all(BTreeSet::is_empty) {
+            let is_borrowers = |name: &&str| !self.requests.iter().any(|it| it.answers(name));
+            logins = self
+                .requests
+                .iter()
+                .map(|it| it.holes().map(|it| it.0).filter(is_borrowers).collect())
+                .collect();
+        }
+        let mut secrets = BTreeSet::from_iter(logins.iter().flatten().copied());
         let is_browsers = |place: &Place| matches!(place, Place::Header(name) if is_browsers_header(name));
         let holes = || self.requests.iter().flat_map(Request::holes);
         secrets.retain(|&secret| holes().any(|(name, place)| name == secret && !is_browsers(place)));
-        let is_one_login = self.has_one_login()
+        let is_one_login = logins.len() == 1
             && (secrets.len() <= 1 || self.requests.len() == 1)
             && !secrets.iter().any(|name| self.hole(name).fresh);
         (is_unique || is_one_login).then_some(()).ok_or_else(|| {

@@ -186,6 +186,31 @@ fn a_draft_asks_before_it_frees_keys_that_the_samples_share() {
 }
 
 #[test]
+fn a_draft_asks_before_it_lets_a_key_be_missing_or_leaves_json_in_a_string_unread() {
+    let nulls = |count: usize| String::from_iter((0..count).map(|number| format!(r#""k{number}": null, "#)));
+    for (members, question) in [
+        (nulls(100), None),
+        (nulls(101), Some("required")),
+        (r#""more": "{\"holds\":[]}", "#.into(), Some("more.inside")),
+    ] {
+        let desk = Desk::new();
+        for name in ["ann.json", "bob.json"] {
+            desk.write(name, &desk.read(name).unwrap().replacen('{', &format!("{{{members}"), 1));
+        }
+        let draft = |free: &str| {
+            desk.run(&format!("{DRAFT} -o t.json --hold accounts.kind --free {free} {CUSTOMERS}"))
+        };
+        match question {
+            None => _ = draft("rest").ok(),
+            Some(name) => {
+                assert_eq!(draft("rest").json(2)["questions"][0]["name"], name);
+                draft(&format!("rest,{name}")).ok();
+            }
+        }
+    }
+}
+
+#[test]
 fn no_command_overwrites_one_of_its_inputs() {
     let desk = Desk::drafted();
     desk.write("token", "hush");

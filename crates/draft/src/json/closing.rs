@@ -16,8 +16,9 @@ const SKIP: &str = "{skip}";
 const OR: &str = "{or}";
 const ABSENT: &str = "{absent}";
 
-/// The most described keys that a page must have. Each takes one of a proof's 255 fields, so further ones may be missing.
-const MAX_NEEDED: usize = 48;
+/// The most described keys that a page must have. Each takes one of a proof's 255 fields, so the author must
+/// accept that further ones may be missing.
+const MAX_NEEDED: usize = 100;
 
 /// What the samples have at one place, each with its customer's index.
 type Seen<'n> = Vec<(usize, &'n Node)>;
@@ -27,7 +28,8 @@ pub struct Closer<'i, 'a> {
     interview: &'i mut Interview<'a>,
     /// The request's `lists`.
     lists: Value,
-    needed: usize,
+    /// The names of the described keys that all samples have.
+    needed: Vec<String>,
     /// The pointer of each value that was free.
     pub described: Vec<String>,
     /// The names of the values that are held because all samples share them.
@@ -42,9 +44,19 @@ impl<'i, 'a> Closer<'i, 'a> {
             *lists = renamed.parse().expect("a key's name changes no JSON");
         }
         let lists = request["lists"].clone();
-        let mut closer = Self { interview, lists, needed: 0, described: Vec::new(), held: Vec::new() };
+        let mut closer =
+            Self { interview, lists, needed: Vec::new(), described: Vec::new(), held: Vec::new() };
         let roots = Vec::from_iter(roots.iter().enumerate());
         request["json"] = closer.close(&request["json"], ("", ""), &roots, false)?;
+        if let Some([first, later @ ..]) = closer.needed.get(MAX_NEEDED..) {
+            closer.interview.doubt(
+                Beside::of_rows("required".to_owned(), first.clone(), later.to_vec()),
+                &format!(
+                    "a proof can require only {MAX_NEEDED} keys, so {first} and those after it may be missing"
+                ),
+                "free by name the values that mean nothing",
+            )?;
+        }
         Ok(closer)
     }
 
@@ -133,6 +145,14 @@ impl<'i, 'a> Closer<'i, 'a> {
         let objects = of(|it| matches!(it, Node::Object(_)));
         let scalars = of(|it| !matches!(it, Node::List(_) | Node::Object(_)));
 
+        if !is_freed && scalars.iter().any(|(_, node)| matches!(node, Node::Quoted(_))) {
+            self.interview.doubt(
+                Beside::of_rows(dotted(name, "inside"), name.to_owned(), Vec::new()),
+                &format!("{name} is a string with JSON in it, which goes unread"),
+                "point at a value inside it",
+            )?;
+        }
+
         let mut options = Vec::new();
         let literals = BTreeSet::from_iter(scalars.iter().map(|(_, node)| literal(node)));
         match Vec::from_iter(literals)[..] {
@@ -160,8 +180,8 @@ impl<'i, 'a> Closer<'i, 'a> {
         }
         let is_constant = matches!(&options[..], [only] if !only.is_object() && only.get(0).is_none());
         self.held.extend(is_constant.then(|| self.interview.full_name(name)));
-        self.needed += usize::from(!may_lack);
-        options.extend((may_lack || self.needed > MAX_NEEDED).then(|| ABSENT.into()));
+        self.needed.extend((!may_lack).then(|| name.to_owned()));
+        options.extend((may_lack || self.needed.len() > MAX_NEEDED).then(|| ABSENT.into()));
         Ok(if options.len() == 1 { options.remove(0) } else { json!({OR: options}) })
     }
 

@@ -123,9 +123,9 @@ impl Automaton {
         });
         let names = |part: &Part, byte: u8| match &part.expects {
             Expects::Exactly(named, _) => *named == byte,
-            Expects::Ways(ways) => {
-                ways.iter().any(|way| matches!(way, Way::Byte(named, ..) if *named == byte))
-            }
+            Expects::Ways(ways) => ways
+                .iter()
+                .any(|way| matches!(way, Way::Byte(named, ..) | Way::Peek(named, _) if *named == byte)),
             _ => false,
         };
         kinds(machines.flatten(), |byte| match byte {
@@ -213,6 +213,7 @@ impl Automaton {
                     (byte == expected && !picked).then_some((before(next), label))
                 }
                 Way::Enter(next) => self.read(before(next), byte, picked),
+                Way::Peek(first, next) => self.read(before(next), byte, picked).filter(|_| byte == first),
                 Way::Pick(next) => self.read(before(next), byte, false).filter(|_| picked),
             }),
             (Expects::Unquote(_) | Expects::Exactly(..), ..) => None,

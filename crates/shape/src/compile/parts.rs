@@ -39,6 +39,8 @@ pub enum Way {
     Byte(u8, Label, usize),
     /// The part, which also reads this byte.
     Enter(usize),
+    /// The same, but only on this byte.
+    Peek(u8, usize),
     /// The part, if this byte is picked. No other way allows a pick.
     Pick(usize),
 }
@@ -208,6 +210,10 @@ impl<'a> Parts<'a> {
             }
             Form::Free => return Ok(self.free(within, then)),
             Form::Scalar => return Ok(self.scalar(within, then)),
+            Form::TextOrNumber => {
+                let scalar = self.scalar(within, then);
+                return Ok(self.ways(within, b"\"-0123456789".map(|first| Way::Peek(first, scalar))));
+            }
             Form::Optional(node) => return self.value(node, within, then),
             Form::Either(options) => {
                 // A token would take the quote that starts any string, so a literal is read by its first byte.

@@ -105,7 +105,7 @@ impl<'a> Walk<'a> {
             return Ok(());
         }
         match (&node.form, &json.inside) {
-            (Form::Free, _) | (Form::Scalar, Inside::Nothing) => {}
+            (Form::Free, _) | (Form::Scalar | Form::TextOrNumber, Inside::Nothing) => {}
             (Form::Optional(inner), _) => self.value(inner, json, depth, out)?,
             (Form::Either(options), _) => {
                 let differs = || Unmet::at(&node.place, Fault::Differs).near(self.offset(json.raw));
@@ -160,15 +160,9 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
-    fn sort(&self, json: &Json) -> Sort {
-        let is_bare = matches!(json.inside, Inside::Nothing) && json.quoted().is_none();
-        Sort::of(json, is_bare && self.shape.veil.within(self.span(json)).is_some())
-    }
-
     /// The option that starts as `json` does.
     fn option<'n>(&self, options: &'n [Node], json: &Json) -> Option<&'n Node> {
-        let sort = self.sort(json);
-        options.iter().find(|option| option.start().is_some_and(|start| start.fits(json, sort)))
+        options.iter().find(|option| option.start().is_some_and(|start| start.fits(json)))
     }
 
     /// The sort of `json`, if a closed shape only describes this value, and describes another.
@@ -183,7 +177,7 @@ impl<'a> Walk<'a> {
         let sort = match self.option(options, json).map(|it| (&it.form, &json.inside)) {
             Some((Form::Items(nodes), Inside::Items(items))) if nodes.len() != items.len() => Sort::Nested,
             Some(_) => return None,
-            None => self.sort(json),
+            None => Sort::of(json),
         };
         node.only_describes(&self.shape.end_flags).then_some(sort)
     }
@@ -207,7 +201,10 @@ impl<'a> Walk<'a> {
         match form {
             Form::Text(expected)
                 if !has_secret && text().is_some_and(|text| forms(expected).contains(&text)) => {}
-            Form::Bare(expected) if !has_secret && json.raw == expected => {}
+            // A closed shape tells the three literals apart everywhere, and none is anybody's secret.
+            Form::Bare(expected)
+                if json.raw == expected
+                    && (!has_secret || self.shape.is_closed && Sort::of(json) != Sort::Value) => {}
             Form::Text(_) | Form::Bare(_) if !self.shape.has_tests => {}
             Form::Items(items) if items.is_empty() && !self.shape.has_tests => {}
             Form::Field(index) | Form::Skip(index)
@@ -280,7 +277,7 @@ impl<'a> Walk<'a> {
             }
             let Ok(at) = known else {
                 out.new_names.insert(match self.shape.is_closed {
-                    true => self.sort(value).under(&object.place, &name),
+                    true => Sort::of(value).under(&object.place, &name),
                     false => NewName { place: object.place.clone(), name },
                 });
                 continue;

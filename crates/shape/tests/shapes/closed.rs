@@ -78,6 +78,8 @@ fn each_change_is_named_and_then_allows_only_itself() {
         ("/lien", Some(json!({"owed": 9000})), "/lien", "{skip}"),
         ("/frozen", Some(json!(true)), "/frozen", "true"),
         ("/frozen", Some(json!(null)), "/frozen", "null"),
+        ("/frozen", Some(json!(-1)), "/frozen", "{value}"),
+        ("/hold", Some(json!("N")), "", "hold:{value}"),
         ("/frozen", None, "/frozen", "{absent}"),
         ("/loans", Some(json!([{"owed": 9000}])), "/loans", "{skip}"),
         ("/tags", Some(json!("none")), "/tags", "{value}"),
@@ -254,4 +256,15 @@ fn a_mistake_in_a_closed_skeleton_is_named() {
     let open =
         r#"{"requests": [{"content_type": "application/json", "json": {"a": "{value}"}}], "fields": {}}"#;
     assert!(Shape::parse(open).is_err(), "an earlier version has no such mark");
+}
+
+#[test]
+fn a_cursor_that_is_not_proved_is_one_value_or_else_unread() {
+    let mut text = text(json!({"balance": "{funds}", "next": "{after}"}));
+    text["requests"][0]["cursor"] = "after".into();
+    let rig = Rig::new(text.clone());
+    rig.accepts(r#"{"balance":9000,"next":"a"}"#);
+    rig.refuses(r#"{"balance":9000,"next":{"owed":9}}"#, &format!("{JSON}/next"), Fault::Differs);
+    text.as_object_mut().unwrap().remove("version");
+    assert!(rig.shape.unread().is_none() && parse(&text).unwrap().unread().is_some());
 }

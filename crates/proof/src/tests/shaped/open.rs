@@ -186,6 +186,22 @@ fn a_link_between_pages_that_may_have_two_logins_needs_unique() {
 }
 
 #[test]
+fn two_logins_that_their_author_calls_public_need_unique_too() {
+    for (second, needs_unique) in [("token", false), ("other", true)] {
+        let mut template = funds();
+        template["link"] = "owner".into();
+        template["holes"] = json!({"token": "public", second: "public"});
+        template["fields"]["owner"] = json!({"type": "id", "pattern": "[0-9]{8}"});
+        template["requests"] = json!([
+            request("/me", json!({"id": "{owner}", "name": "{holder}"})),
+            request("/funds", json!({"of": "{owner}", "balance": "{funds}"})),
+        ]);
+        template["requests"][1]["headers"] = json!({"Authorization": format!("Bearer {{{{{second}}}}}")});
+        assert_eq!(Loan::new(&template).template.check_link_is_unique().is_err(), needs_unique);
+    }
+}
+
+#[test]
 fn a_proof_that_names_nobody_is_never_valid_under_a_template_that_shows_a_holder() {
     for kind in ["name", "text", "id"] {
         let request = json!({"json": {"loans": [{"of": "{holder}", "owed": "{sum}"}]},
