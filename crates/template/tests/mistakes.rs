@@ -196,7 +196,7 @@ fn every_mistake_is_named_at_once() {
         ("", "line 1"),
         ("{\n\"version\": 1,\n}", "line 3"),
         (r#"{"version":1,"version":1}"#, "twice"),
-        (r#"{"version":4,"new":1}"#, "version: this program reads versions 1 to 3, not 4"),
+        (r#"{"version":5,"new":1}"#, "version: this program reads versions 1 to 4, not 5"),
         (&"[".repeat(60_000), "recursion"),
     ] {
         assert!(Template::parse(text).unwrap_err().to_string().contains(words), "{words}");
