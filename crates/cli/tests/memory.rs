@@ -11,8 +11,9 @@ use tempfile::TempDir;
 use testbed::Verifier;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_blindnotary");
+/// The stored proof tests a date, so its format leaves it only genuine.
 const LENDER: &str = "--trust trust.json --cacert ca.pem --template template.json --max-age any \
-                     --amendment amendment.json --allow-open-template";
+                     --amendment amendment.json --inspect";
 /// A stated header of the stored proof, and its shown value.
 const TEXTS: [&str; 2] = [" chunked", "Amara Haddad"];
 const SEAL_LEN: usize = 96;
@@ -50,7 +51,7 @@ fn the_command_refuses_a_swollen_proof_within_a_few_times_its_size() {
         let output = Command::new("sh").args(["-c", &line, BINARY]).current_dir(&dir).output().unwrap();
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"))
     };
-    assert_eq!(verify(&honest)["valid"], true);
+    assert_eq!(verify(&honest)["genuine"], true);
     for text in TEXTS {
         assert_eq!(verify(&swollen(&honest, text, LEN))["error"]["kind"], "format");
     }
