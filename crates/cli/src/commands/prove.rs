@@ -264,7 +264,7 @@ impl Args {
             .on_irreplaceable(move |capture| *answered.irreplaceable.lock() = Some(capture));
 
         let run = async {
-            spinner.set_message("Checking that no other run is using this login");
+            spinner.set_message("waiting for another run with this login, if there is one");
             let files = match &self.budget {
                 Some(path) => BudgetFiles::named(path).await?,
                 None => BudgetFiles::in_state(marks, self.new_login).await?,
