@@ -600,7 +600,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [After a restore from a backup whose log time was ahead, `log recover` refused honest proofs (open)](lost-interval-lay-in-the-future.md)
 - [`log recover` took a deposed leader's digest, though another folder had the confirmed one](recovery-preferred-a-deposed-leaders-digest.md)
 - [A restore into more seats forked the log](restore-into-more-seats-forked-the-log.md)
-- [Hosts that were described resumed the old log before they adopted (open)](described-hosts-resumed-before-adopting.md)
+- [Hosts that were described resumed the old log before they adopted](described-hosts-resumed-before-adopting.md)
 
 ## Old, copied and cloned disks
 

@@ -18,6 +18,6 @@
 
 **Cost.** A restore into fewer seats or onto new hosts needs `revoke --retired --offline` first, as the guide already said.
 
-**Limits.** A retirement is the operator's word that a host has stopped. A description is a promise to adopt: if described hosts get their old folders back, and all the earlier seats answer, the old log needs no word to resume.
+**Limits.** A retirement is the operator's word that a host has stopped. A described folder [doesn't start until it has adopted](described-hosts-resumed-before-adopting.md). But if described hosts get their old folders back, and all the earlier seats answer, the old log needs no word to resume.
 
 **Tests.** `crates/cli/tests/restore_seats.rs`, and the simulation's case `leftover-voters`, which plays both seeds' scenarios.

@@ -28,16 +28,18 @@ fn add_host(stage: &mut Stage, name: &str, seat: u8) {
     stage.cluster.kill(name).unwrap();
 }
 
+fn hand_out_key(stage: &Stage, roster: &serde_json::Value, seat: usize) {
+    let host = stage.cluster.node(FIRST[seat]).config().parent().unwrap().to_owned();
+    for file in fs::read_dir(stage.cluster.path(&format!("rosters/{roster}/seat-{seat}"))).unwrap() {
+        let file = file.unwrap();
+        fs::copy(file.path(), host.join(file.file_name())).unwrap();
+    }
+}
+
 /// Makes the next roster, and gives the first hosts that stay their keys.
 fn reseat(stage: &mut Stage, count: u8) {
     let roster = run(stage, &format!("log seats {count} --dir . --offline")).ok()["roster"].take();
-    for (seat, name) in FIRST.iter().take(count.into()).enumerate() {
-        let host = stage.cluster.node(name).config().parent().unwrap().to_owned();
-        for file in fs::read_dir(stage.cluster.path(&format!("rosters/{roster}/seat-{seat}"))).unwrap() {
-            let file = file.unwrap();
-            fs::copy(file.path(), host.join(file.file_name())).unwrap();
-        }
-    }
+    (0..FIRST.len().min(count.into())).for_each(|seat| hand_out_key(stage, &roster, seat));
     (3..count).zip(ADDED).for_each(|(seat, name)| add_host(stage, name, seat));
 }
 
@@ -183,4 +185,53 @@ async fn no_seat_is_declared_gone_beside_a_signed_restore_until_that_is_given_up
     declare(&stage, "--deliver word.json --abandon 1").refused(1, "seat 2 has adopted epoch 1");
     stage.cluster.kill(FIRST[2]).unwrap();
     resume(&mut stage, &[], "--seat 2 --abandon 1").await;
+}
+
+/// A stopped log of one seat. Its folder is described there and on two added seats, which adopt the restore.
+async fn one_seat_restored_into_three() -> Stage {
+    let mut stage = stopped().await;
+    reseat(&mut stage, 1);
+    FIRST[1..].iter().for_each(|name| retire(&stage, name));
+    restore(&stage, &FIRST[..1]).ok();
+    adopt(&stage, &FIRST[..1]);
+    resume(&mut stage, &FIRST[..1], "").await;
+    stage.cluster.kill(FIRST[0]).unwrap();
+    testbed::copy_folder(&stage.cluster.node(FIRST[0]).data_dir, &stage.cluster.path("copy")).unwrap();
+
+    let roster = run(&stage, "log seats 3 --dir . --offline").ok()["roster"].take();
+    hand_out_key(&stage, &roster, 0);
+    (1..).zip(ADDED).for_each(|(seat, name)| add_host(&mut stage, name, seat));
+    ["seat-1-roster-2", "seat-2-roster-2"].iter().for_each(|name| retire(&stage, name));
+    restore(&stage, &[FIRST[0], ADDED[0], ADDED[1]]).ok();
+    for name in ADDED {
+        on_replica(&stage.cluster, stage.cluster.node(name), "--adopt", "epochs/2.toml").ok();
+    }
+    stage
+}
+
+/// The added seats can begin the epoch by themselves, which would drop whatever the first had confirmed meanwhile.
+#[tokio::test]
+async fn a_described_host_starts_only_once_it_has_adopted() {
+    let mut stage = one_seat_restored_into_three().await;
+    let node = stage.cluster.node(FIRST[0]).clone();
+    stage.cluster.restart(FIRST[0]).unwrap();
+    until("it is refused", async || {
+        assert!(!node.is_ready(), "the earlier history goes on");
+        stage.log_of(FIRST[0]).contains("was described for a restore")
+    })
+    .await;
+    stage.cluster.wait_for_exit(FIRST[0]).unwrap();
+
+    on_replica(&stage.cluster, &node, "--adopt", "epochs/2.toml").ok();
+    resume(&mut stage, &[FIRST[0], ADDED[0], ADDED[1]], "").await;
+}
+
+#[tokio::test]
+async fn a_restore_that_is_given_up_leaves_the_earlier_log_and_a_folder_that_cannot_adopt() {
+    let mut stage = one_seat_restored_into_three().await;
+    let node = stage.cluster.node(FIRST[0]).clone();
+    ADDED.iter().for_each(|name| fs::remove_dir_all(&stage.cluster.node(name).data_dir).unwrap());
+    fs::remove_file(node.data_dir.join("nonce")).unwrap();
+    on_replica(&stage.cluster, &node, "--adopt", "epochs/2.toml").refused(1, "signed for other folders");
+    resume(&mut stage, &FIRST[..1], "").await;
 }

@@ -83,10 +83,11 @@ impl Description {
     }
 }
 
-/// Checks every file of a data folder, and says how far it goes. The folder stays in its history.
+/// Checks every file of a data folder, and says how far it goes. No replica then starts on it until it has adopted an epoch.
 pub async fn describe(config: &ReplicaConfig) -> Result<Description, ReplicaError> {
     let (keyring, _) = config.load_keys()?;
     let copy = Checked::open_own(config, keyring.newest.certificate()).await;
+    let copy = copy.and_then(|copy| nonce::fence(&config.data_dir).map(|()| copy));
     let copy = copy.map_err(|error| folder::refusal(&config.data_dir, error))?;
     Ok(Description { earlier_keys: keyring.earlier_keys(), ..copy.description })
 }
@@ -271,6 +272,7 @@ impl Checked {
         disk::write(&path.join(COPY_IDS), &files::record(&ids), 0o644, Existing::Replace)?;
         Stamp::of(config, seat, &Lineage::Pending).renew()?;
         Flaw::forget(path)?;
+        nonce::unfence(path)?;
         disk::sync_folder(path)
     }
 }

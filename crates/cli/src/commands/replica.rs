@@ -24,7 +24,8 @@ pub struct Args {
     /// Check these copies of the log, say which one to restore it from, and exit. Name every data folder and backup
     #[arg(long, value_name = "COPY", num_args = 1.., conflicts_with_all = ["create", "describe", "adopt"])]
     compare: Vec<PathBuf>,
-    /// Check the copy of the log in the data folder, write how far it goes to FILE, and exit. `restore` signs that
+    /// Check the copy of the log in the data folder, write how far it goes to FILE, and exit. `restore` signs that.
+    /// The replica then won't start until `--adopt`
     #[arg(long, value_name = "FILE", conflicts_with = "create")]
     describe: Option<PathBuf>,
     /// Take the copy in the data folder for the start of an epoch, and exit. FILE is from `blindnotary restore`. Run

@@ -67,6 +67,7 @@ use crate::{
     error::ReplicaError,
     store::{
         folder::{self, Flaw, Folder},
+        nonce,
         stamp::Stamp,
     },
 };
@@ -106,6 +107,7 @@ impl Replica {
             let (stamp, is_empty) = (Stamp::of(config, seat, &folder.lineage), found.last.is_none());
             let own = config.clone();
             let check = move || {
+                nonce::check_unfenced(&own.data_dir)?;
                 let (provenance, epochs) = (stamp.check(is_empty)?, own.epoch_memory(root));
                 folder.compare_with_host(&epochs);
                 Ok((folder, provenance, epochs))

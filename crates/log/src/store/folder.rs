@@ -7,6 +7,7 @@
 //! starts                    which process stands for each Raft id
 //! epochs/                   the epochs that its replica has seen
 //! nonce                     lets this very folder adopt an epoch, once
+//! described                 with a nonce, keeps replicas off it until it has adopted
 //! copy-ids                  the Raft ids of the members in the copy that it adopted
 //! superseded, adoption      what release 0.4.0 knew of its restores
 //! confirmed                 how far Raft's log has been acknowledged

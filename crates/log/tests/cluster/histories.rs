@@ -388,12 +388,13 @@ async fn a_host_adopts_an_epoch_once_and_only_with_its_copy_and_never_an_earlier
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_folder_that_was_only_described_serves_on() {
+async fn a_folder_whose_description_is_withdrawn_serves_on() {
     let (mut cluster, issued) = backed_up_log(3).await;
     cluster.await_leader().await;
     (0..3).for_each(|seat| cluster.crash(seat));
     for seat in 0..3 {
         sign(&cluster, seat).await;
+        fs::remove_file(cluster.nodes[seat].config.data_dir.join("nonce")).unwrap();
         cluster.boot(seat);
     }
     cluster.verify(&issued).await;

@@ -19,6 +19,8 @@ pub(super) fn from_the_furthest(saboteur: &mut Saboteur<'_>) -> Result<()> {
     let mut reaches = Vec::new();
     for name in &replicas {
         let copy = on_replica(fleet, name, "--describe", &format!("{name}.json"))?;
+        // That was only a look. A description that stands would keep a straggler from starting.
+        std::fs::remove_file(fleet.cluster.node(name).data_dir.join("nonce"))?;
         reaches.push((["epoch", "term", "entries"].map(|field| copy[field].as_u64()), name));
     }
     let (_, furthest) = reaches.into_iter().max().context("there is no replica")?;
