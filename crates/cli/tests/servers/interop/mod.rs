@@ -300,5 +300,5 @@ fn a_chain_that_openssl_signed_with_pss() {
 fn a_hello_retry_request_for_a_cookie() {
     let stage = Stage::new(1, &[]);
     let server = serve(&stage, &OPENSSL, &identity(RSA), "-tls1_3 -stateless");
-    assert_eq!(stage.probe_url(&server.url("/")).ok()["version"], "TLS 1.3");
+    stage.probe_url(&server.url("/")).refused(1, "the server completes a handshake, but gives no answer");
 }
