@@ -391,7 +391,17 @@ async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_
         while !puppet.world().has("attesting") {
             let heard = |world: &World| world.lines.iter().map(|line| line.bytes_read).sum::<usize>();
             let before = heard(&puppet.world());
-            show.until("a heartbeat", |world| heard(world) > before).await;
+            let has_moved = |world: &World| heard(world) > before || world.has("attesting");
+            // `until` looks only now and then, and the marker's answer lets the whole proof end between two looks.
+            let at_each_wake = std::future::poll_fn(|_| match has_moved(&puppet.world()) {
+                true => std::task::Poll::Ready(()),
+                false => std::task::Poll::Pending,
+            });
+            tokio::select! {
+                biased;
+                () = at_each_wake => {}
+                () = show.until("a heartbeat", has_moved) => {}
+            }
             show.advance_until(3_000, |world| world.has("attesting")).await;
         }
         let waited = puppet.world().now - began;
