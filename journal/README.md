@@ -171,6 +171,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The Helm chart](helm-chart.md) | Current |
 | [The queue in three regions, on separate machines](regions-on-machines.md) | Current |
 | [The floors under the queue's missed targets](queue-floors.md) | Current |
+| [The date rides on the append](date-on-the-append.md) | Current |
 
 ## The log
 

@@ -82,7 +82,7 @@ async fn notarize(offer: &[u8], link: &mut Meddler, id: SessionId) -> Result<(),
     let committed = prepared
         .start(link)
         .await?
-        .handshake(link, || id.time_ms())
+        .handshake(link, async { id.time_ms() })
         .await?
         .commitment(link, || id.time_ms())
         .await?;

@@ -6,8 +6,8 @@
 
 **Fix.** It needn't tell them apart. The commitment's time is only an upper bound on when the page came, and the leader's time after the commitment is such a bound too. The request's time is a lower bound, and stays.
 
-**Cost.** The notary now asks the leader before it logs the commitment, not beside that. Each session takes one more round trip to the leader, which we didn't measure.
+**Second fix.** A leap before the leader's first answer still ended the session, and nothing waited for that answer. If it was late, as in an election, the POST had gone by then. The request's tag now waits for it, so a session that ends for its id has spent nothing.
 
-**What is left.** A leap counts against the minute within which a template's pages must lie. One that comes before the leader's first answer still ends the session.
+**Cost.** The first fix took a round trip to the leader. [The date now rides on the append](../date-on-the-append.md), which also says what of a leap has no fix left.
 
-**Tests.** `a_post_is_proved_though_log_time_leaps_while_the_bank_answers` and `a_session_outlasts_a_leap_of_log_time_and_its_commitment_is_not_backdated`. The second replaces a test that demanded the abort, and keeps its bound of 30 s.
+**Tests.** `a_post_is_proved_though_log_time_leaps_while_the_bank_answers`, `a_post_is_proved_and_sent_once_though_log_time_leaps_before_its_session_is_confirmed` and `a_session_outlasts_a_leap_of_log_time_and_its_commitment_is_not_backdated`. The last replaces a test that demanded the abort, and keeps its bound of 30 s.

@@ -26,6 +26,7 @@ pub enum Refusal {
     #[error("a signature in the entry is invalid")]
     BadSignature,
     /// The session id is older than [`ID_LIFETIME`] or than the log's last loss, or further ahead than [`ID_LEAD`].
+    /// Or the request held only until a time that has passed.
     #[error("the session id's time is outside the log's window")]
     OutsideWindow,
     /// The root has revoked the node.

@@ -124,6 +124,9 @@ pub(crate) fn judge<'a, H: History>(
     if !is_authorized(root, history, case)? {
         return refuse(Refusal::NotYours);
     }
+    if matches!(case.asked, Asked::Signed(it) if it.requester.until_ms().is_some_and(|last| time_ms > last)) {
+        return refuse(Refusal::OutsideWindow);
+    }
     let signed = match entry {
         Entry::Commitment { session, .. } | Entry::Attestation { session, .. }
             if !in_window(session, time_ms) || session.time_ms() < history.floor_ms()? =>
@@ -181,7 +184,7 @@ fn is_authorized<H: History>(root: &RootKey, history: &H, case: Case) -> Result<
     };
     let Some(notary) = history.required_signer(case.entry)? else { return Ok(true) };
     let may_ask = match &request.requester {
-        Requester::Notary(key) => *key == notary,
+        Requester::Notary(key) | Requester::NotaryUntil(key, _) => *key == notary,
         Requester::Member(member) => {
             matches!(case.entry, Entry::KeyRetired { .. })
                 && member.verify(root, Role::Operator).is_ok()
@@ -376,6 +379,29 @@ mod tests {
         }
         assert!(!takes(&[lax, strict, retirement], commitment, None));
         assert!(takes(&[], strict, Some(notary.sign_request(strict))) && !takes(&[], strict, None));
+    }
+
+    #[test]
+    fn a_request_holds_until_the_time_that_its_notary_signed_and_a_repeat_for_ever() {
+        let fleet = Fleet::new();
+        let strict = &registration(&SigningKey::generate_strict(&fleet.notary));
+        let entry = &Entry::Commitment { session: fleet.session(NOW), digest: [1; 32] };
+        let judged = |history: &[&Entry], time_ms, signature: &RequestSignature| {
+            let case = Case { entry, asked: Asked::Signed(signature), signature_holds: false };
+            let Ok(verdict) = judge(&fleet.root.key(), &history, time_ms, case);
+            verdict
+        };
+        let signed = fleet.notary.sign_request_until(entry, NOW + 7);
+        assert_eq!(judged(&[strict], NOW + 7, &signed), Verdict::Append);
+        assert_eq!(judged(&[strict], NOW + 8, &signed), Verdict::Refuse(Refusal::OutsideWindow));
+        assert_eq!(judged(&[strict, entry], NOW + 8, &signed), Verdict::Repeat(1));
+
+        let key = fleet.notary.certificate().key();
+        for requester in [Requester::Notary(key), Requester::NotaryUntil(key, NOW + 8)] {
+            let mut stretched = signed.clone();
+            stretched.requester = requester;
+            assert_eq!(judged(&[strict], NOW + 8, &stretched), Verdict::Refuse(Refusal::NotYours));
+        }
     }
 
     #[test]

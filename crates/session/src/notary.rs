@@ -101,9 +101,13 @@ pub struct Started {
 }
 
 impl Started {
-    /// Derives the keys, answers the borrower's check, and tags its records. `now_ms` is a clock that started
-    /// at the session id's time, and never runs back.
-    pub async fn handshake(self, link: &mut impl Link, now_ms: impl Fn() -> u64) -> Result<Waiting, Error> {
+    /// Derives the keys, answers the borrower's check, and tags its records. The request's tag waits for `now_ms`,
+    /// which reads a clock that started at the session id's time, and never runs back.
+    pub async fn handshake(
+        self,
+        link: &mut impl Link,
+        now_ms: impl Future<Output = u64>,
+    ) -> Result<Waiting, Error> {
         let unchecked = match self.joint.greet(link, self.half, self.random_salt, self.greeting).await? {
             Greeted::Tls12(unchecked) => unchecked,
             Greeted::Tls13(mut reading) => {
@@ -117,7 +121,7 @@ impl Started {
             let sealed = frozen.seal(unsent.allowance());
             return Ok(Waiting { sealed, witness, request: Request::Later(unsent.into()) });
         }
-        let request = Request::Tagged { at_ms: now_ms() };
+        let request = Request::Tagged { at_ms: now_ms.await };
         let (_, frozen, witness) = unchecked.seal(link, &[]).await?;
         Ok(Waiting { sealed: frozen.seal(0), witness, request })
     }
@@ -189,6 +193,11 @@ impl Committed {
             self.times[1] = time_ms;
             self.digest = self.witness.statement(self.commitment, self.times).digest(&self.salt);
         }
+    }
+
+    /// The time at which the statement says that the commitment came.
+    pub fn time_ms(&self) -> u64 {
+        self.times[1]
     }
 
     /// The digest to log.

@@ -18,7 +18,7 @@ const SHARE: (Kind, usize) = (Kind::Commitment, 2);
 async fn notarize(mut link: Borrower, hello: Hello, jump_ms: u64) -> Result<(), session::Error> {
     let id = admit(&link, 0);
     let started = Offer::parse(&hello.offer)?.prepare(&mut link, id).await?.start(&mut link).await?;
-    let waiting = started.handshake(&mut link, || id.time_ms() + jump_ms).await?;
+    let waiting = started.handshake(&mut link, async { id.time_ms() + jump_ms }).await?;
     let committed = waiting.commitment(&mut link, || id.time_ms() + jump_ms).await?;
     let logged = Fleet::new().log_commitment(id, committed.digest());
     committed.release(&mut link, logged).await?.check(&mut link).await.map(drop)

@@ -29,6 +29,7 @@ use crate::{
     epochs::EpochMemory,
     error::LogError,
     protocol::{
+        level,
         load::{Load, NotaryLoad, Pool, Sampled, Sender},
         message::{Obstacle, Reply, Request},
         status::{State, Status},
@@ -151,7 +152,39 @@ impl LogClient {
         digest: Digest,
         deadline: Instant,
     ) -> Result<LoggedCommitment, LogError> {
-        self.ask(self.request_for(Entry::Commitment { session, digest }), deadline, |reply| match reply {
+        self.commit_with(self.request_for(Entry::Commitment { session, digest }), session, digest, deadline)
+            .await
+    }
+
+    /// Like [`commit`](Self::commit), unless log time is past `until_ms` at the entry's place in the log. Gives `None` if the
+    /// entry isn't logged for that reason or for its session's window, or since some replica may be unable to judge that.
+    pub async fn commit_until(
+        &self,
+        session: SessionId,
+        digest: Digest,
+        until_ms: u64,
+        deadline: Instant,
+    ) -> Result<Option<LoggedCommitment>, LogError> {
+        if self.0.tracker.contact.lock().as_ref().is_none_or(|contact| contact.status.level < level::DATED) {
+            return Ok(None);
+        }
+        let entry = Entry::Commitment { session, digest };
+        let identity = self.0.credentials.as_ref().ok_or(Refusal::NotYours)?.identity();
+        let signature = identity.sign_request_until(&entry, until_ms).into();
+        match self.commit_with(Request::AppendSigned(entry, signature), session, digest, deadline).await {
+            Err(LogError::Refused(Refusal::OutsideWindow | Refusal::Outdated)) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    async fn commit_with(
+        &self,
+        request: Request,
+        session: SessionId,
+        digest: Digest,
+        deadline: Instant,
+    ) -> Result<LoggedCommitment, LogError> {
+        self.ask(request, deadline, |reply| match reply {
             Reply::Receipt(receipt) if self.is_current(&receipt) => {
                 let logged = self.0.verifier.lock().commitment(session, digest, &receipt).ok();
                 logged.inspect(|_| self.0.tracker.confirmed.note(&receipt))

@@ -5,5 +5,7 @@
 
 /// The level of release 0.5.0, the oldest that this release talks to.
 pub const OLDEST: u8 = 7;
+/// From this level on, a replica can read and judge a request that holds only until a time.
+pub const DATED: u8 = 8;
 /// This release's level.
-pub const CURRENT: u8 = 7;
+pub const CURRENT: u8 = 8;

@@ -113,7 +113,7 @@ pub struct Status {
     /// The median of the live replicas' clocks. Log time stands still while it is ahead of this.
     /// A replica that recovers gives its own clock.
     pub clock_ms: u64,
-    /// The level of the protocol that it speaks.
+    /// The level of the protocol that it speaks, and knows every other replica to speak.
     pub level: u8,
     /// Whether it stands for election, or has won and committed nothing since. It already takes sessions' entries.
     pub taking_over: bool,

@@ -448,6 +448,14 @@ impl Peers {
         known.heard.get(&id).filter(|heard| heard.at.elapsed() < age).map(|heard| heard.health.clone())
     }
 
+    /// The lowest level that any replica showed when it was last heard. One that never was may have the oldest.
+    pub fn common_level(&self) -> u8 {
+        let level = |peer: &Arc<Peer>| {
+            self.known.lock().heard.get(&peer.id).map_or(level::OLDEST, |heard| heard.health.level)
+        };
+        self.others().iter().map(level).fold(level::CURRENT, u8::min)
+    }
+
     /// The round trip within which `count` other replicas answer.
     pub fn round_trip_ms(&self, count: usize) -> Option<u32> {
         let mut times: Vec<_> =

@@ -364,7 +364,7 @@ impl Core {
             members: self.peers.seats(&health),
             revocations: Vec::new(),
             clock_ms,
-            level: health.level,
+            level: self.peers.common_level(),
             taking_over: self.is_taking_over(),
         }
     }

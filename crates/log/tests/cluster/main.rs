@@ -4,6 +4,7 @@ mod appends;
 mod backup;
 mod clones;
 mod damage;
+mod dates;
 mod failover;
 mod forgotten;
 mod grey;

@@ -1,82 +1,94 @@
 //! A session's clock, which runs on from the time in its id.
 //!
-//! The clocks of a paused machine stand still, and nothing on it shows that. So the log's leader is asked for the time
-//! after the admission, and again after the commitment.
+//! The clocks of a paused machine stand still, and nothing on it shows that. So the log's leader confirms the id before
+//! the request is tagged, and the log judges the commitment's time when it appends that. docs/spec/dates.md has the argument.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use blindnotary_log_client::{LogClient, LogError};
-use blindnotary_trust::SessionId;
+use blindnotary_log_client::{ID_LIFETIME, LogClient, LogError};
+use blindnotary_session::notary::Committed;
+use blindnotary_trust::{LoggedCommitment, SessionId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 /// How far a session's id may be behind log time.
-const ID_TOLERANCE: Duration = Duration::from_secs(4);
+const ID_TOLERANCE_MS: u64 = 4_000;
 /// How far its commitment may be. Beyond that it gets the log's time, since its request may be spent by then.
-const LATER_TOLERANCE: Duration = Duration::from_secs(30);
-/// How long the first answer is waited for. Without it, the second must vouch for the id too.
-const PATIENCE: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy)]
-pub(super) struct SessionClock {
-    start_ms: u64,
-    began: Instant,
-}
-
-impl SessionClock {
-    pub fn now_ms(self) -> u64 {
-        self.start_ms + self.began.elapsed().as_millis() as u64
-    }
-
-    async fn lag(self, log: &LogClient, deadline: Instant) -> Result<Duration, LogError> {
-        let log_ms = log.fresh_time_ms(deadline).await?;
-        Ok(Duration::from_millis(log_ms.saturating_sub(self.now_ms())))
-    }
-}
+const COMMITMENT_TOLERANCE_MS: u64 = 30_000;
 
 /// A session's clock, and what the log has said of it.
 #[derive(Clone)]
 pub(super) struct Dating {
-    pub clock: SessionClock,
-    first_lag: watch::Receiver<Option<Duration>>,
+    id: SessionId,
+    began: Instant,
+    log: LogClient,
+    /// Whether the id's time is right, once the leader has answered.
+    verdict: watch::Receiver<Option<Result<(), LogError>>>,
     _asking: Arc<AbortOnDropHandle<()>>,
 }
 
 impl Dating {
-    /// For a session that has just been admitted. Nothing waits for the first answer.
+    /// For a session that has just been admitted. The leader is asked beside its set-up.
     pub fn new(id: SessionId, log: LogClient) -> Self {
-        let clock = SessionClock { start_ms: id.time_ms(), began: Instant::now() };
-        let (answer, first_lag) = watch::channel(None);
+        let (began, (answer, verdict), asked) = (Instant::now(), watch::channel(None), log.clone());
         let asking = tokio::spawn(async move {
-            answer.send_replace(clock.lag(&log, clock.began + PATIENCE).await.ok());
+            let log_ms = asked.fresh_time_ms(began + ID_LIFETIME).await;
+            answer.send_replace(Some(log_ms.and_then(|log_ms| check_id(log_ms, read(id, began)))));
         });
-        Self { clock, first_lag, _asking: AbortOnDropHandle::new(asking).into() }
+        Self { id, began, log, verdict, _asking: AbortOnDropHandle::new(asking).into() }
     }
 
-    /// Returns if the first answer shows that the id is dated too early.
-    pub async fn id_is_early(&mut self) -> LogError {
-        let is_early = |lag: &Option<Duration>| lag.is_some_and(|lag| lag > ID_TOLERANCE);
-        let lag = self.first_lag.wait_for(is_early).await.ok().and_then(|lag| *lag);
-        match lag {
-            Some(lag) => behind_by(lag),
+    pub fn now_ms(&self) -> u64 {
+        read(self.id, self.began)
+    }
+
+    /// The time, once the id is confirmed. It never returns if that has [failed](Self::failure).
+    pub async fn confirmed_ms(mut self) -> u64 {
+        if self.verdict.wait_for(|verdict| *verdict == Some(Ok(()))).await.is_err() {
+            return std::future::pending().await;
+        }
+        self.now_ms()
+    }
+
+    /// Returns if the id can't be confirmed.
+    pub async fn failure(&mut self) -> LogError {
+        let failed = self.verdict.wait_for(|verdict| matches!(verdict, Some(Err(_)))).await;
+        match failed.ok().and_then(|verdict| verdict.clone()?.err()) {
+            Some(error) => error,
             None => std::future::pending().await,
         }
     }
 
-    /// The log's time after this call, if the clock hasn't kept up with it. Fails if the id may be dated too early.
-    pub async fn correction(self, log: &LogClient, deadline: Instant) -> Result<Option<u64>, LogError> {
-        let lag = self.clock.lag(log, deadline).await?;
-        let ids_lag = self.first_lag.borrow().unwrap_or(lag);
-        if ids_lag > ID_TOLERANCE {
-            return Err(behind_by(lag));
+    /// Logs the commitment, after postdating it if this clock hasn't kept up with the log's.
+    pub async fn commit(
+        self,
+        committed: &mut Committed,
+        deadline: Instant,
+    ) -> Result<LoggedCommitment, LogError> {
+        let Self { id, log, .. } = self;
+        let until_ms = committed.time_ms() + COMMITMENT_TOLERANCE_MS;
+        if let Some(logged) = log.commit_until(id, committed.digest(), until_ms, deadline).await? {
+            return Ok(logged);
         }
-        Ok((lag > LATER_TOLERANCE).then(|| self.clock.now_ms().saturating_add(lag.as_millis() as u64)))
+        let log_ms = log.fresh_time_ms(deadline).await?;
+        if log_ms > until_ms {
+            committed.postdate(log_ms);
+        }
+        log.commit(id, committed.digest(), deadline).await
     }
 }
 
-fn behind_by(lag: Duration) -> LogError {
-    let seconds = lag.as_secs();
-    LogError::Unavailable(format!("its time is {seconds} s ahead of the session's; was this machine paused?"))
+fn read(id: SessionId, began: Instant) -> u64 {
+    id.time_ms() + began.elapsed().as_millis() as u64
+}
+
+fn check_id(log_ms: u64, own_ms: u64) -> Result<(), LogError> {
+    match log_ms.saturating_sub(own_ms) {
+        ..=ID_TOLERANCE_MS => Ok(()),
+        lag_ms => Err(LogError::Unavailable(format!(
+            "its time is {} s ahead of the session's; was this machine paused?",
+            lag_ms / 1000
+        ))),
+    }
 }

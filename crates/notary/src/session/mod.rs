@@ -139,8 +139,6 @@ impl Session {
     async fn notarize(&mut self, offer: Offer) -> Result<Attestation, End> {
         let services = self.services.clone();
         let id = self.admitted.id;
-        let clock = self.dating.clock;
-        let now_ms = move || clock.now_ms();
         let prepared =
             self.compute(Phase::Setup, |mut link| async move { offer.prepare(&mut link, id).await }).await?;
         let rests = self.rests.clone();
@@ -150,23 +148,23 @@ impl Session {
         let started = self.compute(Phase::Prepared, start).await?;
         services.room.lock().wake(self.admitted.booking.slot);
         self.report_progress(true);
-        let waiting = self
-            .compute(Phase::Handshake, |mut link| async move { started.handshake(&mut link, now_ms).await })
-            .await?;
+        // A request that can't be sent twice mustn't be spent on a session that may yet end for its date.
+        let confirmed_ms = self.dating.clone().confirmed_ms();
+        let handshake = |mut link| async move { started.handshake(&mut link, confirmed_ms).await };
+        let waiting = self.compute(Phase::Handshake, handshake).await?;
         self.report_progress(false);
         services.room.lock().shrink(self.admitted.booking.slot, self.stopwatch.elapsed());
-        let mut committed = self
-            .compute(Phase::Response, |mut link| async move { waiting.commitment(&mut link, now_ms).await })
-            .await?;
+        let dating = self.dating.clone();
+        let commitment = |mut link| async move {
+            // A request that was left for later is tagged in this step.
+            dating.clone().confirmed_ms().await;
+            waiting.commitment(&mut link, move || dating.now_ms()).await
+        };
+        let mut committed = self.compute(Phase::Response, commitment).await?;
 
         // A crash before the receipt leaves at most a commitment whose share is gone for good.
         self.enter(Phase::Commit);
-        if let Some(log_ms) =
-            self.ask_log(self.dating.clone().correction(&services.log, self.deadline)).await?
-        {
-            committed.postdate(log_ms);
-        }
-        let logged = self.ask_log(services.log.commit(id, committed.digest(), self.deadline)).await?;
+        let logged = self.ask_log(self.dating.clone().commit(&mut committed, self.deadline)).await?;
         let check =
             |mut link| async move { committed.release(&mut link, logged).await?.check(&mut link).await };
         let passed = self.compute(Phase::Check, check).await?;
@@ -237,7 +235,7 @@ impl Session {
             tokio::select! {
                 biased;
                 () = self.admitted.booking.evicted() => return Err(Abort::Evicted),
-                error = self.dating.id_is_early() => return Err(self.log_failed(&error)),
+                error = self.dating.failure() => return Err(self.log_failed(&error)),
                 done = &mut work => {
                     self.services.metrics.phase(self.phase, start.elapsed());
                     self.wait += if waited { start.elapsed() } else { Duration::ZERO };

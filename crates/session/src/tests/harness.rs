@@ -137,7 +137,7 @@ pub fn run<'a>(case: &Case<'a>) -> Outcome<'a> {
                     clock.update(|now| now + 1);
                     clock.get()
                 };
-                let waiting = started.handshake(&mut far, read).await?;
+                let waiting = started.handshake(&mut far, async { read() }).await?;
                 assert_eq!(clock.get() == now_ms, case.pauses);
                 let committed = waiting.commitment(&mut far, read).await?;
                 let logged = fleet.log_commitment(session, (case.logged)(committed.digest()));

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use blindnotary_log_client::{
     Refusal, Subject,
-    protocol::{message::Obstacle, status::State},
+    protocol::{level, message::Obstacle, status::State},
 };
-use blindnotary_trust::{Certificate, Entry, RequestSignature, Requester, Role, RootKey, SessionId};
+use blindnotary_trust::{Certificate, Entry, RequestSignature, Role, RootKey, SessionId};
 use tokio::time::{Instant, timeout};
 
 use super::{Desk, No};
@@ -105,15 +105,21 @@ impl Desk {
             Entry::Loss(_) | Entry::Recovered(_) | Entry::Reseat(_) => false,
         };
         // This bounds what a batch holds, since the caller's certificate has been verified.
-        let is_callers =
-            |it: &RequestSignature| caller.is_some_and(|caller| it.requester == Requester::of(caller));
+        let is_callers = |it: &RequestSignature| caller.is_some_and(|caller| it.requester.is(caller));
         if !allowed || !signature.as_ref().is_none_or(is_callers) {
             return Err(Refusal::NotYours.into());
         }
         check_form(&entry, &core.credentials.root())?;
         losses::await_date(core, &entry).await;
         let commits = matches!(entry, Entry::Commitment { .. });
-        let (_, verdict) = self.issuer.submit_signed(Some(entry), signature).await?;
+        let is_dated = signature.as_ref().is_some_and(|it| it.requester.until_ms().is_some());
+        let verdict = if is_dated && core.peers.common_level() < level::DATED {
+            // Some replica may be unable to read such a batch. But the leader before may have known better, and logged it.
+            let logged = self.issuer.find(Subject::of(&entry)).await?.filter(|(_, logged)| *logged == entry);
+            Some(logged.map(|(index, _)| index).ok_or(Refusal::Outdated))
+        } else {
+            self.issuer.submit_signed(Some(entry), signature).await?.1
+        };
         // Its revocation may have been ahead of it, and not yet applied.
         if commits {
             self.member(caller)?;
