@@ -16,10 +16,10 @@ A model that wrote none of [closed JSON](../closed-json.md) drafted templates fo
 | More than 48 held keys, and then a page without `"loans": []` | Valid | Further keys became optional without a word | 100 are required, and then the question `required` |
 | Two logins in holes that the author calls `public` | Valid without `unique` | Only secrets counted as logins | With no secret, every hole does |
 | In version 3, an object as a cursor that isn't proved | Valid with no flag | It was free, and not counted as open | The template is open |
+| `"lien": null` on the first pages, a number on one later page, and then a lien on any page | Valid | Whatever sort a later page needed was allowed without a word, and so was a new key's object under `--free rest` | The question `NAME.later` |
 
 ## Open
 
-- **A later page that a sample needs widens a held value without a question**, outside rows or under a limit. The note on held values is printed before that, and only the template shows it.
 - Once `null` is accepted in an object's place, that object's keys may be missing.
 - A login in a `public` hole still isn't counted if every request also sends one and the same secret.
 - **More than 32 changes give no proof.**

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use blindnotary_shape::NewName;
 
 use crate::{
-    Answers, Draft, Question, Result, file,
+    Answers, Beside, Draft, Question, Result, file,
     interview::Interview,
     json::closing::{self, Closer},
     old,
@@ -45,14 +45,43 @@ impl Draft {
         Ok(Ok(Vec::from_iter((!held.is_empty()).then_some(note))))
     }
 
+    /// Asks about each sort of value without which a sample's later pages don't fit. A new key whose value is described
+    /// has a question of its own.
+    pub(crate) fn doubt_later(&self, interview: &mut Interview, needed: &BTreeSet<NewName>) -> Result<()> {
+        for new in needed.iter().filter(|_| self.file["version"] == 4) {
+            let (key, sort) = match new.change() {
+                Some((None, sort)) if self.is_described(new) => (None, sort),
+                Some((key, closing::SKIP)) if key.is_some() => (key, closing::SKIP),
+                _ => continue,
+            };
+            let steps = new.place.split('/').skip("/requests/0/json".split('/').count());
+            let keys = steps.filter(|it| !it.starts_with('{') && it.parse::<usize>().is_err()).chain(key);
+            let name = Vec::from_iter(keys).join(".");
+            let found = match sort {
+                closing::SKIP => "an object or a list, which would go unread",
+                "{value}" => "a string or a number",
+                "{absent}" => "missing",
+                literal => literal,
+            };
+            interview.doubt(
+                Beside::of_rows(format!("{name}.later"), name.clone(), Vec::new()),
+                &format!("on any page {name} may be {found}, as on a later page of a sample"),
+                "draft without that customer, whose verdict is then `changed`",
+            )?;
+        }
+        Ok(())
+    }
+
+    fn is_described(&self, new: &NewName) -> bool {
+        self.described.iter().any(|place| new.place == *place || new.place.starts_with(&format!("{place}/")))
+    }
+
     /// Widens what [`Draft::close`] described, where a sample fits only with these `names` of its later pages.
     pub(crate) fn widen(&mut self, names: &BTreeSet<NewName>) {
         // A place inside another comes first, since widening that moves it.
         for new in names.iter().rev() {
-            let is_described =
-                |place: &String| new.place == *place || new.place.starts_with(&format!("{place}/"));
             if let Some((None, sort)) = new.change()
-                && self.described.iter().any(is_described)
+                && self.is_described(new)
                 && let Some(described) = self.file.pointer_mut(&new.place)
             {
                 closing::widen(described, sort);

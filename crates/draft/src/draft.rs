@@ -399,6 +399,7 @@ impl Draft {
         answers: &Answers,
     ) -> Result<Vec<Question>> {
         let mut interview = Interview::new(answers, 0, Map::new());
+        self.doubt_later(&mut interview, needed)?;
         for new in BTreeSet::from_iter(names.iter().flatten()) {
             let change = new.change().filter(|_| self.file["version"] == 4);
             let (place, name, free) = match change {

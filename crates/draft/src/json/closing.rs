@@ -12,7 +12,7 @@ use super::{
 use crate::{Beside, Result, interview::Interview, wording::ANY};
 
 const VALUE: &str = "{value}";
-const SKIP: &str = "{skip}";
+pub const SKIP: &str = "{skip}";
 const OR: &str = "{or}";
 const ABSENT: &str = "{absent}";
 

@@ -168,6 +168,37 @@ fn a_key_of_later_pages_is_put_to_the_author() {
 }
 
 #[test]
+fn a_sort_of_value_that_only_a_later_page_has_is_put_to_the_author() {
+    use blindnotary_draft::{Answers, Draft, Kind, Pointer};
+    use blindnotary_shape::{NewName, Page};
+
+    let head = crate::head(JSON);
+    let pages = [r#"{"name":"Ann","lien":null}"#, r#"{"name":"Bob","lien":null}"#].map(|body| Page {
+        head: &head[..],
+        body: body.as_bytes(),
+        cursor: b"",
+    });
+    for (place, change, question, body) in [
+        ("/lien", "{value}", "lien.later", r#"{"name":"Cy","lien":9000}"#),
+        ("/lien", "{absent}", "lien.later", r#"{"name":"Cy"}"#),
+        ("", "loans:{skip}", "loans.later", r#"{"name":"Cy","lien":null,"loans":[9000]}"#),
+    ] {
+        let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
+        let mut draft = Draft::new(crate::ONE_REQUEST, vec![holder], None, crate::NOW_MS).unwrap();
+        let mut answers = Answers { free: ["rest".into()].into(), ..Answers::default() };
+        draft.shape(0, &pages, &answers).unwrap();
+        draft.close(&answers).unwrap().unwrap();
+        let names =
+            vec![[NewName { place: format!("/requests/0/json{place}"), name: change.into() }].into(); 2];
+        let asked = draft.add_keys((&names, &names[0]), &answers).unwrap();
+        assert_eq!(crate::Outcome::Asks(asked).asked(), [question]);
+        answers.free.insert(question.into());
+        assert_eq!(draft.add_keys((&names, &names[0]), &answers).unwrap(), []);
+        crate::Outcome::Wrote(draft.finish(&answers).unwrap()).judge(&[body], &[]);
+    }
+}
+
+#[test]
 fn a_name_after_a_held_text_is_not_taken_for_a_part_of_it() {
     let of = |sum: &str| format!(r#"{{"kind":"checking","unit":"USD","sum":"{sum}"}}"#);
     let holding = |text: &str| {
