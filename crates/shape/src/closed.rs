@@ -127,7 +127,7 @@ impl Node {
         }
     }
 
-    /// Lets every key inside it be missing. A proof can require a key only where it knows how often that comes.
+    /// Lets every key inside it be missing. A proof can require a key only where it knows how often that may come.
     pub fn loosen(&mut self) {
         self.visit(&mut |node| {
             if let Form::Object(members) = &mut node.form {
@@ -146,10 +146,7 @@ impl Node {
     fn allow(&mut self, sort: Sort) -> Option<()> {
         match (sort, &mut self.form) {
             (_, Form::Free) => return None,
-            (Sort::Absent, _) => {
-                self.loosen();
-                self.allow_absence();
-            }
+            (Sort::Absent, _) => self.allow_absence(),
             (Sort::Nested, _) => self.form = Form::Free,
             (_, Form::Optional(node)) => node.allow(sort)?,
             (Sort::Value, _) => self.add_option(Form::TextOrNumber)?,
@@ -172,7 +169,6 @@ impl Node {
             options.push(added);
         }
         self.form = Form::Either(options);
-        self.loosen();
         if may_be_absent {
             self.allow_absence();
         }

@@ -27,6 +27,7 @@ impl Per {
 #[derive(Clone, Copy)]
 enum Values {
     One(Per),
+    AtMostOne(Per),
     UpTo(usize),
     OneTo(usize),
     /// Up to one for each value of the fields whose twin it is.
@@ -130,6 +131,11 @@ impl Layout {
         self.add(0, Values::One(per))
     }
 
+    /// Like [`Layout::mark`], for something that may be missing.
+    pub fn optional_mark(&mut self, per: Per) -> Field {
+        self.add(0, Values::AtMostOne(per))
+    }
+
     /// A new field for the twins of a [`Rereading`].
     pub fn twin(&mut self) -> Field {
         self.add(0, Values::Twins)
@@ -184,6 +190,7 @@ impl Layout {
         (self.first..).zip(&self.rooms).map(|(index, &(width, values))| {
             let values = match values {
                 Values::One(per) => per.times(shape, counts),
+                Values::AtMostOne(per) => 0..=*per.times(shape, counts).end(),
                 Values::UpTo(most) => 0..=most,
                 Values::OneTo(most) => 1..=most,
                 Values::Twins => 0..=self.most_twins(super::slot(index), shape, counts),

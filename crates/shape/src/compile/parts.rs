@@ -65,11 +65,17 @@ struct Within {
     escapes: Escapes,
     /// How often it occurs. Skipped rows have no limit, and so no marks.
     per: Option<Per>,
+    /// Whether it may occur less often, since it is one option of several or its key may be missing.
+    is_optional: bool,
 }
 
 impl Within {
     fn deeper(self) -> Self {
         Self { depth: self.depth + 1, ..self }
+    }
+
+    fn optional(self) -> Self {
+        Self { is_optional: true, ..self }
     }
 
     /// A string's text and its last quote, before which a backslash gives `out`.
@@ -99,7 +105,8 @@ impl<'a> Parts<'a> {
         node: &Node,
     ) -> Result<(Vec<Part>, usize), ReadingError> {
         let mut parts = Self { shape, layout, request, parts: Vec::new(), states: 0 };
-        let within = Within { depth: 0, escapes: Escapes::Json, per: Some(Per::Page(request)) };
+        let within =
+            Within { depth: 0, escapes: Escapes::Json, per: Some(Per::Page(request)), is_optional: false };
         let end = parts.ways(within, []);
         let first = parts.value(node, within, end)?;
         Ok((parts.parts, first))
@@ -214,7 +221,7 @@ impl<'a> Parts<'a> {
                 let scalar = self.scalar(within, then);
                 return Ok(self.ways(within, b"\"-0123456789".map(|first| Way::Peek(first, scalar))));
             }
-            Form::Optional(node) => return self.value(node, within, then),
+            Form::Optional(node) => return self.value(node, within.optional(), then),
             Form::Either(options) => {
                 // A token would take the quote that starts any string, so a literal is read by its first byte.
                 let ways = options.iter().map(|option| match &option.form {
@@ -222,7 +229,7 @@ impl<'a> Parts<'a> {
                         let rest = self.exactly(within, &text.as_bytes()[1..], then);
                         Ok(Way::Byte(text.as_bytes()[0], Label::None, rest))
                     }
-                    _ => self.value(option, within, then).map(Way::Enter),
+                    _ => self.value(option, within.optional(), then).map(Way::Enter),
                 });
                 let ways = ways.collect::<Result<Vec<_>, _>>()?;
                 return Ok(self.ways(within, ways));
@@ -271,15 +278,19 @@ impl<'a> Parts<'a> {
         Ok(self.byte(within, open, first))
     }
 
+    fn mark(&mut self, per: Per, within: Within) -> Field {
+        if within.is_optional { self.layout.optional_mark(per) } else { self.layout.mark(per) }
+    }
+
     fn object(&mut self, members: &[(String, Node)], within: Within, then: usize) -> Added {
         let is_cursor = |node: &Node| matches!(node.form, Form::Cursor(_));
         let has_held = members.iter().any(|(_, node)| node.is_needed() || is_cursor(node));
-        let lead = within.per.filter(|_| has_held).map(|per| self.layout.mark(per));
+        let lead = within.per.filter(|_| has_held).map(|per| self.mark(per, within));
         let close = Way::Byte(b'}', Label::None, then);
         let after = self.ways(within, []);
         let mut held = Vec::new();
         for (key, node) in members.iter().filter(|(_, node)| !node.is_free()) {
-            let mark = within.per.filter(|_| node.is_needed()).map(|per| self.layout.mark(per));
+            let mark = within.per.filter(|_| node.is_needed()).map(|per| self.mark(per, within));
             match (lead, mark, self.layout.cursors[self.request]) {
                 (Some(lead), Some(mark), _) => self.layout.follows(lead, mark),
                 (Some(lead), None, Some(cursors)) if is_cursor(node) => {

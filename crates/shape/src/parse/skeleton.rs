@@ -194,7 +194,7 @@ impl Parser<'_> {
         source.require(!declared.is_empty(), "expected an option besides {absent}")?;
         let mut options: Vec<Node> = Vec::new();
         for source in declared {
-            let option = self.unread(&source, within)?;
+            let option = self.node(&source, Within { is_unread: true, ..within })?;
             let start = option.start().ok_or_else(|| {
                 source.error("an option is null, true, false, {value}, {absent}, a list or an object")
             })?;

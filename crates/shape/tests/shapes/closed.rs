@@ -88,6 +88,7 @@ fn each_change_is_named_and_then_allows_only_itself() {
         ("/rates/EUR", Some(json!([1])), "/rates/{value}", "{skip}"),
         ("/branch", Some(json!(true)), "/branch", "true"),
         ("/branch/closed", Some(json!(true)), "/branch/{or}/2/closed", "true"),
+        ("/branch/closed", None, "/branch/{or}/2/closed", "{absent}"),
         ("/offers/1/taken", Some(json!(true)), "/offers/0/taken", "true"),
         ("/offers/0/owed", Some(json!(9000)), "/offers/0", "owed:{value}"),
         ("/hold", Some(json!(null)), "", "hold:null"),
@@ -119,6 +120,31 @@ fn a_missing_object_is_a_change_though_it_has_keys_that_must_be_there() {
     amended.accepts(bare);
     amended.accepts(whole);
     assert!(amended.verdict(&whole.replace("[]", "[9]")).is_err());
+}
+
+#[test]
+fn an_object_needs_its_keys_though_something_else_may_stand_in_its_place() {
+    let row = json!({"owed": "{debt}", "summary": {"loans": [], "liens": {"open": false}}});
+    let rig = Rig::new(json!({"version": 4, "requests": [{"json": {"more": false, "rows": [row]},
+        "lists": {"/rows": {"take": "all", "most": 4, "end": {"flag": "/more"}}}}],
+        "fields": {"debt": {"type": "amount", "like": "1234.56", "sum_at_most": "100"}}}));
+    let whole = r#","summary":{"loans":[],"liens":{"open":false}}"#;
+    let page = |first: &str, last: &str| {
+        format!(r#"{{"more":false,"rows":[{{"owed":1{first}}},{{"owed":2{last}}}]}}"#)
+    };
+    for (name, other) in [("null", r#","summary":null"#), ("{absent}", "")] {
+        let amended = ignoring(&rig, &names(&[("/rows/0/summary", name)]));
+        for (first, last) in [(whole, other), (other, whole), (other, other), (whole, whole)] {
+            amended.accepts(&page(first, last));
+        }
+        for (gone, place) in [(r#""loans":[],"#, "loans"), (r#""open":false"#, "liens/open")] {
+            let named = names(&[(&format!("/rows/0/summary/{place}"), "{absent}")]);
+            for beside in [whole, other] {
+                let verdict = amended.verdict(&page(beside, &whole.replace(gone, "")));
+                assert_eq!(verdict, Err(Unmet::NewNames(named.clone())));
+            }
+        }
+    }
 }
 
 #[test]
