@@ -1,9 +1,12 @@
 //! One call's way to its fleets.
 
-use std::pin::pin;
+use std::{
+    pin::pin,
+    sync::{Arc, Mutex},
+};
 
 use blindnotary_client::{
-    Budgets, Client, Config, Error,
+    Advice, Budgets, Client, Config, Error, Kept, Party,
     choice::{Memory, PATIENCE},
 };
 use blindnotary_flow::Guarded;
@@ -40,6 +43,8 @@ struct Settings {
 pub struct Link {
     pub(crate) client: Client<Guarded<JavaScript>>,
     cancelled: Promise,
+    /// The sessions so far, once one has an answer that can't be fetched again.
+    irreplaceable: Arc<Mutex<Option<Kept>>>,
 }
 
 #[wasm_bindgen]
@@ -60,7 +65,10 @@ impl Link {
         platform.relay_patience = patience;
         // Calls outside a flow have the same type of client, or the module would hold all of its code twice.
         let platform = Guarded::new(platform, spawn_local);
+        let irreplaceable = Arc::new(Mutex::new(None));
+        let kept = irreplaceable.clone();
         let mut client = Client::on(platform, &first)?
+            .on_irreplaceable(move |capture| *kept.lock().expect("there is one thread") = Some(capture))
             .retry_for(patience)
             .memory(MEMORY.with(Memory::clone))
             .roots(settings::roots(settings.cacert.as_deref())?)
@@ -74,15 +82,21 @@ impl Link {
             client = client.only_notaries(notaries);
         }
         let client = configs.try_fold(client, |client, config| client.add_fleet(&config?))?;
-        Ok(Self { client, cancelled })
+        Ok(Self { client, cancelled, irreplaceable })
     }
 }
 
 impl Link {
-    /// Dropping the work closes its sockets.
+    /// Dropping the work closes its sockets. An answer that can't be fetched again outlives that, in the failure.
     pub(crate) async fn run<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, JsValue> {
         match select(JsFuture::from(self.cancelled.clone()), pin!(work)).await {
-            Either::Left((Ok(reason) | Err(reason), _)) => Err(reason),
+            Either::Left((Ok(reason) | Err(reason), _)) => {
+                let capture = self.irreplaceable.lock().expect("there is one thread").take().ok_or(reason)?;
+                let problem = "the call was ended after the server had answered a request that can't be repeated. \
+                               `disclose` can make a proof from this error's `capture`";
+                let error = Error::new("aborted", Party::Local, problem).advising(Advice::CheckOutcome);
+                Err(Failure::from(error.keeping(capture)).into())
+            }
             Either::Right((outcome, _)) => Ok(outcome?),
         }
     }

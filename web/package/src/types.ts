@@ -63,7 +63,10 @@ export interface FleetOptions {
   /** How long to wait for room while the notaries refuse, or the relays. The default is 60. */
   retrySeconds?: number;
   onProgress?: (progress: Progress) => void;
-  /** Aborting closes the connections, and rejects with the signal's reason. */
+  /**
+   * Aborting closes the connections, and rejects with the signal's reason. But once a request that can't be repeated
+   * has its attested answer, it rejects with a `BlindnotaryError` of the kind `aborted`, which has the `capture`.
+   */
   signal?: AbortSignal;
 }
 
@@ -161,7 +164,7 @@ export class BlindnotaryError extends Error implements FailureFacts {
   // Private, so that logging the error doesn't log the login.
   readonly #capture: Uint8Array | undefined;
 
-  /** The attested session, if only its disclosure failed. `disclose` can try other selectors on it. */
+  /** The attested session, if only its disclosure failed or was aborted. `disclose` can try other selectors on it. */
   get capture(): Uint8Array | undefined {
     return this.#capture;
   }
