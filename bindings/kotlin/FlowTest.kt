@@ -32,7 +32,7 @@ class Stage(val bank: Tap, val notary: Tap) {
     fun checkDelivered(app: TestApp) {
         val proof = Base64.getDecoder().decode(app.all("deliver").single().getJSONObject("delivery").getString("proof"))
         val expected = Expected(trust, template = read("app.json"), bind = "loan 7", cacert = read("bank/ca.pem"))
-        val verdict = verify(proof, expected.copy(allowOpenTemplate = true))
+        val verdict = verify(proof, expected)
         check(verdict.valid && verdict.fields == mapOf("holder" to read("ann.name"))) { verdict }
         check(verdict.atLeast == mapOf("balance" to "5000.00") && app.actions.last()["type"] == "close") { verdict }
     }

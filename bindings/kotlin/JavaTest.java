@@ -46,7 +46,7 @@ class JavaTest {
         }
 
         Supplier<ExpectedBuilder> expected =
-            () -> new ExpectedBuilder(trust).template(template).bind("loan 1").cacert(ca).allowOpenTemplate(true);
+            () -> new ExpectedBuilder(trust).template(template).bind("loan 1").cacert(ca);
         Verdict verdict = verify(proof, expected.get().build());
         same(verdict.getValid(), true);
         same(verdict.getFields(), Map.of("holder", read("ann.name")));

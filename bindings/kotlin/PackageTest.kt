@@ -28,9 +28,7 @@ fun main() {
             prover.proveTemplate(text, mapOf("token" to read(user)), loan, allow = allow, willReview = true).file
 
         val proof = prove(template, "ann", "loan 1")
-        val byDefault = Expected(trust, template = template, bind = "loan 1", cacert = ca)
-        check(thrown { verify(proof, byDefault) }.reason() == "open_template")
-        val expected = byDefault.copy(allowOpenTemplate = true)
+        val expected = Expected(trust, template = template, bind = "loan 1", cacert = ca)
         val verdict = verify(proof, expected)
         check(verdict.valid && verdict.fields == mapOf("holder" to read("ann.name"))) { verdict }
         check(verdict.atLeast == mapOf("checking" to "5000.00")) { verdict }

@@ -46,21 +46,13 @@ def new_prover() -> Prover:
 PROVER = new_prover()
 
 
-def accepting(template: str, bind: str, **others: Any) -> Expected:
-    """What a lender expects who accepts a template with an {any}."""
-    return Expected(
-        trust=TRUST,
-        cacert=CA,
-        template=template,
-        bind=bind,
-        allow_open_template=True,
-        **others,
-    )
+def expected_of(template: str, bind: str, **others: Any) -> Expected:
+    return Expected(trust=TRUST, cacert=CA, template=template, bind=bind, **others)
 
 
 def showing(key: str, kind: str, **others: object) -> str:
     """A template that shows one member of the page at URL."""
-    free = dict.fromkeys(["id", "name", "email", "visit"], "{any}")
+    free = dict.fromkeys(["id", "name", "email", "visit"], "{value}")
     request = {
         "url": URL,
         "headers": {"Authorization": "Bearer {{token}}"},
@@ -68,7 +60,7 @@ def showing(key: str, kind: str, **others: object) -> str:
         "json": {**free, key: "{shown}"},
     }
     fields = {"shown": {"type": kind, "show": True}}
-    return json.dumps({"version": 3, "requests": [request], "fields": fields, **others})
+    return json.dumps({"version": 4, "requests": [request], "fields": fields, **others})
 
 
 class Package(unittest.TestCase):
@@ -81,16 +73,14 @@ class Package(unittest.TestCase):
         proof = PROVER.prove_template(
             TEMPLATE, {"token": read("ann")}, "loan 1", **REVIEWED
         ).file
-        expected = accepting(TEMPLATE, "loan 1")
+        expected = expected_of(TEMPLATE, "loan 1")
         verdict = verify(proof, expected)
         self.assertTrue(verdict.valid)
         self.assertEqual(verdict.fields, {"holder": read("ann.name")})
         self.assertEqual(verdict.at_least, {"checking": "5000.00"})
         self.assertEqual(len(verdict.sessions), 2)
         self.assertEqual(verdict.tls_versions, ["TLS 1.2"] * 2)
-        self.assertRegex("\n".join(verdict.cautions), r"\A.*doesn't read.*\Z")
-        by_default = Expected(trust=TRUST, cacert=CA, template=TEMPLATE, bind="loan 1")
-        self.assertEqual(self.refusal(proof, by_default), ("policy", "open_template"))
+        self.assertEqual(verdict.cautions, [])
         self.assertIn("token", verdict.chosen)
         self.assertRegex("\n".join(verdict.findings), "is at least 5000")
         self.assertEqual(verdict.also_shown, [])
@@ -109,7 +99,7 @@ class Package(unittest.TestCase):
         with self.assertRaises(Failure) as caught:
             verify(proof, expected)
         self.assertIn("signed", str(caught.exception))
-        expected = accepting(TEMPLATE, "loan 2")
+        expected = expected_of(TEMPLATE, "loan 2")
         self.assertEqual(self.refusal(proof, expected), ("policy", "bind"))
 
     def test_a_list_that_is_empty_or_none_switches_no_check_off(self) -> None:
@@ -118,7 +108,7 @@ class Package(unittest.TestCase):
         ).file
 
         def expecting(**lists: Any) -> Expected:
-            return accepting(TEMPLATE, "loan 7", **lists)
+            return expected_of(TEMPLATE, "loan 7", **lists)
 
         self.assertTrue(verify(proof, expecting()).valid)
         for name in ("crl", "certificate_keys", "certificate_names", "template_keys"):
@@ -185,19 +175,19 @@ class Package(unittest.TestCase):
                 "url": URL,
                 "headers": {"Authorization": "Bearer {{token}}"},
                 "content_type": "application/json",
-                "json": {"id": "{any}", "email": "{any}", **skeleton},
+                "json": {"id": "{value}", "email": "{value}", **skeleton},
             }
             fields = {"holder": {"type": "name", "show": True}}
-            return json.dumps({"version": 3, "requests": [request], "fields": fields})
+            return json.dumps({"version": 4, "requests": [request], "fields": fields})
 
         def prove(text: str) -> tuple[bytes, Expected]:
             proof = PROVER.prove_template(
                 text, {"token": read("ann")}, "loan 8", **REVIEWED
             )
-            expected = accepting(text, "loan 8")
+            expected = expected_of(text, "loan 8")
             return proof.file, expected
 
-        verdict = verify(*prove(template(name="{holder}", visit="{any}")))
+        verdict = verify(*prove(template(name="{holder}", visit="{value}")))
         self.assertTrue(verdict.valid)
         self.assertEqual(verdict.fields, {"holder": read("ann.name")})
         changed = self.refusal(*prove(template(name="{holder}")))
@@ -211,7 +201,7 @@ class Package(unittest.TestCase):
     def test_an_amendment_makes_a_changed_proof_valid(self) -> None:
         old, values = read("old.json"), {"token": read("ann")}
         proof = PROVER.prove_template(old, values, "loan 9", **REVIEWED).file
-        expected = accepting(old, "loan 9")
+        expected = expected_of(old, "loan 9")
         self.assertEqual(self.refusal(proof, expected), ("policy", "changed"))
         expected.amendments = [read("amendment.json").replace("visit", "other")]
         self.assertEqual(self.refusal(proof, expected), ("usage", "amendment"))
@@ -223,7 +213,7 @@ class Package(unittest.TestCase):
         pending.login_submitted()
         time.sleep(1)
         proof = pending.finish({"token": read("ann")}).file
-        expected = accepting(TEMPLATE, "loan 4")
+        expected = expected_of(TEMPLATE, "loan 4")
         self.assertEqual(verify(proof, expected).fields, {"holder": read("ann.name")})
         self.assertRaises(Failure, pending.finish, {})
 
@@ -345,7 +335,7 @@ class Package(unittest.TestCase):
 
     def test_a_forked_worker_proves_and_verifies_as_its_parent_did(self) -> None:
         prover = new_prover()
-        expected = accepting(TEMPLATE, "loan 6")
+        expected = expected_of(TEMPLATE, "loan 6")
 
         def decide() -> None:
             proof = prover.prove_template(

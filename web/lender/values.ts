@@ -5,7 +5,7 @@ import type { Verified } from "blindnotary";
 /** As much of a template as says what each field is. The verifier has checked its form. */
 type Fields =
   | { version: 1 | 2; requests: { fields: Record<string, { select: string; amount?: string }> }[] }
-  | { version: 3; requests: object[]; fields: Record<string, { type: string; like?: string }> };
+  | { version: 3 | 4; requests: object[]; fields: Record<string, { type: string; like?: string }> };
 
 /** Without the fields and bounds that only the borrower chose. A template that is met has none. */
 export function asAsked(view: Verified, get: string[], atLeast: string[]): Verified {
@@ -21,7 +21,7 @@ export function withoutLabels(view: Verified): Verified {
   if (!view.template) return view;
   const template = JSON.parse(view.template.json) as Fields;
   const fields =
-    template.version === 3
+    "fields" in template
       ? Object.entries(template.fields).map(([name, { type, like }]) => {
           const select = placesOf(name, template.requests, "/requests").join(" and ");
           return [name, { select, amount: type === "amount" ? like : undefined }] as const;

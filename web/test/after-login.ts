@@ -39,9 +39,9 @@ function templateFor(session: string): string {
   if (flags.selectors) {
     return JSON.stringify({ version: 1, holes, requests: [{ ...request, fields: { holder: { select: "/name" } } }] });
   }
-  const json = { name: "{holder}", branch: "{any}", transactions: "{any}", accounts: "{any}" };
+  const json = { name: "{holder}", branch: "{value}", transactions: "{skip}", accounts: "{skip}" };
   const requests = [{ ...request, content_type: "application/json", json }];
-  return JSON.stringify({ version: 3, holes, requests, fields: { holder: { type: "name", show: true } } });
+  return JSON.stringify({ version: 4, holes, requests, fields: { holder: { type: "name", show: true } } });
 }
 
 /** Seconds from the login's end to each step. */

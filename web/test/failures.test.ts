@@ -128,7 +128,7 @@ for (const brand of BRANDS) {
       await press(flow, "Share");
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
       const template = demo.read("harbor-app.json");
-      const verified = await verify((await answer()).proof!, { ...lender, template, allowOpenTemplate: true });
+      const verified = await verify((await answer()).proof!, { ...lender, template });
       const pieces = verified.sessions.flatMap(({ response }) => response.body);
       assert.deepEqual([verified.valid, verified.also_shown, pieces.filter((it) => "text" in it)], [true, [], []]);
     });

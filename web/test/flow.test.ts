@@ -172,7 +172,7 @@ test("both of an ask's fleets vouch", async () => {
   const template = market.sign({ ...draft, fleets: 2 });
   const proof = await (await logIn({ otherFleets }, template)).share();
   const lender = { trust: ["trust.json", "second/trust.json"].map(demo.read), cacert: demo.read("ca.pem") };
-  const { sessions } = await verify(proof, { ...lender, template, bind: LOAN, allowOpenTemplate: true });
+  const { sessions } = await verify(proof, { ...lender, template, bind: LOAN });
   assert.equal(sessions.length, 2);
 });
 

@@ -53,10 +53,10 @@ for (const brand of BRANDS) {
         url: new URL(`/api/accounts?size=${size}`, demo.bank).href,
         headers: { Cookie: "session={{session}}" },
         content_type: "application/json",
-        json: { name: "{holder}", branch: "{any}", accounts: "{any}", transactions: "{any}" },
+        json: { name: "{holder}", branch: "{value}", accounts: "{skip}", transactions: "{skip}" },
       };
       const fields = { holder: { type: "name", show: true } };
-      const template = JSON.stringify({ version: 3, requests: [request], fields });
+      const template = JSON.stringify({ version: 4, requests: [request], fields });
       const shared = { cacert: demo.read("ca.pem"), bind: "loan 7" };
       const page = await browser.open(await servePackage(site));
       await page.evaluate(SPY);
@@ -79,7 +79,7 @@ for (const brand of BRANDS) {
         session,
         waits,
       );
-      const lender = { ...shared, template, trust: demo.read("trust.json"), allowOpenTemplate: true };
+      const lender = { ...shared, template, trust: demo.read("trust.json") };
       assert.ok((await blindnotary.verify(Uint8Array.from(proof), lender)).valid);
       return Number(await page.evaluate("pieces"));
     }

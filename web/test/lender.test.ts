@@ -87,7 +87,7 @@ before(async () => {
   prove("slow", url("/account?size=200000"), ...bob, "--reveal", "css:#name", "--reveal-query", "size");
   const cookie = { Cookie: "session={{session}}" };
   const write = (name: string, template: object) =>
-    writeFileSync(demo.file(`${name}.json`), JSON.stringify({ version: 3, ...template }));
+    writeFileSync(demo.file(`${name}.json`), JSON.stringify({ version: JSON.stringify(template).includes("markup") ? 3 : 4, ...template }));
   const amount = { type: "amount", like: "1234.56" };
   const savings = { url: account, headers: cookie, content_type: "text/html", markup: [{ row: SAVINGS }] };
   write("bobs", {
@@ -96,8 +96,8 @@ before(async () => {
     fields: { sum: { ...amount, label: "Checking balance", at_least: "90000" } },
   });
   prove("bobs", "--template", "bobs.json", "--var", "Income=250000", ...bob);
-  const accounts = [{ number: "{any}", type: "{any}", currency: "USD", balance: "{debt}" }];
-  const json = { name: "{any}", branch: "{any}", transactions: "{any}", accounts };
+  const accounts = [{ number: "{value}", type: "{value}", currency: "USD", balance: "{debt}" }];
+  const json = { name: "{value}", branch: "{value}", transactions: "{skip}", accounts };
   const all = { take: "all", most: 4, end: { fewer_than: 5 } };
   for (const [name, list, test] of [
     ["each", all, { at_most: "100000" }],
@@ -154,7 +154,7 @@ before(async () => {
       "template",
       "amend",
       "changed.json",
-      `--ignore=/requests/0/json=${name}`,
+      `--ignore=/requests/0/json=${name}:{value}`,
       "--key=key.pem",
       `-o${name}.json`,
     );

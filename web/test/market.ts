@@ -114,21 +114,21 @@ export class Market {
   totalTemplate(): string {
     return JSON.stringify(JSON.parse(this.demo.read("harbor-app.json")))
       .replace('"take":"one"', '"take":"some","most":4,"distinct":"account"')
-      .replace('"number":"{any}"', '"number":"{account}"')
+      .replace('"number":"{value}"', '"number":"{account}"')
       .replace('"fields":{', '$&"account":{"type":"id"},')
       .replace('"at_least":"5000"', '"sum_at_least":"{{least}}"');
   }
 
   /** Signs a template with the offline key, or with another. Its fields are `NAME`, unless it has others. */
   sign(template: object, key = "template.key"): string {
-    writeFileSync(this.demo.file("draft.json"), JSON.stringify({ version: 3, fields: NAME, ...template }));
+    writeFileSync(this.demo.file("draft.json"), JSON.stringify({ version: 4, fields: NAME, ...template }));
     this.demo.run("template", "sign", "draft.json", "--key", key);
     return this.demo.read("draft.json");
   }
 
   /** Signs without the command, which refuses what a dishonest marketplace would sign anyway. */
   signUnchecked(template: object): string {
-    const draft = { version: 3, fields: NAME, ...template };
+    const draft = { version: 4, fields: NAME, ...template };
     writeFileSync(this.demo.file("draft.json"), JSON.stringify(draft));
     const { hash } = this.demo.run<{ hash: string }>("template", "check", "draft.json");
     const secret = createPrivateKey(this.demo.read("template.key"));

@@ -54,7 +54,7 @@ for (const brand of BRANDS) {
             headers: { Authorization: "Bearer {{token}}", "Content-Type": "application/json" },
             body: JSON.stringify({ query, variables: { customer: "{{customer}}" } }),
             content_type: "application/json",
-            json: { data: { customer: { id: "{any}", name: "{holder}", accounts: "{any}" } } },
+            json: { data: { customer: { id: "{value}", name: "{holder}", accounts: "{skip}" } } },
           },
         ],
         fields: { holder: { type: "name", show: true } },
@@ -72,7 +72,7 @@ for (const brand of BRANDS) {
       await decide(flow, "Share");
       const { proof } = await answer();
       const options = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem"), template, bind: LOAN };
-      const { fields } = await verify(proof!, { ...options, allowOpenTemplate: true });
+      const { fields } = await verify(proof!, { ...options });
       assert.deepEqual(fields, { holder: "Carla Núñez" });
 
       // The page has its answer before the tab closes, and the access ends after that.
@@ -131,9 +131,9 @@ for (const brand of BRANDS) {
       await decide(flow, "Share");
       const { proof } = await answer();
       const lender = { trust: demo.read("trust.json"), bind: LOAN, cacert: demo.read("ca.pem") };
-      const verified = await verify(proof!, { ...lender, template, allowOpenTemplate: true });
+      const verified = await verify(proof!, { ...lender, template });
       assert.deepEqual([verified.valid, verified.at_least], [true, { balance: "9010.00" }]);
-      assert.match(verified.cautions.join("\n"), /^.*could stand there unseen\.$/);
+      assert.deepEqual(verified.cautions, []);
       const other = await fillTemplate(signed, { least: "9011" });
       await assert.rejects(verify(proof!, { ...lender, template: other }), { kind: "statement", reason: "template" });
     });

@@ -29,19 +29,19 @@ const LAYOUT = ["layout"];
 
 /** A template that shows the name. With `least`, it also proves that some account has that much. */
 function templateOf(url: string, least?: string): string {
-  const accounts = least ? [{ number: "{any}", type: "{any}", currency: "USD", balance: "{balance}" }] : "{any}";
+  const accounts = least ? [{ number: "{value}", type: "{value}", currency: "USD", balance: "{balance}" }] : "{skip}";
   const request = {
     url,
     headers: { Cookie: "session={{session}}" },
     content_type: "application/json",
-    json: { name: "{name}", branch: "{any}", accounts, transactions: "{any}" },
+    json: { name: "{name}", branch: "{value}", accounts, transactions: "{skip}" },
     lists: least && { "/accounts": { take: "one" } },
   };
   const fields = {
     name: { type: "name", show: true },
     balance: least && { type: "amount", like: "1234.56", at_least: least },
   };
-  return JSON.stringify({ version: 3, requests: [request], fields });
+  return JSON.stringify({ version: 4, requests: [request], fields });
 }
 
 let api: typeof Package;
@@ -456,9 +456,7 @@ test("a template is prepared while its login is awaited, proved and verified", a
   };
   const { proof, view } = await api.proveTemplate(template, { ...fleet, login, onProgress, onSessionsLost });
   assert.deepEqual([Math.max(...counts), counts.at(-1)], [2, 1]);
-  const byDefault = { trust: lender.trust, cacert, template, bind: "loan 7" };
-  await assert.rejects(api.verify(proof, byDefault), { kind: "policy", reason: "open_template" });
-  const options = { ...byDefault, allowOpenTemplate: true };
+  const options = { trust: lender.trust, cacert, template, bind: "loan 7" };
   const verified = await api.verify(proof, options);
   assert.deepEqual(
     [verified.valid, Object.values(verified.at_least), verified.fields],
@@ -619,6 +617,29 @@ test("a large page's proof waits until another call's POST is attested", async (
   await prove("/large", undefined, ({ step }) => step === "proving" && setTimeout(answerPost, 2000));
   await post;
   assert.deepEqual(events, ["/small", "/order", "/large"]);
+});
+
+test("an abort once a POST has been answered keeps the capture, from which a proof can still be made", async (t) => {
+  const tls = { cert: read("bank/chain.pem"), key: read("bank/key.pem") };
+  const site = createTlsServer(tls, (_, response) => {
+    response.setHeader("Content-Type", "application/json").end(JSON.stringify({ name: "Bob" }));
+  }).listen(0, "127.0.0.1");
+  t.after(() => (site.closeAllConnections(), site.close()));
+  await once(site, "listening");
+  const server = `${bank.host}:${(site.address() as AddressInfo).port}`;
+  const shown = { reveal: ["/name"], agree: LAYOUT };
+  const options = { ...borrower, ...shown, resolve: { [server]: "127.0.0.1" }, revealQuery: [] };
+  const aborted = (body?: string) => {
+    const controller = new AbortController();
+    const onProgress = ({ step }: Package.Progress) => step === "proving" && controller.abort("changed my mind");
+    const order = { url: `https://${server}/order`, body };
+    return api.prove(order, { ...options, onProgress, signal: controller.signal }).catch((it: unknown) => it);
+  };
+  assert.equal(await aborted(), "changed my mind");
+  const failure = (await aborted("kind=letter")) as Package.BlindnotaryError;
+  assert.deepEqual([failure.kind, failure.advice], ["aborted", "check_outcome"]);
+  const { view } = await api.disclose(failure.capture!, shown);
+  assert.deepEqual(view.fields, { "/name": "Bob" });
 });
 
 test("a program ends by itself after it has left a frozen relay", async (t) => {

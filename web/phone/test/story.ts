@@ -125,7 +125,7 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
     await ask(again, template);
     const proof = Uint8Array.from((await until("the proof", () => again.evaluate("window.answer"))) as number[]);
     const lender = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem"), template, bind: LOAN };
-    assert.deepEqual((await verify(proof, { ...lender, allowOpenTemplate: true })).fields, { name: "Ann" });
+    assert.deepEqual((await verify(proof, { ...lender })).fields, { name: "Ann" });
     assert.equal(posts(), before);
   });
 

@@ -75,7 +75,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     tour.say("\n5. The lender verifies the proof offline: the cluster and the bank have been stopped.")?;
     drop((cluster, bank));
     let verify = |proof, code| {
-        let lender = ["verify", proof, "--trust", "trust.json", "--allow-open-template"];
+        let lender = ["verify", proof, "--trust", "trust.json"];
         tour.expect(code, &[&lender, to_verify, &common].concat())
     };
     verify("loan.proof", 0)?;

@@ -10,6 +10,6 @@ pub fn read_holder(
     let defaults =
         Policy::template(Trust::from_json(trust_json)?, Template::parse(template_json)?, reference);
     let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let verified = verify(proof, &Policy { roots, allow_open_template: true, ..defaults }, now_ms)?;
+    let verified = verify(proof, &Policy { roots, ..defaults }, now_ms)?;
     Ok(verified.field("holder")?.concat())
 }
