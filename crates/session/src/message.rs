@@ -10,7 +10,7 @@ use crate::hmac::hash_of;
 use crate::plan::Plan;
 
 /// The version of the joint computation. Any change to its steps, or to the statement's version, changes this.
-pub const VERSION: u8 = 10;
+pub const VERSION: u8 = 11;
 
 /// The bit of an offer's capacity that asks for tower S-boxes.
 const TOWER: u16 = 1 << 15;

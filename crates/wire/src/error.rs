@@ -3,7 +3,7 @@
 /// The first byte of every message. The session's protocol has its own version, in the greeting and the offer.
 ///
 /// The log sorts notaries by that version alone, so a release that changes this one changes that one too.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// Why a peer's bytes aren't a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
