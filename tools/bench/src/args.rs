@@ -18,8 +18,10 @@ pub struct Args {
     /// It changes only the defaults of those four options
     #[arg(long, help_heading = "Work")]
     pub mixed: bool,
-    /// A borrower's link in Mbit/s, Mbit/s, ms and kB, or `none`. Repeat it for a mix, as you can the next three
-    #[arg(long = "link", value_name = "UP/DOWN/RTT[/BUFFER][@WEIGHT]", default_value = "20/100/40", help_heading = "Work",
+    /// A borrower's link in Mbit/s, Mbit/s, ms and kB, or `none`. Repeat it for a mix, as you can the next three.
+    /// Its traits are `jitter=MS`, `pause=MS/PERIOD_MS`, and `tcp` or `loss=PERCENT` for the kernel's own TCP with its
+    /// slow start, which needs root on Linux
+    #[arg(long = "link", value_name = "UP/DOWN/RTT[/BUFFER][,TRAIT...][@WEIGHT]", default_value = "20/100/40", help_heading = "Work",
         default_values_if("mixed", "true", ["20/100/40@6", "8/50/60@3", "5/20/80@1"]))]
     pub links: Vec<Weighted<Path>>,
     /// The request's size in bytes, most of it cookies
@@ -120,6 +122,9 @@ pub struct Args {
         help_heading = "Fleet"
     )]
     pub notary_settings: Vec<String>,
+    /// On links with `tcp`: the packets that a notary may send at first, as `ip route` would set them
+    #[arg(long, value_name = "PACKETS", help_heading = "Fleet")]
+    pub initcwnd: Option<u16>,
     /// Use a running fleet instead. Repeat it for each tenant
     #[arg(long = "config", value_name = "client.toml", help_heading = "Fleet")]
     pub configs: Vec<PathBuf>,

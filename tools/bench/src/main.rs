@@ -3,6 +3,7 @@
 mod args;
 mod borrower;
 mod job;
+mod line;
 mod load;
 mod mix;
 mod report;
@@ -43,10 +44,13 @@ fn run(args: Args) -> Result<Report> {
     let create = |path| File::create(path).with_context(|| format!("can't write {path:?}"));
     let file = args.samples.as_ref().map(create).transpose()?;
 
+    // Only threads that start after this share the new network.
+    let internet = line::open_internet(&args)?;
+
     // Links get threads of their own, so that a borrower's arithmetic never holds up a packet.
     let links = tokio::runtime::Runtime::new()?;
     let borrowers = tokio::runtime::Runtime::new()?;
-    let stage = Arc::new(Stage::set(args, links.handle().clone())?);
+    let stage = Arc::new(Stage::set(args, links.handle().clone(), internet)?);
     let mut meter = Meter::new(stage.cluster.as_ref());
     borrowers.block_on(load::warm_up(&stage))?;
     meter.start();

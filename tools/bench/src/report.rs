@@ -136,6 +136,7 @@ pub struct Report {
     /// Medians over the verified proofs, as are the next three.
     bytes_up: Option<f64>,
     bytes_down: Option<f64>,
+    /// How often a receive followed a send. Many of those overlap: `table.py` counts the trips that are waited for.
     round_trips: Option<f64>,
     proof_bytes: Option<f64>,
     costs: Option<Costs>,
@@ -264,17 +265,9 @@ impl fmt::Display for Report {
         if self.wait_prepared.is_some() {
             row("held", format_args!("{} at once, {} replaced", self.most_held_at_once, self.replaced))?;
         }
-        if let [Some(up), Some(down), Some(trips), Some(proof)] =
-            [self.bytes_up, self.bytes_down, self.round_trips, self.proof_bytes]
-        {
+        if let [Some(up), Some(down), Some(proof)] = [self.bytes_up, self.bytes_down, self.proof_bytes] {
             let [up, down] = [up, down].map(|bytes| bytes / 1e6);
-            row(
-                "traffic",
-                format_args!(
-                    "{up:.2} MB up, {down:.2} MB down, {trips} round trips, proof {:.0} kB",
-                    proof / 1e3
-                ),
-            )?;
+            row("traffic", format_args!("{up:.2} MB up, {down:.2} MB down, proof {:.0} kB", proof / 1e3))?;
         }
         if let Some(Costs { notary, log, borrower, generator, notary_mib_per_session }) = &self.costs {
             for (name, cost) in

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use blindnotary_client::Config;
@@ -11,7 +12,7 @@ use blindnotary_net::Listed;
 use blindnotary_tls::Roots;
 use blindnotary_trust::Trust;
 use tempfile::TempDir;
-use testbed::{Cluster, Network, Regions};
+use testbed::{Cluster, Network, Regions, link::Internet};
 use tokio::runtime::Handle;
 
 use crate::args::{Args, Borrower};
@@ -21,6 +22,8 @@ pub struct Stage {
     pub args: Args,
     /// Where links run.
     pub links: Handle,
+    /// What links with the kernel's TCP lead to.
+    pub internet: Option<Internet>,
     pub cluster: Option<Cluster>,
     pub regions: Regions,
     /// The region of each listed notary that has one, by its address.
@@ -44,7 +47,7 @@ pub struct Tenant {
 }
 
 impl Stage {
-    pub fn set(mut args: Args, links: Handle) -> Result<Self> {
+    pub fn set(mut args: Args, links: Handle, mut internet: Option<Internet>) -> Result<Self> {
         let regions = args.distances.clone().unwrap_or_default();
         if args.from.is_empty() {
             args.from =
@@ -126,11 +129,16 @@ impl Stage {
             "with --bank, start it with --ignore-close instead of --end ignore"
         );
         let open_bank = ignores.then(|| start_bank(true)).transpose()?;
+        if let (Some(internet), Some(cluster), Some(packets)) = (&mut internet, &cluster, args.initcwnd) {
+            let notaries = cluster.nodes().filter(|node| node.role == "notary");
+            internet.widen_first_window(notaries.map(|node| node.addr.port()), packets)?;
+        }
         let roots = Roots::from_pem(&fs::read(&cacert).context("can't read --cacert")?)?;
         let trust = Trust::new(tenants[0].config.root.parse()?);
         Ok(Self {
             args,
             links,
+            internet,
             cluster,
             regions,
             notary_regions,
@@ -144,6 +152,12 @@ impl Stage {
             open_bank,
             _network,
         })
+    }
+
+    /// The round trip from a borrower's `region` to the notary at `address`, beyond the borrower's link.
+    pub fn distance(&self, region: Option<&str>, address: &str) -> Duration {
+        let regions = region.zip(self.notary_regions.get(address));
+        regions.map_or(Duration::ZERO, |(own, its)| self.regions.round_trip(own, its))
     }
 
     /// The bank that ends its pages so.

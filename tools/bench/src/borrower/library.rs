@@ -14,6 +14,7 @@ use blindnotary_client::{
 };
 use futures::io::{AsyncRead, AsyncWrite};
 use testbed::link::{Link, Shape};
+use tokio::net::TcpSocket;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::compat::{FuturesAsyncReadCompatExt, TokioAsyncReadCompatExt};
@@ -22,15 +23,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Arrival, Proved};
 use crate::job::Job;
+use crate::line::Line;
 use crate::report::{Effort, Failure};
 use crate::stage::Stage;
 use crate::template::BIND;
 
-pub async fn prove(
-    stage: &Arc<Stage>,
-    arrival: &Arrival,
-    link: Option<Link>,
-) -> Result<Result<Proved, Failure>> {
+pub async fn prove(stage: &Arc<Stage>, arrival: &Arrival, link: Line) -> Result<Result<Proved, Failure>> {
     let bank = stage.bank(arrival.work.end);
     let job = Job::new(&stage.args, arrival.work, bank.port(), arrival.bank_delay)?;
     let request = job.request()?;
@@ -146,7 +144,7 @@ struct Steps {
 /// The native platform, with every connection across the borrower's link.
 struct Linked {
     native: Tokio,
-    link: Option<Link>,
+    link: Line,
     bank: SocketAddr,
     stage: Arc<Stage>,
     region: Option<String>,
@@ -157,7 +155,17 @@ struct Linked {
 impl Linked {
     /// Connects to a `target` that is a further round trip of `distance` beyond the link.
     async fn dial(&self, target: SocketAddr, distance: Duration) -> io::Result<Pin<Box<dyn Stream>>> {
-        let link = self.link.clone().or_else(|| (!distance.is_zero()).then(|| Link::new(Shape::OPEN)));
+        let link = match &self.link {
+            Line::Direct => (!distance.is_zero()).then(|| Link::new(Shape::OPEN)),
+            Line::Ideal(link) => Some(link.clone()),
+            // It knows the distances itself.
+            Line::Packets(link) => {
+                let stream = link.inside(TcpSocket::new_v4)?.connect(target).await?;
+                stream.set_nodelay(true)?;
+                blindnotary_net::congestion::prefer_bbr(&stream);
+                return Ok(Box::pin(stream.compat()));
+            }
+        };
         Ok(match link.map(|link| link.beyond(distance)) {
             Some(link) => {
                 // A dial that the borrower drops must close its socket, as it does without the link.
@@ -178,8 +186,7 @@ impl Platform for Linked {
 
     async fn dial_notary(&self, address: &str) -> io::Result<Self::Stream> {
         let target = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
-        let regions = self.region.as_ref().zip(self.stage.notary_regions.get(address));
-        let distance = regions.map_or(Duration::ZERO, |(own, its)| self.stage.regions.round_trip(own, its));
+        let distance = self.stage.distance(self.region.as_deref(), address);
         let (received, address) = (self.received.clone(), address.to_owned());
         let count = move |bytes: &[u8]| {
             *received.lock().expect("no holder panics").entry(address.clone()).or_default() += bytes.len();

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use testbed::link::Link;
 use tokio::time::Instant;
 
 use crate::args::Borrower;
 use crate::job::Job;
+use crate::line::Line;
 use crate::mix::Work;
 use crate::report::{self, Effort, Failure, Sample, now_ms};
 use crate::stage::Stage;
@@ -40,8 +40,8 @@ struct Proved {
 }
 
 /// The outer error is this program's own. A borrower's failure is part of the sample.
-pub async fn visit(stage: Arc<Stage>, arrival: Arrival) -> Result<Sample> {
-    let link = arrival.work.path.0.map(Link::new);
+pub async fn visit(stage: Arc<Stage>, mut arrival: Arrival) -> Result<Sample> {
+    let link = Line::open(&stage, &mut arrival).await?;
     let attempt = async {
         match stage.args.borrower {
             Borrower::Process => process::prove(&stage, &arrival, link).await,

@@ -7,12 +7,12 @@ use anyhow::{Context, Result};
 use blindnotary_net::Listed;
 use rand::seq::IndexedRandom;
 use serde::Deserialize;
-use testbed::link::Link;
 use tokio::process::Command;
 use tokio::time::Instant;
 
 use super::{Arrival, Proved};
 use crate::job::Job;
+use crate::line::Line;
 use crate::report::{Effort, Failure};
 use crate::stage::{Stage, resolve};
 use crate::template::BIND;
@@ -30,13 +30,13 @@ enum Reply {
     Done(Effort),
 }
 
-pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Result<Result<Proved, Failure>> {
+pub async fn prove(stage: &Stage, arrival: &Arrival, link: Line) -> Result<Result<Proved, Failure>> {
     let tenant = &stage.tenants[arrival.tenant];
     let mut command = Command::new(stage.args.binary.as_ref().context("no blindnotary to run")?);
     command.args(["prove", "--secrets", "random"]);
     let mut bank = stage.bank(arrival.work.end);
     let mut proxies = Vec::new();
-    if let Some(link) = link {
+    if let Line::Ideal(link) = &link {
         let _runtime = stage.links.enter();
         for notary in tenant.config.notaries.sample(&mut rand::rng(), PROXIED_NOTARIES) {
             let proxy = link.proxy(resolve(Listed::split(notary).address)?)?;
@@ -78,12 +78,11 @@ pub async fn prove(stage: &Stage, arrival: &Arrival, link: Option<Link>) -> Resu
     };
     command.args(["--json", "--resolve", &format!("{host}:{}:{address}", bank.port())]);
     command.arg("--config").arg(&tenant.path).arg("--cacert").arg(&stage.cacert).arg("-o").arg(&file);
-    let child = command
-        .stdin(Stdio::null())
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .kill_on_drop(true)
-        .spawn()?;
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+    let child = match &link {
+        Line::Packets(link) => link.inside(|| command.spawn())?,
+        _ => command.spawn()?,
+    };
 
     let pid = child.id().context("the borrower has no process id")?.cast_signed();
     let mut peak_mib = None;

@@ -2,14 +2,16 @@
 //!
 //! All connections on one [`Link`] share its queues, first come first served, so bulk on one delays the
 //! others. Opening a connection costs a round trip. Rates count TCP payload; slow start and loss are not modelled.
+//! For those, a [`PacketLink`] carries the packets of the kernel's own TCP.
 
 mod alarm;
 mod lane;
+mod namespace;
+mod packets;
+mod shape;
 
-use std::fmt;
 use std::io;
 use std::net::SocketAddr;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,61 +22,11 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use self::alarm::Alarm;
 use self::lane::Lane;
+pub use self::packets::{Internet, PacketLink};
+pub use self::shape::{Pauses, Shape};
 
 /// What waits between a sender and the link. Loopback stalls with room for fewer than two 64 KiB segments.
 const BUFFER: usize = 128 * 1024;
-
-/// A link's rates and delay. Its text form is `UP/DOWN/RTT[/BUFFER]`, in Mbit/s, Mbit/s, milliseconds and kB.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Shape {
-    /// From the borrower, in Mbit/s.
-    pub up_mbit: f64,
-    /// To the borrower, in Mbit/s.
-    pub down_mbit: f64,
-    /// The round trip of an idle link.
-    pub round_trip: Duration,
-    /// The bytes that may wait in each direction, if that is more than the usual 50 ms of them.
-    pub buffer: u32,
-}
-
-impl Shape {
-    /// A link that adds nothing, for blocking and counting alone.
-    pub const OPEN: Self = Self::new(f64::INFINITY, f64::INFINITY, 0);
-
-    /// A link with the usual buffer.
-    pub const fn new(up_mbit: f64, down_mbit: f64, round_trip_ms: u64) -> Self {
-        Self { up_mbit, down_mbit, round_trip: Duration::from_millis(round_trip_ms), buffer: 0 }
-    }
-}
-
-impl FromStr for Shape {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let numbers: Result<Vec<f64>, _> = text.split('/').map(str::parse).collect();
-        match numbers.as_deref() {
-            Ok(&[up_mbit, down_mbit, ms, ref kb @ ..])
-                if up_mbit >= 0.01
-                    && down_mbit >= 0.01
-                    && kb.len() <= 1
-                    && kb.iter().chain([&ms]).all(|number| (0.0..=1e4).contains(number)) =>
-            {
-                let buffer = kb.first().map_or(0, |kb| (kb * 1e3) as u32);
-                Ok(Self { up_mbit, down_mbit, round_trip: Duration::from_secs_f64(ms / 1e3), buffer })
-            }
-            _ => Err("expected UP/DOWN/RTT[/BUFFER] such as 20/100/40: rates from 0.01 Mbit/s, \
-                      0 to 10000 ms, and 0 to 10000 kB"
-                .into()),
-        }
-    }
-}
-
-impl fmt::Display for Shape {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}/{}", self.up_mbit, self.down_mbit, self.round_trip.as_micros() as f64 / 1e3)?;
-        if self.buffer > 0 { write!(f, "/{}", f64::from(self.buffer) / 1e3) } else { Ok(()) }
-    }
-}
 
 /// One direction of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,8 +47,7 @@ pub struct Link {
 impl Link {
     /// An idle link.
     pub fn new(shape: Shape) -> Self {
-        let lanes = [shape.up_mbit, shape.down_mbit].map(|mbit| Lane::new(mbit, shape.buffer));
-        Self { lanes: Arc::new(lanes), round_trip: shape.round_trip }
+        Self { lanes: Arc::new(Lane::pair(shape)), round_trip: shape.round_trip }
     }
 
     /// The way across this link to somewhere that is a further `round_trip` away. It shares the queues.
@@ -181,7 +132,7 @@ impl Link {
         let mut alarm = Alarm::default();
         let mut now = Instant::now();
         for lane in &*self.lanes {
-            now = lane.departure(now, 0) + self.round_trip / 2;
+            now = lane.jittered(lane.departure(now, 0)) + self.round_trip / 2;
             lane.wait_for(now, &mut alarm).await?;
         }
         let far = socket(target)?.connect(target).await?;
