@@ -10,10 +10,17 @@ A hidden date is bounded only by the proof's relation, so no check by the verifi
 | An input for today | Every lender must fill the template for each application. Not built |
 | **The relation takes its upper bound from the session's time** | Chosen. The first session's id has the log's time, which prover and verifier both know before any attestation. Only a check's bound changes, so no reader is compiled anew |
 
-The bound is the day in UTC+14, since a page doesn't name its zone, and a payment of today in Auckland is tomorrow's in UTC. The price is that at an American bank a payment of tomorrow can count.
+A page doesn't name its zone, and a payment of today in Auckland is tomorrow's in UTC.
+
+| The bound's zone | Result |
+|---|---|
+| UTC+14 | Built first. It refuses nobody, but at a bank in New York tomorrow's payment counts for 19 hours of each day |
+| UTC−12 | Sound, but a balance dated today is refused until noon in UTC, which an author who tries it in the afternoon never sees |
+| A zone's name | Prover and verifier would need the same edition of the zone database for ever |
+| **The author's `utc_offset`, and else UTC−12** | Chosen. Version 4 demands it wherever the default could refuse a page. Winter's offset loses an hour after midnight in summer, on the safe side |
 
 A `to` in the future doesn't lift the rule, since "until the year's end" doesn't say that scheduled payments count. Only `"future": true` does.
 
 A proof of format 5 or 6 stays valid if it shows its dates and they had come, or if its `to` had. Any other with a `from` is only genuine. One of our own stored samples is such a proof, and its capture gives a valid one of format 7.
 
-**Calendars.** The draft asks if no sample's date is within five years of today. The nearest other calendar in use, Ethiopia's, is seven or eight years behind. Dates of birth raise the question too, and their author accepts it by name.
+**Calendars.** The draft asks if no sample's date is within five years of today. The nearest other calendar in use, Ethiopia's, is seven or eight years behind. Dates of birth raise the question too, and their author accepts it by name. A hand-written test with only `to` starts at 1900, which keeps out Iranian and Islamic years. Ethiopia's can't be told from Gregorian ones by any bound.

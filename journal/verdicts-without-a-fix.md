@@ -16,6 +16,8 @@ Reviews by models left a list of ways in which a valid proof might mislead. For 
 |---|---|
 | Money that is moved between two fetches counts twice | Both pages are true, and equal those of a borrower who has the money twice. A shorter window refuses slow links and stops no instant transfer. Only one page with both accounts helps |
 | A cache leaves no trace | Its response has the same bytes as a fresh one |
+| A cache defies `no-store`, and says so in a header of its own | A page that allows caching may already have only headers that we know or the template names. Closing every head would stop all borrowers at each new proxy, show the lender every header's name, and catch only a cache that both breaks HTTP and admits it |
+| A bank's pages are shorter than a list's `fewer_than` | With no flag, count or cursor, a full page of 20 has the bytes of a customer's whole list of 20. In version 4 a key that appears only on full pages gives `changed`. Trusting only the size of the longest sample is sound, but refuses everybody with more debts than the samples, and those are few. Asking for an empty second page needs a bank with numbered pages, and rows can shift between them |
 | A bank with only TLS 1.2 caches sessions, and the borrower has its ticket key | That is a theft of the bank's secret, like one of its certificate's key, and leaves no mark. Refusing by default would refuse every sound proof of such a bank, the stored ones too |
 | A revoked certificate is accepted without `--crl` | Verification is offline, and revocation is news from outside the proof. A thief would staple no answer or an old one. Demanding lists would refuse every proof until the lender had one for each issuer |
 | Another service with the bank's certificate passes for the bank. A choice that the bank keeps in its own session isn't seen | TLS authenticates a name and a key, and neither a port nor a service. The choice is in no byte that was sent |

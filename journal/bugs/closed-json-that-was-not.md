@@ -14,12 +14,11 @@ A model that wrote none of [closed JSON](../closed-json.md) drafted templates fo
 | `"frozen": false`, an amendment for `"N"`, and then `true` from a cheating prover | Valid, by reading | The change `{value}` allowed any scalar | It allows only a string or a number |
 | `"{\"holds\":[]}"`, and then that list filled | Valid | JSON in a string without a field is one `{value}` | The question `NAME.inside` |
 | More than 48 held keys, and then a page without `"loans": []` | Valid | Further keys became optional without a word | 100 are required, and then the question `required` |
-| Two logins in holes that the author calls `public` | Valid without `unique` | Only secrets counted as logins | With no secret, every hole does |
+| Two logins in holes that the author calls `public` | Valid without `unique` | Only secrets counted as logins | Every hole that the borrower fills does. At first that held only with no secret, and one shared cookie defeated it |
 | In version 3, an object as a cursor that isn't proved | Valid with no flag | It was free, and not counted as open | The template is open |
 | `"lien": null` on the first pages, a number on one later page, and then a lien on any page | Valid | Whatever sort a later page needed was allowed without a word, and so was a new key's object under `--free rest` | The question `NAME.later` |
 | `"summary": {"loans": []}`, an amendment for `null` or for its absence, and then `"summary": {}` | Valid | A key's mark had to come an exact number of times, so an object that might not come lost all its marks. So did one in `{or}` | `changed`. Such marks may come less often, and each must still follow its object's `{` |
 
 ## Open
 
-- A login in a `public` hole still isn't counted if every request also sends one and the same secret.
 - **More than 32 changes give no proof.**

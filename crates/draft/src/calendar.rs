@@ -37,11 +37,19 @@ pub fn review(
         }
     }
     let field = &interview.fields[name];
-    if days.iter().all(|day| *day > today) && field.get("from").is_some() && field.get("future").is_none() {
+    if field.get("from").is_none() || field["future"] == true {
+        return Ok(());
+    }
+    if days.iter().all(|day| *day > today) && field.get("future").is_none() {
         let choices = [("true", "yes, as with a contract's end"), ("false", "no, as with a payment")];
         let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));
         let text = format!("In the samples, {name} lies after today. Do days after the session count?");
         interview.answer(format!("{name}.future"), text, choices.into());
+    } else if samples.shape.fields().any(|it| it.name == *name && it.lacks_zone) {
+        let text = format!(
+            "{name} can't lie after today. What is the bank's offset from UTC in winter, such as -05:00?"
+        );
+        interview.answer(format!("{name}.utc_offset"), text, Vec::new());
     }
     Ok(())
 }

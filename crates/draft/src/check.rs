@@ -83,7 +83,7 @@ pub enum Change {
 
 /// The customers' pages, as a shape without bounds reads them.
 pub struct Samples<'a> {
-    shape: &'a Shape,
+    pub shape: &'a Shape,
     pub pages: &'a [Page<&'a [u8]>],
     /// The keys that the author has left out, and for which a sample's verdict may be `changed`.
     omitted: Vec<String>,

@@ -32,8 +32,18 @@ pub fn settle(interview: &mut Interview, Pointer { name, kind, text }: &Pointer)
         }
     }
     for key in BOUNDS.into_iter().chain([
-        "like", "negative", "label", "show", "longest", "pattern", "unique", "take", "skip", "months",
+        "like",
+        "negative",
+        "label",
+        "show",
+        "longest",
+        "pattern",
+        "unique",
+        "take",
+        "skip",
+        "months",
         "future",
+        "utc_offset",
     ]) {
         let Some(text) = interview.setting(&format!("{name}.{key}")) else { continue };
         interview.fields[name][key] = match key {

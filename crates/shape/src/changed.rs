@@ -82,7 +82,7 @@ impl Node {
 impl Field {
     fn ignore(&mut self, new: &NewName) -> bool {
         let Kind::Word { take, skip } = &mut self.kind else { return false };
-        let word = Word { text: new.name.clone(), is_prefix: false };
+        let word = Word::exactly(&new.name);
         let is_known = take.iter().any(|it| it.overlaps(&word)) || skip.iter().any(|it| it.fits(&word.text));
         let is_ignored = self.place == new.place && !skip.is_empty() && !is_known;
         skip.extend(is_ignored.then_some(word));

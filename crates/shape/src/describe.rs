@@ -35,6 +35,8 @@ pub struct Declared {
     pub ties: String,
     /// Whether its type is `id`.
     pub is_id: bool,
+    /// For a date, whether version 4 would ask for a `utc_offset` beside its `from`.
+    pub lacks_zone: bool,
     /// Whether it is the `link`.
     pub is_link: bool,
     /// For an amount, the decimals in whose last a [`Value::Amount`](crate::Value::Amount) counts.
@@ -89,6 +91,7 @@ impl Shape {
                 is_picked_by_test: field.is_picked || self.fields.iter().enumerate().any(tests_row),
                 ties,
                 is_id: matches!(field.kind, Kind::Id),
+                lacks_zone: field.lacks_zone(),
                 is_link: field.is_link,
                 decimals,
                 tests: tests.into_iter().map(|(key, values, _)| (key, values)).collect(),

@@ -1,25 +1,43 @@
 //! The rule that a date with a `from` doesn't lie after the session, unless its field says `future`.
 
 use jiff::civil::Date;
-use jiff::{Timestamp, tz};
+use jiff::{Timestamp, tz::Offset};
 
-use crate::language::{Field, Kind};
+use crate::language::{Field, Home, Kind};
 use crate::{Edition, Fields, Shape, Value};
 
-/// The latest day that it is anywhere at `time_ms` since 1970. A page doesn't say in which zone its days are.
+/// The zone in which a day begins last.
+pub(crate) const LAST_ZONE: Offset = Offset::constant(-12);
+
+/// The zone in which a day begins first.
+pub(crate) const FIRST_ZONE: Offset = Offset::constant(14);
+
+/// The latest day that it is anywhere at `time_ms` since 1970.
 pub fn latest_day(time_ms: u64) -> Date {
+    day_in(FIRST_ZONE, time_ms)
+}
+
+fn day_in(zone: Offset, time_ms: u64) -> Date {
     let time = time_ms.try_into().ok().and_then(|it| Timestamp::from_millisecond(it).ok());
-    tz::offset(14).to_datetime(time.unwrap_or(Timestamp::MAX)).date()
+    zone.to_datetime(time.unwrap_or(Timestamp::MAX)).date()
+}
+
+impl Field {
+    /// Whether that rule would refuse a page with today's date for some hours. A row that is picked can be left out.
+    pub(crate) fn lacks_zone(&self) -> bool {
+        self.zone.is_none() && !(self.is_picked && matches!(self.home, Home::List(_)))
+    }
 }
 
 impl Shape {
-    /// The shape for a session at `time_ms` since 1970, in which such a date is at most the [`latest_day`]. Before format
-    /// 7 a proof can't show that, and the shape stays as it is.
+    /// The shape for a session at `time_ms` since 1970, in which such a date has begun in its field's zone, or else
+    /// everywhere. Before format 7 a proof can't show that, and the shape stays as it is.
     pub fn as_of(&self, time_ms: u64) -> Self {
         let mut shape = self.clone();
         for field in shape.fields.iter_mut().filter(|it| it.is_past && self.edition > Edition::V6) {
             if let Kind::Date { within, .. } = &mut field.kind {
-                *within = *within.start()..=latest_day(time_ms).min(*within.end());
+                let today = day_in(field.zone.unwrap_or(LAST_ZONE), time_ms);
+                *within = *within.start()..=today.min(*within.end());
             }
         }
         shape

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use blindnotary_text::Charset;
-use jiff::civil::Date;
+use jiff::{civil::Date, tz::Offset};
 
 use crate::Edition;
 use crate::escapes::{Escapes, forms};
@@ -336,6 +336,8 @@ pub struct Field {
     pub is_unique: bool,
     /// Whether it is a date that may not lie after the session.
     pub is_past: bool,
+    /// The zone in which its days begin, if that is known.
+    pub zone: Option<Offset>,
     /// Whether the borrower chooses the rows that give it.
     pub is_picked: bool,
     /// Whether the interpreter applies its bounds or words to each value.
@@ -427,36 +429,58 @@ impl Kind {
     }
 }
 
-/// A text that a value must be, or start with.
+/// A text that a value must be, or have.
 #[derive(Clone, Debug)]
 pub struct Word {
     pub text: String,
-    pub is_prefix: bool,
+    pub stands: Stands,
+}
+
+/// Where a value must have a word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stands {
+    Alone,
+    First,
+    Anywhere,
 }
 
 impl Word {
+    /// The word that only this text fits.
+    pub fn exactly(text: &str) -> Self {
+        Self { text: text.to_owned(), stands: Stands::Alone }
+    }
+
+    /// Whether a text that fits may go on after it.
+    pub fn is_open(&self) -> bool {
+        self.stands != Stands::Alone
+    }
+
     pub fn fits(&self, text: &str) -> bool {
-        forms(&self.text)
-            .iter()
-            .any(|form| if self.is_prefix { text.starts_with(form) } else { text == form })
+        forms(&self.text).iter().any(|form| match self.stands {
+            Stands::Alone => text == form,
+            Stands::First => text.starts_with(form),
+            Stands::Anywhere => text.contains(form),
+        })
     }
 
     /// Whether some text fits both.
     pub fn overlaps(&self, other: &Self) -> bool {
-        [(self, other), (other, self)]
-            .iter()
-            .any(|(one, other)| forms(&one.text).iter().any(|it| other.fits(it)))
+        [(self, other), (other, self)].iter().any(|(one, other)| {
+            one.is_open() && other.stands == Stands::Anywhere
+                || forms(&one.text).iter().any(|it| other.fits(it))
+        })
     }
 
     /// Whether JSON also has it without quotes, as it has `2` or `true`.
     pub fn may_be_bare(&self) -> bool {
         let json = crate::json::Json::parse(self.text.as_bytes(), 0);
-        !self.is_prefix && json.is_ok_and(|json| json.raw == self.text && json.quoted().is_none())
+        !self.is_open() && json.is_ok_and(|json| json.raw == self.text && json.quoted().is_none())
     }
 
     /// As the shape's text has it.
     pub fn declared(&self) -> String {
-        format!("{}{}", self.text, if self.is_prefix { "*" } else { "" })
+        let star = |has: bool| if has { "*" } else { "" };
+        format!("{}{}{}", star(self.stands == Stands::Anywhere), self.text, star(self.is_open()))
     }
 
     /// The words in English, such as `"A" or "B*"`.

@@ -113,7 +113,7 @@ impl Veil {
         let first = (0..bytes.len()).find_map(|at| Some((at, self.within(offset(at)..offset(at) + 1)?)));
         let Some((at, part)) = first else { return Ok(()) };
         let before = escapes.spelling(&bytes[..at]).ok().and_then(|it| escapes.decode(&it));
-        let fits = before.is_some_and(|text| words.iter().any(|word| word.is_prefix && word.fits(&text)));
+        let fits = before.is_some_and(|text| words.iter().any(|word| word.is_open() && word.fits(&text)));
         if fits { Ok(()) } else { Err(part.fault(false)) }
     }
 }

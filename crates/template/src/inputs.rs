@@ -31,6 +31,8 @@ pub(crate) enum Limits {
     DaysAgo(RangeInclusive<usize>),
     /// A part of a host's first label, such as an employer's name at a payroll provider.
     Subdomain,
+    /// A part of a word that a field takes, such as an employer's name in a memo.
+    Text,
 }
 
 /// A date in UTC, spelled `2027-01-31`.

@@ -128,20 +128,14 @@ impl Template {
             // A link by login compares no value of the pages.
             None => self.hole(link).unique || !self.requests.iter().all(|request| request.answers(link)),
         };
-        let mut logins = self.logins();
-        // Pages of one customer need some login, so with no secret any hole may be that.
-        if logins.iter().all(BTreeSet::is_empty) {
-            let is_borrowers = |name: &&str| !self.requests.iter().any(|it| it.answers(name));
-            logins = self
-                .requests
-                .iter()
-                .map(|it| it.holes().map(|it| it.0).filter(is_borrowers).collect())
-                .collect();
-        }
-        let mut secrets = BTreeSet::from_iter(logins.iter().flatten().copied());
-        let is_browsers = |place: &Place| matches!(place, Place::Header(name) if is_browsers_header(name));
-        let holes = || self.requests.iter().flat_map(Request::holes);
-        secrets.retain(|&secret| holes().any(|(name, place)| name == secret && !is_browsers(place)));
+        // Only the bank knows which of the borrower's values is a login, whatever the author calls them.
+        let is_borrowers = |&(name, place): &(&str, &Place)| {
+            !self.requests.iter().any(|it| it.answers(name))
+                && !matches!(place, Place::Header(name) if is_browsers_header(name))
+        };
+        let sent = self.requests.iter().map(|it| it.holes().filter(is_borrowers).map(|it| it.0).collect());
+        let logins: BTreeSet<BTreeSet<&str>> = sent.collect();
+        let secrets = BTreeSet::from_iter(logins.iter().flatten().copied());
         let is_one_login = logins.len() == 1
             && (secrets.len() <= 1 || self.requests.len() == 1)
             && !secrets.iter().any(|name| self.hole(name).fresh);

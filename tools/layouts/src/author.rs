@@ -59,6 +59,7 @@ impl<'a> Author<'a> {
         if layout.tests_day {
             author.say("date", format!("day={}", write_day(layout.dates, own.day)));
             author.say("set", format!("day.from={}", write_day("%Y-%m-%d", SINCE)));
+            author.say("set", "day.utc_offset=+00:00".to_owned());
         }
         if layout.claim == Claim::Debts {
             author.point_at_kind();

@@ -13,7 +13,9 @@ fn years_far_from_today_are_put_to_the_author() {
         assert_eq!(drafted(year, &format!("set day.{test}; free rest")).asked(), ["day.calendar"]);
     }
     drafted(1990, "set day.to=2008-01-01; free day.calendar").judge(&[r#"{"on":"1985-01-01"}"#], &[]);
-    drafted(2026, "set day.from=2026-01-01").judge(&[r#"{"on":"2026-05-01"}"#], &[]);
+    assert_eq!(drafted(2026, "set day.from=2026-01-01").asked(), ["day.utc_offset"]);
+    drafted(2026, "set day.from=2026-01-01; set day.utc_offset=-05:00")
+        .judge(&[r#"{"on":"2026-05-01"}"#], &[]);
 }
 
 #[test]

@@ -312,7 +312,11 @@ fn the_author_says_what_flag_a_whole_list_has() {
 fn ten_digits_are_not_taken_for_seconds_if_they_may_be_a_date_and_a_time() {
     let drafted = |day: &str| {
         let pages = ["Ann", "Bob"].map(|name| json!({"name": name, "day": day}).to_string());
-        draft(JSON, &[&pages[0], &pages[1]], &format!("date day={day}; set day.from=2026-10-01; free rest"))
+        draft(
+            JSON,
+            &[&pages[0], &pages[1]],
+            &format!("date day={day}; set day.from=2026-10-01; set day.utc_offset=+00:00; free rest"),
+        )
     };
     assert_eq!(drafted("2612191030").asked(), ["day.like"]);
     drafted("1797676200").judge(&[r#"{"day":"1797676201"}"#], &[r#"{"day":"1697676201"}"#]);

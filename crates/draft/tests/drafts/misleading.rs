@@ -74,7 +74,7 @@ fn words_around_any_field_of_html_are_asked_about_and_held() {
         ("word it=employed", "Status: <b id=f>employed</b>", "Status: no longer <b id=f>employed</b>"),
         ("text it=6000 kronor", "Saldo: <b id=f>6000 kronor</b>", "Skuld: -<b id=f>6000 kronor</b>"),
         (
-            "date it=2019-03-21; set it.from=2019-01-01; free it.calendar",
+            "date it=2019-03-21; set it.from=2019-01-01; set it.utc_offset=+00:00; free it.calendar",
             "Employed since <b id=f>2019-03-21</b>",
             "Dismissed on <b id=f>2019-03-21</b>",
         ),

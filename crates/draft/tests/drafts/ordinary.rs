@@ -68,7 +68,8 @@ fn a_limit_leaves_out_a_tables_total_on_the_authors_word() {
 #[test]
 fn ofx_is_drafted_under_its_own_type_and_with_its_own_dates() {
     let page = |day: &str| format!("<OFX><DTPOSTED>{day}120000.000[-5:EST]</DTPOSTED></OFX>");
-    let said = "date day=20261213120000.000[-5:EST]; set day.from=2026-10-01; free rest";
+    let said =
+        "date day=20261213120000.000[-5:EST]; set day.from=2026-10-01; set day.utc_offset=+00:00; free rest";
     draft("application/x-ofx", &[&page("20261213"), &page("20261101")], said)
         .judge(&[&page("20261001")], &[&page("20260930")]);
 }

@@ -88,7 +88,7 @@ fn a_legend_tells_savings_from_loans() {
 fn a_heading_above_a_date_is_asked_about_and_held() {
     let page = |heading, day| format!("<h2>{heading}</h2><table><tr><td>{day}</td></tr></table>");
     let pages = [&*page("Hired", "2019-03-21"), &page("Hired", "2020-03-21")];
-    let said = "date it=2019-03-21; set it.from=2019-01-01; free it.calendar";
+    let said = "date it=2019-03-21; set it.from=2019-01-01; set it.utc_offset=+00:00; free it.calendar";
     assert_eq!(draft(HTML, &pages, said).asked(), ["it.heading"]);
     draft(HTML, &pages, &format!("{said}; hold it.heading"))
         .judge(&pages, &[&page("Dismissed", "2020-03-21")]);

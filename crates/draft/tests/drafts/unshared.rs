@@ -29,7 +29,7 @@ fn a_word_that_only_one_customer_has_is_asked_about() {
 
 #[test]
 fn words_in_the_example_of_a_value_are_asked_about() {
-    let said = "date day=2026-12-19 Acme; set day.from=2026-01-01";
+    let said = "date day=2026-12-19 Acme; set day.from=2026-01-01; set day.utc_offset=+00:00";
     let pages = [r#"[{"on":"2026-12-19 Acme"}]"#, "[]"];
     assert_eq!(draft(JSON, &pages, &format!("{said}; keep on")).asked(), ["2026-12-31 Acme"]);
 }

@@ -16,7 +16,8 @@ fn upgraded(field: Value, [own, other]: [&str; 2], said: &str) -> Outcome {
     let inputs = json!({"year": {"type": "integer", "range": [2000, 2030]}, "day": {"type": "date", "days_ago": [0, 9]}});
     let new = upgrade(&json!({"version": 2, "inputs": inputs, "requests": [request]}).to_string()).unwrap();
     let [kind, name, _] = &new.fields[0];
-    let said = format!("{kind} {name}={own}{said}");
+    let zone = if kind == "date" { "; set it.utc_offset=+14:00" } else { "" };
+    let said = format!("{kind} {name}={own}{said}{zone}");
     match draft_file(&new.text, JSON, &[&[page(own).as_bytes(), page(other).as_bytes()]], &said) {
         Outcome::Wrote(text) => {
             let values =

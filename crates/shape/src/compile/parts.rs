@@ -235,9 +235,7 @@ impl<'a> Parts<'a> {
                 return Ok(self.ways(within, ways));
             }
             Form::Each { has_keys, item } => return self.each(*has_keys, item, within.deeper(), then),
-            Form::Text(text) => {
-                (None, [words(&[Word { text: text.clone(), is_prefix: false }]), Pattern::NEVER])
-            }
+            Form::Text(text) => (None, [words(&[Word::exactly(text)]), Pattern::NEVER]),
             Form::Bare(text) => (None, [Pattern::NEVER, Pattern::bytes(text, Out::Nothing)]),
             Form::Skip(field) => {
                 let skip = self.shape.fields[*field].kind.skip();

@@ -6,7 +6,7 @@ use blindnotary_zk::relation::reading::{DatePart, EXPONENT, TINY};
 
 use super::machine::{Out, Pattern};
 use crate::escapes::{Escapes, forms};
-use crate::language::{Field, Kind, Word};
+use crate::language::{Field, Kind, Stands, Word};
 use crate::like::{AmountLike, Calendar, DateLike, IdPattern, MAX_EXPONENT, Piece, Run, Sign, is_in_time};
 
 /// A value of the field, without any quotes. For a word, that includes its test.
@@ -72,11 +72,13 @@ pub fn one_of(listed: &[Word], escapes: Escapes) -> Pattern {
 
 fn words(words: &[Word], escapes: Escapes, out: Out) -> Pattern {
     let spelled = |form: String| Pattern::InTurn(form.chars().map(|c| escapes.char(c, out, out)).collect());
-    let [whole, prefixes] = [false, true].map(|is_prefix| {
-        let words = words.iter().filter(|word| word.is_prefix == is_prefix);
+    let [whole, first, inner] = [Stands::Alone, Stands::First, Stands::Anywhere].map(|stands| {
+        let words = words.iter().filter(|word| word.stands == stands);
         Pattern::Either(words.flat_map(|word| forms(&word.text)).map(spelled).collect())
     });
-    whole.or(prefixes.then(escapes.any_text(out)))
+    let has_inner = words.iter().any(|word| word.stands == Stands::Anywhere);
+    let start = if has_inner { first.or(escapes.any_text(out).then(inner)) } else { first };
+    whole.or(start.then(escapes.any_text(out)))
 }
 
 /// As JSON spells it.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub use self::interpret::public_headers;
 pub use self::reader::public_values;
 use crate::json::{Inside, pointer};
-use crate::language::{Shape, Word};
+use crate::language::{Shape, Stands, Word};
 use crate::parse::field::{word, words};
 use crate::parse::source::{Object, Source};
 use crate::{Escapes, NewName, ShapeError};
@@ -113,7 +113,7 @@ impl Head {
 
         // Another language may mean another currency, a range isn't the whole page, and an attachment may be
         // a file that a customer uploaded.
-        let inline = vec![Word { text: "inline".into(), is_prefix: true }];
+        let inline = vec![Word { text: "inline".into(), stands: Stands::First }];
         for (name, words) in
             [(LANGUAGE, Vec::new()), ("content-range", Vec::new()), ("content-disposition", inline)]
         {
@@ -141,7 +141,7 @@ impl Head {
     pub fn ignore(&mut self, new: &NewName) -> bool {
         let rule = self.rules.iter_mut().find(|rule| rule.name == LANGUAGE && rule.place == new.place);
         let Some(Rule { expects: Expects::OneOf(words), .. }) = rule else { return false };
-        words.push(Word { text: new.name.clone(), is_prefix: false });
+        words.push(Word::exactly(&new.name));
         true
     }
 

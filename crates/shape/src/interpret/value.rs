@@ -41,11 +41,10 @@ impl Field {
         match &self.kind {
             Kind::Id => bare.bytes().all(|byte| byte.is_ascii_digit()),
             Kind::Word { take, skip } => {
-                let (words, word) =
-                    (|| take.iter().chain(skip), Word { text: bare.into(), is_prefix: false });
+                let (words, word) = (|| take.iter().chain(skip), Word::exactly(bare));
                 word.may_be_bare()
                     && words().any(Word::may_be_bare)
-                    && (!self.has_tests || words().all(|it| !it.is_prefix || !it.fits(bare)))
+                    && (!self.has_tests || words().all(|it| !it.is_open() || !it.fits(bare)))
             }
             Kind::Date { like, .. } => is_number && like.is_plain(),
             Kind::Amount { like, .. } => is_number && like.is_plain(),

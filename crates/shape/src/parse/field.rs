@@ -1,10 +1,11 @@
 //! A field's type, spelling and tests.
 
-use jiff::civil::Date;
+use jiff::{civil::Date, fmt::strtime, tz::Offset};
 
 use super::source::{Object, Source};
 use crate::escapes::{Escapes, forms};
-use crate::language::{Field, Home, Kind, Word};
+use crate::future::{FIRST_ZONE, LAST_ZONE};
+use crate::language::{Field, Home, Kind, Stands, Word};
 use crate::like::{AmountLike, DateLike, IdPattern, Piece};
 use crate::{Edition, ShapeError};
 
@@ -17,6 +18,9 @@ const MAX_AMOUNT: usize = 30;
 /// The most bytes of a time since 1970, which a proof checks as a number.
 const MAX_EPOCH: usize = 36;
 
+/// The first day that passes a test with only a `to`. Iran's and the Islamic calendar's years are in the 1400s.
+const EARLIEST_DAY: Date = Date::constant(1900, 1, 1);
+
 /// Parses a field that no page has yet.
 pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, ShapeError> {
     let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
@@ -26,11 +30,12 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
     )?;
     let mut object = source.object()?;
     let declared = object.needed("type")?;
+    let has_from = object.members.contains_key("from");
     let (kind, usual, widest) = match declared.text()?.as_str() {
         "name" => (Kind::Name, 256, 256),
         "text" => (Kind::Text, 256, 256),
         "id" => (Kind::Id, 48, 256),
-        "word" => (words_to_take(source, &mut object)?, 128, 256),
+        "word" => (words_to_take(source, &mut object, edition)?, 128, 256),
         "date" => date(&mut object, edition)?,
         "amount" => amount(&mut object, edition).map(|(kind, usual)| (kind, usual, MAX_AMOUNT))?,
         _ => return Err(declared.error("expected name, text, id, word, date or amount")),
@@ -41,9 +46,14 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
         _ => true,
     };
     source.require(can_pass, "its lower bound is above its upper bound")?;
-    let has_start = matches!(&kind, Kind::Date { within, .. } if *within.start() != Date::ZERO);
+    let has_start = has_from && matches!(&kind, Kind::Date { within, .. } if *within.start() != Date::ZERO);
     let may_say = matches!(kind, Kind::Date { .. }) && edition > Edition::V6;
     let is_future = may_say && object.optional("future", Source::flag)?.unwrap_or(false);
+    let zone = match kind {
+        Kind::Date { like: DateLike::Epoch(_), .. } => Some(Offset::UTC),
+        _ if may_say => object.optional("utc_offset", utc_offset)?,
+        _ => None,
+    };
     let show = object.optional("show", Source::flag)?.unwrap_or(false);
     let longest = object.optional("longest", |it| it.number(1..=widest))?;
     let [longest, longest_escaped] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
@@ -64,12 +74,19 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
         is_link: false,
         is_unique,
         is_past: has_start && !is_future,
+        zone,
         is_in_string: false,
         has_tests: true,
         is_picked: false,
         escapes: Escapes::None,
         later_escapes: Vec::new(),
     })
+}
+
+fn utc_offset(source: &Source) -> Result<Offset, ShapeError> {
+    let offset = strtime::parse("%:z", source.text()?).ok().and_then(|it| it.offset());
+    let offset = offset.filter(|it| (LAST_ZONE..=FIRST_ZONE).contains(it));
+    offset.ok_or_else(|| source.error("expected an offset from -12:00 to +14:00, such as -05:00"))
 }
 
 fn pattern(source: &Source) -> Result<IdPattern, ShapeError> {
@@ -81,8 +98,17 @@ fn pattern(source: &Source) -> Result<IdPattern, ShapeError> {
     })
 }
 
-fn words_to_take(source: &Source, object: &mut Object) -> Result<Kind, ShapeError> {
-    let take = object.optional("take", words)?.unwrap_or_default();
+fn words_to_take(source: &Source, object: &mut Object, edition: Edition) -> Result<Kind, ShapeError> {
+    let to_take = |source: &Source| {
+        let text = source.text()?;
+        let inner = text.strip_prefix('*').and_then(|it| it.strip_suffix('*'));
+        match inner.filter(|it| edition > Edition::V6 && !it.is_empty() && !it.contains('*')) {
+            Some(inner) => Ok(Word { text: inner.to_owned(), stands: Stands::Anywhere }),
+            None => word(source),
+        }
+    };
+    let take = object.optional("take", |it| it.items(MAX_WORDS)?.iter().map(to_take).collect());
+    let take: Vec<Word> = take?.unwrap_or_default();
     let skip = object.optional("skip", words)?.unwrap_or_default();
     source.require(skip.is_empty() || !take.is_empty(), "`skip` needs `take`")?;
     let overlaps = |one: &Word| skip.iter().any(|other| one.overlaps(other));
@@ -93,9 +119,14 @@ fn words_to_take(source: &Source, object: &mut Object) -> Result<Kind, ShapeErro
 pub fn word(source: &Source) -> Result<Word, ShapeError> {
     let text = source.text()?;
     let start = text.strip_suffix('*');
-    let word = Word { text: start.unwrap_or(&text).to_owned(), is_prefix: start.is_some() };
+    let word = Word {
+        text: start.unwrap_or(&text).to_owned(),
+        stands: start.map_or(Stands::Alone, |_| Stands::First),
+    };
     let is_word = !word.text.is_empty() && !word.text.contains('*');
-    source.require(is_word, "expected a word, or the start of one and then `*`").map(|()| word)
+    source
+        .require(is_word, "expected a word, or the start of one and then `*`. Only `take` may have *A PART*")
+        .map(|()| word)
 }
 
 pub fn words(source: &Source) -> Result<Vec<Word>, ShapeError> {
@@ -141,7 +172,8 @@ fn date(object: &mut Object, edition: Edition) -> Result<(Kind, usize, usize), S
         let date = DateLike::parse("2026-12-31", None, edition).and_then(|like| like.read(&text));
         date.ok_or_else(|| source.error("expected a date such as 2026-12-31"))
     };
-    let from = object.optional("from", bound)?.unwrap_or(Date::ZERO);
+    let has_floor = edition > Edition::V6 && object.members.contains_key("to");
+    let from = object.optional("from", bound)?.unwrap_or(if has_floor { EARLIEST_DAY } else { Date::ZERO });
     let to = object.optional("to", bound)?.unwrap_or(Date::MAX);
     let more = |piece: &Piece| match piece {
         // A time may have nanoseconds and a zone, whose plus may be escaped.

@@ -92,6 +92,13 @@ impl Shape {
         let rows: usize = shape.lists.iter().map(|list| list.most).sum();
         requests.require(rows <= MAX_ROWS, format!("their lists may take {MAX_ROWS} rows together"))?;
         shape.fields.iter().try_for_each(check_home)?;
+        if let Some(field) = shape.fields.iter().find(|it| is_closed && it.is_past && it.lacks_zone()) {
+            return Err(ShapeError::new(
+                &field.place,
+                "this date can't lie after the session, so say when the bank's day begins, as in \
+                 \"utc_offset\": \"-05:00\"",
+            ));
+        }
         for index in 0..shape.lists.len() {
             if edition > Edition::V5 && list::needs_row(&shape, index) {
                 let may_skip_all = list::may_skip_all(&shape, index);
@@ -347,6 +354,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         is_link: false,
         is_unique: false,
         is_past: false,
+        zone: None,
         has_tests: true,
         is_picked: false,
         escapes: Escapes::Json,

@@ -12,6 +12,9 @@ use crate::{
 
 const MAX_INPUTS: usize = 16;
 
+/// The most bytes of a text.
+const MAX_TEXT: usize = 64;
+
 pub(super) fn read(top: &Object, mistakes: &mut Mistakes) -> Vec<Input> {
     let inputs = top.get("inputs").and_then(|json| Object::open(json, top.at("inputs"), mistakes));
     let members = inputs.map_or(&[][..], |inputs| inputs.members);
@@ -31,13 +34,17 @@ fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> O
     let is_name = hole_name(&format!("{{{{{name}}}}}")) == Some(name);
     mistakes.unless(is_name, &at, "an input is named as a hole is");
     let kind = Object::open(json, at.clone(), mistakes)?.text("type", mistakes);
-    let kind = kind.filter(|kind| ["integer", "date", "subdomain"].contains(kind));
-    let kind = mistakes.note(&format!("{at}.type"), kind.ok_or("expected date or integer, or subdomain"))?;
-    if kind == "subdomain" {
+    let kind = kind.filter(|kind| ["integer", "date", "subdomain", "text"].contains(kind));
+    let kind =
+        mistakes.note(&format!("{at}.type"), kind.ok_or("expected date or integer, or subdomain or text"))?;
+    if ["subdomain", "text"].contains(&kind) {
         let object = Object::with_keys(json, at, &["type", "label"], mistakes)?;
         let label = object.text("label", mistakes).unwrap_or(name).to_owned();
-        let value = subdomain(name, values, mistakes);
-        return Some(Input { name: name.to_owned(), label, value, limits: Limits::Subdomain });
+        let (value, limits) = match kind {
+            "text" => (text(name, values, mistakes), Limits::Text),
+            _ => (subdomain(name, values, mistakes), Limits::Subdomain),
+        };
+        return Some(Input { name: name.to_owned(), label, value, limits });
     }
     let is_date = kind == "date";
     let key = if is_date { "days_ago" } else { "range" };
@@ -67,6 +74,17 @@ fn subdomain(name: &str, values: &Object, mistakes: &mut Mistakes) -> Option<Str
         && text.trim_matches('-') == text
         && text.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
     let problem = "expected up to 63 small letters, digits and inner hyphens";
+    mistakes.note(&values.at(name), fits.then_some(text).ok_or(problem))
+}
+
+fn text(name: &str, values: &Object, mistakes: &mut Mistakes) -> Option<String> {
+    let text = values.scalar(name, mistakes)?;
+    let fits = text.len() <= MAX_TEXT
+        && text.trim() == text
+        && text.contains(char::is_alphanumeric)
+        && !text.contains(|c: char| c.is_control() || "*{}".contains(c));
+    let problem =
+        format!("expected up to {MAX_TEXT} bytes with a letter or a digit, and no *, brace or outer space");
     mistakes.note(&values.at(name), fits.then_some(text).ok_or(problem))
 }
 
@@ -114,10 +132,15 @@ pub(super) fn fill<'i>(request: &Json, inputs: &'i [Input], used: &mut HashSet<&
 pub(super) fn fill_fields<'i>(fields: &Json, inputs: &'i [Input], used: &mut HashSet<&'i str>) -> Json {
     const TESTS: [&str; 7] = ["at_least", "at_most", "equals", "sum_at_least", "sum_at_most", "from", "to"];
     let mut fields = fields.clone();
-    members(&mut fields)
-        .flat_map(|(_, field)| members(field))
-        .filter(|(key, _)| TESTS.contains(&key.as_str()))
-        .for_each(|(key, json)| fill_text(key, json, inputs, used));
+    for (key, json) in members(&mut fields).flat_map(|(_, field)| members(field)) {
+        match json {
+            Json::Array(words) if key == "take" => {
+                words.iter_mut().for_each(|it| fill_text(key, it, inputs, used))
+            }
+            _ if TESTS.contains(&key.as_str()) => fill_text(key, json, inputs, used),
+            _ => {}
+        }
+    }
     fields
 }
 
@@ -129,11 +152,13 @@ fn fill_text<'i>(key: &str, json: &mut Json, inputs: &'i [Input], used: &mut Has
     }
     for input in inputs {
         let stand_in = match &input.limits {
+            Limits::Text if key == "take" => input.name.clone(),
+            _ if key == "take" => continue,
             Limits::Integer(range) if is_upper_bound => range.end().to_string(),
             Limits::Integer(range) => range.start().to_string(),
             Limits::DaysAgo(_) if is_upper_bound => "9999-12-31".to_owned(),
             Limits::DaysAgo(_) => "1970-01-01".to_owned(),
-            Limits::Subdomain => continue,
+            Limits::Subdomain | Limits::Text => continue,
         };
         let value = input.value.clone().unwrap_or(stand_in);
         let has_place = replace(key, text, &format!("{{{{{}}}}}", input.name), &value);

@@ -13,6 +13,7 @@ mod framing;
 mod guesses;
 mod known_issues;
 mod lies;
+mod memos;
 mod open;
 mod paging;
 mod policy;

@@ -187,7 +187,9 @@ fn a_link_between_pages_that_may_have_two_logins_needs_unique() {
 
 #[test]
 fn two_logins_that_their_author_calls_public_need_unique_too() {
-    for (second, needs_unique) in [("token", false), ("other", true)] {
+    for (second, cookie, needs_unique) in
+        [("token", "c=1", false), ("other", "c=1", true), ("other", "c={{c}}", true)]
+    {
         let mut template = funds();
         template["link"] = "owner".into();
         template["holes"] = json!({"token": "public", second: "public"});
@@ -197,6 +199,7 @@ fn two_logins_that_their_author_calls_public_need_unique_too() {
             request("/funds", json!({"of": "{owner}", "balance": "{funds}"})),
         ]);
         template["requests"][1]["headers"] = json!({"Authorization": format!("Bearer {{{{{second}}}}}")});
+        (0..2).for_each(|index| template["requests"][index]["headers"]["Cookie"] = cookie.into());
         assert_eq!(Loan::new(&template).template.check_link_is_unique().is_err(), needs_unique);
     }
 }

@@ -83,7 +83,7 @@ pub fn is_free(shape: &Shape, hole: &Hole) -> bool {
     match &shape.fields[field].kind {
         Kind::Name | Kind::Text => true,
         Kind::Id => shape.fields[field].pattern.is_none(),
-        Kind::Word { take, skip } => take.is_empty() || take.iter().chain(skip).any(|word| word.is_prefix),
+        Kind::Word { take, skip } => take.is_empty() || take.iter().chain(skip).any(|word| word.is_open()),
         Kind::Date { .. } | Kind::Amount { .. } => false,
     }
 }

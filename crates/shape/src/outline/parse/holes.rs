@@ -157,7 +157,7 @@ impl Holes {
                 );
             }
             Kind::Name | Kind::Text => (true, true),
-            Kind::Word { take, .. } => (true, take.is_empty() || take.iter().any(|word| word.is_prefix)),
+            Kind::Word { take, .. } => (true, take.is_empty() || take.iter().any(|word| word.is_open())),
             Kind::Id => (false, field.pattern.is_none()),
             Kind::Date { .. } | Kind::Amount { .. } => (false, false),
         };
