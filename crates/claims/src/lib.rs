@@ -50,7 +50,7 @@ pub use redirect::Redirected;
 #[doc(inline)]
 pub use selection::disclosure::{DiscloseOptions, Disclosure};
 #[doc(inline)]
-pub use shaped::{DocumentReport, IgnoredName, Pages, Trial};
+pub use shaped::{DocumentReport, EditReport, IgnoredName, Pages, Trial};
 pub use shell::shell_word;
 pub use unattested::{Checked, Draft};
 pub use verified::Verified;

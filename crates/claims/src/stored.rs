@@ -2,7 +2,7 @@
 
 use blindnotary_template::{
     Template,
-    shape::{Header, NewName},
+    shape::{Header, NewName, outline::MAX_EDIT_BYTES},
 };
 use serde::{Deserialize, Deserializer};
 
@@ -13,6 +13,9 @@ use crate::{
 
 /// The most bytes of a place in a template, in which each byte of a key may be escaped.
 const MAX_PLACE: usize = 2 * blindnotary_template::MAX_TEMPLATE;
+
+/// The most bytes of a new name, which may be an edit with all the markup that a proof may have.
+const MAX_NAME: usize = MAX_EDIT_BYTES + "taken swap ".len();
 
 /// Reads the template that a file holds.
 pub fn stored_template(text: &str) -> Result<Template> {
@@ -34,5 +37,5 @@ pub(crate) fn headers<'de, D: Deserializer<'de>>(input: D) -> std::result::Resul
 
 /// Reads the names that a proof ignores.
 pub(crate) fn new_names<'de, D: Deserializer<'de>>(input: D) -> std::result::Result<Vec<NewName>, D::Error> {
-    few_that(input, |it: &NewName| it.name.is_bounded() && it.place.len() <= MAX_PLACE)
+    few_that(input, |it: &NewName| it.name.len() <= MAX_NAME && it.place.len() <= MAX_PLACE)
 }

@@ -84,6 +84,10 @@ impl Verified {
             self.template().and_then(Template::shape).into_iter().flat_map(|shape| shape.skipped_values());
         let skips =
             skips.map(|place| format!("The template skips whatever the page has at {}.", escape(&place)));
+        let elements = self.template().and_then(Template::shape).into_iter().flat_map(|shape| shape.skips());
+        let skips = skips.chain(elements.map(|(line, element)| {
+            format!("The template skips whatever the page has in {}, at {line}.", escape(&element))
+        }));
         let of_sessions =
             BTreeSet::from_iter(handshakes.chain(pages).chain(excused).chain(of_format).chain(skips));
         // The template's is the same in each of its proofs, so it comes last.

@@ -90,6 +90,7 @@ fn income(page: &str, skips_menu: bool) -> Result<Value, Box<dyn Error>> {
     let outline = draft(page.as_bytes(), true, Charset::UTF_8, &marks)?.join("\n");
     let outline = outline.replace("ROWS", &format!("{{rows pay}}{ROW}{{end}}"));
     Ok(json!({
+        "version": 4,
         "requests": [{"content_type": "text/html", "outline": Vec::from_iter(outline.lines()),
                       "lists": {"pay": {"take": "some", "most": 16, "distinct": "tx"}}}],
         "fields": {
@@ -101,7 +102,7 @@ fn income(page: &str, skips_menu: bool) -> Result<Value, Box<dyn Error>> {
 
 fn measure(title: &str, text: &Value, body: &[u8]) -> Result<(), Box<dyn Error>> {
     let (text, pages) = (text.to_string(), [vec![Page { head: HEAD, body, cursor: &[] }]]);
-    let (shape, parsing) = least(|| Shape::parse_closed(&text))?;
+    let (shape, parsing) = least(|| Shape::parse(&text))?;
     let (compiled, compiling) = least(|| shape.compile())?;
     let ((rows, picks), picking) =
         least(|| shape.pick(&pages).map(|it| (it.clone(), compiled.picks(&pages, &it))))?;

@@ -5,19 +5,21 @@ use std::collections::BTreeSet;
 
 use crate::closed::Sort;
 use crate::language::{Body, Field, Form, Kind, Node, Shape, Word};
-use crate::{MAX_NAME, MAX_NEW_NAMES, NewName, ShapeError};
+use crate::outline::{self, Edit, MAX_EDITS};
+use crate::{Fault, MAX_NAME, MAX_NEW_NAMES, NewName, ShapeError};
 
 impl Shape {
-    /// The shape in which these keys are free, rows with these words are skipped, and these languages and
-    /// classes are allowed. A name can't free anything that the shape holds.
+    /// The shape in which these keys are free, rows with these words are skipped, these languages and
+    /// classes are allowed, and outlines have these [edits](NewName::edit). A name can't free anything that the shape
+    /// holds.
     pub fn ignoring(&self, names: &BTreeSet<NewName>) -> Result<Self, ShapeError> {
-        if !are_within_limits(names) {
+        if check_limits(names) == Err(Fault::TooManyNames) {
             let cause = format!("at most {MAX_NEW_NAMES} names of {MAX_NAME} bytes can be ignored");
             return Err(ShapeError::new("", cause));
         }
-        let mut shape = self.clone();
+        let (edits, mut names) = split(names);
+        let mut shape = if edits.is_empty() { self.clone() } else { self.edited(&edits)? };
         // Freeing a value takes away the places inside it, so that comes last, and from the inside out.
-        let mut names = Vec::from_iter(names);
         names.sort_by_key(|new| match Sort::split(new) {
             Some((key, Sort::Nested)) if self.is_closed => Some(Reverse((&new.place, key))),
             _ => None,
@@ -47,8 +49,30 @@ impl Shape {
     }
 }
 
-pub fn are_within_limits(names: &BTreeSet<NewName>) -> bool {
-    names.len() <= MAX_NEW_NAMES && names.iter().all(|new| new.name.len() <= MAX_NAME)
+/// The edits among `names`, and the others.
+fn split(names: &BTreeSet<NewName>) -> (BTreeSet<Edit>, Vec<&NewName>) {
+    (
+        names.iter().filter_map(NewName::edit).collect(),
+        names.iter().filter(|it| it.edit().is_none()).collect(),
+    )
+}
+
+/// Fails if no proof can state all of `names`.
+pub fn check_limits(names: &BTreeSet<NewName>) -> Result<(), Fault> {
+    let (edits, others) = split(names);
+    if others.len() > MAX_NEW_NAMES || others.iter().any(|new| new.name.len() > MAX_NAME) {
+        Err(Fault::TooManyNames)
+    } else if names.len() > MAX_EDITS || !outline::are_within_limits(&edits) {
+        Err(Fault::TooManyEdits)
+    } else {
+        Ok(())
+    }
+}
+
+/// `names` without each edit that another of them allows in taken rows too.
+pub fn fewest(names: &BTreeSet<NewName>) -> BTreeSet<NewName> {
+    let is_covered = |new: &NewName| new.in_taken_row().is_some_and(|it| it != *new && names.contains(&it));
+    names.iter().filter(|new| !is_covered(new)).cloned().collect()
 }
 
 impl Body {

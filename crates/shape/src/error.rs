@@ -46,7 +46,7 @@ pub enum Unmet {
         spot: Option<Spot>,
     },
     /// The pages would meet the shape if it [ignored](crate::Shape::ignoring) these.
-    #[error("the pages have keys, classes or words that the shape doesn't know")]
+    #[error("the pages have keys, words or markup that the shape doesn't know")]
     NewNames(BTreeSet<NewName>),
 }
 
@@ -89,7 +89,8 @@ impl Unmet {
     }
 }
 
-/// A key, a class or a word that the shape doesn't know, in a part of the page that it reads.
+/// A key, a class or a word that the shape doesn't know, in a part of the page that it reads, or an outline's
+/// [edit](NewName::edit).
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewName {

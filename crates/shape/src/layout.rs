@@ -49,6 +49,9 @@ impl Shape {
 /// A clause for each key of `object` that `is_wanted`.
 fn clauses(object: &Value, is_wanted: impl Fn(&str) -> bool) -> String {
     let clause = |(key, value): (&String, &Value)| {
+        if key == "outline" {
+            return "has the tags and texts of the template's outline".to_owned();
+        }
         let value = plain(value);
         match key.as_str() {
             "type" | "content_type" => format!("is of the type {value}"),

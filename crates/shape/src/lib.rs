@@ -60,6 +60,7 @@ mod veil;
 
 pub use blindnotary_zk::relation::reading::Pick;
 
+pub use self::changed::fewest;
 pub use self::compile::{Claim, ClaimError, Compiled, Shown};
 pub use self::cut::Cut;
 pub use self::describe::{Declared, decimal};
@@ -78,7 +79,7 @@ pub use self::veil::{Secrets, Veiled};
 /// The most bytes of a shape's own text.
 pub const MAX_SHAPE: usize = 1 << 16;
 
-/// The most bytes of the text of a [closed](Shape::parse_closed) shape, whose outlines are as long as pages.
+/// The most bytes of the text of a [closed](Shape::is_closed) shape, whose outlines are as long as pages.
 pub const MAX_CLOSED: usize = 1 << 18;
 
 /// The most bytes of all pages together. A proof may read HTML twice.

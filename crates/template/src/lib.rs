@@ -68,8 +68,8 @@ pub use wire::{Filling, Located};
 
 /// The JSON Schema of a template. It describes the keys and their types; [`Template::parse`] checks more.
 pub const SCHEMA: &str = include_str!("../template.schema.json");
-/// The most bytes of a template.
-pub const MAX_TEMPLATE: usize = 64 << 10;
+/// The most bytes of a template. One before version 4 has a quarter of that.
+pub const MAX_TEMPLATE: usize = shape::MAX_CLOSED;
 /// The most requests in a template.
 pub const MAX_REQUESTS: usize = 8;
 /// The most fields in a template.

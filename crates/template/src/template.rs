@@ -167,7 +167,9 @@ impl Template {
             ("signature".to_owned(), Json::Object(both))
         }));
         let json = Json::Object(members);
-        Some(json.pretty()).filter(|text| text.len() <= MAX_TEMPLATE).unwrap_or_else(|| json.compact())
+        Some(json.pretty())
+            .filter(|text| text.len() <= longest(self.version))
+            .unwrap_or_else(|| json.compact())
     }
 
     /// Whether `values` fill every hole of the request with this index.
@@ -192,6 +194,11 @@ impl Template {
         }
         missing
     }
+}
+
+/// The most bytes of a template of this version.
+pub(crate) fn longest(version: u8) -> usize {
+    if version < 4 { MAX_TEMPLATE / 4 } else { MAX_TEMPLATE }
 }
 
 pub(crate) fn check_current(version: u8) -> Result<(), String> {

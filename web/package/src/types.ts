@@ -15,6 +15,7 @@ export type { ConsentItem } from "./generated/ConsentItem.js";
 export type { FailureFacts } from "./generated/FailureFacts.js";
 export type { Finding } from "./generated/Finding.js";
 export type { HeaderReport as Header } from "./generated/HeaderReport.js";
+export type { EditReport } from "./generated/EditReport.js";
 export type { IgnoredName } from "./generated/IgnoredName.js";
 export type { Party } from "./generated/Party.js";
 export type { Piece } from "./generated/Piece.js";

@@ -55,6 +55,8 @@ pub enum ConsentKind {
     Code,
     /// It is a whole file.
     Document,
+    /// It is markup that the page has or lacks, unlike its template.
+    Edit,
     /// It is a field's text, and no name, date or number.
     Text,
     /// It is the value of a hole that the template shows.
@@ -134,9 +136,9 @@ impl ConsentItem {
     }
 
     fn shortened(self) -> Self {
-        // A template could put its guess in the part that is cut.
-        let is_templates = matches!(self.kind, ConsentKind::Layout | ConsentKind::Test);
-        let end = self.text.char_indices().nth(MOST_CHARACTERS).filter(|_| !is_templates);
+        // A template could put its guess in the part that is cut, and nothing else shows a borrower all of an edit.
+        let is_whole = matches!(self.kind, ConsentKind::Layout | ConsentKind::Test | ConsentKind::Edit);
+        let end = self.text.char_indices().nth(MOST_CHARACTERS).filter(|_| !is_whole);
         let Some((end, _)) = end else { return self };
         let (start, rest) = self.text.split_at(end);
         let text =

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use blindnotary_template::Template;
+use blindnotary_template::{Template, shape::NewName};
 
 use super::{
     Policy,
@@ -64,13 +64,26 @@ impl Policy {
         }
         doubts.extend(Doubt::if_open(template));
         self.amendments.iter().try_for_each(|amendment| amendment.check(template))?;
-        let ignored = proof.established.iter().flat_map(|established| &established.ignored);
-        let unknown = ignored.filter(|name| !self.amendments.iter().any(|it| it.names().contains(name)));
-        let unknown = Vec::from_iter(unknown.map(|new| format!("{} at {}", in_quotes(&new.name), new.place)));
+        let Some(established) = &proof.established else { return Ok(doubts) };
+        let is_accepted = |name: &NewName| self.amendments.iter().any(|it| it.names().contains(name));
+        let is_amendable = |name: &NewName| established.edits.get(name).is_none_or(|it| it.is_amendable);
+        let is_covered = |name: &NewName| {
+            is_amendable(name) && (is_accepted(name) || name.in_taken_row().as_ref().is_some_and(is_accepted))
+        };
+        let unknown = Vec::from_iter(established.ignored.iter().filter(|name| !is_covered(name)));
+        let told = unknown.iter().map(|&new| match established.edits.get(new) {
+            Some(edit) => format!("that it {}", edit.sentence),
+            None => format!("{} at {}", in_quotes(&new.name), new.place),
+        });
+        let remedy = match unknown.iter().all(|name| is_amendable(name)) {
+            true => "With its author's amendment of the template, --amendment makes this same proof valid",
+            false => {
+                "That could hide a row of a list that must be whole, so it needs a new template and a new proof"
+            }
+        };
         let problem = format!(
-            "the bank's page has changed, and the proof ignores {}. With its author's amendment of the template, \
-             --amendment makes this same proof valid",
-            unknown.join(", ")
+            "the bank's page has changed, and the proof ignores {}. {remedy}",
+            Vec::from_iter(told).join(", ")
         );
         doubts.extend((!unknown.is_empty()).then(|| Doubt::new("changed", problem)));
         Ok(doubts)

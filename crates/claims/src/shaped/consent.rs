@@ -1,14 +1,16 @@
 //! What a proof of format 5 tells its lender, judged for the borrower: no secret is shown or tested, and each test and
 //! each shown text needs consent.
 
+use std::collections::HashSet;
+
 use blindnotary_template::{
     Template,
-    shape::{self, Confirmed, Document, Fields, NewName},
+    shape::{self, Confirmed, Document, Fields, NewName, Shape, Unmet},
 };
 
 use super::{documents::summary, plan::Plan};
 use crate::{
-    ConsentItem, ConsentKind, Contents,
+    ConsentItem, ConsentKind, Contents, EditReport,
     consent::{Given, SentValues, digest, files},
     error::Result,
 };
@@ -24,6 +26,7 @@ pub(super) fn check(
     let told = Told {
         fields: &plan.fields,
         ignored: &plan.claim.ignored,
+        of_outlines: &plan.of_outlines,
         holes: holes.map(|(name, value)| (name.to_string(), value.clone())).collect(),
         documents: contents.documents().map(|(document, _, bytes)| (document, bytes)).collect(),
         headers: heads.flat_map(|head| &head.headers).map(|header| header.value.clone()).collect(),
@@ -37,6 +40,8 @@ pub(super) struct Told<'a> {
     /// Every field of each fetch, shown or not.
     pub fields: &'a [Fields],
     pub ignored: &'a [NewName],
+    /// What [`of_outlines`] gave.
+    pub of_outlines: &'a [ConsentItem],
     /// The shown holes' names and values.
     pub holes: Vec<(String, String)>,
     /// The values of the public headers.
@@ -57,6 +62,34 @@ pub(super) fn layout(template: &Template) -> impl Iterator<Item = ConsentItem> {
         };
         ConsentItem::new(ConsentKind::Layout, about, text)
     })
+}
+
+/// Each edit that `shape` has, and each of its outlines' constants that `pages` match and that could be a guess.
+pub(super) fn of_outlines(
+    shape: &Shape,
+    pages: &shape::Pages,
+) -> std::result::Result<Vec<ConsentItem>, Unmet> {
+    let edit = |it: EditReport| {
+        ConsentItem::new(ConsentKind::Edit, format!("that your page {}", it.sentence), it.markup())
+    };
+    let mut items = Vec::from_iter(shape.edits().map(EditReport::of).map(edit));
+    let mut confirmed = Vec::new();
+    for (request, page) in
+        pages.iter().enumerate().flat_map(|(request, all)| all.iter().map(move |it| (request, it)))
+    {
+        confirmed.extend(shape.confirmed(request, page)?);
+    }
+    let kinds = [
+        (true, ConsentKind::Test, "that your page has these texts"),
+        (false, ConsentKind::Layout, "that your page has these tags"),
+    ];
+    for (is_content, kind, about) in kinds {
+        let mut seen = HashSet::new();
+        let texts = confirmed.iter().filter(|it| it.is_content == is_content).map(|it| it.written.as_str());
+        let texts = Vec::from_iter(texts.filter(|text| seen.insert(*text)));
+        items.extend((!texts.is_empty()).then(|| ConsentItem::new(kind, about, texts.join(" | "))));
+    }
+    Ok(items)
 }
 
 /// The text of a value in which to look for secrets. A report's own spelling could part their digits.
@@ -109,7 +142,9 @@ pub(super) fn items(
         items.push(ConsentItem::new(ConsentKind::Hole, format!("your request's value for {name}"), value));
         shown.push(value.clone());
     }
-    for new in told.ignored {
+    items.extend_from_slice(told.of_outlines);
+    shown.extend(told.of_outlines.iter().filter(|it| it.kind == ConsentKind::Edit).map(|it| it.text.clone()));
+    for new in told.ignored.iter().filter(|it| it.edit().is_none()) {
         let about = match new.change().filter(|_| shape.is_closed()) {
             Some((Some(_), _)) => {
                 "a key that the template doesn't know, and its sort of value, without any text or number"

@@ -12,7 +12,7 @@ use blindnotary_template::{
 use serde::Serialize;
 
 use crate::{
-    Finding, FindingKind, Report,
+    EditReport, Finding, FindingKind, Report,
     error::{Kind, Result},
     escape,
     view::{Scope, in_quotes},
@@ -23,6 +23,8 @@ pub struct Established {
     /// The text of each value of each shown field.
     fields: BTreeMap<String, Vec<String>>,
     pub ignored: BTreeSet<NewName>,
+    /// Those of `ignored` that are edits of an outline.
+    pub edits: BTreeMap<NewName, EditReport>,
     /// A shown field that format 5 [may have misread](Shape::may_misread).
     pub misread: Option<String>,
     /// A date that [may lie after the session](Shape::maybe_future).
@@ -31,7 +33,7 @@ pub struct Established {
     pub undecoded: Option<String>,
 }
 
-/// A key, class or word that the pages may have, and that the template doesn't know. The borrower supplies it.
+/// A key, word or edit that the pages may have, and that the template doesn't know. The borrower supplies it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[cfg_attr(feature = "typescript", derive(ts_rs::TS))]
 pub struct IgnoredName {
@@ -39,6 +41,9 @@ pub struct IgnoredName {
     pub place: String,
     /// The name. It isn't escaped.
     pub name: String,
+    /// If it is an edit of an outline, that edit in its place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edit: Option<EditReport>,
 }
 
 /// Each field's values as people read them.
@@ -55,7 +60,15 @@ impl Established {
             values.iter().find_map(|it| Some(format!("in `{name}`, {}", shape.in_browser(name, it).err()?)))
         });
         let maybe_future = shape.maybe_future(shown, time_ms);
-        Self { fields: texts_of(shape, shown), ignored, misread: misread.cloned(), maybe_future, undecoded }
+        let edits = shape.edits().map(|it| (it.edit.name(), EditReport::of(it))).collect();
+        Self {
+            fields: texts_of(shape, shown),
+            ignored,
+            edits,
+            misread: misread.cloned(),
+            maybe_future,
+            undecoded,
+        }
     }
 
     /// The text of each value of a shown field.
@@ -135,8 +148,12 @@ impl Established {
             report.at_least.extend(bound(["sum_at_least", "at_least"]).filter(|_| is_reached));
             report.at_most.extend(bound(["sum_at_most", "at_most"]));
         }
-        let ignored = self.ignored.iter().cloned();
-        report.ignored = ignored.map(|NewName { place, name }| IgnoredName { place, name }).collect();
+        let named = |new: &NewName| IgnoredName {
+            place: new.place.clone(),
+            name: new.name.clone(),
+            edit: self.edits.get(new).cloned(),
+        };
+        report.ignored = self.ignored.iter().map(named).collect();
     }
 
     /// Writes a line for each finding, each after a line break.
@@ -144,8 +161,16 @@ impl Established {
         for field in template.shape().iter().flat_map(|shape| shape.fields()) {
             self.about(template, &field).iter().try_for_each(|finding| write!(f, "\n{finding}"))?;
         }
-        for NewName { place, name } in &self.ignored {
-            write!(f, "\nIgnored   {}, which is new at {}", in_quotes(name), escape(place))?;
+        for new @ NewName { place, name } in &self.ignored {
+            match self.edits.get(new) {
+                Some(edit) => write!(
+                    f,
+                    "\nEdit      The page {}\n            {} at {place}",
+                    edit.sentence,
+                    in_quotes(edit.markup())
+                )?,
+                None => write!(f, "\nIgnored   {}, which is new at {}", in_quotes(name), escape(place))?,
+            }
         }
         Ok(())
     }

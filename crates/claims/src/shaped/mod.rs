@@ -15,6 +15,7 @@ mod caches;
 pub mod claim;
 mod consent;
 pub(crate) mod documents;
+mod edits;
 mod explain;
 mod findings;
 pub mod framing;
@@ -27,6 +28,7 @@ mod trial;
 mod unmet;
 
 pub use documents::DocumentReport;
+pub use edits::EditReport;
 pub(crate) use findings::Established;
 pub use findings::IgnoredName;
 pub use pages::Pages;

@@ -8,7 +8,7 @@ use std::{
 
 use blindnotary_template::{
     Filling, Located, Place, Template, Values,
-    shape::{Fields, Found, MAX_TEXT, NewName, Page, Peek, Pick, Secrets, Shape, Unmet},
+    shape::{Fault, Fields, Found, MAX_TEXT, NewName, Page, Peek, Pick, Secrets, Shape, Unmet, fewest},
 };
 use blindnotary_tls::Plaintext;
 use memchr::memmem;
@@ -16,6 +16,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use zeroize::Zeroizing;
 
 use super::{
+    consent,
     framing::{Head, Layout, Response, Stream, status_of},
     sharing, unmet,
 };
@@ -79,6 +80,8 @@ pub struct Met {
     pub ignored: BTreeSet<NewName>,
     /// The cookies that the pages repeat, if the template can't be met while those are veiled.
     pub uncovered: Vec<ConsentItem>,
+    /// The edits among `ignored`, and the constants of outlines that a proof would confirm.
+    pub of_outlines: Vec<ConsentItem>,
 }
 
 impl<'t> Pages<'t> {
@@ -454,17 +457,25 @@ impl<'t> Pages<'t> {
     ) -> std::result::Result<Met, Unmet> {
         let pages = self.in_order();
         loop {
-            let shape = self.shape.ignoring(&ignored).map_err(|_| Unmet::NewNames(ignored.clone()))?;
+            let shape = self.shape.ignoring(&ignored).map_err(|error| {
+                match ignored.iter().any(|it| it.edit().is_some()) {
+                    true => Unmet::At { place: error.place, fault: Fault::Differs, spot: None },
+                    false => Unmet::NewNames(ignored.clone()),
+                }
+            })?;
             match shape.pick_for(&pages, ids) {
                 Ok(picks) => {
                     return Ok(Met {
                         fields: shape.read(&pages, &picks)?,
+                        of_outlines: consent::of_outlines(&shape, &pages)?,
                         picks,
                         ignored,
                         uncovered: Vec::new(),
                     });
                 }
-                Err(Unmet::NewNames(names)) if !names.is_subset(&ignored) => ignored.extend(names),
+                Err(Unmet::NewNames(names)) if fewest(&(&names | &ignored)) != ignored => {
+                    ignored = fewest(&(&names | &ignored));
+                }
                 Err(unmet) => return Err(unmet),
             }
         }

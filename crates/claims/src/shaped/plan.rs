@@ -29,6 +29,8 @@ pub struct Plan {
     pub secrets: SentValues,
     /// The cookies that had to be uncovered, which needs consent.
     pub uncovered: Vec<ConsentItem>,
+    /// What else needs it in pages that have outlines.
+    pub of_outlines: Vec<ConsentItem>,
 }
 
 /// Makes all of a proof but its attestations. `preview` is given what it will show, before the slow part.
@@ -71,11 +73,13 @@ impl Plan {
             ignored = pages.meet(ignored)?.ignored;
         }
         let (mut picks, mut fields, mut uncovered) = (Vec::new(), Vec::new(), Vec::new());
+        let mut of_outlines = Vec::new();
         for pages in &fetches {
             let met = pages.meet(ignored)?;
             picks.push(met.picks);
             fields.push(met.fields);
             uncovered.extend(met.uncovered);
+            of_outlines.extend(met.of_outlines);
             ignored = met.ignored;
         }
 
@@ -94,7 +98,7 @@ impl Plan {
             shown: shown.into_iter().map(|(name, values)| ShownField { name, values }).collect(),
             ignored: ignored.into_iter().collect(),
         };
-        Ok(Self { claim, picks, fields, secrets, uncovered })
+        Ok(Self { claim, picks, fields, secrets, uncovered, of_outlines })
     }
 }
 

@@ -135,6 +135,7 @@ impl Pages<'_> {
         let told = Told {
             fields: std::slice::from_ref(&met.fields),
             ignored: &Vec::from_iter(met.ignored.iter().cloned()),
+            of_outlines: &met.of_outlines,
             holes: self.shown_holes.clone(),
             documents: self.documents().collect(),
             headers: heads.flat_map(|head| head.headers).map(|header| header.value).collect(),

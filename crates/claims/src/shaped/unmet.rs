@@ -42,6 +42,7 @@ pub(super) fn shortfall(template: &Template, unmet: &Unmet) -> Error {
         | Fault::TooManyRows
         | Fault::SameRow
         | Fault::Cursor
+        | Fault::TooManyEdits
         | Fault::TooManyNames => mismatch(unmet).because("changed"),
         // A row that a word could have left out needs no layout until that word is tested.
         Fault::Missing | Fault::Type | Fault::TooWide

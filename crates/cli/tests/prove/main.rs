@@ -24,6 +24,7 @@ mod liar;
 mod library;
 mod logins;
 mod modes;
+mod outlines;
 mod posts;
 mod puppet;
 mod ready;

@@ -20,7 +20,7 @@ use crate::{
     tap::Fate,
 };
 
-const BIND: [&str; 4] = ["--template", "template.json", "--bind", "loan 7"];
+pub const BIND: [&str; 4] = ["--template", "template.json", "--bind", "loan 7"];
 
 impl Stage {
     /// A stage on which each request of a template needs a session of its own.

@@ -14,7 +14,7 @@ use blindnotary_zk::relation::reading::is_unmasked;
 pub use self::offers::Offer;
 use self::rows::Taken;
 pub use self::value::{Found, Value, is_letter};
-use crate::changed::are_within_limits;
+use crate::changed::{check_limits, fewest};
 use crate::language::{Body, Request, Shape};
 use crate::markup::{self, csv};
 use crate::{Edition, Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
@@ -134,7 +134,7 @@ impl Shape {
     }
 
     /// How markup is read depends on the picks. Without any, it offers all its rows.
-    fn match_pages(&self, pages: &Pages, picks: Option<&[Pick]>) -> Result<Vec<Matched>, Unmet> {
+    pub(crate) fn match_pages(&self, pages: &Pages, picks: Option<&[Pick]>) -> Result<Vec<Matched>, Unmet> {
         if !self.allows(&Vec::from_iter(pages.iter().map(Vec::len))) {
             return Err(Unmet::Pages);
         }
@@ -208,11 +208,9 @@ impl Shape {
             let values = field.together(values).map_err(|fault| Unmet::at(&field.place, fault))?;
             fields.insert(field.name.clone(), values);
         }
-        match taken.new_names {
-            names if names.is_empty() => Ok(fields),
-            names if are_within_limits(&names) => Err(Unmet::NewNames(names)),
-            _ => Err(Unmet::at("/requests", Fault::TooManyNames)),
-        }
+        let names = fewest(&taken.new_names);
+        check_limits(&names).map_err(|fault| Unmet::at("/requests", fault))?;
+        if names.is_empty() { Ok(fields) } else { Err(Unmet::NewNames(names)) }
     }
 }
 

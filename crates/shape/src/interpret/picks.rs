@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Found, Matched, Row, Value};
-use crate::language::{Shape, Take};
+use crate::language::{Body, Shape, Take};
 use crate::{Fault, Pages, Pick, Spot, Unmet};
 
 /// The most owners of joint lists that are tried, since each costs a pass over all rows.
@@ -56,11 +56,19 @@ impl Shape {
     /// Like [`Shape::pick`], but it takes no row whose link or other id differs from the one that `ids` has by its name.
     pub fn pick_for(&self, pages: &Pages, ids: &BTreeMap<String, String>) -> Result<Vec<Pick>, Unmet> {
         let matched = self.match_pages(pages, None)?;
+        let is_read_by_picks =
+            self.requests.iter().any(|it| matches!(it.body, Body::Markup(_) | Body::Csv(_)));
         let attempt = |with_new_names: bool| {
             let picks = self.choose(&matched, with_new_names, ids);
-            self.read(pages, &picks).map(|_| picks)
+            let read = if is_read_by_picks {
+                self.read(pages, &picks)
+            } else {
+                self.read_matched(pages, &matched, &picks)
+            };
+            read.map(|_| picks)
         };
-        attempt(false).or_else(|_| attempt(true))
+        attempt(false)
+            .or_else(|unmet| if let Unmet::NewNames(_) = unmet { Err(unmet) } else { attempt(true) })
     }
 
     /// What is behind the error of [`Shape::pick`]. If no row of a list even reaches its tests, the bank has

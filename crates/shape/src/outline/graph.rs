@@ -45,8 +45,8 @@ pub struct Way<'a> {
     /// Without one it reads nothing.
     pub token: Option<&'a Token>,
     pub stance: Stance,
-    /// If it is an edit that no taken row may have, the index of that row's list.
-    pub bars: Option<usize>,
+    /// The edit that it starts, if no taken row may have that.
+    pub bars: Option<&'a Applied>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,7 +89,15 @@ impl<'a> Builder<'a> {
         self.positions.len() - 1
     }
 
-    fn way(&mut self, from: usize, to: usize, token: Option<&'a Token>, stance: Stance, bars: Option<usize>) {
+    fn way(
+        &mut self,
+        from: usize,
+        to: usize,
+        token: Option<&'a Token>,
+        stance: Stance,
+        edit: Option<&'a Applied>,
+    ) {
+        let bars = edit.filter(|it| it.bars.is_some());
         self.positions[from].ways.push(Way { to, token, stance, bars });
     }
 
@@ -121,7 +129,7 @@ impl<'a> Builder<'a> {
         for (index, node) in sequence.nodes.iter().enumerate() {
             for edit in self.edits_at(node.place, stance) {
                 if let Effect::Omit(count) = edit.effect {
-                    self.way(before[index], after[index + count - 1], None, stance, edit.bars);
+                    self.way(before[index], after[index + count - 1], None, stance, Some(edit));
                 }
             }
         }
@@ -140,7 +148,7 @@ impl<'a> Builder<'a> {
         for edit in self.edits_at(place, stance) {
             let Effect::Add(added) = &edit.effect else { continue };
             let start = self.position();
-            self.way(from, start, None, stance, edit.bars);
+            self.way(from, start, None, stance, Some(edit));
             // Its own places have numbers that mean nothing in the outline.
             let edits = std::mem::take(&mut self.edits);
             let end = self.sequence(added, start, stance);
@@ -154,7 +162,7 @@ impl<'a> Builder<'a> {
         node.others.iter().for_each(|other| self.way(from, at, Some(other), stance, None));
         for edit in self.edits_at(node.place, stance) {
             if let Effect::Swap(token) = &edit.effect {
-                self.way(from, at, Some(token), stance, edit.bars);
+                self.way(from, at, Some(token), stance, Some(edit));
             }
         }
         let stance = stance.later();

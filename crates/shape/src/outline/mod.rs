@@ -7,7 +7,7 @@
 //! ```
 //! use blindnotary_shape::{Page, Shape};
 //!
-//! let shape = Shape::parse_closed(r#"{
+//! let shape = Shape::parse(r#"{"version": 4,
 //!     "requests": [{"content_type": "text/html", "outline": ["<p>Balance: <b>{funds}</b></p>"]}],
 //!     "fields": {"funds": {"type": "amount", "like": "$1,234.56", "at_least": "5000"}}}"#)?;
 //! let pages = [vec![Page {
@@ -48,8 +48,10 @@ use blindnotary_text::Charset;
 pub use self::cut::Refusal;
 use self::cut::context::Context;
 use self::edit::Applied;
+pub(crate) use self::edit::are_within_limits;
 pub use self::edit::{Answer, Change, Edit, MAX_EDIT_BYTES, MAX_EDITS, Placed};
 use self::parse::{Parser, mask};
+pub use self::read::Told;
 use self::tree::{Form, Piece, Reads, Role, Sequence};
 pub use self::write::{Mark, draft};
 use crate::json::unescape;
@@ -185,13 +187,12 @@ impl Shape {
     }
 
     /// The texts and tags of an outline that `page` matches and that could be guesses about the borrower: those with a
-    /// digit, and those in a row, a choice or an optional part. Each follows the pointer to its line.
+    /// digit, and those in a row, a choice or an optional part.
     ///
     /// Consent must list them, since a proof confirms them. `page` is one of the request with this index.
-    pub fn confirmed(&self, request: usize, page: &Page<&[u8]>) -> Result<Vec<(String, String)>, Unmet> {
+    pub fn confirmed(&self, request: usize, page: &Page<&[u8]>) -> Result<Vec<Told>, Unmet> {
         let Body::Outline(outline) = &self.requests[request].body else { return Ok(Vec::new()) };
         let shape = self.for_text(page.body, false);
-        let told = outline.reading(&shape, page.body)?.told;
-        Ok(told.into_iter().map(|(offset, text)| (outline.line(offset), text.to_owned())).collect())
+        Ok(outline.reading(&shape, page.body)?.told.into_values().map(Told::of).collect())
     }
 }

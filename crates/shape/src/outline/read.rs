@@ -1,17 +1,18 @@
 //! Reads a page in the clear: its rows, and the values in them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 
-use super::Outline;
 use super::graph::{Graph, Mode, Taking};
 use super::items::Items;
 use super::search::{self, Move};
-use super::tree::{Hole, Role, Token};
+use super::tree::{Hole, Part, Reads, Role, Token};
+use super::write::is_styling;
+use super::{Edit, Outline};
 use crate::interpret::{self, Matched};
 use crate::language::Take;
-use crate::{Escapes, Fault, Found, Shape, Unmet};
+use crate::{Escapes, Fault, Found, NewName, Shape, Unmet};
 
 /// One match of a page. Any other has the same fields in every row that can be taken.
 #[derive(Default)]
@@ -20,7 +21,30 @@ pub struct Reading<'a> {
     pub rows: Vec<Row>,
     pub values: Vec<Value<'a>>,
     /// The written tokens that a proof would confirm, and of which a borrower must be told, by their offsets.
-    pub told: BTreeSet<(usize, &'a str)>,
+    pub told: BTreeMap<usize, &'a Token>,
+}
+
+/// A text or a tag of an outline that a proof confirms.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Told {
+    /// As the outline has it.
+    pub written: String,
+    /// Whether it has words or a figure that a person could recognise, and isn't only a tag or its styling.
+    pub is_content: bool,
+}
+
+impl Told {
+    pub(super) fn of(token: &Token) -> Self {
+        let has_constant =
+            |part: &Part| part.pieces.iter().any(|it| it.hole().is_none_or(|it| it.role == Role::Choice));
+        let has_figure = |part: &Part| !is_styling(&part.name) && part.written.contains(char::is_numeric);
+        let is_content =
+            |part: &Part| if token.reads == Reads::Text { has_constant(part) } else { has_figure(part) };
+        Self {
+            written: token.told.clone().unwrap_or_default(),
+            is_content: token.parts.iter().any(is_content),
+        }
+    }
 }
 
 pub struct Row {
@@ -28,8 +52,10 @@ pub struct Row {
     /// The index of the row that it stands in.
     pub parent: Option<usize>,
     pub first_tag: Range<usize>,
-    /// Whether it has fields, and no edit that only other rows may have.
+    /// Whether it has fields.
     pub may_be_taken: bool,
+    /// The further edits with which it can be taken, since it has some that only other rows may have.
+    needs: BTreeSet<NewName>,
 }
 
 /// What a field or a gate takes.
@@ -64,9 +90,15 @@ impl Outline {
             {
                 if let Some((list, may_be_taken)) = way.stance.list.zip(way.stance.starts_row) {
                     let parent = reading.open_row(shape.lists[list].parent);
-                    reading.rows.push(Row { list, parent, first_tag: span.clone(), may_be_taken });
+                    reading.rows.push(Row {
+                        list,
+                        parent,
+                        first_tag: span.clone(),
+                        may_be_taken,
+                        needs: BTreeSet::new(),
+                    });
                 }
-                reading.told.extend(token.told.as_deref().map(|told| (token.offset, told)));
+                reading.told.extend(token.told.as_ref().map(|_| (token.offset, token)));
                 let row = reading.open_row(way.stance.list);
                 for (hole, span) in
                     items.fill(token, span, way.stance.mode == Mode::Untaken).into_iter().flatten()
@@ -77,29 +109,44 @@ impl Outline {
                     }
                 }
             }
-            if let Some(row) = way.bars.and_then(|list| reading.open_row(Some(list))) {
-                reading.rows[row].may_be_taken = false;
+            if let Some((edit, row)) = way.bars.and_then(|edit| Some((edit, reading.open_row(edit.bars)?))) {
+                reading.rows[row]
+                    .needs
+                    .insert(Edit { in_taken_row: true, ..edit.placed.edit.clone() }.name());
             }
         }
         Ok(reading)
     }
 
-    /// What the interpreter needs of `page`. A row's pick is its `<`.
+    /// What the interpreter needs of `page`. A row's pick is its `<`, and the edits that the page needs are new names.
     pub(crate) fn read(&self, shape: &Shape, page: &[u8]) -> Result<Matched, Unmet> {
-        let reading = self.reading(shape, page)?;
+        if let Ok(reading) = self.reading(shape, page) {
+            return self.matched(shape, page, &reading);
+        }
+        let edits = Self { edits: [].into(), ..self.clone() }.align(shape, page)?;
+        let edited =
+            self.with(&mut shape.clone(), &edits).map_err(|it| Unmet::at(&it.place, Fault::Differs))?;
+        let mut matched = edited.matched(shape, page, &edited.reading(shape, page)?)?;
+        matched.new_names.extend(edits.iter().map(Edit::name));
+        Ok(matched)
+    }
+
+    fn matched(&self, shape: &Shape, page: &[u8], reading: &Reading) -> Result<Matched, Unmet> {
         let empty = |parent: Option<usize>| {
             let lists = shape.lists.iter().enumerate();
             let ones = lists.filter(|(_, it)| {
                 (it.request, it.parent, it.take) == (self.written.request, parent, Take::One)
             });
-            Ok(Matched { ones: ones.map(|(index, _)| index).collect(), ..Matched::default() })
+            Matched { ones: ones.map(|(index, _)| index).collect(), ..Matched::default() }
         };
         let unmet =
             |row: &Row| Unmet::at(&shape.lists[row.list].place, Fault::Test).near(row.first_tag.start);
         // The page comes first, and then its rows.
-        let rows =
-            reading.rows.iter().map(|it| if it.may_be_taken { empty(Some(it.list)) } else { Err(unmet(it)) });
-        let mut all = Vec::from_iter([empty(None)].into_iter().chain(rows));
+        let rows = reading.rows.iter().map(|row| match row.may_be_taken {
+            true => Ok(Matched { new_names: row.needs.clone(), ..empty(Some(row.list)) }),
+            false => Err(unmet(row)),
+        });
+        let mut all = Vec::from_iter([Ok(empty(None))].into_iter().chain(rows));
         let index = |row: Option<usize>| row.map_or(0, |row| row + 1);
         for value in &reading.values {
             let Ok(matched) = &mut all[index(value.row)] else { continue };

@@ -30,18 +30,10 @@ impl Shape {
 
     /// Like [`Shape::parse`], in any edition.
     pub fn parse_as(text: &str, edition: Edition) -> Result<Self, ShapeError> {
-        Self::parse_with(text, edition, false)
-    }
-
-    /// Like [`Shape::parse`], but a request may have an [outline](crate::outline). No template has one yet.
-    pub fn parse_closed(text: &str) -> Result<Self, ShapeError> {
-        Self::parse_with(text, Edition::V7, true)
-    }
-
-    fn parse_with(text: &str, edition: Edition, takes_outlines: bool) -> Result<Self, ShapeError> {
-        let longest = if takes_outlines { MAX_CLOSED } else { MAX_SHAPE };
-        if text.len() > longest {
-            return Err(ShapeError::new("", format!("a shape may have {longest} bytes")));
+        let too_long = |longest: usize| ShapeError::new("", format!("a shape may have {longest} bytes"));
+        let len = text.len();
+        if len > MAX_CLOSED {
+            return Err(too_long(MAX_CLOSED));
         }
         // A skeleton stands three levels down.
         let json = Json::parse(text.as_bytes(), MAX_DEPTH + 3).map_err(|error| ShapeError::new("", error))?;
@@ -58,6 +50,9 @@ impl Shape {
             .map_err(|error| ShapeError::new("", error))?
             .into();
         let is_closed = edition > Edition::V6 && object.optional("version", |it| it.number(4..=4))?.is_some();
+        if !is_closed && len > MAX_SHAPE {
+            return Err(too_long(MAX_SHAPE));
+        }
         let mut shape = Self {
             edition,
             is_closed,
@@ -83,10 +78,7 @@ impl Shape {
         link.into_iter().for_each(|link| shape.fields[link].is_link = true);
 
         let requests = object.needed("requests")?;
-        requests
-            .items(MAX_PAGES)?
-            .iter()
-            .try_for_each(|request| shape.add_request(request, takes_outlines))?;
+        requests.items(MAX_PAGES)?.iter().try_for_each(|request| shape.add_request(request))?;
         let pages: usize = shape.requests.iter().map(|request| request.most_pages).sum();
         requests.require(pages <= MAX_PAGES, format!("they may have {MAX_PAGES} pages together"))?;
         let rows: usize = shape.lists.iter().map(|list| list.most).sum();
@@ -145,7 +137,7 @@ impl Shape {
         })
     }
 
-    fn add_request(&mut self, source: &Source, takes_outlines: bool) -> Result<(), ShapeError> {
+    fn add_request(&mut self, source: &Source) -> Result<(), ShapeError> {
         let mut object = source.object()?;
         let most_pages = object.optional("pages", |it| it.number(1..=MAX_PAGES))?.unwrap_or(1);
         let content_type =
@@ -161,7 +153,8 @@ impl Shape {
         let body = if let Some(units) = object.members.remove("markup") {
             let dialect = dialect(&mut object, source, &content_type, self.edition)?;
             Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
-        } else if takes_outlines && let Some(lines) = object.members.remove("outline") {
+        } else if let Some(lines) = object.members.remove("outline") {
+            lines.require(self.is_closed, "an outline needs \"version\": 4")?;
             source.require(paging.cursor.is_none(), "an outline has no `cursor`")?;
             let is_html = dialect(&mut object, source, &content_type, self.edition)? == Dialect::Html;
             Body::Outline(Outline::parse(self, &lines, &mut object, is_html, charset)?)

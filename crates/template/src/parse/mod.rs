@@ -22,7 +22,7 @@ use crate::{
     json::Json,
     mistakes::Mistakes,
     request::Request,
-    template::{Template, check_current},
+    template::{Template, check_current, longest},
     url::Url,
 };
 
@@ -90,15 +90,16 @@ pub(crate) fn parse(text: &str, selecting: Option<&'static Selecting>) -> Result
 }
 
 fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistakes) -> Option<Template> {
-    if text.len() > MAX_TEMPLATE {
-        mistakes
-            .add("", format_args!("the template has {} bytes, and the limit is {MAX_TEMPLATE}", text.len()));
-        return None;
-    }
+    let fits = |limit: usize| {
+        let problem = || format!("the template has {} bytes, and the limit is {limit}", text.len());
+        (text.len() <= limit).then_some(()).ok_or_else(problem)
+    };
+    mistakes.note("", fits(MAX_TEMPLATE))?;
     let json = Json::parse(text.trim_start_matches('\u{feff}'));
     let json = mistakes.note("", json.map_err(|error| format!("the template isn't valid JSON: {error}")))?;
     // The keys of an unknown version aren't mistakes, so this comes first.
     let version = version(&Object::open(&json, String::new(), mistakes)?, mistakes)?;
+    mistakes.note("", fits(longest(version)))?;
     if selecting.is_none() {
         mistakes.note("", check_current(version))?;
     }

@@ -193,6 +193,7 @@ impl Loan {
             fields: Vec::new(),
             secrets,
             uncovered: Vec::new(),
+            of_outlines: Vec::new(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Finds the edits of an honest borrower, by aligning each page with its outline.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::spots::{self, Spot};
 use super::{Change, Edit, are_within_limits};
@@ -12,7 +12,7 @@ use crate::outline::items::Items;
 use crate::outline::search::{self, Move, Point};
 use crate::outline::tree::{Form, Part, Reads};
 use crate::outline::write::Writer;
-use crate::{Fault, Pages, Pick, Unmet};
+use crate::{Fault, NewName, Pages, Unmet};
 
 /// What one repair costs, besides a unit for each byte that it has the lender read.
 const COST: usize = 40;
@@ -27,77 +27,34 @@ enum Repair {
     Swap,
 }
 
-/// A change that a page has once.
-struct Occurrence {
-    place: u32,
-    change: Change,
-    /// Its row's list and offset, if that row has fields.
-    row: Option<(usize, usize)>,
-}
-
 impl Shape {
     /// The edits with which `pages` fit their outlines, which are none if they fit already. They show no secret that the
     /// shape [veils](Shape::veiling), and allow a taken row only what the best rows need.
     pub fn find_edits(&self, pages: &Pages) -> Result<BTreeSet<Edit>, Unmet> {
         let shape = self.edited(&BTreeSet::new()).expect("an outline needs no edit");
-        // Each change, with the rows that have it. Those of a list of all have no pick here.
-        let mut found: BTreeMap<(usize, u32, Change), Vec<Option<Pick>>> = BTreeMap::new();
-        for (request, outline) in shape.outlines() {
-            let earlier: usize = pages.iter().take(request).map(Vec::len).sum();
-            for (page, text) in (earlier..).zip(pages.get(request).ok_or(Unmet::Pages)?) {
-                let aligned = outline.align(&shape.for_text(text.body, false), text.body);
-                for it in aligned.map_err(|unmet| unmet.moved(|spot| spot.page = page))? {
-                    let is_picked = |list: usize| !matches!(shape.lists[list].take, Take::All(_));
-                    let pick = it.row.map(|(list, offset)| is_picked(list).then_some(Pick { page, offset }));
-                    found.entry((request, it.place, it.change)).or_default().extend(pick);
-                }
-            }
-        }
-        let taking = |is_taken: &dyn Fn(&Pick) -> bool| {
-            BTreeSet::from_iter(found.iter().map(|((request, place, change), rows)| Edit {
-                request: *request,
-                place: *place,
-                change: change.clone(),
-                in_taken_row: rows.iter().any(|row| row.as_ref().is_none_or(is_taken)),
-            }))
+        let names = match shape.pick(pages) {
+            Ok(_) => BTreeSet::new(),
+            Err(Unmet::NewNames(names)) => names,
+            Err(_) => shape.match_pages(pages, None)?.into_iter().flat_map(|it| it.new_names).collect(),
         };
-        let [fewest, most] = [false, true].map(|is_taken| taking(&|_| is_taken));
-        if !are_within_limits(&fewest) {
-            return Err(Unmet::at("/requests", Fault::TooManyEdits));
-        }
-        let plain = shape.edited(&fewest).map_err(|error| Unmet::at(&error.place, Fault::Differs))?;
-        if fewest == most || plain.pick(pages).is_ok() {
-            return Ok(fewest);
-        }
-        Ok(match shape.edited(&most).map(|edited| edited.pick(pages)) {
-            Ok(Ok(picks)) => taking(&|row| picks.contains(row)),
-            Ok(Err(_)) => most,
-            Err(_) => fewest,
-        })
+        Ok(names.iter().filter_map(NewName::edit).collect())
     }
 }
 
 impl Outline {
-    fn align(&self, shape: &Shape, page: &[u8]) -> Result<Vec<Occurrence>, Unmet> {
+    /// The edits that `page` needs. None is allowed in a taken row, unless that row's list takes all.
+    pub(crate) fn align(&self, shape: &Shape, page: &[u8]) -> Result<BTreeSet<Edit>, Unmet> {
         let (root, graph) = (self.cut(page)?, Graph::of(shape, self, Taking::None));
         let items = Items::of(shape, page, &root);
         let spots = spots::all(&self.written.root);
         let row_starts = spots.iter().filter_map(Spot::row_start).collect();
         let aligner = Aligner { outline: self, graph: &graph, items: &items, spots, row_starts };
-        let mut found: Vec<Occurrence> = Vec::new();
-        // The offset of each list's last row.
-        let mut rows = BTreeMap::new();
+        let mut found: Vec<Edit> = Vec::new();
         let mut last = None;
         // Repairs get past any item, so a failure is where they don't get past the outline.
         let path =
             search::cheapest(self, &graph, &items, |point| aligner.repairs(point), |miss| miss.offset)?;
         for (point, step) in path {
-            if let Move::Way(_) | Move::Repair(Repair::Swap) = step {
-                let way =
-                    if let Move::Way(way) = step { way } else { &graph.positions[point.position].ways[0] };
-                let started = way.stance.starts_row.and(way.stance.list);
-                rows.extend(started.map(|list| (list, items.all[items.next(point.item)].span.start)));
-            }
             let repair = if let Move::Repair(repair) = step { Some(repair) } else { None };
             let goes_on = std::mem::replace(&mut last, repair) == repair;
             let Some((repair, (place, spot))) = repair.zip(aligner.spot(point)) else { continue };
@@ -112,11 +69,18 @@ impl Outline {
                     *markup += &more
                 }
                 (_, change) => {
-                    found.push(Occurrence { place, change, row: spot.counted_row.map(|it| (it, rows[&it])) })
+                    let in_taken_row =
+                        spot.counted_row.is_some_and(|it| matches!(shape.lists[it].take, Take::All(_)));
+                    found.push(Edit { request: self.written.request, place, change, in_taken_row })
                 }
             }
         }
-        Ok(found)
+        let found = BTreeSet::from_iter(found);
+        if are_within_limits(&found) {
+            Ok(found)
+        } else {
+            Err(Unmet::at(&self.written.place, Fault::TooManyEdits))
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod align;
 mod fold;
+mod name;
 mod spots;
 
 use std::collections::BTreeSet;
@@ -63,6 +64,12 @@ pub struct Placed {
     pub old: String,
     /// The texts that it adds or swaps in, without tags or character references.
     pub words: String,
+    /// Likewise the texts of `old`.
+    pub old_words: String,
+    /// The outline's last text before it that has a word, with its holes in braces.
+    pub before: String,
+    /// Likewise the first after it.
+    pub after: String,
     /// Whether it is in a kind of row that has fields.
     pub is_in_counted_row: bool,
     /// Whether an amendment may cover it. Beside a list of all, it could otherwise be the largest debt.
@@ -78,7 +85,7 @@ pub struct Applied {
     pub bars: Option<usize>,
     /// If it is in a kind of row that has fields, the last place of that.
     row: Option<u32>,
-    placed: Placed,
+    pub placed: Placed,
 }
 
 #[derive(Debug)]
@@ -89,12 +96,13 @@ pub enum Effect {
 }
 
 impl Change {
-    fn markup(&self) -> &str {
+    /// What it adds or swaps in.
+    pub fn markup(&self) -> &str {
         if let Self::Add(markup) | Self::Swap(markup) = self { markup } else { "" }
     }
 }
 
-fn are_within_limits(edits: &BTreeSet<Edit>) -> bool {
+pub fn are_within_limits(edits: &BTreeSet<Edit>) -> bool {
     edits.len() <= MAX_EDITS
         && edits.iter().map(|it| it.change.markup().len()).sum::<usize>() <= MAX_EDIT_BYTES
 }
@@ -111,17 +119,7 @@ impl Shape {
         }
         let mut shape = self.clone();
         for (request, outline) in self.outlines() {
-            let spots = spots::all(&outline.written.root);
-            let apply = |edit: &Edit| {
-                let spot = spots.get(edit.place as usize);
-                let spot =
-                    spot.ok_or_else(|| ShapeError::new(&outline.written.place, "an edit names no place"))?;
-                let error = |flaw: Flaw| ShapeError::new(&outline.line(spot.offset()), flaw.cause);
-                outline.apply(&mut shape, spot, edit).map_err(error)
-            };
-            let edits =
-                edits.iter().filter(|it| it.request == request).map(apply).collect::<Result<_, _>>()?;
-            let edited = Outline { edits, ..outline.clone() };
+            let edited = outline.with(&mut shape, edits)?;
             if !edited.edits.is_empty() {
                 twice::check(&shape, &edited)?;
             }
@@ -137,6 +135,19 @@ impl Shape {
 }
 
 impl Outline {
+    /// This outline with those of `edits` that are its own. A page may then match twice.
+    pub(super) fn with(&self, shape: &mut Shape, edits: &BTreeSet<Edit>) -> Result<Self, ShapeError> {
+        let spots = spots::all(&self.written.root);
+        let apply = |edit: &Edit| {
+            let spot = spots.get(edit.place as usize);
+            let spot = spot.ok_or_else(|| ShapeError::new(&self.written.place, "an edit names no place"))?;
+            self.apply(shape, spot, edit)
+                .map_err(|flaw| ShapeError::new(&self.line(spot.offset()), flaw.cause))
+        };
+        let own = edits.iter().filter(|it| it.request == self.written.request);
+        Ok(Self { edits: own.map(apply).collect::<Result<_, _>>()?, ..self.clone() })
+    }
+
     fn apply(&self, shape: &mut Shape, spot: &Spot, edit: &Edit) -> Parsed<Applied> {
         let flaw = |cause| Flaw::new(0, cause);
         require(
@@ -179,7 +190,15 @@ impl Outline {
             Effect::Omit(_) => Vec::new(),
         };
         let texts = new.iter().filter(|token| token.reads == Reads::Text).map(|token| words(&token.parts[0]));
+        let (start, end) = (spot.offset(), spot.offset() + old.len());
+        let own = Vec::from_iter(tokens(&self.written.root).filter(|token| token.reads == Reads::Text));
+        let [first, last] = [start, end].map(|offset| own.partition_point(|token| token.offset < offset));
+        let said =
+            |token: &&Token| token.pieces().any(|it| it.hole().is_none()).then(|| words(&token.parts[0]));
         let placed = Placed {
+            old_words: Vec::from_iter(own[first..last].iter().map(|token| words(&token.parts[0]))).join(" "),
+            before: own[..first].iter().rev().find_map(said).unwrap_or_default(),
+            after: own[last..].iter().find_map(said).unwrap_or_default(),
             edit: edit.clone(),
             line: self.line(spot.offset()),
             old: old.to_owned(),
@@ -203,7 +222,8 @@ fn tokens(sequence: &Sequence) -> impl Iterator<Item = &Token> {
 
 /// What a person reads for a text or an attribute of an edit.
 fn words(part: &Part) -> String {
-    blindnotary_text::unescape(part.written.replace("<!---->", "").replace("{byte 7b}", "{")).into_owned()
+    let text = blindnotary_text::unescape(part.written.replace("<!---->", "").replace("{byte 7b}", "{"));
+    Vec::from_iter(text.split_whitespace()).join(" ")
 }
 
 /// Whether an added token is a script, or may show a digit.

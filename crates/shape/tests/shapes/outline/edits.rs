@@ -108,7 +108,7 @@ fn a_row_with_an_edit_is_taken_only_if_the_edit_says_so() {
     let page = PAGE.replace("0.00</td><td>USD", "0.00</td><td>JPY");
     let edit = rig.mended(&page).shape.edits().next().unwrap().edit.clone();
     let understated = rig.edited(&[Edit { in_taken_row: false, ..edit }].into()).unwrap();
-    assert_eq!(understated.refuses(&page), Fault::NoRow);
+    assert_eq!(understated.refuses(&page), Fault::Differs);
     assert_eq!(spelled(&understated.accepts(page.replace("$1.00", "$5,500.00")), "funds"), ["$5,500.00"]);
 }
 
@@ -274,6 +274,6 @@ fn consent_lists_the_constants_that_could_be_guesses() {
     let rig = Rig::new(outline, json!({}));
     let page = "<h1>Bank</h1><p>Born 1990</p><p>Diabetic</p><p>Ms</p><li class=\"vip\">a</li>";
     let confirmed = rig.shape.confirmed(0, &rig.pages(page.as_bytes())[0][0]).unwrap();
-    let texts = Vec::from_iter(confirmed.iter().map(|(_, text)| text));
+    let texts = Vec::from_iter(confirmed.iter().map(|it| &it.written));
     assert_eq!(texts, ["Born 1990", "<p>", "Diabetic", "{one of Mr|Ms}", "<li class=\"vip\">", "{text}"]);
 }

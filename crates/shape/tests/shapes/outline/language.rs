@@ -7,9 +7,10 @@ use super::{Rig, all, one, parse, refuses, text, xml};
 
 #[test]
 fn only_a_closed_shape_has_outlines() {
-    let text = text("<p>{funds}</p>", json!({})).to_string();
-    assert!(Shape::parse(&text).is_err());
-    Shape::parse_closed(&text).unwrap();
+    let mut text = text("<p>{funds}</p>", json!({}));
+    Shape::parse(&text.to_string()).unwrap();
+    text.as_object_mut().unwrap().remove("version");
+    assert!(Shape::parse(&text.to_string()).unwrap_err().cause.contains("an outline needs"));
 }
 
 #[test]

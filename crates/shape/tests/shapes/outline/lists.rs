@@ -161,7 +161,7 @@ fn rows_are_picked_from_several_pages() {
     let mut text = text("<h1>{owner}</h1>{rows pay}<p>{tx}: {pay}</p>{end}", request);
     text["fields"]["owner"] = json!({"type": "id", "pattern": "c[0-9]{4}"});
     text["link"] = "owner".into();
-    let shape = Shape::parse_closed(&text.to_string()).unwrap();
+    let shape = Shape::parse(&text.to_string()).unwrap();
     let compiled = shape.compile().unwrap();
     let head = &b"HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n"[..];
     let bodies = ["<h1>c1234</h1><p>t1: $1.00</p><p>t2: $5,000.00</p>", "<h1>c1234</h1><p>t3: $4,000.00</p>"];

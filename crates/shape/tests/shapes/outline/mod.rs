@@ -40,11 +40,11 @@ pub fn text(outline: &str, request: Value) -> Value {
     let fields = Value::from_iter(usual.as_object().unwrap().clone().into_iter().filter(is_named));
     let mut all = json!({"content_type": "text/html", "outline": Vec::from_iter(outline.lines())});
     all.as_object_mut().unwrap().extend(request.as_object().unwrap().clone());
-    json!({"requests": [all], "fields": fields})
+    json!({"version": 4, "requests": [all], "fields": fields})
 }
 
 pub fn parse(outline: &str, request: Value) -> Result<Shape, ShapeError> {
-    Shape::parse_closed(&text(outline, request).to_string())
+    Shape::parse(&text(outline, request).to_string())
 }
 
 #[track_caller]
@@ -79,8 +79,7 @@ impl Rig {
 
     #[track_caller]
     pub fn of(text: &Value) -> Self {
-        let shape =
-            Shape::parse_closed(&text.to_string()).unwrap_or_else(|error| panic!("{error} in {text}"));
+        let shape = Shape::parse(&text.to_string()).unwrap_or_else(|error| panic!("{error} in {text}"));
         let content_type = text["requests"][0]["content_type"].as_str().unwrap();
         let head = format!("HTTP/1.1 200 OK\r\nContent-Type: {content_type}\r\n\r\n").into_bytes();
         Self { compiled: shape.compile().unwrap(), shape, head }
@@ -176,6 +175,7 @@ impl Rig {
     pub fn refuses(&self, body: impl AsRef<[u8]>) -> Fault {
         match self.verdict(&body) {
             Err(Unmet::At { fault, .. }) => fault,
+            Err(Unmet::NewNames(_)) => Fault::Differs,
             other => panic!("{other:?}: {}", body.as_ref().escape_ascii()),
         }
     }
