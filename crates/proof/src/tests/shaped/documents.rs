@@ -196,6 +196,7 @@ fn the_markers_answer_cannot_fill_up_a_cut_document() {
             fields: Vec::new(),
             secrets: Default::default(),
             uncovered: Vec::new(),
+            of_outlines: Vec::new(),
         };
         assert!(loan.submit(&plan).is_err(), "{missing}");
     }

@@ -142,6 +142,7 @@ impl Loan {
         claim.sessions[0].heads = vec![Head::of(stream.data)?];
         self.submit(&Plan {
             uncovered: Vec::new(),
+            of_outlines: Vec::new(),
             claim,
             picks: other.picks.clone(),
             fields: Vec::new(),
