@@ -123,7 +123,7 @@ fn a_list_must_support_what_is_claimed_of_it() {
 
 #[test]
 fn a_shapes_text_has_limits_and_no_repeated_key() {
-    assert_error(&" ".repeat(MAX_SHAPE + 1), "", "65536 bytes");
+    assert_error(&format!("{{}}{}", " ".repeat(MAX_SHAPE)), "", "65536 bytes");
     assert_error("{\n\"fields\": }", "", "line 2 column");
     assert_error(
         &example().to_string().replace(r#""most":16"#, r#""most":1,"most":2"#),

@@ -37,7 +37,7 @@ fn no_part_of_a_claim_can_grow_without_limit() {
     ];
     for (index, change) in changes.into_iter().enumerate() {
         let mut plan = loan.plan();
-        change(&mut plan, ",".repeat(200_000));
+        change(&mut plan, ",".repeat(2 * blindnotary_template::MAX_TEMPLATE + 1));
         assert!(!decodes(&plan.claim), "change {index}");
     }
 }
