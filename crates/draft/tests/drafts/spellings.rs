@@ -10,7 +10,7 @@ fn page(value: &str) -> String {
 }
 
 fn drafted(kind: &str, own: &str, other: &str) -> Outcome {
-    let test = if kind == "date" { "from=2026-10-02; set it.utc_offset=+00:00" } else { "at_least=5000" };
+    let test = if kind == "date" { "from=2026-10-02; set v.utc_offset=+00:00" } else { "at_least=5000" };
     draft(JSON, &[&page(own), &page(other)], &format!("{kind} v={own}; set v.{test}"))
 }
 
