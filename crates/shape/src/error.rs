@@ -151,7 +151,9 @@ pub enum Fault {
         "the row follows a line that is no row, and may be under other titles. If not, name that line in `skip`"
     )]
     Section,
-    #[error("quotes around a line break and a separator may hide rows, unless the shape says `quotes`")]
+    #[error(
+        "a quoted cell doesn't end at its quote, or has a line break though the shape doesn't say `quotes`"
+    )]
     Quotes,
     #[error("the page has an escape character, or markup that its `dialect` lacks, such as CDATA in HTML")]
     Grammar,

@@ -59,6 +59,12 @@ impl Shape {
 }
 
 impl Veil {
+    /// The veil of another text, which has each secret at the range that `moved` gives.
+    pub fn moved(&self, moved: impl Fn(Range<usize>) -> Range<usize>) -> Self {
+        let parts = self.parts.iter().map(|part| Veiled { range: moved(part.range.clone()), ..*part });
+        Self { secrets: None, parts: parts.collect() }
+    }
+
     /// The first secret that has a byte in `range`.
     pub fn within(&self, range: Range<usize>) -> Option<&Veiled> {
         let first = self.parts.partition_point(|part| part.range.end <= range.start);

@@ -83,3 +83,17 @@ fn a_page_with_more_is_proved_with_consent_and_is_changed_until_it_is_amended() 
     stage.write("amendment.json", &Amendment::sign(&template, [NewName { place, name }], &author).to_json());
     assert_eq!(stage.verify_plainly(&["--amendment", "amendment.json"]).ok()["valid"], true);
 }
+
+#[test]
+fn a_file_of_csv_is_valid_under_the_outline_of_its_table() {
+    let stage = Stage::simulated(1, &[]);
+    let request = json!({"url": format!("https://harbor.test:{}/rates.csv", stage.bank.addr().port()),
+        "headers": {"Cookie": "session={{session}}"}, "content_type": "text/csv", "outline": [
+            "<tr><td>Account</td><td>Rate</td></tr>", "{rows}<tr><td>{text}</td><td>{like rate}</td></tr>{end}",
+            "<tr><td>Savings</td><td>{rate}</td></tr>"]});
+    let template = json!({"version": 4, "holes": {"session": "random"}, "requests": [request],
+        "fields": {"rate": {"type": "amount", "like": "1234.56", "show": true}}});
+    stage.prove_outlined(&Template::parse(&template.to_string()).unwrap(), &["--will-review"]).ok();
+    let report = stage.verify_plainly(&[]).ok();
+    assert_eq!((&report["valid"], &report["fields"]["rate"]), (&json!(true), &json!("2.50")));
+}

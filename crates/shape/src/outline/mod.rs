@@ -1,4 +1,4 @@
-//! Outlines of HTML and XML: a page's tags and texts in order, so that a page with anything else doesn't match.
+//! Outlines of HTML, XML and CSV: a page's tags and texts in order, so that a page with anything else doesn't match.
 //!
 //! A request has one under the key `outline`. It is parsed, read and compiled with the rest of its [`Shape`], so this
 //! module adds only what other formats lack: [`draft`], edits, and folding those in.
@@ -25,6 +25,7 @@
 //! ```
 
 mod automaton;
+mod csv;
 mod cut;
 mod defaults;
 mod edit;
@@ -45,6 +46,7 @@ use std::sync::Arc;
 
 use blindnotary_text::Charset;
 
+pub use self::csv::{Csv, Sheet};
 pub use self::cut::Refusal;
 use self::cut::context::Context;
 use self::edit::Applied;
@@ -57,7 +59,7 @@ pub use self::write::{Mark, draft};
 use crate::json::unescape;
 use crate::language::Body;
 use crate::parse::source::{Object, Source};
-use crate::{Page, Shape, ShapeError, Unmet};
+use crate::{Escapes, Fault, Page, Shape, ShapeError, Unmet};
 
 /// The most lines of an outline.
 const MAX_LINES: usize = 1 << 15;
@@ -80,6 +82,8 @@ struct Written {
     /// The index of its request.
     request: usize,
     charset: Charset,
+    /// How a page becomes XML, if it is CSV.
+    csv: Option<Csv>,
     /// What may come before the first token.
     gap: Piece,
     root: Sequence,
@@ -90,13 +94,17 @@ fn line_at(place: &str, line_ends: &[usize], offset: usize) -> String {
     format!("{place}/{}", line_ends.partition_point(|&end| end <= offset).min(line_ends.len() - 1))
 }
 
+fn escapes(charset: Charset, csv: Option<Csv>) -> Escapes {
+    if csv.is_some() { Escapes::Csv(Some(charset)) } else { Escapes::Markup(Some(charset)) }
+}
+
 impl Outline {
     /// Parses the outline of the next request of `shape`, and takes `lists` from that `request`.
     pub fn parse(
         shape: &mut Shape,
         source: &Source,
         request: &mut Object,
-        is_html: bool,
+        (is_html, csv): (bool, Option<Csv>),
         charset: Charset,
     ) -> Result<Self, ShapeError> {
         let (mut text, mut line_ends) = (String::new(), Vec::new());
@@ -107,8 +115,9 @@ impl Outline {
         }
         let (masked, context) = (mask(&text), Context::of_page(is_html));
         let lists = request.optional("lists", Source::object)?.unwrap_or_default();
-        let (root, unused) =
-            Parser::new(&text, &masked, charset, shape).outline(context, lists).map_err(|flaw| {
+        let (root, unused) = Parser::new(&text, &masked, charset, shape)
+            .outline(context, escapes(charset, csv), lists)
+            .map_err(|flaw| {
                 let near = String::from_iter(text[flaw.offset..].chars().take_while(|&c| c != '\n').take(30));
                 ShapeError::new(
                     &line_at(&source.place, &line_ends, flaw.offset),
@@ -116,9 +125,10 @@ impl Outline {
                 )
             })?;
         unused.finish()?;
+        csv.map_or(Ok(()), |_| root.check_counted_lines(shape)).map_err(|cause| source.error(cause))?;
         let (place, request, gap) =
             (source.place.clone(), shape.requests.len(), defaults::gap(context, true));
-        let written = Written { text, line_ends, place, request, charset, gap, root };
+        let written = Written { text, line_ends, place, request, charset, csv, gap, root };
         let outline = Self { written: written.into(), edits: Arc::new([]) };
         twice::check(shape, &outline).map(|()| outline)
     }
@@ -133,6 +143,20 @@ impl Outline {
         (self.written.charset == Charset::UTF_8).then_some(cut::BYTE_ORDER_MARK)
     }
 
+    /// Whether each character of its pages must leave all of ASCII's bytes to ASCII, and not just those below `@`.
+    pub fn needs_ascii(&self) -> bool {
+        self.written.csv.map_or(self.is_xml(), |csv| csv.separator >= b'@')
+    }
+
+    /// If `page` is CSV, its table, and the shape that veils in that what `shape` does in the page.
+    fn sheet(&self, shape: &Shape, page: &[u8]) -> Result<Option<(Sheet, Shape)>, Unmet> {
+        let Some(csv) = self.written.csv else { return Ok(None) };
+        let sheet = csv.sheet(page);
+        let sheet = sheet.map_err(|it| Unmet::at(&self.written.place, Fault::Quotes).near(it.offset))?;
+        let shape = sheet.veiled(shape);
+        Ok(Some((sheet, shape)))
+    }
+
     pub fn is_xml(&self) -> bool {
         self.written.root.around.context.is_xml()
     }
@@ -145,8 +169,11 @@ impl Outline {
         other.map_or(Ok(()), |it| Err(format!("its pages are in {}, so `charset` must say so", it.name())))
     }
 
-    /// Whether its pages end with their root's end tag, so that none that is cut short can match.
+    /// Whether its pages end with their root's end tag or with a line of their own, so that none that is cut short can match.
     pub fn shows_end(&self) -> bool {
+        if self.written.csv.is_some() {
+            return self.written.root.has_last_line();
+        }
         let last = self.written.root.nodes.last().map(|node| &node.form);
         matches!(last, Some(Form::Element { start, end: Some(_), .. }) if self.is_xml() || start.name == "html")
     }
@@ -193,6 +220,8 @@ impl Shape {
     pub fn confirmed(&self, request: usize, page: &Page<&[u8]>) -> Result<Vec<Told>, Unmet> {
         let Body::Outline(outline) = &self.requests[request].body else { return Ok(Vec::new()) };
         let shape = self.for_text(page.body, false);
-        Ok(outline.reading(&shape, page.body)?.told.into_values().map(Told::of).collect())
+        let sheet = outline.sheet(&shape, page.body)?;
+        let (shape, markup) = sheet.as_ref().map_or((&*shape, page.body), |(it, shape)| (shape, &it.markup));
+        Ok(outline.reading(shape, markup)?.told.into_values().map(Told::of).collect())
     }
 }

@@ -12,7 +12,7 @@ use super::write::is_styling;
 use super::{Edit, Outline};
 use crate::interpret::{self, Matched};
 use crate::language::Take;
-use crate::{Escapes, Fault, Found, NewName, Shape, Unmet};
+use crate::{Fault, Found, NewName, Shape, Unmet};
 
 /// One match of a page. Any other has the same fields in every row that can be taken.
 #[derive(Default)]
@@ -120,6 +120,13 @@ impl Outline {
 
     /// What the interpreter needs of `page`. A row's pick is its `<`, and the edits that the page needs are new names.
     pub(crate) fn read(&self, shape: &Shape, page: &[u8]) -> Result<Matched, Unmet> {
+        match self.sheet(shape, page)? {
+            Some((sheet, shape)) => sheet.in_file(self.read_markup(&shape, &sheet.markup)),
+            None => self.read_markup(shape, page),
+        }
+    }
+
+    fn read_markup(&self, shape: &Shape, page: &[u8]) -> Result<Matched, Unmet> {
         if let Ok(reading) = self.reading(shape, page) {
             return self.matched(shape, page, &reading);
         }
@@ -183,7 +190,7 @@ impl Outline {
             let unmet = |fault| Err(Unmet::at(&self.line(value.token.offset), fault).near(value.span.start));
             return fault.filter(|_| shape.has_tests).map_or(Ok(None), unmet);
         };
-        let escapes = Escapes::Markup(Some(self.written.charset));
+        let escapes = super::escapes(self.written.charset, self.written.csv);
         let read = || {
             let spelled = spelled(bytes);
             let found = shape.veil.read(field, value.span.start, &escapes.spelling(&spelled)?, escapes)?;

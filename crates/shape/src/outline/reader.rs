@@ -5,14 +5,14 @@
 //! the labels are those of one match, and [no other match differs in a field](super::twice).
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindnotary_zk::relation::reading::{ByteSet, Field, Kinds, Label, Reader, ReadingError};
 
-use super::Outline;
 use super::automaton::{Automaton, Meaning, Thread};
 use super::graph::{Mode, Taking};
 use super::table::Edge;
+use super::{Outline, csv};
 use crate::Shape;
 use crate::compile::layout::Layout;
 use crate::compile::slot;
@@ -39,7 +39,8 @@ pub fn compile(shape: &Shape, outline: &Outline, layout: &Layout) -> Result<Read
             ends.map(|(_, field)| field.map_or(Label::None, Label::End)).max()
         },
     );
-    builder.error.take().map_or(reader, Err)
+    let reader = builder.error.take().map_or(reader, Err)?;
+    if let Some(file) = outline.written.csv { csv::reader::of(file, &reader) } else { Ok(reader) }
 }
 
 struct Builder<'a> {
@@ -110,17 +111,26 @@ pub fn picks(
     is_taken: impl Fn(usize) -> bool,
 ) -> Vec<usize> {
     let shape = shape.for_text(page, false);
-    let reading = outline.reading(&shape, page).unwrap_or_default();
+    let sheet = outline.sheet(&shape, page).ok().flatten();
+    let (shape, markup) = sheet.as_ref().map_or((&*shape, page), |(it, shape)| (shape, &it.markup));
+    let origin = |offset: usize| sheet.as_ref().map_or(offset, |(it, _)| it.origin(offset));
+    let reading = outline.reading(shape, markup).unwrap_or_default();
     let mut labels = BTreeMap::new();
+    let mut breaks_before_rows = BTreeSet::new();
     for row in &reading.rows {
-        labels.extend(layout.tallies[row.list].map(|tally| (row.first_tag.end - 1, Label::End(tally))));
+        match layout.tallies[row.list] {
+            Some(_) if sheet.is_some() => {
+                breaks_before_rows.extend(origin(row.first_tag.start).checked_sub(1))
+            }
+            tally => labels.extend(tally.map(|tally| (row.first_tag.end - 1, Label::End(tally)))),
+        }
     }
     for value in &reading.values {
         if let Some(field) = value.field.map(slot)
-            && value.row.is_none_or(|row| is_taken(reading.rows[row].first_tag.start))
+            && value.row.is_none_or(|row| is_taken(origin(reading.rows[row].first_tag.start)))
         {
-            labels.extend(value.span.clone().map(|offset| (offset, Label::Copy(field))));
-            labels.insert(value.span.end, Label::End(field));
+            labels.extend(value.span.clone().map(|offset| (origin(offset), Label::Copy(field))));
+            labels.insert(origin(value.span.end), Label::End(field));
         }
     }
     let mut picks = Vec::new();
@@ -128,7 +138,7 @@ pub fn picks(
     for (offset, &byte) in page.iter().enumerate() {
         let is_wanted = |&(_, label): &(u32, Label)| {
             let label = if let Label::Write(field, _) = label { Label::Copy(field) } else { label };
-            labels.get(&offset) == Some(&label)
+            labels.get(&offset) == Some(&label) || breaks_before_rows.contains(&offset)
         };
         let picked = reader.step(state, byte, true).filter(is_wanted);
         picks.extend(picked.map(|_| offset));

@@ -13,7 +13,7 @@ use crate::json::Json;
 use crate::language::{Body, Cursor, End, Field, Home, Kind, Request, Shape, Take};
 use crate::markup::csv::Csv;
 use crate::markup::{self, Dialect};
-use crate::outline::Outline;
+use crate::outline::{self, Outline};
 use crate::{
     Document, Edition, Escapes, MAX_CLOSED, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError,
 };
@@ -148,7 +148,7 @@ impl Shape {
         let charset = charset(&mut object, &content_type, self.edition)?;
         self.charset = Some(charset).filter(|_| self.edition > Edition::V6);
         if let Some(open) = ["markup", "csv"].iter().find_map(|&key| object.members.get(key)) {
-            open.require(!self.is_closed, "version 4 doesn't read this kind of page yet, so use version 3")?;
+            open.require(!self.is_closed, "version 4 reads markup and CSV by an `outline`")?;
         }
         let body = if let Some(units) = object.members.remove("markup") {
             let dialect = dialect(&mut object, source, &content_type, self.edition)?;
@@ -156,8 +156,11 @@ impl Shape {
         } else if let Some(lines) = object.members.remove("outline") {
             lines.require(self.is_closed, "an outline needs \"version\": 4")?;
             source.require(paging.cursor.is_none(), "an outline has no `cursor`")?;
-            let is_html = dialect(&mut object, source, &content_type, self.edition)? == Dialect::Html;
-            Body::Outline(Outline::parse(self, &lines, &mut object, is_html, charset)?)
+            let grammar = match csv(&mut object, &content_type, charset)? {
+                None => (dialect(&mut object, source, &content_type, self.edition)? == Dialect::Html, None),
+                csv => (false, csv),
+            };
+            Body::Outline(Outline::parse(self, &lines, &mut object, grammar, charset)?)
         } else if let Some(label) = object.members.remove("document") {
             Body::Document(Document::parse(&label, &content_type, most_pages)?)
         } else if let Some(csv) = object.members.remove("csv") {
@@ -287,6 +290,20 @@ fn dialect(
         .ok_or_else(|| source.error("markup of this `content_type` needs a `dialect`: html or xml"))
 }
 
+/// How an outline's request cuts its file, if that is CSV.
+fn csv(
+    request: &mut Object,
+    content_type: &str,
+    charset: Charset,
+) -> Result<Option<outline::Csv>, ShapeError> {
+    let declared = request.members.get("dialect").map(Source::text).transpose()?;
+    if !declared.map_or(outline::Csv::separator_of(content_type).is_some(), |it| it == "csv") {
+        return Ok(None);
+    }
+    request.members.remove("dialect");
+    outline::Csv::parse(request, content_type, charset == Charset::UTF_8).map(Some)
+}
+
 /// The charset in which a request's body is read: its `charset`, or else that of its `content_type`, or else UTF-8.
 fn charset(request: &mut Object, content_type: &str, edition: Edition) -> Result<Charset, ShapeError> {
     if !["markup", "outline", "csv"].iter().any(|&key| request.members.contains_key(key)) {
@@ -305,7 +322,7 @@ fn check_charset(content_type: &str, declared: Charset, body: &Body) -> Result<(
         Body::Markup(markup) if markup.dialect == Dialect::Html => Charset::keeps_html,
         Body::Outline(outline) => {
             outline.check_charset(content_type)?;
-            if outline.is_xml() { Charset::keeps_ascii } else { Charset::keeps_html }
+            if outline.needs_ascii() { Charset::keeps_ascii } else { Charset::keeps_html }
         }
         Body::Csv(csv) if csv.separator < b'@' => Charset::keeps_html,
         _ => Charset::keeps_ascii,

@@ -168,6 +168,9 @@ impl Outline {
             }
             Change::Omit(count) => {
                 let nodes = spot.omitted(count).map_err(flaw)?;
+                let is_last =
+                    self.written.root.nodes.last().is_some_and(|it| it.place == nodes[count - 1].place);
+                require(!(is_last && self.shows_end()), 0, "no edit omits what shows that a page is whole")?;
                 let old = &self.written.text[nodes[0].span.start..nodes[count - 1].span.end];
                 (Effect::Omit(count), old, nodes.iter().any(|node| node.holds.has_rows))
             }

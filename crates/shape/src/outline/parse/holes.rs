@@ -60,6 +60,7 @@ type Made = Result<Hole, String>;
 pub struct Holes {
     pub within: Within,
     pub charset: Charset,
+    pub escapes: Escapes,
 }
 
 impl Holes {
@@ -98,7 +99,7 @@ impl Holes {
         let spaces = || Pattern::such(|byte| byte.is_ascii_whitespace(), Out::Nothing);
         let char = |c: char| match c {
             ' ' => spaces().then(spaces().repeated()),
-            _ => self.escapes().plain(&c.to_string(), Out::Nothing),
+            _ => self.escapes.plain(&c.to_string(), Out::Nothing),
         };
         let constant = |text: &str| Pattern::InTurn(text.chars().map(char).collect());
         let machine = machine(Pattern::Either(constants.split('|').map(constant).collect()))?;
@@ -116,9 +117,8 @@ impl Holes {
     pub fn gate(&self, words: &str) -> Made {
         let char = |c: char| {
             let cases = c.to_lowercase().chain(c.to_uppercase());
-            let spelled = |c: char| self.escapes().char(c, Out::Nothing, Out::Nothing);
-            Pattern::Either(cases.map(spelled).collect())
-                .or(self.escapes().plain(&c.to_string(), Out::Nothing))
+            let spelled = |c: char| self.escapes.char(c, Out::Nothing, Out::Nothing);
+            Pattern::Either(cases.map(spelled).collect()).or(self.escapes.plain(&c.to_string(), Out::Nothing))
         };
         let words = Vec::from_iter(words.split('|').map(str::trim));
         if words.contains(&"") {
@@ -161,15 +161,11 @@ impl Holes {
             Kind::Id => (false, field.pattern.is_none()),
             Kind::Date { .. } | Kind::Amount { .. } => (false, false),
         };
-        let machine = machine(spelling::value(field, self.escapes()))?;
+        let machine = machine(spelling::value(field, self.escapes))?;
         let table =
             self.trimmed(|state, byte| machine.step(state, byte), |state| machine.accepts(state).is_some());
         let is_blind = matches!(field.kind, Kind::Name | Kind::Text) || field.may_cover_secret();
         Ok(Hole { role, table, untaken: is_text.then(|| self.any_trimmed()), takes_words, is_blind })
-    }
-
-    fn escapes(&self) -> Escapes {
-        Escapes::Markup(Some(self.charset))
     }
 
     /// What a text field takes in a row that isn't taken: anything, without the white space around it.

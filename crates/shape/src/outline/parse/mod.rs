@@ -17,8 +17,8 @@ use super::cut::{self, ALSO, Cut, END, Element, Inside, OR, Refusal, Siblings, T
 use super::skip;
 use super::table::Table;
 use super::tree::{Around, Form, Given, Holds, Hole, Node, Part, Piece, Reads, Role, Sequence, Token};
-use crate::Shape;
 use crate::parse::source::Object;
+use crate::{Escapes, Shape};
 
 /// The most states of all different holes together, which bounds the work of parsing.
 const MAX_HOLE_STATES: usize = 1 << 16;
@@ -60,6 +60,8 @@ pub struct Parser<'a> {
     written: &'a str,
     masked: &'a [u8],
     charset: Charset,
+    /// How the page spells a value.
+    escapes: Escapes,
     writer: Writer<'a>,
     /// For an edit, where its place is in the outline.
     edited_offset: Option<usize>,
@@ -105,6 +107,7 @@ impl<'a> Parser<'a> {
             written,
             masked,
             charset,
+            escapes: Escapes::Markup(Some(charset)),
             writer: Writer::Author,
             edited_offset: None,
             shape,
@@ -120,8 +123,13 @@ impl<'a> Parser<'a> {
     }
 
     /// Parses a whole outline, and returns it with those of `lists` that it lacks.
-    pub fn outline(mut self, context: Context, lists: Object<'a>) -> Parsed<(Sequence, Object<'a>)> {
-        self.unnamed_lists = lists;
+    pub fn outline(
+        mut self,
+        context: Context,
+        escapes: Escapes,
+        lists: Object<'a>,
+    ) -> Parsed<(Sequence, Object<'a>)> {
+        (self.escapes, self.unnamed_lists) = (escapes, lists);
         let around = Around {
             context,
             ancestors: String::new(),

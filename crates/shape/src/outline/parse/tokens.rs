@@ -233,7 +233,7 @@ impl Parser<'_> {
     }
 
     fn hole(&mut self, name: &str, within: Within, around: &Around) -> Result<Hole, String> {
-        let holes = Holes { within, charset: self.charset };
+        let holes = Holes { within, charset: self.charset, escapes: self.escapes };
         let (keyword, rest) = name.split_once(' ').unwrap_or((name, ""));
         if let Some(words) = name.strip_prefix("text but ") {
             let picks = around.list.is_some_and(|list| !matches!(self.shape.lists[list].take, Take::All(_)));
@@ -251,7 +251,7 @@ impl Parser<'_> {
             _ if self.shape.fields.iter().any(|field| field.name == name) => {
                 let index = match self.fields.get(name) {
                     Some(&(index, list)) if list == around.list => index,
-                    _ => self.shape.place_field(name, around.list, self.shape.in_markup())?,
+                    _ => self.shape.place_field(name, around.list, self.escapes)?,
                 };
                 self.fields.insert(name.to_owned(), (index, around.list));
                 let field = &self.shape.fields[index];

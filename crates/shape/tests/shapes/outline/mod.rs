@@ -2,6 +2,7 @@
 
 mod browsers;
 mod charsets;
+mod csv;
 mod drafts;
 mod edits;
 mod folds;

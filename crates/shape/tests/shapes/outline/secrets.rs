@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::Rig;
 
-struct Cookie(&'static str);
+pub struct Cookie(pub &'static str);
 
 impl Secrets for Cookie {
     fn locate(&self, text: &[u8], _: bool) -> Vec<Veiled> {
@@ -17,7 +17,7 @@ impl Secrets for Cookie {
     }
 }
 
-fn is_secret<T>(verdict: Result<T, Unmet>) -> bool {
+pub fn is_secret<T>(verdict: Result<T, Unmet>) -> bool {
     matches!(verdict, Err(Unmet::At { fault: Fault::Secret { .. }, .. }))
 }
 
