@@ -124,6 +124,7 @@ impl Hop {
             port: self.request.port(),
             intermediates: Vec::new(),
             only_tls13: self.request.is_only_tls13(),
+            named_mode: None,
             methods: vec![self.request.method_name().to_owned()],
             marked: with_marker(&request).ok(),
             shared_silence: None,

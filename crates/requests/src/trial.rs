@@ -73,6 +73,7 @@ impl<'a, P: Platform> Sender<'a, P> {
             roots: self.roots,
             intermediates: request.certificate().intermediates(),
             only_tls13: request.requires_tls13(),
+            named_mode: request.tls_mode(),
         };
         let time_ms = self.platform.wall_clock().as_millis() as u64;
         let direct = target.connect_directly(self.platform, &self.surveys, time_ms).await?;

@@ -44,6 +44,7 @@ pub struct Request {
     pub(crate) is_fragment: bool,
     pub(crate) allow_no_alpn: bool,
     pub(crate) require_tls13: bool,
+    pub(crate) tls: Option<blindnotary_tls::Mode>,
     pub(crate) fields: Vec<Field>,
     pub(crate) neighbours: Neighbours,
     pub(crate) origin: usize,
@@ -123,6 +124,11 @@ impl Request {
     /// Whether the session must use TLS 1.3.
     pub fn requires_tls13(&self) -> bool {
         self.require_tls13
+    }
+
+    /// The cheapest mode that the server had when the template was written. No verifier requires it.
+    pub fn tls_mode(&self) -> Option<blindnotary_tls::Mode> {
+        self.tls
     }
 
     /// What the response must hold.

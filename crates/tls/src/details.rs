@@ -3,6 +3,9 @@
 /// What a server chose, for people to read.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Details {
+    /// The version, the suite and the group, as a session is set up for them.
+    #[serde(skip)]
+    pub mode: crate::Mode,
     /// The version's name.
     pub version: &'static str,
     /// The cipher suite's name.

@@ -186,3 +186,14 @@ impl fmt::Display for Mode {
         write!(f, "{} with {} and AES-{bits}-GCM", self.suite.version().name(), self.group.name())
     }
 }
+
+impl std::str::FromStr for Mode {
+    type Err = String;
+
+    /// Reads a mode as it is displayed.
+    fn from_str(text: &str) -> Result<Self, String> {
+        let names = Self::ALL.map(|mode| mode.to_string());
+        let index = names.iter().position(|name| name == text);
+        index.map(|index| Self::ALL[index]).ok_or_else(|| format!("expected one of {names:?}"))
+    }
+}

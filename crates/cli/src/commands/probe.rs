@@ -38,6 +38,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         roots: &args.server.roots()?,
         intermediates: &[],
         only_tls13: false,
+        named_mode: None,
     };
     let now_ms = crate::now().as_millis() as u64;
     let started = Instant::now();

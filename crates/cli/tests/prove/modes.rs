@@ -44,6 +44,38 @@ fn a_bank_with_both_versions_is_reached_over_tls13_where_the_lender_requires_it(
     stage.prove("/api/accounts", &["--tlsv1.3"]).refused(1, "TLS 1.3");
 }
 
+#[test]
+fn a_template_that_names_its_banks_mode_spares_the_survey_and_outlives_that_mode() {
+    let mut stage = Stage::simulated(1, &[]);
+    let mut prove = |bank: &str, mode: Option<&str>| {
+        stage.change_bank(bank);
+        let hellos = Arc::new(Mutex::new(0));
+        let seen = hellos.clone();
+        let tap = rewriting_tap(stage.bank.addr(), move |chunk, bytes| {
+            *seen.lock().unwrap() +=
+                u32::from(chunk.from_client && bytes.len() > 43 && (bytes[0], bytes[5]) == (22, 1));
+            Fate::Pass
+        });
+        let port = tap.rsplit(':').next().unwrap();
+        let url = format!("https://api.{}:{port}/v2/me", harbor::HOST);
+        let mut request = json!({ "url": url, "headers": { "Authorization": "Bearer {{token}}" } });
+        mode.inspect(|&mode| request["tls"] = mode.into());
+        stage.write("template.json", &crate::template::showing_name(request).to_string());
+        stage
+            .prove_template(&["--var", &stage.token_flag(), "--resolve", &format!("*:{port}:127.0.0.1")])
+            .ok();
+        assert_eq!(stage.verify_template(&["--inspect"]).ok()["fields"]["name"], *stage.login.name);
+        *hellos.lock().unwrap()
+    };
+    let mode = "TLS 1.2 with P-256 and AES-256-GCM";
+    assert_eq!(prove("--key p256 --only aes256", Some(mode)), 1);
+    assert!(prove("--key p256 --only aes256", None) > 1);
+    for changed in ["--only tls13,x25519", "--only tls13"] {
+        prove(changed, Some(mode));
+    }
+    prove("", Some("TLS 1.3 with P-256 and AES-128-GCM"));
+}
+
 /// As a server does whose certificate is on P-384.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_prepared_session_whose_hello_is_refused_sends_a_wider_one_with_a_fresh_random() {

@@ -97,6 +97,7 @@ impl<P> Context<P> {
             roots: &self.roots,
             intermediates: &[],
             only_tls13: only_tls13 || self.only_tls13,
+            named_mode: None,
         }
     }
 

@@ -8,7 +8,7 @@ use blindnotary_decisions::{
     machine::Demand,
 };
 use blindnotary_proof::{Binding, Template};
-use blindnotary_tls::{Intermediate, ServerName};
+use blindnotary_tls::{Intermediate, Mode, ServerName};
 use blindnotary_transport::{
     Platform,
     request::MAX_REQUEST,
@@ -26,6 +26,8 @@ pub struct Order<'a> {
     pub intermediates: Vec<Intermediate>,
     /// Whether the lender requires TLS 1.3.
     pub only_tls13: bool,
+    /// The mode that the template names for the server.
+    pub named_mode: Option<Mode>,
     /// The method of each request.
     pub methods: Vec<String>,
     /// The requests, of which the last says `Connection: close`.
@@ -88,6 +90,7 @@ impl Order<'_> {
     pub fn target<'a, P>(&'a self, context: &'a Context<P>) -> Target<'a> {
         Target {
             intermediates: &self.intermediates,
+            named_mode: self.named_mode,
             ..context.target(&self.name, self.port, self.only_tls13)
         }
     }

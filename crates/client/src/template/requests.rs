@@ -11,6 +11,7 @@ use crate::context::Context;
 pub fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: &'a Request) -> Target<'a> {
     Target {
         intermediates: request.certificate().intermediates(),
+        named_mode: request.tls_mode(),
         ..context.target(name, request.port(), request.requires_tls13())
     }
 }

@@ -41,7 +41,7 @@ pub struct DraftOptions {
     pub omitted: Vec<String>,
     /// The same request from another customer's login. What is equal in both is a constant.
     pub other_login: Option<Request>,
-    /// What a handshake with the server showed. The draft pins its certificate.
+    /// What a handshake with the server showed. The draft pins its certificate, and names its mode.
     pub server: Option<Details>,
 }
 
@@ -91,6 +91,8 @@ struct Entry<'a> {
     repeatable: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     certificate: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tls: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     require_tls13: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -170,6 +172,7 @@ fn write(
         body,
         repeatable: stage == Stage::Final { repeatable: true },
         certificate: options.server.as_ref().map(|server| pin(server, &host)),
+        tls: options.server.as_ref().map(|server| server.mode.to_string()),
         require_tls13: request.is_only_tls13(),
         no_uploads: options.no_uploads || stage == Stage::Check,
         refuses_others: options.refuses_others,

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use blindnotary_http::{self as http, tape::Tape};
 use blindnotary_page::neighbours::Neighbours;
 
-use blindnotary_tls::MAX_INTERMEDIATES;
+use blindnotary_tls::{MAX_INTERMEDIATES, Mode, Version};
 
 use super::{object::Object, places};
 use crate::{
@@ -44,7 +44,7 @@ const KEYS: &[&str] = &[
 /// The keys with which versions 1 and 2 say what the page holds.
 const SELECTING_KEYS: &[&str] = &["fields", "neighbours"];
 /// The keys that only version 3 has.
-const KEYS_SINCE_3: &[&str] = &["own_keys"];
+const KEYS_SINCE_3: &[&str] = &["own_keys", "tls"];
 /// Headers that the prover writes itself, or can't send.
 const RESERVED: &[&str] = &["host", "content-length", "connection", "accept-encoding", "transfer-encoding"];
 
@@ -98,6 +98,9 @@ pub(super) fn read(
     let [allow_no_alpn, require_tls13, no_uploads, allow_unreadable_date] =
         ["allow_no_alpn", "require_tls13", "no_uploads", "allow_unreadable_date"]
             .map(|key| object.flag(key, mistakes).unwrap_or(false));
+    let tls: Option<Mode> = object.parsed("tls", mistakes);
+    let is_allowed = !require_tls13 || tls.is_none_or(|mode| mode.suite.version() == Version::Tls13);
+    mistakes.unless(is_allowed, &object.at("tls"), "require_tls13 rules this mode out");
     let fields = readers.map(|it| (it.fields)(&object, mistakes)).unwrap_or_default();
     let required = fields.iter().filter(|field| !field.optional);
     let given_holes = required.filter_map(|field| Some(field.hole()?.to_owned())).collect();
@@ -124,6 +127,7 @@ pub(super) fn read(
         certificate,
         allow_no_alpn,
         require_tls13,
+        tls,
         fields,
         neighbours: readers.map(|it| (it.neighbours)(&object, mistakes)).unwrap_or_default(),
         origin: 0,

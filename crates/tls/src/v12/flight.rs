@@ -66,6 +66,7 @@ impl Flight {
             ..leaf.peer(Version::Tls12, &server.extensions)
         };
         let details = Details {
+            mode: crate::Mode { suite: chosen.suite, group: server_point.group },
             version: Version::Tls12.name(),
             suite: chosen.name,
             group: server_point.group.name(),

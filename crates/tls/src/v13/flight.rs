@@ -136,6 +136,7 @@ impl Flight {
         // The borrower alone writes the client's second flight, and no key depends on it.
         let peer = Peer { may_know_client: request.is_some(), ..leaf.peer(Version::Tls13, &answers) };
         let details = Details {
+            mode: crate::Mode { suite: hellos.suite.suite, group: server_point.group },
             version: Version::Tls13.name(),
             suite: hellos.suite.name,
             group: server_point.group.name(),

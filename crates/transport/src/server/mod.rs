@@ -38,6 +38,8 @@ pub struct Target<'a> {
     pub intermediates: &'a [tls::Intermediate],
     /// Whether to use TLS 1.3 even if it has the cheaper TLS 1.2.
     pub only_tls13: bool,
+    /// The mode that a template names for it. That stands in for a survey until the server refuses it.
+    pub named_mode: Option<tls::Mode>,
 }
 
 /// An open connection to a server.

@@ -65,7 +65,13 @@ impl Surveys {
         if all.len() > MAX_KNOWN {
             all.clear();
         }
-        all.entry(key(target)).or_default().clone()
+        let notes = all.entry(key(target)).or_default().clone();
+        if let Some(mode) =
+            target.named_mode.filter(|it| !target.only_tls13 || it.suite.version() == Version::Tls13)
+        {
+            notes.finding.lock().get_or_insert(Finding::Takes(mode.into()));
+        }
+        notes
     }
 
     fn finding(&self, target: Target<'_>) -> Option<Finding> {

@@ -57,7 +57,14 @@ impl Relayed {
 
     async fn connect(&self) -> Result<Server<'_, Self>, Error> {
         let (name, roots) = ("bank.test".parse().unwrap(), Roots::default());
-        let target = Target { name: &name, port: 443, roots: &roots, intermediates: &[], only_tls13: false };
+        let target = Target {
+            name: &name,
+            port: 443,
+            roots: &roots,
+            intermediates: &[],
+            only_tls13: false,
+            named_mode: None,
+        };
         Ok(Server::new(self, target.connect(self).await?))
     }
 
@@ -188,7 +195,14 @@ async fn a_relay_that_refuses_is_asked_for_a_minute_and_one_that_is_down_only_on
 #[tokio::test(start_paused = true)]
 async fn a_survey_that_waits_for_a_relay_does_not_blame_the_bank() {
     let (name, roots) = ("bank.test".parse().unwrap(), Roots::default());
-    let target = Target { name: &name, port: 443, roots: &roots, intermediates: &[], only_tls13: false };
+    let target = Target {
+        name: &name,
+        port: 443,
+        roots: &roots,
+        intermediates: &[],
+        only_tls13: false,
+        named_mode: None,
+    };
     let error = Surveys::default().terms(&Relayed::new(&["full"]), target).await.unwrap_err();
     assert_eq!((error.kind(), error.party()), ("busy", Party::Relay));
 }

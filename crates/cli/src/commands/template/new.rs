@@ -164,6 +164,7 @@ fn handshake(request: &Request, server: &ServerArgs) -> Result<Details, Failure>
         roots: &server.roots()?,
         intermediates: &[],
         only_tls13: request.is_only_tls13(),
+        named_mode: None,
     };
     let now_ms = crate::now().as_millis() as u64;
     crate::block_on(async {
