@@ -9,6 +9,7 @@ mod expected;
 mod failure;
 mod files;
 mod heap;
+mod interrupt;
 mod joining;
 mod memory;
 mod operator;

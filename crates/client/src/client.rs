@@ -12,7 +12,7 @@ use blindnotary_decisions::{
     },
     machine::Roster,
 };
-use blindnotary_proof::{Kept, Template, TemplateCapture};
+use blindnotary_proof::{Kept, Template, TemplateCapture, Unfinished};
 use blindnotary_session::{Mode, Plan};
 use blindnotary_tls::Roots;
 use blindnotary_transport::{
@@ -26,7 +26,7 @@ use crate::{
     config::Config,
     context::Context,
     fetch::{Expected, Fetch, Prepared},
-    fleet::{Fleet, access::Access, turns::Turns},
+    fleet::{Fleet, access::Access, lookup::Sought, turns::Turns},
     options::{Options, Proved},
     page,
     progress::Progress,
@@ -71,6 +71,7 @@ impl<P: Platform> Client<P> {
             responses_due: None,
             observer: Box::new(|_, _| {}),
             keeper: None,
+            stopping: Default::default(),
             budgets: Budgets::default(),
             memory: Memory::default(),
             surveys: Surveys::default(),
@@ -127,11 +128,38 @@ impl<P: Platform> Client<P> {
         self
     }
 
-    /// Gives `keeper` the capture so far as soon as it holds an answer that can't be fetched again, and anew whenever it
-    /// grows. A failure [has it too](Error::kept), so this is for a caller that may cancel. It should return quickly.
-    pub fn on_irreplaceable(mut self, keeper: impl Fn(Kept) + Send + Sync + 'static) -> Self {
+    /// Gives `keeper` a proof's sessions whenever they change, while one has an answer that can't be fetched again. It
+    /// gets `None` if that turns out to refuse the login. A keeper that has stored them by the time it returns loses no
+    /// proof to a crash, since the notary is asked to attest only after that: see [`finish`](Self::finish). The notary
+    /// can time it, so it mustn't look into the pages. Such a client should make one proof at a time.
+    pub fn on_unfinished(mut self, keeper: impl Fn(Option<&Unfinished>) + Send + Sync + 'static) -> Self {
         self.context.keeper = Some(Box::new(keeper));
         self
+    }
+
+    /// Gets ready to cancel this client's calls, which must be polled meanwhile. From now on it sends no request
+    /// through a notary. This returns once each that has left, and can't be sent again, has been attested or has failed.
+    /// Two seconds of silence end such a response.
+    pub async fn wind_up(&self) {
+        self.context.stopping.stop().await;
+    }
+
+    /// Gets from the log the attestations that these sessions lack, and sends nothing to their servers. The capture
+    /// leaves out any session that was never attested.
+    pub async fn finish(&self, mut unfinished: Unfinished) -> Result<Kept, Error> {
+        for session in unfinished.sessions.iter_mut().filter(|it| it.attestation.is_none()) {
+            let sought = Sought::of(&session.recording);
+            for (index, access) in self.fleets.iter().enumerate() {
+                if session.attestation.is_none() {
+                    let fleet = Fleet::new(access.clone(), Turns::default());
+                    session.attestation =
+                        Box::pin(fleet.search_log(&self.context, self.addresses(index)?, sought)).await?;
+                }
+            }
+        }
+        let message =
+            "the log has no attestation of this capture: its session ended too soon, or was in another fleet";
+        unfinished.attested().ok_or_else(|| Error::new("not_logged", Party::Log, message))
     }
 
     /// Sends a request right after its rehearsal, for a test whose clock stands still.

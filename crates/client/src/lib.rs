@@ -39,7 +39,7 @@ pub use blindnotary_decisions::{
 };
 pub use blindnotary_proof::{
     Capture, Choices, DiscloseOptions, Disclosure, Kept, Selector, Template, TemplateCapture, Threshold,
-    Values, Verified,
+    Unfinished, Values, Verified,
 };
 pub use blindnotary_requests::{
     draft::{DraftOptions, Drafted, draft_template},

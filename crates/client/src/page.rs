@@ -15,6 +15,7 @@ use blindnotary_proof::{Binding, Draft, Kept, with_marker};
 use blindnotary_transport::{Platform, request::Request};
 
 use crate::{
+    context::keeping::Keeping,
     fetch::{Expected, Fetch},
     options::{Options, Proved},
     progress::{Progress, Stats},
@@ -66,9 +67,10 @@ async fn prove_since<P: Platform>(
     fetch.take_login(Attempts::new(budget, request.own_budget().is_some()));
     let secrets = request.secrets_under(&options.disclosure);
     let mut hop = Hop { request: request.clone(), options: options.clone(), secrets, redirects: 0 };
+    let keeping = context.keeping(None, request.is_repeatable());
     let outcome = async {
         let fetched = loop {
-            let served = fetch.run(&hop.order()?).await?;
+            let served = fetch.run(&hop.order(keeping.as_ref())?).await?;
             match served {
                 Served::Pages(fetched) => break fetched,
                 Served::Apart => unreachable!("a page has one request"),
@@ -110,7 +112,7 @@ struct Hop {
 }
 
 impl Hop {
-    fn order(&self) -> Result<Order<'_>, Error> {
+    fn order<'a>(&'a self, keeping: Option<&'a Keeping<'a>>) -> Result<Order<'a>, Error> {
         let Options { bind, disclosure, follow_redirects } = &self.options;
         let request = self.request.to_bytes()?;
         bind.as_deref().map_or(Ok(()), blindnotary_proof::check_reference).map_err(Error::usage)?;
@@ -131,6 +133,8 @@ impl Hop {
             declared_silence: None,
             template: None,
             set_cookies: None,
+            keeping: keeping.map(|keeping| (keeping, 0, vec![0])),
+            earlier: &disclosure.earlier,
             secrets: self.secrets,
             record: request,
             repeatable: self.request.is_repeatable(),
@@ -159,9 +163,6 @@ impl Hop {
         let Fetched { mut capture, answers, .. } = fetched;
         let (disclosure, trust) = (self.options.disclosure.clone(), fetch.fleet.access.trust.clone());
         capture.earlier = disclosure.earlier.clone();
-        if fetch.attempts().effects().delivered.is_some() && !answers[0].refuses_login() {
-            fetch.context.keep(|| Kept::Page(capture.clone().into()));
-        }
         let (head_start, roots) = fetch.context.conclude();
         let proving = fetch.context.platform.compute(move || {
             let attached = Draft::of_page(head_start, &capture.recording, &disclosure).and_then(|draft| {

@@ -24,7 +24,7 @@ use blindnotary_old::{self as old, v1};
 use blindnotary_statement::hash;
 use blindnotary_template::Template;
 use blindnotary_trust::Attestation;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 use crate::{Choices, Contents, Disclosure, Draft, HeadStart, Recording, Redirected};
@@ -111,7 +111,7 @@ impl Capture {
 
     /// The capture as a file, which is as secret as the login.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
-        encode(&Stored::Redirected(self, self.earlier.clone()))
+        encode(&CAPTURE, &Stored::Redirected(self, self.earlier.clone()))
     }
 
     /// The inverse of [`Capture::to_bytes`].
@@ -155,10 +155,13 @@ impl TemplateCapture {
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
         let (text, captures, groups) =
             (self.template.to_json(), self.captures.iter().collect(), self.groups.clone());
-        encode(&match self.earlier() {
-            [] => Stored::Grouped(text, captures, groups),
-            earlier => Stored::Preceded(text, captures, groups, earlier.to_vec()),
-        })
+        encode(
+            &CAPTURE,
+            &match self.earlier() {
+                [] => Stored::Grouped(text, captures, groups),
+                earlier => Stored::Preceded(text, captures, groups, earlier.to_vec()),
+            },
+        )
     }
 
     /// What is kept of the requests that are in none of its sessions.
@@ -168,12 +171,17 @@ impl TemplateCapture {
 }
 
 impl Kept {
+    /// The capture as a file, which is as secret as the login.
+    pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
+        match self {
+            Self::Page(capture) => capture.to_bytes(),
+            Self::Template(capture) => capture.to_bytes(),
+        }
+    }
+
     /// Reads a capture's file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let (contents, sum) = bytes.split_last_chunk().unwrap_or((bytes, &[0; 32]));
-        let decoded = CAPTURE.decode::<v1::Capture, Stored<Capture>>(contents)?;
-        Kind::Format.unless(checksum(contents) == *sum, "the capture is damaged")?;
-        Ok(match decoded {
+        Ok(match decode::<v1::Capture, Stored<Capture>>(&CAPTURE, bytes)? {
             Versioned::V1(capture) => {
                 let (recording, attestation) = capture.into();
                 Self::Page(Box::new(Capture::new(recording, attestation)))
@@ -211,8 +219,21 @@ impl Kept {
     }
 }
 
-fn encode(stored: &Stored<&Capture>) -> Zeroizing<Vec<u8>> {
-    let contents = Zeroizing::new(CAPTURE.encode(stored));
+/// Reads a file that ends in its checksum.
+pub(crate) fn decode<V1, Later>(format: &Format, bytes: &[u8]) -> Result<Versioned<V1, Later>>
+where
+    V1: Serialize + DeserializeOwned,
+    Later: Serialize + DeserializeOwned,
+{
+    let (contents, sum) = bytes.split_last_chunk().unwrap_or((bytes, &[0; 32]));
+    let decoded = format.decode(contents)?;
+    Kind::Format.unless(checksum(contents) == *sum, "the capture is damaged")?;
+    Ok(decoded)
+}
+
+/// Writes a file that ends in its checksum.
+pub(crate) fn encode(format: &Format, stored: &impl Serialize) -> Zeroizing<Vec<u8>> {
+    let contents = Zeroizing::new(format.encode(stored));
     Zeroizing::new([contents.as_slice(), &checksum(&contents)].concat())
 }
 

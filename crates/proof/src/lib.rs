@@ -35,6 +35,7 @@ mod capture;
 pub mod fuzzing;
 #[cfg(test)]
 mod tests;
+mod unfinished;
 mod verify;
 
 pub use blindnotary_claims::{
@@ -64,6 +65,7 @@ pub use blindnotary_trust::Trust;
 pub use blindnotary_zk::relation::HeadStart;
 // The tests' lying provers reach into every layer.
 pub use capture::{Capture, Kept, TemplateCapture};
+pub use unfinished::{Recorded, Unfinished};
 pub use verify::{FleetAttestations, attestations, fleet_attestations, named_server, verify};
 #[cfg(test)]
 use {

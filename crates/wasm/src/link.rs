@@ -6,7 +6,7 @@ use std::{
 };
 
 use blindnotary_client::{
-    Advice, Budgets, Client, Config, Error, Kept, Party,
+    Advice, Budgets, Client, Config, Error, Kept, Party, Unfinished,
     choice::{Memory, PATIENCE},
 };
 use blindnotary_flow::Guarded;
@@ -68,7 +68,9 @@ impl Link {
         let irreplaceable = Arc::new(Mutex::new(None));
         let kept = irreplaceable.clone();
         let mut client = Client::on(platform, &first)?
-            .on_irreplaceable(move |capture| *kept.lock().expect("there is one thread") = Some(capture))
+            .on_unfinished(move |it| {
+                *kept.lock().expect("there is one thread") = it.and_then(Unfinished::attested)
+            })
             .retry_for(patience)
             .memory(MEMORY.with(Memory::clone))
             .roots(settings::roots(settings.cacert.as_deref())?)

@@ -2,10 +2,12 @@
 
 use std::{num::NonZeroUsize, path::PathBuf};
 
-use blindnotary_proof::{Capture, Kept, MAX_FILE};
+use blindnotary_client::Tokio;
+use blindnotary_proof::{Capture, Kept, MAX_FILE, Unfinished};
 use serde_json::json;
 use zeroize::Zeroizing;
 
+use super::prove::client_of;
 use crate::{
     disclosure::Flags,
     failure::Failure,
@@ -13,7 +15,7 @@ use crate::{
     output::{Output, escape},
 };
 
-/// Make another proof from a kept capture, offline
+/// Make another proof from a kept capture, without its server
 #[derive(clap::Args)]
 pub struct Args {
     /// The file that `prove --keep` wrote
@@ -24,6 +26,9 @@ pub struct Args {
     /// Of a template's capture, prove only this session's page, with no template. The first is 1
     #[arg(long, value_name = "N")]
     session: Option<NonZeroUsize>,
+    /// The fleet to ask, if the capture is of a run that ended before its attestation came. Repeat it for several
+    #[arg(long, value_name = "FILE", default_value = "client.toml")]
+    config: Vec<PathBuf>,
     #[command(flatten)]
     disclosure: Flags,
 }
@@ -31,7 +36,11 @@ pub struct Args {
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     files::check_outputs([&args.capture], [&args.proof])?;
     let failure = |error: blindnotary_proof::Error| Failure::local(error.kind(), error);
-    let kept = Kept::from_bytes(&Zeroizing::new(files::read(&args.capture, MAX_FILE)?)).map_err(failure)?;
+    let bytes = Zeroizing::new(files::read(&args.capture, MAX_FILE)?);
+    let kept = match Unfinished::from_bytes(&bytes).map_err(failure)? {
+        Some(unfinished) => finish(&args, unfinished, output)?,
+        None => Kept::from_bytes(&bytes).map_err(failure)?,
+    };
     let kept = args.session.into_iter().try_fold(kept, only_session)?;
     let (made, capture) = match &kept {
         Kept::Page(capture) => (capture.disclose(&args.disclosure.disclosure()?), Some(&**capture)),
@@ -51,6 +60,21 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         "needs_consent": view.needs_consent(),
     });
     output.result(&result, format_args!("Wrote {}", escape(&path)))
+}
+
+/// Gets the missing attestations from the log. If that fails, the other sessions may be enough.
+fn finish(args: &Args, unfinished: Unfinished, output: &Output) -> Result<Kept, Failure> {
+    let attested = unfinished.attested();
+    let finished =
+        crate::block_on(async { Ok(client_of(&args.config, Tokio::default())?.finish(unfinished).await?) });
+    finished.or_else(|failure| {
+        let Some(attested) = attested else { return Err(failure) };
+        output.note(format_args!(
+            "warning: leaving out a session that has no attestation: {}",
+            failure.message
+        ));
+        Ok(attested)
+    })
 }
 
 /// One session of a template's capture, as the capture of its page.

@@ -1,6 +1,7 @@
 //! `blindnotary prove`
 
 use std::{
+    future::pending,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -14,8 +15,8 @@ use blindnotary_client::{
     Proved, Request, Secrets, TemplateOptions, Tokio,
 };
 use blindnotary_proof::ConsentKind;
+use futures::future::OptionFuture;
 use indicatif::ProgressBar;
-use parking_lot::Mutex;
 use serde_json::json;
 
 use super::template;
@@ -24,10 +25,10 @@ use crate::{
     curl::{RequestArgs, Sources},
     disclosure,
     failure::{Failure, Party},
-    files,
+    files, interrupt,
     output::{Output, escape},
     resolve::{HostPort, ServerArgs},
-    set_aside,
+    set_aside::{self, SetAside},
 };
 
 /// Fetch a page through a notary, and write a proof of it
@@ -46,7 +47,7 @@ pub struct Args {
     #[arg(short = 'o', long = "output", value_name = "FILE")]
     proof: PathBuf,
     /// Also write a capture, from which `disclose` makes other proofs. It holds your login. Without this, one is
-    /// written only if a request that can't be repeated gives no proof; /dev/null prevents that
+    /// left only if a request that can't be repeated gives no proof; /dev/null prevents that
     #[arg(long, value_name = "FILE")]
     keep: Option<PathBuf>,
     /// Tie the proof to this text, such as a loan application's number
@@ -91,31 +92,39 @@ pub struct Args {
     request: RequestArgs,
 }
 
+/// Where a run's words go, and what it can't fetch again.
+type Outlets<'a> = (&'a Output, &'a Arc<SetAside>);
+
 fn seconds(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     seconds.ok_or("expected a number of seconds")
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    let aside = Arc::new(SetAside::new(&args.proof, args.keep.as_deref()));
+    let outcome = prove(&args, output, &aside);
+    aside.tidy();
+    outcome
+}
+
+fn prove(args: &Args, output: &Output, aside: &Arc<SetAside>) -> Result<(), Failure> {
     let proved = match &args.template {
-        Some(path) => args.prove_template(path, output),
-        None => args.prove_page(output),
+        Some(path) => args.prove_template(path, (output, aside)),
+        None => args.prove_page((output, aside)),
     };
     // Whatever the library hasn't advised on came before it was called.
     let proved = proved.map_err(|failure| match failure.advice {
         Some(_) => failure,
         None => failure.after(&Effects::default()),
     })?;
-    deliver(&args, &proved, output).map_err(|failure| failure.after(&proved.stats.effects))
+    deliver(args, &proved, output, aside).map_err(|failure| failure.after(&proved.stats.effects))
 }
 
 /// Writes the files and the report.
-fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Failure> {
+fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output, aside: &SetAside) -> Result<(), Failure> {
     let Proved { proof, verified, capture, stats } = proved;
-    let rescuing = |failure: Failure, is_saved: bool| match stats.effects.delivered.is_some() && !is_saved {
-        true => set_aside::capture(&args.proof, capture, failure),
-        false => failure,
-    };
+    let rescuing = |failure: Failure, is_saved: bool| if is_saved { failure } else { aside.rescue(failure) };
+    let keep = || args.keep.as_ref().map_or(Ok(()), |_| args.keep(&capture.to_bytes(), output));
     if !args.silent {
         args.disclosure.preview(output, verified, proof.len());
     }
@@ -124,7 +133,7 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         // Another run would send such a request again, or might find other codes.
         let is_unrepeatable = stats.effects.delivered.is_some()
             || verified.needs_consent().iter().any(|item| item.kind == ConsentKind::Code);
-        let (remark, is_saved) = match (&args.keep, args.keep(capture, output)) {
+        let (remark, is_saved) = match (&args.keep, keep()) {
             (_, Err(unkept)) => (format!("; {}", unkept.message), false),
             (Some(path), _) => {
                 let remark = format!(
@@ -147,7 +156,7 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
         return Err(rescuing(failure, is_saved));
     }
     // Either file can stand in for the other, so each is tried.
-    let (written, kept) = (files::write(&args.proof, proof), args.keep(capture, output));
+    let (written, kept) = (files::write(&args.proof, proof), keep());
     written.map_err(|failure| rescuing(failure, args.keep.is_some() && kept.is_ok()))?;
     kept.map_err(|mut failure| {
         failure.message += &format!("; the proof was written to {}", args.proof.display());
@@ -187,7 +196,7 @@ fn deliver(args: &Args, proved: &Proved<Kept>, output: &Output) -> Result<(), Fa
 }
 
 impl Args {
-    fn prove_page(&self, output: &Output) -> Result<Proved<Kept>, Failure> {
+    fn prove_page(&self, (output, aside): Outlets<'_>) -> Result<Proved<Kept>, Failure> {
         let mut sources = Sources::default();
         let mut request = self.request.build(&mut sources)?;
         if self.repeatable {
@@ -201,7 +210,7 @@ impl Args {
         let disclosure = self.disclosure.disclosure()?;
         let options = Options { bind: self.bind.clone(), disclosure, follow_redirects: self.location };
         let (marks, repeatable) = (request.marks(), request.is_repeatable());
-        let proved = self.drive(&sources, output, &marks, repeatable, async |client, budget| {
+        let proved = self.drive(&sources, (output, aside), &marks, repeatable, async |client, budget| {
             let proved =
                 client.prove(&budget.into_iter().fold(request.clone(), Request::budget), &options).await?;
             if self.fail {
@@ -213,7 +222,7 @@ impl Args {
         Ok(proved.map_capture(|capture| Kept::Page(capture.into())))
     }
 
-    fn prove_template(&self, path: &Path, output: &Output) -> Result<Proved<Kept>, Failure> {
+    fn prove_template(&self, path: &Path, outlets: Outlets<'_>) -> Result<Proved<Kept>, Failure> {
         let template = template::read(path)?;
         template.check_current().map_err(Failure::usage)?;
         let mut sources = Sources::default();
@@ -228,7 +237,7 @@ impl Args {
         let as_run = options.limit_repeats(&template);
         let repeatable = as_run.requests().iter().all(|request| request.repeatable());
         let marks = blindnotary_client::login_marks(&template, &values);
-        let proved = self.drive(&sources, output, &marks, repeatable, async |client, budget| {
+        let proved = self.drive(&sources, outlets, &marks, repeatable, async |client, budget| {
             client.prove_template(&template, std::future::ready(Ok(Login { values, budget })), &options).await
         })?;
         Ok(proved.map_capture(|capture| Kept::Template(capture.into())))
@@ -238,7 +247,7 @@ impl Args {
     fn drive<T>(
         &self,
         sources: &Sources,
-        output: &Output,
+        (output, aside): Outlets<'_>,
         marks: &Marks,
         repeatable: bool,
         work: impl AsyncFnOnce(&Client<Tokio>, Option<Budget>) -> Result<T, Error>,
@@ -258,10 +267,37 @@ impl Args {
         let spinner = if self.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let reached = Arc::new(Reached::default());
         let limit = self.max_time.filter(|limit| !limit.is_zero()).unwrap_or(Duration::MAX);
-        let answered = reached.clone();
+        let keeper = aside.clone();
         let client = (self.client()?.cancelled_after(limit))
             .on_progress(observer(spinner.clone(), self.silent, reached.clone()))
-            .on_irreplaceable(move |capture| *answered.irreplaceable.lock() = Some(capture));
+            .on_unfinished(move |sessions| keeper.update(sessions));
+        // For a process that must end at once.
+        let last_words = {
+            let (reached, aside, is_json) = (reached.clone(), aside.clone(), output.is_json());
+            move |failure: Failure| {
+                let failure = aside.rescue(failure.after(&reached.effects(repeatable)));
+                Output::new(is_json).fail(&failure);
+                failure.exit_code()
+            }
+        };
+        let words = last_words.clone();
+        let signal = (!repeatable).then(|| interrupt::catch(move || words(interrupted().into()))).transpose();
+        let signal = signal.map_err(|error| Failure::local("runtime", error))?;
+        let work = async |client: Client<Tokio>, budget| {
+            let winding_up = async {
+                let Some(Ok(())) = OptionFuture::from(signal).await else { return pending().await };
+                if reached.request.load(Ordering::Relaxed) {
+                    let note = "Saving the answer to a request that can't be sent again. Interrupt once more to lose it.";
+                    spinner.suspend(|| output.note(note));
+                }
+                client.wind_up().await;
+            };
+            tokio::select! {
+                biased;
+                outcome = work(&client, budget) => outcome,
+                () = winding_up => Err(reached.effects(repeatable).advise(interrupted())),
+            }
+        };
 
         let run = async {
             spinner.set_message("waiting for another run with this login, if there is one");
@@ -269,22 +305,13 @@ impl Args {
                 Some(path) => BudgetFiles::named(path).await?,
                 None => BudgetFiles::in_state(marks, self.new_login).await?,
             };
-            let (reached, is_json) = (reached.clone(), output.is_json());
-            let proof = self.proof.clone();
             // Only ending the process keeps the session's next message from leaving uncounted.
-            let budget = files.into_budget(move |failure| {
-                let failure = failure.after(&reached.effects(repeatable));
-                let answered = reached.irreplaceable.lock();
-                let failure =
-                    answered.iter().fold(failure, |failure, it| set_aside::capture(&proof, it, failure));
-                Output::new(is_json).fail(&failure);
-                std::process::exit(failure.exit_code().into())
-            });
+            let budget = files.into_budget(move |failure| std::process::exit(last_words(failure).into()));
             Ok(match budget {
                 Some(budget) if self.budget.is_none() => {
-                    work(&client.budgets(Budgets::only(budget)), None).await
+                    work(client.budgets(Budgets::only(budget)), None).await
                 }
-                own => work(&client, own).await,
+                own => work(client, own).await,
             })
         };
 
@@ -309,28 +336,17 @@ impl Args {
         if is_spent && self.budget.is_none() && !self.new_login {
             failure.message += ". If you have logged in afresh, add --new-login";
         }
-        let irreplaceable = reached.irreplaceable.lock().take();
-        let capture = error.as_ref().and_then(Error::kept).or(irreplaceable.as_ref());
-        match capture.map(|capture| self.keep(capture, output)) {
+        let capture = aside.fullest(error.as_ref().and_then(Error::kept));
+        match capture.map(|capture| self.keep(&capture, output)) {
             Some(Ok(())) if self.keep.is_some() => return Err(failure),
             Some(Err(unkept)) => failure.message += &format!("; {}", unkept.message),
             _ => {}
         }
-        Err(irreplaceable.iter().fold(failure, |failure, it| set_aside::capture(&self.proof, it, failure)))
+        Err(aside.rescue(failure))
     }
 
     fn client(&self) -> Result<Client<Tokio>, Failure> {
-        let read = |path: &PathBuf| match path.try_exists() {
-            Ok(false) if path != Path::new("-") => {
-                let hint = "the fleet's operator gives it out, and --config names it";
-                Err(Failure::local("file", format!("there is no {}; {hint}", path.display())))
-            }
-            _ => files::parse(path, "config", Config::from_toml),
-        };
-        let mut client = Client::on(self.server.platform(), &read(&self.config[0])?)?;
-        for path in &self.config[1..] {
-            client = client.add_fleet(&read(path)?)?;
-        }
+        let mut client = client_of(&self.config, self.server.platform())?;
         if !self.notary.is_empty() {
             client = client.only_notaries(self.notary.iter().map(ToString::to_string).collect());
         }
@@ -340,13 +356,9 @@ impl Args {
         Ok(client.roots(self.server.roots()?).retry_for(self.retry_max_time))
     }
 
-    fn keep(&self, capture: &Kept, output: &Output) -> Result<(), Failure> {
+    fn keep(&self, capture: &[u8], output: &Output) -> Result<(), Failure> {
         let Some(path) = &self.keep else { return Ok(()) };
-        let bytes = match capture {
-            Kept::Page(capture) => capture.to_bytes(),
-            Kept::Template(capture) => capture.to_bytes(),
-        };
-        files::write_secret(path, &bytes)?;
+        files::write_secret(path, capture)?;
         if !self.silent {
             output.note(format_args!(
                 "Kept {} for `disclose`. It holds your login: don't share it.",
@@ -355,6 +367,22 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// A client of the fleets whose configurations are at these `paths`, of which there must be one.
+pub fn client_of(paths: &[PathBuf], platform: Tokio) -> Result<Client<Tokio>, Failure> {
+    let read = |path: &PathBuf| match path.try_exists() {
+        Ok(false) if path != Path::new("-") => {
+            let hint = "the fleet's operator gives it out, and --config names it";
+            Err(Failure::local("file", format!("there is no {}; {hint}", path.display())))
+        }
+        _ => files::parse(path, "config", Config::from_toml),
+    };
+    let mut client = Client::on(platform, &read(&paths[0])?)?;
+    for path in &paths[1..] {
+        client = client.add_fleet(&read(path)?)?;
+    }
+    Ok(client)
 }
 
 fn observer(spinner: ProgressBar, silent: bool, reached: Arc<Reached>) -> impl Fn(&Progress<'_>) + use<> {
@@ -379,8 +407,6 @@ fn observer(spinner: ProgressBar, silent: bool, reached: Arc<Reached>) -> impl F
 struct Reached {
     server: AtomicBool,
     request: AtomicBool,
-    /// The sessions so far, once one has an answer that can't be fetched again.
-    irreplaceable: Mutex<Option<Kept>>,
 }
 
 impl Reached {
@@ -399,4 +425,8 @@ impl Reached {
 fn timed_out(step: &str, effects: &Effects) -> Failure {
     let message = format!("--max-time passed at the step \"{step}\"");
     effects.advise(Error::new(Kind::Timeout, Party::Local, message).transient()).into()
+}
+
+fn interrupted() -> Error {
+    Error::new("interrupted", Party::Local, "it was interrupted").transient()
 }

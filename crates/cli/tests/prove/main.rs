@@ -39,6 +39,7 @@ mod sick;
 mod slow;
 mod slow_relay;
 mod spare;
+mod stopped;
 mod tap;
 mod template;
 mod timing;

@@ -174,7 +174,7 @@ fn known_issue_a_rehearsal_spends_a_limit_of_one_request_an_hour() {
 
 impl Stage {
     /// The captures that were set aside unasked.
-    fn captures(&self) -> Vec<PathBuf> {
+    pub fn captures(&self) -> Vec<PathBuf> {
         let files = fs::read_dir(self.cluster.path("blindnotary"))
             .into_iter()
             .flatten()

@@ -1,6 +1,7 @@
 //! What all the sessions of one client share.
 
 pub mod idle;
+pub mod keeping;
 pub mod rehearsal;
 mod tickets;
 
@@ -12,7 +13,7 @@ use blindnotary_decisions::{
     login::budget::{Budget, Budgets},
     watched::Watched,
 };
-use blindnotary_proof::{HeadStart, Kept};
+use blindnotary_proof::{HeadStart, Template};
 use blindnotary_tls::{Roots, ServerName};
 use blindnotary_transport::{
     Platform,
@@ -23,7 +24,11 @@ use blindnotary_transport::{
 use blindnotary_trust::SessionId;
 use parking_lot::Mutex;
 
-use crate::{context::idle::IdleWork, progress::Progress};
+use self::{
+    idle::IdleWork,
+    keeping::{Keeper, Keeping, Stopping},
+};
+use crate::progress::Progress;
 
 /// More than heartbeats and short messages add up to in a few seconds.
 const DOWNLOAD: u64 = 16 << 10;
@@ -43,8 +48,8 @@ pub struct Context<P> {
     /// When to stop waiting for a silent server to end a response that can't be fetched again.
     pub responses_due: Option<Duration>,
     pub observer: Box<Observer>,
-    /// Is given the sessions so far, whenever they hold an answer that can't be fetched again.
-    pub keeper: Option<Box<dyn Fn(Kept) + Send + Sync>>,
+    pub keeper: Option<Box<Keeper>>,
+    pub stopping: Stopping,
     pub budgets: Budgets,
     pub memory: Memory,
     pub surveys: Surveys,
@@ -105,11 +110,9 @@ impl<P> Context<P> {
         (self.observer)(None, &progress);
     }
 
-    /// Hands the keeper, if there is one, a copy of what can't be fetched again.
-    pub fn keep(&self, copy: impl FnOnce() -> Kept) {
-        if let Some(keeper) = &self.keeper {
-            keeper(copy());
-        }
+    /// What passes one proof's sessions on to the keeper, if there is one and a request isn't `repeatable`.
+    pub fn keeping<'a>(&'a self, template: Option<&'a Template>, repeatable: bool) -> Option<Keeping<'a>> {
+        self.keeper.as_deref().filter(|_| !repeatable).map(|keeper| Keeping::new(keeper, template))
     }
 
     pub fn report_in(&self, session: SessionId, progress: Progress<'_>) {

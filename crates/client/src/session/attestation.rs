@@ -70,19 +70,23 @@ impl<P: Platform> Session<'_, P> {
         answers: Vec<ResponseSummary>,
     ) -> Result<Fetched, Error> {
         self.context.report_in(self.admitted.id, Progress::Proving);
-        let (attestation, caught) = self.prove_honesty(released).await?;
+        // A crash from here on leaves the session with the keeper, and its attestation in the log if the last message
+        // has left. The notary can time this, so what the page says must make no difference yet.
+        self.order.keep(&recording, None, true);
+        let (attestation, caught) = self.prove_honesty(released, Sought::of(&recording)).await?;
+        self.admitted.notary.link.close().now_or_never();
+        self.order.keep(&recording, Some(&attestation), !answers[0].refuses_login());
         let notary = self.admitted.notary.name.clone();
         Ok(Fetched { capture: Capture::new(recording, attestation), notary, answers, caught })
     }
 
     /// Proves to the notary that the borrower computed honestly, which it answers with the attestation.
-    async fn prove_honesty(&self, mut released: borrower::Released) -> Result<Attested, Error> {
+    async fn prove_honesty(
+        &self,
+        mut released: borrower::Released,
+        sought: Sought,
+    ) -> Result<Attested, Error> {
         let notary = &self.admitted.notary;
-        let sought = Sought {
-            session: self.admitted.id,
-            digest: released.statement.digest(&released.statement_salt),
-            key_digest: released.statement.key_digest(&released.statement_salt),
-        };
         notary.step(Phase::ATTESTATION, released.prove(&mut notary.link.clone())).await?;
         drop(released);
         self.attestation(sought).await

@@ -43,7 +43,7 @@ impl<P: Platform> Session<'_, P> {
         // A guess at close_notify is worth its risk only where waiting would cost other pages their minute.
         let has_company = self.order.template.is_some_and(|it| it.all_requests().count() * it.fetches() > 1);
         let lingers = async { has_company && self.context.lingers(self.order.target(self.context)).await };
-        let reading = response.read_asking(expectation, grew, lingers);
+        let reading = response.read_asking(expectation, grew, lingers, self.context.stopping.is_wanted());
         let end = self.admitted.notary.beside(Phase::RESPONSE, reading).await;
         self.order.shared_silence.as_deref().inspect(|shared| shared.ended(response.silence()));
         end

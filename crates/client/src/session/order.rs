@@ -7,16 +7,20 @@ use blindnotary_decisions::{
     login::secrets::Secrets,
     machine::Demand,
 };
-use blindnotary_proof::{Binding, Template};
+use blindnotary_proof::{Binding, Recorded, Recording, Redirected, Template};
 use blindnotary_tls::{Intermediate, Mode, ServerName};
 use blindnotary_transport::{
     Platform,
     request::MAX_REQUEST,
     server::{Target, habits::Habits, set_cookies::SetCookies},
 };
+use blindnotary_trust::Attestation;
 use zeroize::Zeroizing;
 
-use crate::context::Context;
+use crate::context::{
+    Context,
+    keeping::{Entry, Keeping},
+};
 
 /// The requests of one session as they will be sent, and what is wanted of their answers.
 pub struct Order<'a> {
@@ -44,6 +48,10 @@ pub struct Order<'a> {
     pub template: Option<&'a Template>,
     /// Where a template's proof keeps the cookies that their responses set.
     pub set_cookies: Option<Arc<SetCookies>>,
+    /// Passes its sessions on to the caller's keeper, with the fetch and the indexes of these requests.
+    pub keeping: Option<(&'a Keeping<'a>, usize, Vec<usize>)>,
+    /// The requests that redirected to a single page's.
+    pub earlier: &'a [Redirected],
     /// What they hide, which limits the sessions that may fail.
     pub secrets: Secrets,
     /// Makes each session's binding. They differ, so that notaries can't link them.
@@ -78,6 +86,18 @@ impl Order<'_> {
         let helps = self.is_shared() || !self.repeatable;
         let is_safe = expects_body || self.record.ends_with(b"\r\n\r\n");
         self.marked.as_deref().map(Vec::as_slice).filter(|it| helps && is_safe && it.len() <= MAX_REQUEST)
+    }
+
+    /// Passes a session on to the caller's keeper. Unless it `is_wanted`, that is only for other sessions' sake.
+    pub fn keep(&self, recording: &Recording, attestation: Option<&Attestation>, is_wanted: bool) {
+        let Some((keeping, fetch, group)) = self.keeping.clone() else { return };
+        let recorded = Recorded { group, recording: recording.clone(), attestation: attestation.cloned() };
+        // A single page is kept only if it came of a request that can't be repeated, though a redirect may lie between.
+        let is_once = !self.repeatable || self.template.is_none();
+        let entry = Entry { fetch, recorded, is_irreplaceable: is_once && is_wanted };
+        keeping.note(entry, |proved| {
+            self.set_cookies.as_ref().map_or(self.earlier.to_vec(), |it| it.outside(proved))
+        });
     }
 
     /// Its server's habits.

@@ -96,6 +96,7 @@ pub async fn prove<P: Platform>(
 ) -> Result<Proved<TemplateCapture>, Error> {
     let as_written = template;
     let template = &options.limit_repeats(as_written);
+    let keeping = context.keeping(Some(template), template.requests().iter().all(|it| it.repeatable()));
     let awaited = &AwaitedLogin::new(&options.signal);
     let mut sessions = Sessions::new(template, |share: Share, capacity, cued| {
         fetch_on_cue(context, for_share(&share), template, (share, capacity), awaited, cued)
@@ -148,16 +149,17 @@ pub async fn prove<P: Platform>(
     };
     drop(looking);
 
-    let mut run = Run::new((template, options), values, foreseen, attempts, context.platform.now());
+    let mut run =
+        Run::new((template, options, keeping.as_ref()), values, foreseen, attempts, context.platform.now());
     let proved = async {
-        let mut stats = sessions.finish(context, &mut run, failure).await?;
+        let mut stats = sessions.finish(&mut run, failure).await?;
         loop {
             let shares = Box::pin(run.further_shares(context)).await?;
             if shares.is_empty() {
                 break;
             }
             sessions.open_further(shares, &run);
-            stats.add(sessions.finish(context, &mut run, None).await?);
+            stats.add(sessions.finish(&mut run, None).await?);
         }
         let proved = disclose(context, trust, options, &mut run).await;
         let proved = proved.map_err(|error| run.knowing_ends(error))?;

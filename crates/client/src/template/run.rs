@@ -1,6 +1,6 @@
 //! What a template's login and responses have given so far, and the requests that can be made of that.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use blindnotary_decisions::{
     Error,
@@ -14,7 +14,10 @@ use blindnotary_transport::Platform;
 
 use super::{Share, TemplateOptions, lookup::Foreseen, paging, requests::explain};
 use crate::{
-    context::Context,
+    context::{
+        Context,
+        keeping::{Keeping, sort_by_fetch},
+    },
     session::{Fetched, Order},
 };
 
@@ -22,6 +25,7 @@ use crate::{
 pub struct Run<'a> {
     template: &'a Template,
     options: &'a TemplateOptions,
+    keeping: Option<&'a Keeping<'a>>,
     /// What the borrower gave.
     login: Values,
     /// What the login and attested responses gave. Each fetch has its own, since a value may be good for one use.
@@ -42,7 +46,7 @@ pub struct Run<'a> {
 
 impl<'a> Run<'a> {
     pub fn new(
-        (template, options): (&'a Template, &'a TemplateOptions),
+        (template, options, keeping): (&'a Template, &'a TemplateOptions, Option<&'a Keeping<'a>>),
         values: Values,
         foreseen: Foreseen,
         attempts: Attempts,
@@ -59,6 +63,7 @@ impl<'a> Run<'a> {
         Self {
             template,
             options,
+            keeping,
             login,
             values,
             pages,
@@ -167,6 +172,8 @@ impl<'a> Run<'a> {
             declared_silence: first.ends_after_silence(),
             template: Some(template),
             set_cookies: Some(self.foreseen.set_cookies.clone()),
+            keeping: self.keeping.map(|keeping| (keeping, share.fetch, group.clone())),
+            earlier: &[],
             secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
             binding: Box::new(|| Binding::for_template(&options.bind, template.hash())),
             follow_redirects: false,
@@ -190,7 +197,7 @@ impl<'a> Run<'a> {
     }
 
     /// Whether a session has an answer that can't be fetched again.
-    pub fn is_irreplaceable(&self) -> bool {
+    fn is_irreplaceable(&self) -> bool {
         let is_once = |share: &Share| !self.template.request(share.group[0]).repeatable();
         self.fetched.iter().any(|(share, fetched)| is_once(share) && !fetched.answers[0].refuses_login())
     }
@@ -209,11 +216,8 @@ impl<'a> Run<'a> {
 
     /// All sessions so far, of which there must be one.
     pub fn capture(&self) -> TemplateCapture {
-        // A session counts for the first fetch that lacks its pages, so a fetch with more pages must come earlier.
-        let mut pages = vec![0; self.template.fetches()];
-        self.fetched.iter().for_each(|(share, _)| pages[share.fetch] += share.group.len());
         let mut fetched = Vec::from_iter(&self.fetched);
-        fetched.sort_by_key(|(share, _)| (Reverse(pages[share.fetch]), share.fetch, share.group[0]));
+        sort_by_fetch(&mut fetched, |(share, _)| (share.fetch, &share.group));
         let (groups, captures) =
             fetched.iter().map(|(share, it)| (share.group.clone(), it.capture.clone())).unzip();
         let mut capture = TemplateCapture { template: self.template.clone(), captures, groups };

@@ -4,11 +4,10 @@ use blindnotary_decisions::{Error, login::retry::Attempts};
 use blindnotary_transport::{platform::race, request::MAX_REQUEST, server::habits::Habits};
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
-use blindnotary_proof::{Kept, Template};
+use blindnotary_proof::Template;
 
 use super::{run::Run, sharing::Sharing};
 use crate::{
-    context::Context,
     progress::Stats,
     session::{Fetched, Order},
 };
@@ -114,12 +113,7 @@ where
 
     /// Runs every session to its end, and returns what they cost. After a `failure` those under way are seen
     /// through. Dropped, each would cost the login a session.
-    pub async fn finish<P>(
-        &mut self,
-        context: &Context<P>,
-        run: &mut Run<'a>,
-        mut failure: Option<Error>,
-    ) -> Result<Stats, Error> {
+    pub async fn finish(&mut self, run: &mut Run<'a>, mut failure: Option<Error>) -> Result<Stats, Error> {
         let mut total = Stats::default();
         let mut may_renew = true;
         loop {
@@ -139,9 +133,6 @@ where
                 Some(fetched) => run.note(&share, fetched),
                 None => Ok(run.apart(&share)),
             });
-            if run.is_irreplaceable() {
-                context.keep(|| Kept::Template(run.capture().into()));
-            }
             match heirs {
                 Ok(groups) if failure.is_none() && !groups.is_empty() => {
                     // Its heir reports them.

@@ -97,22 +97,25 @@ impl<'a, P: Platform> Response<'a, P> {
 
     /// Reads until the response seems to have ended. It must first grow past where it last seemed to.
     pub async fn read(&mut self, expectation: Expectation, grew: impl FnMut(usize)) -> Result<End, Error> {
-        self.read_asking(expectation, grew, ready(false)).await
+        self.read_asking(expectation, grew, ready(false), pending()).await
     }
 
     /// Like [`read`](Self::read). `lingers` tells whether the server keeps its socket after close_notify, and is polled
-    /// only once that matters.
+    /// only once that matters. When the caller `hurries`, the response becomes [`due`](Self::due).
     pub async fn read_asking(
         &mut self,
         expectation: Expectation,
         grew: impl FnMut(usize),
         lingers: impl Future<Output = bool>,
+        hurries: impl Future<Output = ()>,
     ) -> Result<End, Error> {
         let platform = self.server.platform;
         let left = (self.began + WHOLE).saturating_sub(platform.now());
         let read = match left.is_zero() {
             true => None,
-            false => within(platform, left, self.read_without_limit(expectation, grew, lingers)).await,
+            false => {
+                within(platform, left, self.read_without_limit(expectation, grew, lingers, hurries)).await
+            }
         };
         read.unwrap_or_else(|| {
             let message = format!("the server's response hadn't ended after {} s", WHOLE.as_secs());
@@ -131,8 +134,10 @@ impl<'a, P: Platform> Response<'a, P> {
         expectation: Expectation,
         mut grew: impl FnMut(usize),
         lingers: impl Future<Output = bool>,
+        hurries: impl Future<Output = ()>,
     ) -> Result<End, Error> {
         let mut lingers = pin!(maybe_done(lingers));
+        let mut hurries = pin!(maybe_done(hurries));
         let platform = self.server.platform;
         while !self.collector.alerted() {
             let length = self.collector.data_len();
@@ -178,17 +183,23 @@ impl<'a, P: Platform> Response<'a, P> {
                     pending().await
                 }
             };
-            let due = self.due.filter(|_| may_end && sure_length > 0);
-            let overdue = async {
-                let Some(due) = due else { return pending().await };
-                platform.sleep(due.saturating_sub(platform.now()).max(BRIEF_AT_MOST)).await;
-            };
-            let silence = race(race(silence, closed), overdue);
+            let due = self.due;
+            let may_hurry = may_end && sure_length > 0;
+            let mut overdue = pin!(maybe_done(async {
+                if !may_hurry {
+                    return pending().await;
+                }
+                let passes = async {
+                    let Some(due) = due else { return pending().await };
+                    platform.sleep(due.saturating_sub(platform.now())).await;
+                };
+                join(platform.sleep(BRIEF_AT_MOST), race(passes, hurries.as_mut())).await;
+            }));
+            let silence = race(race(silence, closed), overdue.as_mut());
             // After the marker's answer, a pause is far less likely than that another request needs the time.
             let longest =
                 if marked.is_some() && self.shared_silence.is_some() { LONG } else { self.longest_silence() };
             let latest = platform.now() + longest.min(expectation.longest_silence());
-            let latest = due.map_or(latest, |due| due.min(latest));
             let (began, others) = (self.began, self.shared_silence.as_deref());
             let time_to_close = || {
                 let until = others.map_or(latest, |others| latest.min(others.close_due(began)));
@@ -199,6 +210,7 @@ impl<'a, P: Platform> Response<'a, P> {
                 None if expectation.is_once
                     && may_end
                     && can_end(&self.collector, self.seen)
+                    && overdue.as_mut().output_mut().is_none()
                     && time_to_close().is_some() =>
                 {
                     self.server.half_close().await;
@@ -206,8 +218,8 @@ impl<'a, P: Platform> Response<'a, P> {
                         while let Some(left) = time_to_close() {
                             platform.sleep(left).await;
                         }
-                        None
                     };
+                    let given_up = race(given_up, overdue.as_mut()).map(|()| None);
                     race(self.server.receive().map(Some), given_up).await
                 }
                 None => None,

@@ -1,0 +1,121 @@
+//! A run that is killed or interrupted keeps what it can't fetch again.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::{Child, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::{
+    rig::{BALANCE, Stage, until},
+    tap::{Fate, tap},
+};
+
+impl Stage {
+    fn start_proving(&self, flags: &[&str]) -> Child {
+        let mut command = self.cluster.command();
+        command.args(["prove", "--json", "-o", "page.proof", "--cacert", "ca.pem", "--secrets", "random"]);
+        command.args(["--resolve", &format!("*:{}:127.0.0.1", self.bank.addr().port())]).args(flags);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    }
+
+    fn start_post(&self, path: &str, flags: &[&str]) -> Child {
+        let post = [&self.bank.url(path), "-b", &self.login.cookie, "-d", "a=1", "--reveal", "body"];
+        self.start_proving(&[&post, flags].concat())
+    }
+
+    /// Kills a run once the log has its attestation, which never reaches it. Returns the capture that it left.
+    async fn kill_before_the_attestation(&self, start: impl FnOnce(&[&str]) -> Child) -> String {
+        let (lossy, _) = self.losing_last_reply(0);
+        // Nor can it look the attestation up.
+        let only_once =
+            tap(lossy.parse().unwrap(), |it| if it.connection == 0 { Fate::Pass } else { Fate::Cut });
+        let mut run = start(&["--notary", &only_once]);
+        until("the attestation", async || self.entries().iter().any(|it| it["kind"] == "attestation")).await;
+        run.kill().unwrap();
+        assert!(!run.wait().unwrap().success());
+        let [capture] = &self.captures()[..] else { panic!("nothing is left of the request") };
+        capture.to_str().unwrap().to_owned()
+    }
+}
+
+fn interrupt(run: &Child) {
+    kill_process(Pid::from_child(run), Signal::INT).unwrap();
+}
+
+fn report_of(run: Child) -> Value {
+    serde_json::from_slice(&run.wait_with_output().unwrap().stdout).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_that_is_killed_before_its_attestation_comes_is_proved_from_the_log() {
+    let stage = Stage::new(1, &[]);
+    let capture = stage.kill_before_the_attestation(|flags| stage.start_post("/api/accounts", flags)).await;
+    let disclose = ["disclose", &capture, "-o", "page.proof", "--reveal", BALANCE];
+    stage.run(&disclose).ok();
+    stage.assert_balance_proved();
+    assert_eq!(stage.bank.exchanges().len(), 1);
+
+    let other = Stage::new(1, &[]);
+    other.run(&disclose).refused(1, "the log has no attestation");
+    let whole = fs::read(&capture).unwrap();
+    fs::write(&capture, &whole[..whole.len() - 1]).unwrap();
+    stage.run(&disclose).refused(1, "damaged");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_templates_killed_run_is_proved_from_the_log_under_its_template() {
+    let stage = Stage::new(1, &[]);
+    let headers = json!({ "Authorization": "Bearer {{token}}" });
+    let request = json!({ "url": stage.bank.api_url("/v2/me"), "headers": headers, "repeatable": false });
+    stage.write("template.json", &crate::template::showing_name(request).to_string());
+    let token = stage.token_flag();
+    let template = ["--template", "template.json", "--bind", "loan 7", "--var", &token, "--will-review"];
+    let allowed = ["--allow", harbor::HOST, "--allow", "reads"];
+    let start = |flags: &[&str]| stage.start_proving(&[&template[..], &allowed, flags].concat());
+    let capture = stage.kill_before_the_attestation(start).await;
+    stage.run(&["disclose", &capture, "-o", "page.proof", "--will-review"]).ok();
+    assert_eq!(stage.verify_template(&["--inspect"]).ok()["fields"]["name"], *stage.login.name);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupt_ends_the_wait_for_a_silent_bank_and_keeps_the_page() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --ignore-close --pipelined drop");
+    let run = stage.start_post("/api/accounts", &[]);
+    until("the request", async || !stage.bank.exchanges().is_empty()).await;
+    interrupt(&run);
+    let report = report_of(run);
+    assert_eq!([&report["error"]["kind"], &report["error"]["advice"]], ["interrupted", "check_outcome"]);
+    let capture = report["capture"].as_str().expect("the capture is lost");
+    stage.run(&["disclose", capture, "--config", "absent", "-o", "page.proof", "--reveal", BALANCE]).ok();
+    stage.assert_balance_proved();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_interrupt_waits_for_nothing() {
+    let stage = Stage::new(1, &[]);
+    let mut run = stage.start_post("/api/accounts?delay_ms=50000", &[]);
+    until("the request", async || !stage.bank.exchanges().is_empty()).await;
+    interrupt(&run);
+    let mut notes = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(notes.any(|note| note.unwrap().contains("Interrupt once more")));
+    interrupt(&run);
+    let report = report_of(run);
+    assert_eq!((&report["error"]["kind"], stage.captures().len()), (&json!("interrupted"), 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupt_before_the_request_sends_nothing() {
+    let stage = Stage::new(1, &[]);
+    let (dialled, dial) = std::sync::mpsc::channel();
+    let silent = tap(stage.notary(0), move |_| dialled.send(()).map_or(Fate::Cut, |()| Fate::Lose));
+    let run = stage.start_post("/api/accounts", &["--notary", &silent]);
+    dial.recv().unwrap();
+    interrupt(&run);
+    assert_eq!(report_of(run)["error"]["kind"], "interrupted");
+    assert!(stage.bank.exchanges().is_empty() && stage.captures().is_empty());
+}
