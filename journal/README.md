@@ -166,12 +166,15 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What limited the fleet](scale.md) | Current |
 | [Simulating the fleet, and checking that on machines](fleet-simulation.md) | Replaced in part, by [backlogs.md](backlogs.md) |
 | [The runs on 200 notaries](fleet-runs.md) | Current |
-| [A real queue](queue.md) | Current |
-| [Telling a full link from slow borrowers](link-window.md) | Current |
+| [A real queue](queue.md) | Replaced in part, by [many-tenants.md](many-tenants.md) |
+| [Telling a full link from slow borrowers](link-window.md) | Replaced, by [link-default.md](link-default.md) |
 | [An online registrar for notaries and relays](registrar.md) | Current |
 | [The Helm chart](helm-chart.md) | Current |
 | [The queue in three regions, on separate machines](regions-on-machines.md) | Current |
 | [The floors under the queue's missed targets](queue-floors.md) | Current |
+| [A flood by many tenants](many-tenants.md) | Current |
+| [A default for the link's rate, in place of discovering it](link-default.md) | Current |
+| [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The date rides on the append](date-on-the-append.md) | Current |
 
 ## The log

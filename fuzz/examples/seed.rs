@@ -298,7 +298,7 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
             others,
             place: None,
         }),
-        Message::Admitted(session),
+        Message::Admitted(session, None),
         Message::Abort(wire::Abort::Deadline(wire::Phase::Commit)),
         Message::Attestation(attestation.clone().into()),
     ] {

@@ -46,7 +46,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
-| Without `bandwidth_mbit`, a burst's first sessions on a link of up to 100 Mbit/s can be lost, and at 5 Mbit/s all of a flood's. A dozen slow borrowers can pass for a full link. Beside a slow one, several who download nothing delay everyone for seconds, and many who abandon slow downloads keep most of their own tenant out | Set `bandwidth_mbit` | [More](flood-overfills-a-narrow-link.md) |
+| A flood overfills a link that is slower than `bandwidth_mbit` says, so that sessions are slow and can be lost | Set it to what the link really sends | [More](../link-default.md) |
+| Among hundreds of tenants, those within their share wait in a flood too | Add notaries | [More](../many-tenants.md) |
 | A burst delays its tenant's later borrowers until it is served | Add notaries | [More](burst-delays-later-borrowers.md) |
 | A holder of many tickets, or of one without a `jti`, who saves up places and shows them from many addresses, keeps that tenant's other borrowers out | Give each borrower one ticket, with a `jti` | |
 | A fleet [under load](../../docs/performance.md#load) misses [its targets](../targets-0.5.0.md#a-fleet) for waits, goodput and capacity | Add notaries | [More](waits-near-capacity.md) |

@@ -48,6 +48,11 @@ impl Pulse {
         self.seen.received
     }
 
+    /// Whether the notary has said that it can't reach the log.
+    pub fn lacks_log(&self) -> bool {
+        self.seen.lacks_log
+    }
+
     /// Whether a notary whose dial took `dial_time` has been silent for so long that it counts as gone, even with no
     /// spare. `patience` stretches the limit.
     pub fn is_gone(&self, dial_time: Duration, patience: u32, is_irreplaceable: bool) -> bool {

@@ -1,26 +1,33 @@
 //! The threads that run sessions' arithmetic.
 //!
 //! A session computes for tens of milliseconds at a stretch. On the runtime that owns the sockets, that
-//! would hold up accepting, refusing, heartbeats and the log. Here it holds up only younger sessions:
-//! the oldest runnable one goes first, so a handshake that a server is waiting on overtakes set-ups.
+//! would hold up accepting, refusing, heartbeats and the log. Here it holds up only other sessions.
+//! The one in the latest phase goes first, and then the oldest, so a handshake that a server is waiting on overtakes set-ups.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use async_task::Runnable;
+use blindnotary_wire::Phase;
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex};
+
+use crate::admission;
 
 /// How far below the socket threads these run, in the scheduler's units.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
+
+/// A session's phase and the time of its admission. The least goes first.
+type Rank = (Reverse<Phase>, u64);
 
 /// The pool. Its threads end when it is dropped.
 pub(crate) struct Compute {
@@ -34,22 +41,23 @@ struct Shared {
 
 #[derive(Default)]
 struct Queue {
-    /// By rank, then by arrival.
-    runnable: BTreeMap<(u64, u64), Runnable>,
+    /// By rank, then by arrival, each with the time of that.
+    runnable: BTreeMap<(Rank, u64), (Runnable, Instant)>,
     arrivals: u64,
     /// The sleeping threads. The last to come is woken first, so a light load stays on warm caches.
     idle: Vec<Arc<Condvar>>,
     closed: bool,
 }
 
-/// The time that a session has kept a thread, whether or not the machine let that thread run.
+/// The time that a session has kept a thread, whether or not the machine let that thread run, and has waited for one.
 #[derive(Clone, Default)]
 pub(crate) struct Stopwatch(Arc<Times>);
 
 #[derive(Default)]
 struct Times {
     nanoseconds: AtomicU64,
-    queued: AtomicBool,
+    waited_nanoseconds: AtomicU64,
+    queued_since: Mutex<Option<Instant>>,
 }
 
 impl Stopwatch {
@@ -57,9 +65,14 @@ impl Stopwatch {
         Duration::from_nanos(self.0.nanoseconds.load(Ordering::Relaxed))
     }
 
+    /// The time that it has waited for a thread, apart from any wait that still lasts.
+    pub fn waited(&self) -> Duration {
+        Duration::from_nanos(self.0.waited_nanoseconds.load(Ordering::Relaxed))
+    }
+
     /// Whether the session could go on if it had a thread.
     pub fn is_queued(&self) -> bool {
-        self.0.queued.load(Ordering::Relaxed)
+        self.0.queued_since.lock().is_some()
     }
 }
 
@@ -77,10 +90,10 @@ impl Compute {
         Ok(pool)
     }
 
-    /// Runs `work` here, ahead of work of a higher `rank`. Dropping the future cancels it.
+    /// Runs `work` here, for a session in this `phase` that was admitted at `admitted_ms`. Dropping the future cancels it.
     pub fn run<T, F>(
         &self,
-        rank: u64,
+        (phase, admitted_ms): (Phase, u64),
         stopwatch: Stopwatch,
         work: F,
     ) -> impl Future<Output = Result<T, Lost>> + use<T, F>
@@ -93,7 +106,8 @@ impl Compute {
             let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
             poll_fn(|cx| {
                 let start = Instant::now();
-                times.queued.store(false, Ordering::Relaxed);
+                let waited = times.queued_since.lock().take().map_or(Duration::ZERO, |since| start - since);
+                times.waited_nanoseconds.fetch_add(waited.as_nanos() as u64, Ordering::Relaxed);
                 let poll = work.as_mut().poll(cx);
                 times.nanoseconds.fetch_add(start.elapsed().as_nanos() as u64, Ordering::Relaxed);
                 poll
@@ -102,16 +116,21 @@ impl Compute {
         };
         let shared = self.shared.clone();
         let (runnable, task) = async_task::spawn(timed, move |runnable| {
-            stopwatch.0.queued.store(true, Ordering::Relaxed);
-            shared.push(rank, runnable);
+            let now = Instant::now();
+            *stopwatch.0.queued_since.lock() = Some(now);
+            shared.push((Reverse(phase), admitted_ms), runnable, now);
         });
         runnable.schedule();
         task.fallible().map(|outcome| outcome.and_then(Result::ok).ok_or(Lost))
     }
 
-    /// How many sessions are waiting for a thread.
-    pub fn queued(&self) -> usize {
-        self.shared.queue.lock().runnable.len()
+    pub fn runnable(&self) -> admission::Runnable {
+        let queue = self.shared.queue.lock();
+        let first = queue.runnable.values().map(|(_, since)| *since).min();
+        admission::Runnable {
+            count: queue.runnable.len(),
+            longest_wait: first.map(|since| since.elapsed()).unwrap_or_default(),
+        }
     }
 }
 
@@ -126,12 +145,12 @@ impl Drop for Compute {
 }
 
 impl Shared {
-    fn push(&self, rank: u64, runnable: Runnable) {
+    fn push(&self, rank: Rank, runnable: Runnable, now: Instant) {
         let mut queue = self.queue.lock();
         if !queue.closed {
             queue.arrivals += 1;
             let key = (rank, queue.arrivals);
-            queue.runnable.insert(key, runnable);
+            queue.runnable.insert(key, (runnable, now));
             if let Some(sleeper) = queue.idle.pop() {
                 sleeper.notify_one();
             }
@@ -145,7 +164,7 @@ impl Shared {
             // This kind of condition variable never wakes unless it is told to.
             bell.wait(&mut queue);
         }
-        queue.runnable.pop_first().map(|(_, oldest)| oldest)
+        queue.runnable.pop_first().map(|(_, (first, _))| first)
     }
 
     fn serve(&self) {
@@ -166,25 +185,35 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn the_oldest_session_goes_first() {
+    async fn the_session_that_is_furthest_along_goes_first_and_the_others_waits_are_counted() {
         let pool = Compute::start(1).unwrap();
         let (release, held) = mpsc::channel();
-        let blocker = pool.run(0, Stopwatch::default(), async move { held.recv().unwrap() });
+        let blocker = pool.run((Phase::Attest, 0), Stopwatch::default(), async move { held.recv().unwrap() });
         let (ran, order) = mpsc::channel();
-        let tasks = [3, 1, 2].map(|rank| {
-            let ran = ran.clone();
-            pool.run(rank, Stopwatch::default(), async move { ran.send(rank).unwrap() })
+        let ranks = [(Phase::Check, 4), (Phase::Handshake, 2), (Phase::Handshake, 3), (Phase::Setup, 1)];
+        let stopwatch = Stopwatch::default();
+        let tasks = [3, 2, 0, 1].map(|at| {
+            let (ran, stopwatch) =
+                (ran.clone(), if at == 3 { stopwatch.clone() } else { Stopwatch::default() });
+            pool.run(ranks[at], stopwatch, async move { ran.send(at).unwrap() })
         });
+        let wait = Duration::from_millis(20);
+        thread::sleep(wait);
+        assert!(pool.runnable().count >= 4 && pool.runnable().longest_wait >= wait);
         release.send(()).unwrap();
         blocker.await.unwrap();
         futures::future::try_join_all(tasks).await.unwrap();
-        assert_eq!(order.try_iter().collect::<Vec<_>>(), [1, 2, 3]);
+        assert_eq!(order.try_iter().collect::<Vec<_>>(), [0, 1, 2, 3]);
+        assert!(stopwatch.waited() >= wait && pool.runnable().longest_wait.is_zero());
     }
 
     #[tokio::test]
     async fn a_panic_costs_one_session_and_no_thread() {
         let pool = Compute::start(1).unwrap();
-        assert_eq!(pool.run::<(), _>(0, Stopwatch::default(), async { panic!("planted") }).await, Err(Lost));
-        assert_eq!(pool.run(0, Stopwatch::default(), async { 7 }).await, Ok(7));
+        assert_eq!(
+            pool.run::<(), _>((Phase::Setup, 0), Stopwatch::default(), async { panic!("planted") }).await,
+            Err(Lost)
+        );
+        assert_eq!(pool.run((Phase::Setup, 0), Stopwatch::default(), async { 7 }).await, Ok(7));
     }
 }

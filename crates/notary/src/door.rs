@@ -166,7 +166,12 @@ impl Door {
             waited,
         };
         let denial = match self.admit(&link, request).await {
-            Ok(admitted) => return Session::new(self.services.clone(), link, admitted).run(offer).await,
+            Ok(admitted) => {
+                let front = self.services.room.lock().front(&owner.tenant);
+                let front_ms = admitted.id.time_ms().saturating_sub(front.as_millis() as u64);
+                let place = self.places.admit(standing, &owner.tenant, front_ms);
+                return Session::new(self.services.clone(), link, admitted).run(offer, place).await;
+            }
             Err(Some(denial)) => denial,
             Err(None) => return,
         };

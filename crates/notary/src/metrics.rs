@@ -11,6 +11,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
+use crate::compute::Stopwatch;
+
 /// The reason that is counted for a borrower that gave none.
 pub(crate) const DISCONNECTED: &str = "disconnected";
 /// The span of [`Metrics::recent_waits`].
@@ -35,6 +37,7 @@ pub(crate) struct Metrics {
     aborted: Family<Labels<3>, Counter>,
     phases: Family<Labels<1>, Histogram>,
     waits: Histogram,
+    thread_waits: Histogram,
     busy: Counter<f64, AtomicU64>,
     sent: Counter,
     received: Counter,
@@ -61,6 +64,7 @@ impl Metrics {
             aborted: Family::default(),
             phases: Family::new_with_constructor(seconds),
             waits: seconds(),
+            thread_waits: seconds(),
             busy: Counter::default(),
             sent: Counter::default(),
             received: Counter::default(),
@@ -111,6 +115,11 @@ impl Metrics {
             self.waits.clone(),
         );
         registry.register(
+            "thread_wait_seconds",
+            "An admitted session's wait for compute threads, in all",
+            self.thread_waits.clone(),
+        );
+        registry.register(
             "compute_seconds",
             "Time that ended sessions kept a compute thread",
             self.busy.clone(),
@@ -144,8 +153,9 @@ impl Metrics {
         self.phases.get_or_create(&[("phase", phase.label())]).observe(length.as_secs_f64());
     }
 
-    pub fn ended(&self, busy: Duration, traffic: Traffic) {
-        self.busy.inc_by(busy.as_secs_f64());
+    pub fn ended(&self, stopwatch: &Stopwatch, traffic: Traffic) {
+        self.busy.inc_by(stopwatch.elapsed().as_secs_f64());
+        self.thread_waits.observe(stopwatch.waited().as_secs_f64());
         self.sent.inc_by(traffic.sent);
         self.received.inc_by(traffic.received);
     }

@@ -89,7 +89,7 @@ impl Notary {
             threads = capacity.threads,
             memory_mib = capacity.memory >> 20,
             max_sessions = capacity.sessions,
-            bandwidth_mbit = config.bandwidth_mbit,
+            bandwidth_mbit = capacity.bandwidth / 125_000,
             "starting"
         );
         let epochs = EpochMemory::open(credentials.root(), EpochMemory::places_of_node(&config.credentials));
@@ -196,7 +196,7 @@ fn routes(door: &Door) -> axum::Router {
             ("ready", "Whether sessions can start.", u8::from(readiness.ready().is_ok()).into()),
             ("sessions", "Sessions open.", sessions as f64),
             ("lobby", "Connections without a session.", lobby.count() as f64),
-            ("queued", "Sessions waiting for a compute thread.", compute.queued() as f64),
+            ("queued", "Sessions waiting for a compute thread.", compute.runnable().count as f64),
             ("held_back", "Hellos waiting for their turn.", waiting as f64),
             ("load_seconds", "About how long a newcomer would wait for its turn.", f64::from(load.0) / 1e3),
             ("processor_use", "The part of the room in processor time that is taken.", usage.processor),

@@ -20,21 +20,22 @@ pub(crate) struct Places {
 pub(crate) struct Standing {
     /// The log time from which it counts as waiting.
     pub since_ms: u64,
-    on_refusal: OnRefusal,
+    due: Due,
 }
 
 impl Standing {
     /// Whether the hello showed a place that counts.
     pub fn has_place(&self) -> bool {
-        matches!(self.on_refusal, OnRefusal::Restore(_))
+        matches!(self.due, Due::Restore(_))
     }
 }
 
-enum OnRefusal {
+/// What a hello gets with its answer.
+enum Due {
     Nothing,
     /// This key gets a place.
     Issue(PublicKey),
-    /// This key's place may be shown here again.
+    /// This key's place may be shown here again, if the answer is a refusal.
     Restore(PublicKey),
 }
 
@@ -51,15 +52,15 @@ impl Places {
         now_ms: u64,
         is_revoked: impl Fn(&Certificate) -> bool,
     ) -> Standing {
-        let newcomer = |on_refusal| Standing { since_ms: now_ms, on_refusal };
+        let newcomer = |due| Standing { since_ms: now_ms, due };
         // Nobody waits behind a hello of low priority, so a place for it could only be saved up.
         let Some(claim) = hello.claim.as_ref().filter(|_| !hello.priority.is_low) else {
-            return newcomer(OnRefusal::Nothing);
+            return newcomer(Due::Nothing);
         };
         let name = self.credentials.certificate().name();
         let place = claim.verify(&self.credentials.root(), tenant, name, &hello.offer, now_ms);
         let Some(place) = place.filter(|place| !is_revoked(&place.issuer)) else {
-            return newcomer(OnRefusal::Issue(claim.holder));
+            return newcomer(Due::Issue(claim.holder));
         };
         let mut used = self.used.lock();
         while used.keys().next().is_some_and(|(since_ms, _)| since_ms + PLACE_LIFETIME_MS <= now_ms) {
@@ -67,24 +68,33 @@ impl Places {
         }
         let uses = used.entry((place.since_ms, claim.holder)).or_default();
         if *uses == SESSIONS_OF_A_PLACE {
-            return newcomer(OnRefusal::Issue(claim.holder));
+            return newcomer(Due::Issue(claim.holder));
         }
         *uses += 1;
-        Standing { since_ms: place.since_ms, on_refusal: OnRefusal::Restore(claim.holder) }
+        Standing { since_ms: place.since_ms, due: Due::Restore(claim.holder) }
+    }
+
+    /// The hello was admitted, while its line reached back to `front_ms`. Returns its new place, unless the borrower has one
+    /// already. So no place is ever renewed, and none is older than one that waiting would have earned.
+    pub fn admit(&self, standing: Standing, tenant: &str, front_ms: u64) -> Option<Box<Place>> {
+        let Standing { since_ms, due: Due::Issue(holder) } = standing else { return None };
+        Some(self.issue(tenant, holder, since_ms.min(front_ms)))
     }
 
     /// The hello was refused. Returns its new place, unless the borrower has one already.
     pub fn refuse(&self, standing: Standing, tenant: &str) -> Option<Box<Place>> {
-        let Standing { since_ms, on_refusal } = standing;
-        match on_refusal {
-            OnRefusal::Nothing => None,
-            OnRefusal::Issue(holder) => {
-                Some(Box::new(Place::issue(&self.credentials.latest(), tenant, &holder, since_ms)))
-            }
-            OnRefusal::Restore(holder) => {
+        let Standing { since_ms, due } = standing;
+        match due {
+            Due::Nothing => None,
+            Due::Issue(holder) => Some(self.issue(tenant, holder, since_ms)),
+            Due::Restore(holder) => {
                 self.used.lock().entry((since_ms, holder)).and_modify(|uses| *uses = uses.saturating_sub(1));
                 None
             }
         }
+    }
+
+    fn issue(&self, tenant: &str, holder: PublicKey, since_ms: u64) -> Box<Place> {
+        Place::issue(&self.credentials.latest(), tenant, &holder, since_ms).into()
     }
 }

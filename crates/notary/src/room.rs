@@ -69,9 +69,9 @@ impl Room {
 
     /// The ledger, up to date.
     pub fn lock(&self) -> Locked<'_> {
-        let queued = self.compute.queued();
+        let runnable = self.compute.runnable();
         let mut locked = Locked(self.shared.lock());
-        locked.advance(self.started.elapsed(), queued);
+        locked.advance(self.started.elapsed(), runnable);
         locked
     }
 

@@ -1,6 +1,6 @@
 //! A borrower's place in line.
 //!
-//! A notary that turns a borrower away signs the time at which that borrower came. Every notary of the fleet then
+//! A notary that answers a borrower's first hello signs the time at which that borrower came. Every notary of the fleet then
 //! serves the borrower as if it had come there at that time.
 
 use serde::{Deserialize, Serialize};

@@ -78,6 +78,8 @@ pub struct Traffic {
     pub round_trips: u32,
     /// Whether a reader is waiting for the peer right now.
     pub waiting: bool,
+    /// On a borrower's side, whether the last heartbeat said that the notary can't reach the log.
+    pub lacks_log: bool,
 }
 
 /// One end of a connection. Clones share it, and it closes when the last is dropped.
@@ -255,14 +257,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
                 Ok(())
             }
             Frame::Ack => Err(FrameError::Malformed("an acknowledgement of bytes that weren't sent").into()),
-            Frame::Heartbeat if self.side == Side::Borrower => {
+            Frame::Heartbeat | Frame::NoLog if self.side == Side::Borrower => {
+                self.traffic.lacks_log = matches!(frame, Frame::NoLog);
                 self.unanswered = (self.unanswered + 1) % ANSWER_EVERY;
                 if self.unanswered == 0 {
                     self.push(Frame::Heartbeat);
                 }
                 Ok(())
             }
-            Frame::Heartbeat => {
+            Frame::Heartbeat | Frame::NoLog => {
                 let rest = self.unanswered.checked_sub(ANSWER_EVERY);
                 self.unanswered = rest.ok_or(FrameError::Malformed("a heartbeat"))?;
                 Ok(())
@@ -352,10 +355,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// Sends a heartbeat, unless a frame is on its way.
     pub fn heartbeat(&self) {
+        self.beat(Frame::Heartbeat);
+    }
+
+    /// Like [`heartbeat`](Self::heartbeat), for a notary that can't reach the log.
+    pub fn heartbeat_without_log(&self) {
+        self.beat(Frame::NoLog);
+    }
+
+    fn beat(&self, frame: Frame) {
         let mut state = lock(&self.state);
         if state.outbox.is_empty() && !state.unflushed {
             state.unanswered = state.unanswered.saturating_add(1);
-            state.push(Frame::Heartbeat);
+            state.push(frame);
         }
     }
 

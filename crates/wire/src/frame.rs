@@ -14,6 +14,7 @@ const MESSAGE: u8 = 1;
 const PROTOCOL: u8 = 2;
 const HEARTBEAT: u8 = 3;
 const ACK: u8 = 4;
+const NO_LOG: u8 = 5;
 
 /// One unit of the stream.
 pub enum Frame {
@@ -23,6 +24,8 @@ pub enum Frame {
     Protocol(Vec<u8>),
     /// The sender is alive, and has nothing to say.
     Heartbeat,
+    /// The heartbeat of a notary that can't reach the log. Its session can't end in a proof until it does again.
+    NoLog,
     /// The borrower has read another [`ACK_STEP`](crate::ACK_STEP) bytes of protocol frames.
     Ack,
 }
@@ -41,7 +44,7 @@ impl Header {
         let allowed = match kind {
             MESSAGE => 1..=MAX_MESSAGE,
             PROTOCOL => 1..=MAX_FRAME,
-            HEARTBEAT | ACK => 0..=0,
+            HEARTBEAT | ACK | NO_LOG => 0..=0,
             _ => return Err(FrameError::Malformed("a frame of an unknown kind")),
         };
         if allowed.contains(&len) {
@@ -64,6 +67,7 @@ impl Frame {
             Self::Message(message) => (MESSAGE, message.encode()),
             Self::Protocol(bytes) => (PROTOCOL, bytes),
             Self::Heartbeat => (HEARTBEAT, Vec::new()),
+            Self::NoLog => (NO_LOG, Vec::new()),
             Self::Ack => (ACK, Vec::new()),
         };
         let [_, a, b, c] = (bytes.len() as u32).to_be_bytes();
@@ -79,6 +83,7 @@ impl Frame {
             MESSAGE => Message::decode(&payload).map(Self::Message),
             PROTOCOL => Ok(Self::Protocol(payload)),
             ACK => Ok(Self::Ack),
+            NO_LOG => Ok(Self::NoLog),
             _ => Ok(Self::Heartbeat),
         }
     }

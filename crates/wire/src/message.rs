@@ -23,8 +23,9 @@ pub enum Message {
     Greeting(Greeting),
     /// The borrower asks for a session.
     Hello(Hello),
-    /// The session is admitted. Its id carries the notary's time.
-    Admitted(SessionId),
+    /// The session is admitted. Its id carries the notary's time. A hello that had a key and no valid place gets one at the
+    /// front of its line, in case this notary dies.
+    Admitted(SessionId, Option<Box<Place>>),
     /// The hello or lookup was turned away before any work was done.
     Refused(Refusal),
     /// The sender has ended the session.
@@ -401,7 +402,7 @@ impl Message {
             Self::Refused(refusal) => peers(&refusal.others),
             Self::Hello(hello) => hello.ticket.len() <= MAX_TICKET_LEN && hello.offer.len() <= MAX_OFFER,
             Self::Lookup(lookup) => lookup.ticket.len() <= MAX_TICKET_LEN,
-            Self::Admitted(_) | Self::Abort(_) | Self::Attestation(_) | Self::NotLogged => true,
+            Self::Admitted(..) | Self::Abort(_) | Self::Attestation(_) | Self::NotLogged => true,
         }
     }
 }

@@ -39,7 +39,8 @@ pub(crate) enum Event {
     DialFailed,
     /// A hello reaches the notary.
     Hello(Priority),
-    Admitted,
+    /// With how long the first in its tenant's line has waited.
+    Admitted(Duration),
     Refused(Full),
     /// The session has got as far as it was told to.
     Done,
@@ -66,8 +67,8 @@ pub(crate) struct Borrower {
     id: usize,
     visit: Visit,
     plan: Plan,
-    /// The time on its place in line, and the notaries at which that is used up.
-    place: Option<(Duration, Vec<usize>)>,
+    /// The time on its place in line.
+    place: Option<Duration>,
     machine: Machine,
     connections: BTreeMap<Link, Connection>,
     is_fetching: bool,
@@ -134,12 +135,14 @@ impl Borrower {
                 machine::Event::DialFailed { link, error: failure(Kind::Unreachable), worth_retrying: false }
             }
             Event::Hello(priority) if !is_lost => self.hello(contact, priority, fleet, agenda),
-            Event::Admitted => {
-                self.place.iter_mut().for_each(|(_, used_at)| used_at.push(id));
+            Event::Admitted(front) => {
+                self.place =
+                    self.place.or(connection.asked.map(|since| since.min(agenda.now.saturating_sub(front))));
                 machine::Event::Admitted(link)
             }
             Event::Refused(full) => self.refused(link, full, fleet, agenda),
             Event::Hello(_) | Event::Silence => {
+                self.visit.lost_at = self.visit.lost_at.or(connection.is_working().then_some(agenda.now));
                 connection.is_silent = true;
                 machine::Event::Tick
             }
@@ -284,7 +287,7 @@ impl Borrower {
         let owner = Owner { tenant: self.visit.tenant.to_string().into(), origin };
         let now = agenda.now;
         self.connection(contact.link).asked = (!priority.is_low).then_some(now);
-        self.place.take_if(|(since, _)| now - *since >= Duration::from_millis(PLACE_LIFETIME_MS));
+        self.place.take_if(|since| now - *since >= Duration::from_millis(PLACE_LIFETIME_MS));
         if fleet.is_closed(now) {
             let retry_after = Duration::from_secs_f64(agenda.rng.random_range(0.5..1.5));
             return self.refused(
@@ -294,8 +297,7 @@ impl Borrower {
                 agenda,
             );
         }
-        let place = self.place.as_ref().filter(|(_, used_at)| !priority.is_low && !used_at.contains(&id));
-        let waited = place.map_or(Duration::ZERO, |(since, _)| now - *since);
+        let waited = self.place.filter(|_| !priority.is_low).map_or(Duration::ZERO, |since| now - since);
         let request = Request { owner, ticket: None, cost: self.plan.cost(), priority, waited };
         let mut path = path(self.visit, id, fleet);
         if Plan::new(self.plan.mode(), self.plan.request_capacity()).is_ok_and(|tables| tables != self.plan) {
@@ -309,8 +311,7 @@ impl Borrower {
         let connection = self.connection(link);
         connection.slot = None;
         let (notary, asked) = (connection.notary, connection.asked);
-        self.place.take_if(|(_, used_at)| asked.is_some() && used_at.contains(&notary));
-        self.place = self.place.take().or(asked.map(|since| (since, Vec::new())));
+        self.place = self.place.or(asked);
         let others = fleet.others(notary, &mut agenda.rng);
         let retry_after_ms = Some(full.retry_after.as_millis() as u32);
         machine::Event::Refused(link, Refusal { reason: full.reason, retry_after_ms, others, place: None })

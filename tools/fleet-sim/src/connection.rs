@@ -74,6 +74,10 @@ impl Connection {
         self.activity = Activity::Resting;
     }
 
+    pub fn is_working(&self) -> bool {
+        matches!(self.activity, Activity::Working(_))
+    }
+
     pub fn waits_in_vain(&self) -> bool {
         self.is_silent && !matches!(self.activity, Activity::Resting)
     }

@@ -1,15 +1,17 @@
 //! A notary with one core and one link, which drives the node's admission as the node does.
 //!
-//! A session's heavy part is a number of equal steps. Each computes, oldest session first, then sends, first come
+//! A session's heavy part is a number of equal steps. Each computes, in the node's order, then sends, first come
 //! first served, and then waits a round trip. Sending and greeting take the core too, ahead of any step, and the
 //! core's speed drifts. The numbers are fitted to virtual machines of one core.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_notary::Capacity;
-use blindnotary_notary::admission::{Admission, Order, Progress, Request, Slot, TICK};
+use blindnotary_notary::admission::{Admission, Order, Progress, Request, Runnable, Slot, TICK};
 use blindnotary_session::Cost;
 use blindnotary_wire::{HEARTBEAT, Load, Traffic};
 use rand::{Rng, RngExt};
@@ -29,7 +31,6 @@ const KERNEL_WORK: f64 = 0.5;
 const SLOW_START: f64 = 1.4;
 /// The part of a core's deviation from its usual speed that is left after a second, and the most that is added.
 const DRIFT: (f64, f64) = (0.9, 0.07);
-const CAPACITY: Capacity = Capacity { threads: 1, memory: 2 << 30, sessions: 8192, bandwidth: None };
 
 /// What happens to a session.
 pub(crate) enum Event {
@@ -64,6 +65,7 @@ pub(crate) struct Path {
 /// A session, or a hello that waits.
 struct Session {
     borrower: Contact,
+    tenant: Arc<str>,
     path: Path,
     cost: Cost,
     asked: Duration,
@@ -94,8 +96,8 @@ pub(crate) struct Notary {
     /// The usual seconds of the core for each byte sent, and the part of that by which it is slower now.
     work_per_byte: f64,
     slower: f64,
-    /// The sessions that want the core, by when they started.
-    runnable: BTreeSet<(Duration, Slot)>,
+    /// The sessions that want the core, and since when. Those past their set-up come first, and then the oldest.
+    runnable: BTreeMap<(Reverse<bool>, Duration, Slot), Duration>,
     computing: bool,
     /// Until when the core is taken, by a step or by work that goes ahead of the next.
     core_busy_until: Duration,
@@ -108,8 +110,12 @@ impl Notary {
     pub fn new(id: usize, scenario: &Scenario) -> Self {
         let reference = scenario.plan(REFERENCE_REQUEST).cost().traffic as f64;
         let link_rate = scenario.link_mbit * 125e3;
-        let admission =
-            Admission::new(Capacity { bandwidth: scenario.stated.then_some(link_rate as u64), ..CAPACITY });
+        let admission = Admission::new(Capacity {
+            threads: 1,
+            memory: 2 << 30,
+            sessions: 8192,
+            bandwidth: link_rate as u64,
+        });
         // A capacity is measured with about three greetings for each proof.
         let capacity = scenario.capacity[id % scenario.capacity.len()];
         Self {
@@ -124,7 +130,7 @@ impl Notary {
             greeting: scenario.greeting,
             work_per_byte: (1.0 / capacity - 3.0 * scenario.greeting.as_secs_f64()).max(0.0) / reference,
             slower: 0.0,
-            runnable: BTreeSet::new(),
+            runnable: BTreeMap::new(),
             computing: false,
             core_busy_until: Duration::ZERO,
             link_rate,
@@ -163,6 +169,7 @@ impl Notary {
         let (computed, delivered, spent, flight) = Default::default();
         let session = Session {
             borrower,
+            tenant: request.owner.tenant.clone(),
             path,
             cost: request.cost,
             asked: agenda.now,
@@ -194,7 +201,7 @@ impl Notary {
     pub fn leave(&mut self, slot: Slot, agenda: &mut Agenda) {
         self.sessions.remove(&slot);
         self.ledger(agenda.now).leave(slot);
-        self.runnable.retain(|(_, other)| *other != slot);
+        self.runnable.retain(|(.., other), _| *other != slot);
         self.carry_on(agenda);
     }
 
@@ -283,12 +290,13 @@ impl Notary {
                 agenda
                     .after(path.own_time + path.round_trip * round_trips, self.event(slot, Event::Committed));
             }
-            _ => _ = self.runnable.insert((started, slot)),
+            _ => _ = self.runnable.insert((Reverse(delivered >= SET_UP_STEPS), started, slot), agenda.now),
         }
     }
 
     fn ledger(&mut self, now: Duration) -> &mut Admission {
-        self.admission.advance(now, self.runnable.len());
+        let longest_wait = self.runnable.values().min().map_or(Duration::ZERO, |since| now - *since);
+        self.admission.advance(now, Runnable { count: self.runnable.len(), longest_wait });
         &mut self.admission
     }
 
@@ -303,12 +311,12 @@ impl Notary {
             self.core_busy_until.max(now) + Duration::from_secs_f64(seconds * (1.0 + self.slower));
     }
 
-    /// Obeys the admission's orders, and gives an idle core to the oldest session that wants it.
+    /// Obeys the admission's orders, and gives an idle core to the first session that wants it.
     fn carry_on(&mut self, agenda: &mut Agenda) {
         for (slot, order) in self.admission.take_orders() {
             let Some(&Session { borrower, .. }) = self.sessions.get(&slot) else { continue };
             let news = match order {
-                Order::Start => borrower::Event::Admitted,
+                Order::Start => borrower::Event::Admitted(self.admission.front(&self.sessions[&slot].tenant)),
                 Order::Refuse(full) => borrower::Event::Refused(full),
                 Order::Evict => borrower::Event::Aborted,
             };
@@ -318,14 +326,14 @@ impl Notary {
                 agenda.after(HEARTBEAT, self.event(slot, Event::Heartbeat));
             } else {
                 self.sessions.remove(&slot);
-                self.runnable.retain(|(_, other)| *other != slot);
+                self.runnable.retain(|(.., other), _| *other != slot);
             }
         }
         if self.admission.waiting() > 0 && !std::mem::replace(&mut self.is_ticking, true) {
             agenda.after(TICK, self.event(0, Event::Tick));
         }
         if !self.computing
-            && let Some((_, slot)) = self.runnable.pop_first()
+            && let Some(((.., slot), _)) = self.runnable.pop_first()
         {
             // The node's stopwatch also runs while the kernel has the core.
             let part = (1.0 - KERNEL_WORK) * agenda.rng.random_range(0.5..1.5);

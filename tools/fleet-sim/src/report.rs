@@ -8,6 +8,8 @@ use testbed::percentile;
 
 /// The seconds that each line of the timeline covers.
 const SPAN: u64 = 5;
+/// How many of the first tenants have lines of their own.
+const TENANTS_SHOWN: usize = 8;
 
 /// One borrower.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,6 +28,8 @@ pub struct Visit {
     pub wait: Option<Duration>,
     /// Whether a notary of its own region made the proof.
     pub near: bool,
+    /// When a notary fell silent during its session, if one did.
+    pub lost_at: Option<Duration>,
     /// How often it was turned away.
     pub refusals: u32,
     /// How many notaries' greetings it got, each of which cost a TLS handshake.
@@ -42,6 +46,7 @@ impl Visit {
             tenant,
             wait: None,
             near: false,
+            lost_at: None,
             refusals: 0,
             greetings: 0,
         }
@@ -78,7 +83,8 @@ pub struct Group {
 #[derive(Debug, PartialEq)]
 pub struct Report {
     pub(crate) regions: Vec<String>,
-    pub(crate) tenants: usize,
+    /// Whether each tenant asks for no more than its share.
+    pub(crate) within_share: Vec<bool>,
     /// The second in which a region was lost.
     pub(crate) lost_at: Option<u64>,
     pub(crate) visits: Vec<Visit>,
@@ -106,6 +112,20 @@ impl Report {
             refusals,
             greetings: visits.iter().map(|visit| visit.greetings).sum(),
         }
+    }
+
+    /// The figures of the tenants that ask for no more than their share.
+    pub fn within_share(&self) -> Group {
+        self.of(|visit| self.within_share[visit.tenant])
+    }
+
+    /// The most seconds from a notary's silence to the proof of a borrower whose session that ended, if there was any.
+    pub fn longest_recovery(&self) -> Option<f64> {
+        let recovery = |visit: &Visit| {
+            let lost_at = visit.lost_at?;
+            Some(visit.wait.map_or(f64::INFINITY, |wait| (visit.arrived + wait - lost_at).as_secs_f64()))
+        };
+        self.visits.iter().filter_map(recovery).max_by(f64::total_cmp)
     }
 
     /// The p99 of the `chosen` if their proofs, at the same times, had gone to the oldest of them first.
@@ -153,8 +173,14 @@ impl fmt::Display for Report {
         for (region, name) in self.regions.iter().enumerate() {
             writeln!(f, "region {name:<5} {}", self.of(|visit| visit.region == region))?;
         }
-        for tenant in 0..self.tenants {
+        for tenant in 0..self.within_share.len().min(TENANTS_SHOWN) {
             writeln!(f, "tenant {tenant:<5} {}", self.of(|visit| visit.tenant == tenant))?;
+        }
+        if self.within_share.contains(&false) && self.within_share.contains(&true) {
+            writeln!(f, "within share {}", self.within_share())?;
+        }
+        if let Some(longest) = self.longest_recovery() {
+            writeln!(f, "A borrower whose notary fell silent had its proof at most {longest:.2} s later")?;
         }
         if self.visits.iter().any(|visit| visit.began_early) {
             writeln!(f, "prepared     {}", self.of(|visit| visit.began_early))?;

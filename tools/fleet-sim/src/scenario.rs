@@ -31,12 +31,9 @@ pub struct Scenario {
     /// The proofs of 2 KB a second that keep a notary's core busy. Several figures are dealt to the notaries in turn
     #[arg(long, value_name = "RATE,...", value_delimiter = ',', value_parser = positive, default_value = "7.2,8.6,6.5,6.2,5.8,7.9,8.2,7.2,7.2", help_heading = "Fleet")]
     pub capacity: Vec<f64>,
-    /// What each notary's link can send
+    /// What each notary's link can send, which its `bandwidth_mbit` says
     #[arg(long, default_value_t = 10_000.0, value_parser = positive, help_heading = "Fleet")]
     pub link_mbit: f64,
-    /// Tell the notaries that rate, as `bandwidth_mbit` does
-    #[arg(long, help_heading = "Fleet")]
-    pub stated: bool,
     /// The processor time of a TLS handshake and a greeting
     #[arg(long, value_parser = parse_duration, default_value = "1900us", help_heading = "Fleet")]
     pub greeting: Duration,
@@ -114,6 +111,16 @@ impl Scenario {
         let mean = self.requests.iter().copied().map(traffic).sum::<f64>() / self.requests.len() as f64;
         let cores = self.capacity.iter().cycle().take(self.notaries.into());
         cores.map(|rate| (rate * traffic(REFERENCE_REQUEST)).min(self.link_mbit * 125e3) / mean).sum()
+    }
+
+    /// Whether each tenant asks for at most four fifths of what a fair division of the fleet's capacity would allow it.
+    /// Any tenant's waits grow as it nears all of that, as a fleet's do.
+    pub(crate) fn within_share(&self) -> Vec<bool> {
+        let total: f64 = self.tenants.iter().sum();
+        let rates = Vec::from_iter(self.tenants.iter().map(|weight| self.rate * weight / total));
+        let capacity = self.fleet_capacity();
+        let fits = |level: f64| rates.iter().map(|rate| rate.min(level)).sum::<f64>() <= capacity;
+        rates.iter().map(|rate| fits(rate / 0.8)).collect()
     }
 
     pub(crate) fn plan(&self, request: usize) -> Plan {

@@ -218,7 +218,7 @@ pub fn run(scenario: &Scenario) -> Result<Report> {
     Ok(Report {
         regions: regions.to_vec(),
         lost_at,
-        tenants: scenario.tenants.len(),
+        within_share: scenario.within_share(),
         visits: borrowers.visits,
     })
 }

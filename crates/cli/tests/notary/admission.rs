@@ -164,6 +164,28 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_for_one_proof_of_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_admission_carries_a_place_that_outlives_its_notary_and_is_never_renewed() {
+    let mut stage = Stage::new(2, &[]);
+    let key = SecretKey::generate();
+    let admit = async |stage: &Stage, notary: usize, place: Option<Place>| loop {
+        let (link, greeting) = greeted(secure(stage, connect(stage.notary(notary)).await).await).await;
+        let offer = crate::borrower::proposal().offer().to_vec();
+        let claim = Some(Box::new(PlaceClaim::new(&key, place.clone(), &greeting.name, &offer)));
+        let ticket = stage.config.ticket.clone();
+        link.send_message(Message::Hello(Hello { ticket, offer, priority: Priority::default(), claim }));
+        if let Message::Admitted(id, place) = link.recv_message().await.unwrap() {
+            break (id, place);
+        }
+    };
+    let (id, place) = admit(&stage, 1, None).await;
+    let place = *place.expect("a place");
+    assert!(place.since_ms <= id.time_ms());
+    stage.cluster.kill("notary-1").unwrap();
+    assert_eq!(admit(&stage, 0, Some(place)).await.1, None);
+    assert!(stage.metric("places_total") >= 1.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_hello_waits_for_the_link_with_heartbeats_and_starts_when_it_is_free() {
     // One session takes this link for 25 s.
     let stage = Stage::new(1, &["bandwidth_mbit = 2"]);

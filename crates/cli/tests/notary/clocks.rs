@@ -1,10 +1,10 @@
 //! A notary whose own clock and the log's time disagree.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
-use blindnotary_client::{Template, TemplateOptions, Values};
+use blindnotary_client::{Secrets, Template, TemplateOptions, Values};
 use blindnotary_log::{Replica, ReplicaConfig};
 use blindnotary_log_client::{Load, LogClient, REPORT_INTERVAL, WallClock};
 use blindnotary_net::{Credentials, disk};
@@ -133,40 +133,28 @@ async fn a_post_is_proved_though_log_time_leaps_while_the_bank_answers() {
     tokio::join!(client.prove(&post, &shown), leap).0.unwrap();
 }
 
-/// The replicas stop at their next look at the clock, so the leader's first answer about the session shows the leap.
+/// The notary is cut off from the log until the leap, so the leader's first answer about the session shows the leap.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_post_is_proved_and_sent_once_though_log_time_leaps_before_its_session_is_confirmed() {
     let mut stage = Stage::new(1, &[]);
-    let (skew_ms, halt) = (Arc::default(), Arc::new(RwLock::new(())));
-    let (skewed, halted) = (clock(&skew_ms), halt.clone());
-    let halting = WallClock::new(move || {
-        drop(halted.read());
-        skewed.now_ms()
-    });
-    let apart = tokio::runtime::Runtime::new().unwrap();
-    let _replicas = block_in_place(|| apart.block_on(run_replicas(&mut stage, &halting)));
+    let network = stage.insert_network();
+    let skew_ms = Arc::default();
+    let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
     let post = blindnotary_client::Request::new(&stage.bank.url("/api/accounts?delay_ms=3000")).unwrap();
-    let post = post.header("Cookie", &stage.login.cookie).unwrap().body("a=1");
+    let post = post.header("Cookie", &stage.login.cookie).unwrap().body("a=1").secrets(Secrets::Random);
     let is_post = |exchange: &&harbor::Exchange| exchange.request.starts_with(b"POST");
     let posts = || stage.bank.exchanges().iter().filter(is_post).count();
     let (client, shown) = (stage.client(), whole_body());
 
-    let (stopped, has_stopped) = tokio::sync::oneshot::channel();
-    let (go_on, may_go_on) = std::sync::mpsc::channel::<()>();
-    std::thread::spawn(move || {
-        let _halted = halt.write();
-        stopped.send(()).unwrap();
-        may_go_on.recv().unwrap_err();
-    });
-    has_stopped.await.unwrap();
+    network.part(|from, to| from == NOTARY || to == NOTARY);
     let leap = async {
         // Time enough for a session that doesn't wait for the leader. A busy machine only makes this test milder.
         _ = timeout(Duration::from_secs(4), until("the POST", async || posts() > 0)).await;
-        skew_ms.store(20_000, Relaxed);
-        drop(go_on);
+        pause_the_machine(&stage, &skew_ms, 20_000).await;
+        network.heal();
     };
     let proved = tokio::join!(client.prove(&post, &shown), leap).0;
-    apart.shutdown_background();
+    block_in_place(|| drop(network));
     proved.unwrap();
     assert_eq!(posts(), 1);
 }

@@ -248,3 +248,24 @@ async fn a_notary_whose_clock_is_days_off_is_asked_once() {
     assert_eq!((error["kind"].as_str(), counted.try_iter().count()), (Some("clock"), 1));
     assert_eq!(error["message"].as_str().unwrap().matches("hours from").count(), 1, "{error}");
 }
+
+/// The notary would abort the session after 10 s by itself, and its borrower would then go on too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_notary_that_loses_the_log_says_so_and_a_get_moves_to_one_that_has_it() {
+    let mut stage = Stage::new(2, &[]);
+    let network = stage.insert_network();
+    let request = blindnotary_client::Request::new(&stage.bank.url("/api/accounts?delay_ms=4000")).unwrap();
+    let request = request.header("Cookie", &stage.login.cookie).unwrap();
+    let (client, shown) = (stage.client(), crate::rig::whole_body());
+    let cut = async {
+        until("the request", async || !stage.bank.exchanges().is_empty()).await;
+        let first = if stage.metric("sessions ") > 0.0 { NOTARY } else { "notary-1" };
+        network.part(|from, to| from == first || to == first);
+        first
+    };
+    let (proved, first) = tokio::join!(client.prove(&request, &shown), cut);
+    proved.unwrap();
+    until("the first session's end", async || stage.log_of(first).contains("the borrower left")).await;
+    assert!(!stage.log_of(first).contains("no receipt"));
+    tokio::task::block_in_place(|| drop(network));
+}

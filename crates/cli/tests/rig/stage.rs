@@ -5,7 +5,7 @@ use std::{fs, net::SocketAddr, sync::Arc, time::Duration};
 use blindnotary_client::Config;
 use blindnotary_trust::Trust;
 use harbor::{Bank, Login};
-use testbed::{Cluster, clock};
+use testbed::{Cluster, Network, clock};
 
 use super::{BINARY, Ran};
 
@@ -75,6 +75,16 @@ impl Stage {
         self.bank = start_bank(flags);
         self.login = self.bank.login();
         self.write("ca.pem", self.bank.ca_pem());
+    }
+
+    /// Restarts the nodes on routes that can be parted, with no way round them. Drop those in `block_in_place`.
+    pub fn insert_network(&mut self) -> Network {
+        tokio::task::block_in_place(|| {
+            let network = Network::insert(&mut self.cluster).unwrap();
+            network.spread(&Default::default()).unwrap();
+            self.cluster.restart_all().unwrap();
+            network
+        })
     }
 
     pub fn notary(&self, index: usize) -> SocketAddr {

@@ -122,11 +122,13 @@ impl Fleet {
         let asked = context.platform.wall_clock();
         let began = context.platform.now();
         let answer = ask(context, (&notary, turn), hello, Phase::ADMISSION).await;
-        if let Err(Rebuff::Refused(Refusal { place: Some(place), .. })) = &answer {
+        if let Ok(Message::Admitted(_, Some(place)))
+        | Err(Rebuff::Refused(Refusal { place: Some(place), .. })) = &answer
+        {
             self.turns.keep(Place::clone(place));
         }
         match answer? {
-            Message::Admitted(id) => {
+            Message::Admitted(id, _) => {
                 *context.date_lag.lock() = Some(Duration::from_millis(id.time_ms()).saturating_sub(asked));
                 context.date_lag.wake();
                 Ok(Admitted { notary, id, root: self.access.trust.root(), asked, began })

@@ -41,7 +41,7 @@ impl Turns {
         PlaceClaim::new(&self.key, self.place.lock().clone(), notary, offer)
     }
 
-    /// Keeps the place that came with a refusal.
+    /// Keeps the place that came with a refusal or an admission.
     pub fn keep(&self, place: Place) {
         *self.place.lock() = Some(place);
     }

@@ -48,12 +48,14 @@ const MAX_FAILURES: u32 = 4;
 const MAX_FALSE_LEADS: u32 = 16;
 /// The pause after an address's first failure. It doubles with each further one.
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
-/// A far session waits for about 32 round trips, TCP's included, and a dial for two.
-const DIALS_IN_A_SESSION: u32 = 16;
+/// A far session waits for about 18 round trips, and four more for TCP's slow start. A dial waits for two.
+const DIALS_IN_A_SESSION: u32 = 11;
 /// How long a borrower waits for room, unless it is told otherwise.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 /// The load that a node is taken to have until it says, and up to which no lighter one is looked for.
 const LIGHT: Load = Load(300);
+/// Loads beyond this count alike. They tell of one tenant's crowd, and would send every other's borrowers to the same notary.
+const CROWDED: Load = Load(8_000);
 /// The most that refusals' hints add to the time expected at a full notary. That outweighs any distance, so under a
 /// lasting crowd the refused go to any region that has room, and stay in their own if none has.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(8);
@@ -62,14 +64,14 @@ const TRUSTED_HINT: Duration = Duration::from_secs(2);
 /// After so many refusals, listed notaries that haven't refused are asked first, whatever the others have said of them.
 /// In a real flood that sends a borrower far in vain, so it comes late.
 const SECOND_OPINION: u32 = 16;
+/// Once so many of a region's notaries have said that they admit nobody, it has probably lost the log, whatever was said before.
+const CUT_OFF: usize = 2;
 /// A borrower who can dial no node within about this time, at a round trip of 90 ms, is away from every region.
 const AWAY: Duration = Duration::from_millis(230);
 /// The least by which two dials' times must differ to mean anything.
 const NOISE: Duration = Duration::from_millis(10);
-/// How many times as much a load beyond [`LIGHT`] weighs for a borrower who is [`AWAY`].
-const AWAY_WEIGHT: u32 = 4;
-/// The predicted time that such a borrower gives up to spare its next best region. The rest of a detour weighs as load does.
-const DETOUR: Duration = Duration::from_millis(1250);
+/// The most by which they may differ and mean nothing. Each millisecond of that stands for eleven of a session.
+const MOST_NOISE: Duration = Duration::from_millis(40);
 
 /// Why a node is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -374,11 +376,13 @@ impl Chooser {
         self.wait.refusals += 1;
         let is_repeat = self.wait.last_refuser.as_ref().is_some_and(|(last, _)| last == address);
         self.wait.last_refuser = Some((address.to_owned(), is_repeat || hint > TRUSTED_HINT));
+        // One brief hint, such as a spare gets, doesn't show a line.
+        let least_load = if self.wait.refusals == 1 && hint < Load::FULL.wait() { LIGHT } else { Load::FULL };
         // Behind every drawn place, so that refusals go round the notaries.
         let last = (!self.fixed).then_some(u64::from(u32::MAX) + u64::from(self.wait.refusals));
         self.update(address, |node| {
             (node.not_before, node.failures, node.closed) = (now + hint, 0, closed);
-            node.load = Some(if closed { Load::CLOSED } else { load.max(Load::FULL) });
+            node.load = Some(if closed { Load::CLOSED } else { load.max(least_load) });
             node.has_refused = true;
             node.place = last.unwrap_or(node.place);
         });
@@ -475,8 +479,10 @@ impl Chooser {
     fn prospects(&self, purpose: Purpose) -> Vec<Prospect<'_>> {
         let mut distances = BTreeMap::<&str, Distance>::new();
         let mut loads = BTreeMap::<&str, Vec<Load>>::new();
+        let mut closed = BTreeMap::<&str, usize>::new();
         for node in &self.nodes {
             let Some(region) = &node.region else { continue };
+            *closed.entry(region).or_default() += usize::from(node.closed);
             if let Some(time) = node.distance {
                 distances.entry(region).and_modify(|least| *least = time.min(*least)).or_insert(time);
             }
@@ -493,12 +499,16 @@ impl Chooser {
                 let unloaded = self.unloaded(dial_time.unwrap_or_default(), nearest);
                 let median = region.and_then(|region| loads[region].get(loads[region].len() / 2).copied());
                 let is_full = |load: &Load| *load >= Load::FULL;
-                let load = node.load.or(median.filter(is_full)).unwrap_or(LIGHT);
+                // A borrower that waits for a session anyway goes by what it has heard itself, since the whole log may be down.
+                let is_cut_off = (node.name.is_none() || purpose == Purpose::Spare)
+                    && region.is_some_and(|region| closed[region] >= CUT_OFF);
+                let said = if is_cut_off { Some(Load::CLOSED) } else { node.load };
+                let load = said.or(median.filter(is_full)).unwrap_or(LIGHT);
                 let is_passed_over = self.is_passed_over(node) || self.may_be_taken(node);
                 let failures = node.failures + u32::from(is_passed_over && purpose == Purpose::Session);
                 let failures = failures + if purpose == Purpose::Lookup { node.slow_lookups } else { 0 };
                 let class = (purpose == Purpose::Session && self.is_used(node), failures);
-                let predicted = unloaded + self.queue(load, nearest);
+                let predicted = unloaded + self.queue(load);
                 let order =
                     if is_full(&load) { predicted } else { unloaded + Duration::from_millis(LIGHT.0.into()) };
                 (order, Prospect { node, class, dial_time, unloaded, predicted })
@@ -516,7 +526,8 @@ impl Chooser {
 
     /// The longest dial that counts as no longer than the shortest to these nodes, since a dial's time is noisy.
     fn as_near_as<'n>(nodes: impl Iterator<Item = &'n Node>) -> Option<Duration> {
-        Some(nodes.filter_map(|node| node.distance).min()?.dial_time() * 5 / 4 + NOISE)
+        let least = nodes.filter_map(|node| node.distance).min()?.dial_time();
+        Some(least + MOST_NOISE.min(least / 4 + NOISE))
     }
 
     /// The predicted time of a session at an unloaded node whose dial takes this long.
@@ -524,28 +535,13 @@ impl Chooser {
         if self.fixed {
             return Duration::ZERO;
         }
-        let detour = dial_time.saturating_sub(nearest) * DIALS_IN_A_SESSION;
-        nearest * DIALS_IN_A_SESSION + self.weigh(detour, DETOUR, nearest)
+        dial_time.max(nearest) * DIALS_IN_A_SESSION
     }
 
-    /// The wait that a load stands for, to a borrower whose `nearest` node takes this long to dial.
-    fn queue(&self, load: Load, nearest: Duration) -> Duration {
-        let for_room = if load >= Load::FULL { self.wait.for_room } else { Duration::ZERO };
-        self.weigh(load.wait(), LIGHT.wait(), nearest) + for_room
-    }
-
-    /// A `time`, of which the part beyond `free` counts by the borrower's [`weight`](Self::weight).
-    fn weigh(&self, time: Duration, free: Duration, nearest: Duration) -> Duration {
-        time + (self.weight(nearest) - 1) * time.saturating_sub(free)
-    }
-
-    /// How many times over a heavy load or a long detour counts.
-    ///
-    /// Borrowers whose own region is lost all have the same next best. If they weighed load as others do, they would
-    /// fill it before a farther region seemed worth the way, and its own borrowers would wait as long as they do.
-    /// One who has already lost time takes the quickest way.
-    fn weight(&self, nearest: Duration) -> u32 {
-        if nearest > AWAY && self.wait.began.is_none() { AWAY_WEIGHT } else { 1 }
+    /// The wait that a load stands for.
+    fn queue(&self, load: Load) -> Duration {
+        let wait = if load < Load::CLOSED { load.min(CROWDED) } else { load }.wait();
+        wait + if load >= Load::FULL { self.wait.for_room } else { Duration::ZERO }
     }
 
     /// The nodes worth waiting for. A notary gets a second session only if no other seems to be in service.

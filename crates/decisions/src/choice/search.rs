@@ -7,7 +7,8 @@ use std::time::Duration;
 use blindnotary_wire::Load;
 
 use super::{
-    Chooser, DIALS_IN_A_SESSION, Distance, FIRST_PAUSE, LIGHT, MAX_FAILURES, Node, Prospect, Purpose, Reply,
+    AWAY, CROWDED, Chooser, DIALS_IN_A_SESSION, Distance, FIRST_PAUSE, LIGHT, MAX_FAILURES, Node, Prospect,
+    Purpose, Reply,
 };
 
 /// A node that answers within this time is near enough: its round trip is at most 60 ms.
@@ -104,7 +105,7 @@ struct Candidate {
 
 impl Candidate {
     fn predicted(&self, chooser: &Chooser) -> Duration {
-        chooser.unloaded(self.dial_time, chooser.nearest()) + chooser.queue(self.load, chooser.nearest())
+        chooser.unloaded(self.dial_time, chooser.nearest()) + chooser.queue(self.load)
     }
 }
 
@@ -331,19 +332,15 @@ impl Search {
             }
             None => matches!(it.node.distance, Some(Distance::Guessed(_))),
         };
-        // From afar, one more dial is slow, and the gain that it promises has been weighed up.
-        let price = match chooser.weight(chooser.nearest()) {
-            1 => WORTH_A_DIAL,
-            weight => 2 * weight * best.dial_time,
-        };
+        // One more dial takes its time, and may show that the load which was heard of is out of date.
+        let price = WORTH_A_DIAL.max(best.dial_time * 3 / 2);
         // The better of two, since all borrowers would go to the lightest of all at once.
         let other = sound()
             .filter(|it| chooser.fixed || !is_lagging(it))
             .take(2)
             .min_by_key(|it| it.predicted)
             .filter(|it| {
-                let is_nearer =
-                    it.unloaded + chooser.queue(best.load, chooser.nearest()) < best.predicted(chooser);
+                let is_nearer = it.unloaded + chooser.queue(best.load) < best.predicted(chooser);
                 let is_worth_a_look = is_nearer || best.load > LIGHT;
                 is_worth_a_look && it.predicted + price < best.predicted(chooser)
             });
@@ -406,7 +403,11 @@ impl Search {
             return Duration::ZERO;
         };
         let due = last.began + best.dial_time;
-        let queue = chooser.queue(best.load.min(Load::FULL), chooser.nearest());
+        // At home, a crowd is no reason to wait for a far answer: it may be another tenant's.
+        let is_displaced =
+            best.dial_time > AWAY || self.purpose == Purpose::Spare && best.load == Load::CLOSED;
+        let most = if is_displaced { CROWDED } else { Load::FULL };
+        let queue = chooser.queue(best.load.min(most));
         // Beyond the noise in a dial's time, a late answer also means a longer way for each round trip.
         let noise = chooser.nearest().saturating_sub(best.dial_time);
         due + (queue / COST_OF_WAITING).min(noise + queue / DIALS_IN_A_SESSION)

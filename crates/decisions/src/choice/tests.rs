@@ -281,12 +281,26 @@ fn a_hint_keeps_a_borrower_from_other_notaries_only_as_far_as_a_second_agrees() 
 }
 
 #[test]
-fn only_a_borrower_who_is_far_from_every_region_goes_farther_for_a_lighter_load() {
-    for (dial_ms, region) in [([80, 220], "r0"), ([240, 380], "r1")] {
-        let mut nodes = fleet(3, &dial_ms);
-        nodes[..3].iter_mut().for_each(|node| node.reply.load = Load(950));
-        assert_eq!(Borrower::cold(&nodes, true, 0).find(Session, &nodes).unwrap().region, region);
+fn a_displaced_borrower_goes_farther_only_for_a_queue_that_costs_more_than_the_way() {
+    for dial_ms in [[240, 340], [380, 480]] {
+        for (load, region) in [(Load(500), "r0"), (Load(1900), "r1")] {
+            let mut nodes = fleet(3, &dial_ms);
+            nodes[..3].iter_mut().for_each(|node| node.reply.load = load);
+            assert_eq!(Borrower::cold(&nodes, true, 0).find(Session, &nodes).unwrap().region, region);
+        }
     }
+}
+
+#[test]
+fn a_spare_is_sought_beyond_a_large_region_that_has_lost_the_log() {
+    let mut nodes = fleet(40, &[80, 300]);
+    let others: Vec<_> = nodes.iter().map(|node| peer(node, 0)).collect();
+    nodes.iter_mut().for_each(|node| node.reply.others = others.clone());
+    let mut borrower = Borrower::cold(&nodes, true, 0);
+    let first = borrower.find(Session, &nodes).unwrap();
+    borrower.chooser.cover(&first.reply.name);
+    nodes[..40].iter_mut().for_each(|node| node.reply.load = Load::CLOSED);
+    assert_eq!(borrower.find(Spare, &nodes).unwrap().region, "r1");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindnotary_session::Plan;
-use blindnotary_wire::Load;
+use blindnotary_wire::{Load, Reason};
 
 use super::events::Health;
 use crate::{
@@ -19,7 +19,7 @@ const OVERHEAD: u64 = 128 << 10;
 /// What seems to be wrong with a session's notary or relay.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Doubt {
-    /// A heartbeat is overdue, or the connection has failed.
+    /// A heartbeat is overdue, the connection has failed, or the notary has lost the log.
     Silent,
     /// It sends, but too little. The borrower's own link may be the cause.
     Slow,
@@ -72,7 +72,7 @@ impl Peer {
     /// `minds_speed`.
     pub fn doubt(&self, patience: u32, minds_speed: bool) -> Option<Doubt> {
         let Health { pulse, is_broken, .. } = self.health;
-        if is_broken || pulse.unheard >= DOUBT * patience * patience {
+        if is_broken || pulse.lacks_log() || pulse.unheard >= DOUBT * patience * patience {
             return Some(Doubt::Silent);
         }
         // A new connection takes a few round trips to reach its speed.
@@ -83,12 +83,13 @@ impl Peer {
     /// Whether it is being heard from, and has caught up if the caller `minds_speed`.
     pub fn is_well(&self, minds_speed: bool) -> bool {
         let Health { pulse, is_broken, .. } = self.health;
-        pulse.unheard < DOUBT && (pulse.behind < DOUBT || !minds_speed) && !is_broken
+        pulse.unheard < DOUBT && (pulse.behind < DOUBT || !minds_speed) && !is_broken && !pulse.lacks_log()
     }
 
-    /// Whether it has been silent for long enough to be given up for a spare that is set up.
+    /// Whether it has lost the log, or been silent for long enough, to be given up for a spare that is set up.
     pub fn is_long_silent(&self) -> bool {
-        self.health.pulse.unheard >= ENOUGH * self.patience && !self.health.is_irreplaceable
+        let Health { pulse, is_irreplaceable, .. } = self.health;
+        (pulse.unheard >= ENOUGH * self.patience || pulse.lacks_log()) && !is_irreplaceable
     }
 
     /// Whether the session has lagged for long enough to be given up for a faster one.
@@ -109,6 +110,10 @@ impl Peer {
     /// The error of a session that is given up for another.
     pub fn outrun(&self) -> Error {
         let Self { name, address, .. } = self;
+        if self.health.pulse.lacks_log() {
+            let message = format!("the notary {name} ({address}) can't reach the issuance log");
+            return Error::new(Reason::LogUnavailable.label(), Party::Log, message).transient();
+        }
         let (kind, how) = match self.health.pulse.unheard < DOUBT {
             true => (Kind::NotarySlow, "was too slow"),
             false => (Kind::NotarySilent, "went silent"),

@@ -13,19 +13,27 @@ const MAX_OVERRUN: f64 = 4.0;
 /// The part of a link's rate that is left by the headers of TCP and IP.
 const PAYLOAD: f64 = 0.95;
 
+/// The sessions that are waiting for a thread.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Runnable {
+    /// How many they are.
+    pub count: usize,
+    /// How long the first of them has waited. A newcomer would wait behind it.
+    pub longest_wait: Duration,
+}
+
 pub(super) struct Budget {
     threads: f64,
     /// The seconds of a thread that sessions have lately taken for each byte that they sent.
     work_per_byte: f64,
-    /// The seconds of the link for each byte, or zero if its rate isn't stated.
+    /// The seconds of the link for each byte.
     link_per_byte: f64,
     /// The bytes of the session that started last.
     last_bytes: u64,
     /// The seconds that the threads and the link have been promised. Each drains in real time.
     work: f64,
     link: f64,
-    /// Sessions that are waiting for a thread.
-    runnable: usize,
+    runnable: Runnable,
 }
 
 impl Budget {
@@ -33,15 +41,15 @@ impl Budget {
         Self {
             threads: capacity.threads as f64,
             work_per_byte: FIRST_WORK,
-            link_per_byte: capacity.bandwidth.map_or(0.0, |rate| 1.0 / (PAYLOAD * rate as f64)),
+            link_per_byte: 1.0 / (PAYLOAD * capacity.bandwidth as f64),
             last_bytes: 0,
             work: 0.0,
             link: 0.0,
-            runnable: 0,
+            runnable: Runnable::default(),
         }
     }
 
-    pub fn advance(&mut self, elapsed: Duration, runnable: usize) {
+    pub fn advance(&mut self, elapsed: Duration, runnable: Runnable) {
         self.add(-elapsed.as_secs_f64(), -elapsed.as_secs_f64());
         self.runnable = runnable;
     }
@@ -49,10 +57,12 @@ impl Budget {
     /// The seconds that a session would wait for a thread, behind so many `more` bytes. The sessions that wait for one
     /// now show what the forecast missed, such as time that the kernel took.
     pub fn processor_backlog(&self, more: u64) -> f64 {
-        self.work.max(self.work_for(self.runnable as u64 * self.last_bytes)) + self.work_for(more)
+        let Runnable { count, longest_wait } = self.runnable;
+        let seen = self.work_for(count as u64 * self.last_bytes).max(longest_wait.as_secs_f64());
+        self.work.max(seen) + self.work_for(more)
     }
 
-    /// The seconds that such a session would wait for a link whose rate is stated.
+    /// The seconds that such a session would wait for the link.
     pub fn link_backlog(&self, more: u64) -> f64 {
         self.link + more as f64 * self.link_per_byte
     }

@@ -2,16 +2,17 @@
 //!
 //! 1. A hello joins its tenant's line, at the time when its borrower first came to any notary.
 //! 2. While the threads and the link have under [`BURST`] of work, tenants take turns to start their oldest.
-//! 3. When over [`BOUND`] of work waits, the youngest of the longest line is refused. Its hint is the time that those
+//!    A tenant that has lately had less than others goes first.
+//! 3. When over [`BOUND`] of work waits, the hello whose turn is furthest off is refused. Its hint is the time that those
 //!    who were refused before it will take, so it comes back when the line has room for it.
 //!
 //! | Module | Keeps |
 //! |---|---|
 //! | `queue` | The lines |
+//! | `tenants` | Whose turn it is, and who has been told to come back |
 //! | `budget` | The work that the threads and the link have been given |
 //! | `seats` | Connections and memory |
 //! | `downloads`, `health` | What the link really delivers |
-//! | `window` | How many downloads a link that is found full may carry |
 //!
 //! [`Admission`] reads no clock and does no I/O, so a simulation can drive it as a node does:
 //!
@@ -35,10 +36,10 @@ mod link_tests;
 mod queue;
 mod seats;
 mod shares;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod usage;
-mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,10 +49,12 @@ use blindnotary_session::Cost;
 use blindnotary_wire::{Load, Priority, Reason};
 
 use self::budget::Budget;
+pub use self::budget::Runnable;
 use self::downloads::Downloads;
 pub use self::downloads::Progress;
 use self::queue::{Queue, Rank, Waiter};
 use self::seats::{Seat, Seats};
+use self::tenants::Tenants;
 pub use self::usage::Usage;
 use self::usage::{OPEN, backlog_use};
 use crate::config::Capacity;
@@ -67,7 +70,7 @@ const LONGEST_HOLD: Duration = Duration::from_secs(8);
 /// The seconds of started work up to which a hello of low priority gets in. It never waits.
 const SPARE: f64 = 0.35;
 /// The shortest hint and the longest.
-const RETRY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(30));
+const RETRY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(45));
 /// How long after there is room in its line a borrower is told to come back. It still gets in ahead of those younger.
 const RETRY_SLACK: Duration = Duration::from_secs(2);
 /// How long a borrower keeps asking.
@@ -131,14 +134,13 @@ pub enum Order {
 /// A notary's queue, and the room that it hands out.
 pub struct Admission {
     queue: Queue,
+    tenants: Tenants,
     budget: Budget,
     seats: Seats,
     downloads: Downloads,
     hellos: u64,
     /// Whether the last session to start had low priority.
     was_last_low: bool,
-    /// When the last of those who didn't fit in the queue was told to come back.
-    crowded_until: Duration,
     orders: Vec<(Slot, Order)>,
     now: Duration,
 }
@@ -148,22 +150,23 @@ impl Admission {
     pub fn new(capacity: Capacity) -> Self {
         Self {
             queue: Queue::default(),
+            tenants: Tenants::default(),
             budget: Budget::new(capacity),
             seats: Seats::new(capacity),
-            downloads: Downloads::new(capacity.bandwidth),
+            downloads: Downloads::default(),
             hellos: 0,
             was_last_low: false,
-            crowded_until: Duration::ZERO,
             orders: Vec::new(),
             now: Duration::ZERO,
         }
     }
 
-    /// Lets the time pass until `now`, counted from the start. `runnable` sessions are waiting for a thread.
-    pub fn advance(&mut self, now: Duration, runnable: usize) {
+    /// Lets the time pass until `now`, counted from the start.
+    pub fn advance(&mut self, now: Duration, runnable: Runnable) {
         self.budget.advance(now.saturating_sub(self.now), runnable);
         self.now = self.now.max(now);
-        self.downloads.advance(self.now, runnable);
+        self.downloads.advance(self.now);
+        self.tenants.advance(self.now);
         self.queue.advance(self.now);
     }
 
@@ -218,16 +221,17 @@ impl Admission {
     /// Starts the hellos whose turn has come, and refuses those for which the queue is too long.
     pub fn serve(&mut self) {
         while self.heads().into_iter().any(|rank| self.start(rank, false)) {}
-        while self.is_queue_too_long()
-            && let Some(((since_ms, slot), bytes_ahead)) = self.queue.turn_away()
+        while self.budget.backlog(self.queue.bytes()) > (BURST + BOUND).as_secs_f64()
+            && let Some(((since_ms, slot), waiter)) = self.queue.last(&self.tenants)
         {
-            let waited = Duration::from_millis((self.now.as_millis() as i64 - since_ms) as u64);
-            let forecast = Duration::from_secs_f64(
-                self.budget.seconds(bytes_ahead).max(self.downloads.seconds(bytes_ahead)),
-            );
+            let tenant = waiter.owner.tenant.clone();
+            let bytes_ahead =
+                self.tenants.turn_away(&tenant, since_ms, waiter.is_new.then_some(waiter.bytes));
+            let forecast = Duration::from_secs_f64(self.budget.seconds(bytes_ahead));
             // The forecast may be too long, and mustn't use up the borrower's patience.
-            let hint = (RETRY_SLACK + forecast.min(PATIENCE.saturating_sub(waited) / 2)).min(RETRY.1);
-            self.crowded_until = self.crowded_until.max(self.now + hint);
+            let most = PATIENCE.saturating_sub(self.age(since_ms)) * 3 / 4;
+            let hint = (RETRY_SLACK + forecast.min(most)).min(RETRY.1);
+            self.tenants.expect(tenant, slot, self.now + hint);
             self.refuse(slot, hint);
         }
         while let Some(slot) = self.now.checked_sub(LONGEST_HOLD).and_then(|time| self.queue.came_by(time)) {
@@ -240,6 +244,13 @@ impl Admission {
         std::mem::take(&mut self.orders)
     }
 
+    /// How long the first of a tenant's borrowers has waited, of those who are in line or were told to come back.
+    pub fn front(&self, tenant: &Arc<str>) -> Duration {
+        let first_ms =
+            self.tenants.first_away_ms(tenant).into_iter().chain(self.queue.first_ms(tenant)).min();
+        first_ms.map_or(Duration::ZERO, |since_ms| self.age(since_ms).min(PATIENCE))
+    }
+
     /// What borrowers choose by: about the time that a newcomer would wait, behind those who were told to come back too.
     pub fn load(&self) -> Load {
         let full = f64::from(Load::FULL.0) / 1e3;
@@ -248,21 +259,19 @@ impl Admission {
         let unfinished = (UNFINISHED_WEIGHT * self.seats.unfinished.total() as f64) as u64;
         let pile = self.budget.backlog(self.queue.bytes() + unfinished) - backlog;
         let wait = backlog + full / 2.0 * pile / (1.0 + pile);
-        let crowd = self.crowded_until.saturating_sub(self.now).as_secs_f64();
+        let crowd = self.tenants.crowded_for().as_secs_f64();
         let held = self.seats.memory_use(0).max(self.seats.seat_use()) / OPEN;
         // These delay nobody until they run out.
-        let is_out = held >= 1.0 || !self.downloads.has_room_for_all();
-        let seconds = crowd + if is_out { wait + full } else { wait };
+        let seconds = crowd + if held >= 1.0 { wait + full } else { wait };
         let load = Load(((1e3 * seconds) as u16).min(Load::CLOSED.0 - 1));
         if self.is_link_sick() { load.max(LAST_RESORT) } else { load }
     }
 
     /// The use of each kind of room.
     pub fn usage(&self) -> Usage {
-        let window = if self.downloads.has_room_for_all() { 0.0 } else { OPEN };
         Usage {
             processor: backlog_use(self.budget.processor_backlog(self.queue.bytes())),
-            bandwidth: backlog_use(self.budget.link_backlog(self.queue.bytes())).max(window),
+            bandwidth: backlog_use(self.budget.link_backlog(self.queue.bytes())),
             memory: self.seats.memory_use(0),
             sessions: self.seats.seat_use(),
         }
@@ -287,7 +296,7 @@ impl Admission {
     pub fn progress(&mut self, slot: Slot, progress: Progress) {
         let Some((seat, before)) = self.seats.note(slot, progress) else { return };
         let new_bytes = progress.delivered.saturating_sub(before.delivered);
-        self.downloads.note(slot, &seat.owner, seat.cost.traffic as u64, progress, new_bytes);
+        self.downloads.note(slot, seat.owner.origin, progress, new_bytes);
     }
 
     /// Says whether a session may be evicted to make room.
@@ -321,7 +330,7 @@ impl Admission {
     /// The session has done its heavy work in `spent` and now holds next to nothing.
     pub fn shrink(&mut self, slot: Slot, spent: Duration) {
         self.seats.change(slot, |seat| {
-            self.downloads.end(slot, &seat.owner, false);
+            self.downloads.end(slot, seat.owner.origin);
             self.budget.learn(seat.cost.traffic as u64, seat.charged, spent);
             seat.progress = None;
             seat.memory = WAITING_MEMORY;
@@ -331,10 +340,9 @@ impl Admission {
     /// Frees a slot, and whatever its session hasn't used of the budgets.
     pub fn leave(&mut self, slot: Slot) {
         let Some(seat) = self.seats.vacate(slot) else { return };
-        self.queue.remove(seat.rank);
+        self.queue.remove(&seat.owner.tenant, seat.rank);
         if let Some(progress) = seat.progress {
-            // A spare is usually dropped, whatever the link does.
-            self.downloads.end(slot, &seat.owner, !seat.priority.is_low);
+            self.downloads.end(slot, seat.owner.origin);
             self.budget.refund((seat.cost.traffic as u64).saturating_sub(progress.produced));
         }
     }
@@ -342,38 +350,26 @@ impl Admission {
     /// The hellos whose turn has come, in order. One that must wait for an earlier session's memory anyway lets others
     /// pass, if that session has already outlasted a hello's stay.
     fn heads(&self) -> Vec<Rank> {
+        if self.budget.backlog(0) >= BURST.as_secs_f64() {
+            return Vec::new();
+        }
         let long_ago_ms = self.now.as_millis() as i64 - LONGEST_HOLD.as_millis() as i64;
-        self.queue.heads(
-            &self.downloads.origins,
-            |tenant| self.has_room(tenant, BURST.as_secs_f64()),
-            |(since_ms, slot)| !self.seats.is_kept_out(slot, since_ms.min(long_ago_ms)),
-        )
+        let may_start = |(since_ms, slot): Rank| !self.seats.is_kept_out(slot, since_ms.min(long_ago_ms));
+        self.queue.heads(&self.tenants, &self.downloads.origins, may_start)
     }
 
-    /// Whether the threads and the link have under so many `seconds` of work. A small tenant may be one past the link's
-    /// window, so it needn't wait for another's download to end.
-    fn has_room(&self, tenant: &Arc<str>, seconds: f64) -> bool {
-        self.budget.backlog(0) < seconds
-            && self.downloads.has_room(tenant, self.seats.unfinished.is_small(tenant))
+    /// The time since a millisecond that has passed, which may be before this notary's start.
+    fn age(&self, since_ms: i64) -> Duration {
+        Duration::from_millis((self.now.as_millis() as i64 - since_ms) as u64)
     }
 
     /// Whether a hello of low priority may start. At a full node a small tenant's still may, but those who wait get at
     /// least every other turn.
     fn has_spare_room(&self, tenant: &Arc<str>) -> bool {
         match self.seats.unfinished.is_small(tenant) && !self.was_last_low {
-            true => self.has_room(tenant, BURST.as_secs_f64() + SPARE),
-            false => self.queue.is_empty() && self.has_room(tenant, SPARE),
+            true => self.budget.backlog(0) < BURST.as_secs_f64() + SPARE,
+            false => self.queue.is_empty() && self.budget.backlog(0) < SPARE,
         }
-    }
-
-    /// A rate that is only measured may not last, so it promises less than the budgets do. But hints count on
-    /// a whole line: a short one runs empty while those who were refused are away.
-    fn is_queue_too_long(&self) -> bool {
-        let bytes = self.queue.bytes();
-        let on_full_link = self.downloads.seconds(bytes);
-        self.budget.backlog(bytes) > (BURST + BOUND).as_secs_f64()
-            || on_full_link > BOUND.as_secs_f64()
-            || on_full_link > BURST.as_secs_f64() && !self.queue.has_places()
     }
 
     /// Admits a hello that waits, unless there is no memory for it.
@@ -399,7 +395,8 @@ impl Admission {
             seat.memory = cost.memory as u64;
             seat.progress = Some(Progress::default());
         });
-        self.queue.start(rank, self.now + Duration::from_secs_f64(self.budget.backlog(0)));
+        self.tenants.serve(&owner.tenant, cost.traffic as u64);
+        self.queue.start(&owner.tenant, rank, self.now + Duration::from_secs_f64(self.budget.backlog(0)));
         self.progress(slot, Progress { transferring: true, ..Progress::default() });
         self.orders.push((slot, Order::Start));
         self.was_last_low = is_low;

@@ -1,13 +1,13 @@
-//! The hellos that wait: who goes next, who is turned away if too many wait, and for how long.
+//! The hellos that wait: who goes next, and who is turned away if too many wait.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindnotary_net::Origin;
-use blindnotary_trust::PLACE_LIFETIME_MS;
 
 use super::shares::Shares;
+use super::tenants::Tenants;
 use super::{Owner, Slot};
 
 /// A hello's place in line: the millisecond at which its borrower first came to any notary, and then its number here.
@@ -39,6 +39,10 @@ impl Waiter {
         ticket.into_iter().chain([Source::Address(self.owner.origin)])
     }
 
+    fn turn(&self, tenants: &Tenants, (since_ms, _): Rank) -> u64 {
+        tenants.turn(&self.owner.tenant, since_ms, if self.is_new { 0 } else { self.bytes })
+    }
+
     /// How many other hellos its address and its ticket have `waiting`.
     fn others(&self, waiting: &Shares<Source>) -> u64 {
         self.sources().map(|source| waiting.held(&source) - 1).sum()
@@ -46,33 +50,12 @@ impl Waiter {
 }
 
 /// One tenant's hellos.
-#[derive(Default)]
-struct Line {
-    tenant: Arc<str>,
-    waiting: BTreeMap<Rank, Waiter>,
-    /// The bytes of the sessions that have started since the line formed: its own, and all tenants'.
-    served: u64,
-    all_served: u64,
-    /// The bytes of its borrowers who have been served, or have given up.
-    passed: u64,
-    /// For each time at which a newcomer was turned away, what `passed` will be when the line has room for it. Those who
-    /// come back to another notary are made up for by those who come here from one.
-    away: BTreeMap<i64, u64>,
-}
-
-impl Line {
-    /// What `passed` will be when the line has room for a borrower who came at this time.
-    fn room_at(&self, since_ms: i64) -> u64 {
-        self.away.range(..=since_ms).next_back().map_or(0, |(_, at)| *at).max(self.passed)
-    }
-}
+type Line = BTreeMap<Rank, Waiter>;
 
 #[derive(Default)]
 pub(super) struct Queue {
-    /// The tenants that have someone waiting, in the order of their turns.
-    lines: VecDeque<Line>,
-    /// The tenant that had the last turn. A new line forms ahead of its line.
-    served_last: Arc<str>,
+    /// Of the tenants that have someone waiting.
+    lines: BTreeMap<Arc<str>, Line>,
     /// How many hellos each source has waiting.
     sources: Shares<Source>,
     /// The sessions whose work has yet to drain from the budgets, by when it will have, and how many each source has.
@@ -89,16 +72,16 @@ impl Queue {
     }
 
     pub fn len(&self) -> usize {
-        self.lines.iter().map(|line| line.waiting.len()).sum()
+        self.lines.values().map(Line::len).sum()
     }
 
     pub fn is_empty(&self) -> bool {
         self.lines.is_empty()
     }
 
-    /// Whether any who wait have been refused before.
-    pub fn has_places(&self) -> bool {
-        self.lines.iter().flat_map(|line| line.waiting.values()).any(|waiter| !waiter.is_new)
+    /// When the oldest of a tenant's hellos came.
+    pub fn first_ms(&self, tenant: &str) -> Option<i64> {
+        self.lines.get(tenant)?.keys().next().map(|(since_ms, _)| *since_ms)
     }
 
     /// The bytes that all who wait will be sent.
@@ -109,31 +92,27 @@ impl Queue {
     pub fn push(&mut self, rank: Rank, waiter: Waiter) {
         waiter.sources().for_each(|source| self.sources.add(source, 1));
         self.bytes += waiter.bytes;
-        let tenant = waiter.owner.tenant.clone();
-        match self.lines.iter_mut().find(|line| line.tenant == tenant) {
-            Some(line) => drop(line.waiting.insert(rank, waiter)),
-            None => {
-                let has_had_turn = self.lines.back().is_some_and(|line| line.tenant == self.served_last);
-                let line = Line { tenant, waiting: [(rank, waiter)].into(), ..Line::default() };
-                self.lines.insert(self.lines.len() - usize::from(has_had_turn), line);
-            }
-        }
+        self.lines.entry(waiter.owner.tenant.clone()).or_default().insert(rank, waiter);
     }
 
-    pub fn remove(&mut self, rank: Rank) {
-        let Some(waiter) = self.lines.iter_mut().find_map(|line| line.waiting.remove(&rank)) else { return };
-        self.lines.retain(|line| !line.waiting.is_empty());
+    pub fn remove(&mut self, tenant: &str, rank: Rank) -> Option<Waiter> {
+        let line = self.lines.get_mut(tenant)?;
+        let waiter = line.remove(&rank)?;
+        if line.is_empty() {
+            self.lines.remove(tenant);
+        }
         waiter.sources().for_each(|source| self.sources.remove(&source, 1));
         self.bytes -= waiter.bytes;
+        Some(waiter)
     }
 
-    /// The next hello of each tenant that `has_room`, in turn. It is the oldest from the sources that have the fewest
+    /// The next hello of each tenant, in the order of their turns. It is the oldest from the sources that have the fewest
     /// sessions, so a flood by one address or ticket doesn't hold up the rest of its tenant. A session counts until its
     /// work has drained, and against its address for as long as it is `running`. Only hellos that `may_start` count.
     pub fn heads(
         &self,
+        tenants: &Tenants,
         running: &Shares<Origin>,
-        has_room: impl Fn(&Arc<str>) -> bool,
         may_start: impl Fn(Rank) -> bool,
     ) -> Vec<Rank> {
         let sessions = |it: &Waiter| {
@@ -144,55 +123,39 @@ impl Queue {
                 })
                 .sum::<u64>()
         };
-        let heads = self.lines.iter().filter(|line| has_room(&line.tenant)).filter_map(|line| {
-            let ready = line.waiting.iter().filter(|(rank, _)| may_start(**rank));
-            ready.map(|(rank, waiter)| (sessions(waiter), *rank)).min()
-        });
-        heads.map(|(_, rank)| rank).collect()
+        let head = |line: &Line| {
+            let ready = line.iter().filter(|(rank, _)| may_start(**rank));
+            let (_, rank) = ready.map(|(rank, waiter)| (sessions(waiter), *rank)).min()?;
+            Some((line[&rank].turn(tenants, rank), rank))
+        };
+        let mut heads = Vec::from_iter(self.lines.values().filter_map(head));
+        heads.sort_unstable();
+        heads.into_iter().map(|(_, rank)| rank).collect()
     }
 
-    /// Takes out a hello whose session starts, and whose work will have `drained` at a time. Its tenant goes behind the others.
-    pub fn start(&mut self, rank: Rank, drained: Duration) {
-        let position = self.lines.iter().position(|line| line.waiting.contains_key(&rank));
-        let Some(mut line) = position.and_then(|position| self.lines.remove(position)) else { return };
-        let waiter = line.waiting[&rank].clone();
-        let bytes = waiter.bytes;
+    /// Takes out a hello whose session starts, and whose work will have `drained` at a time.
+    pub fn start(&mut self, tenant: &str, rank: Rank, drained: Duration) {
+        let Some(waiter) = self.remove(tenant, rank) else { return };
         waiter.sources().for_each(|source| self.charged.add(source, 1));
         self.charges.insert((drained, rank.1), waiter);
-        line.served += bytes;
-        line.passed += bytes;
-        self.served_last = line.tenant.clone();
-        self.lines.push_back(line);
-        self.lines.iter_mut().for_each(|line| line.all_served += bytes);
-        self.remove(rank);
     }
 
-    /// Takes out the youngest hello of the sources with the most, in the longest line. Returns its rank, and the bytes
-    /// of the sessions that will start before there is room for it. A tenant keeps its last hello, or it could miss
-    /// every turn where the queue holds only one.
-    pub fn turn_away(&mut self) -> Option<(Rank, u64)> {
-        let length = |line: &&mut Line| (line.waiting.len(), line.waiting.keys().next_back().copied());
-        let line = self.lines.iter_mut().filter(|line| line.waiting.len() > 1).max_by_key(length)?;
-        let (_, rank) = line.waiting.iter().map(|(rank, it)| (it.others(&self.sources), *rank)).max()?;
-        let (since_ms, _) = rank;
-        if let Waiter { is_new: true, bytes, .. } = line.waiting[&rank] {
-            // One who was pushed out of the line is older than those who were turned away before.
-            let latest_ms = line.away.keys().next_back().map_or(since_ms, |last_ms| since_ms.max(*last_ms));
-            line.away.insert(latest_ms, line.room_at(latest_ms) + bytes);
-            let expired_ms = since_ms - PLACE_LIFETIME_MS as i64;
-            line.passed = line.room_at(expired_ms);
-            line.away = line.away.split_off(&expired_ms);
-        }
-        let share = (line.served + 1) as f64 / (line.all_served + 1) as f64;
-        let ahead = (line.room_at(since_ms) - line.passed) as f64;
-        let bytes = ahead / share.max(1.0 / self.lines.len() as f64);
-        self.remove(rank);
-        Some((rank, bytes as u64))
+    /// The hello to turn away, unless only one waits. It is in the line whose last turn is furthest off, and is the youngest
+    /// there of the sources with the most.
+    pub fn last(&self, tenants: &Tenants) -> Option<(Rank, &Waiter)> {
+        let last_turn = |line: &&Line| {
+            let (&rank, waiter) = line.last_key_value()?;
+            let bytes_before: u64 = line.range(..rank).map(|(_, waiter)| waiter.bytes).sum();
+            Some((waiter.turn(tenants, rank) + bytes_before, rank))
+        };
+        let line = self.lines.values().max_by_key(last_turn).filter(|_| self.len() > 1)?;
+        let (rank, waiter) =
+            line.iter().max_by_key(|(rank, waiter)| (waiter.others(&self.sources), **rank))?;
+        Some((*rank, waiter))
     }
 
     /// A hello that has been here since this time or longer.
     pub fn came_by(&self, time: Duration) -> Option<Slot> {
-        let mut all = self.lines.iter().flat_map(|line| &line.waiting);
-        all.find(|(_, waiter)| waiter.came <= time).map(|((_, slot), _)| *slot)
+        self.lines.values().flatten().find(|(_, waiter)| waiter.came <= time).map(|((_, slot), _)| *slot)
     }
 }

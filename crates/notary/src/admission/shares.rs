@@ -34,6 +34,11 @@ impl<K: Eq + Hash> Shares<K> {
         self.held.get(key).copied().unwrap_or(0)
     }
 
+    /// How many keys hold anything.
+    pub fn len(&self) -> usize {
+        self.held.len()
+    }
+
     pub fn total(&self) -> u64 {
         self.total
     }

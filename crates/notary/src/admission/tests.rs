@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
-pub const ROOMY: Capacity = Capacity { threads: 1, memory: 64 << 30, sessions: 100_000, bandwidth: None };
+pub const ROOMY: Capacity = Capacity { threads: 1, memory: 64 << 30, sessions: 100_000, bandwidth: 1 << 40 };
 pub const USUAL: Priority = Priority { is_low: false, waited_ms: 0 };
 const LOW: Priority = Priority { is_low: true, waited_ms: 2000 };
 const SECONDS: u32 = 120;
@@ -63,7 +63,7 @@ fn simulate(capacity: Capacity, work: f64, sources: &[Source]) -> Vec<(f64, f64)
     let mut source_of = HashMap::new();
     let mut counts = vec![(0.0, 0.0); sources.len()];
     for ms in 0..SECONDS * 1000 {
-        ledger.advance(Duration::from_millis(ms.into()), 0);
+        ledger.advance(Duration::from_millis(ms.into()), Runnable::default());
         while let Some((_, slot)) = running.pop_front_if(|(end, _)| *end <= ms) {
             ended += 1;
             ledger.shrink(slot, Duration::from_secs_f64(work * if ended % 5 == 0 { 3.0 } else { 0.5 }));
@@ -106,22 +106,20 @@ fn a_flood_is_cut_to_what_the_machine_really_does() {
 
 #[test]
 fn a_flood_is_cut_to_the_bandwidth() {
-    let capacity = Capacity { bandwidth: Some(5 * cost(2048).traffic as u64), ..ROOMY };
+    let capacity = Capacity { bandwidth: 5 * cost(2048).traffic as u64, ..ROOMY };
     let (rate, _) = simulate(capacity, 0.02, &[("a", 0, 1000, 50.0)])[0];
     assert!((4.5..5.0).contains(&rate), "{rate}");
 }
 
-fn assert_a_new_notary_starts_a_second_of_work_at_once(is_stated: bool) {
+#[test]
+fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
     for threads in [1, 8, 64] {
-        let mut ledger = Admission::new(Capacity {
-            threads,
-            bandwidth: is_stated.then_some(threads as u64 * 125_000_000),
-            ..ROOMY
-        });
+        let mut ledger =
+            Admission::new(Capacity { threads, bandwidth: threads as u64 * 125_000_000, ..ROOMY });
         let mut running = VecDeque::new();
         // Six borrowers for each thread come at once, and each is followed by another.
         for tenth in 0..50 {
-            ledger.advance(tenth * Duration::from_millis(100), 0);
+            ledger.advance(tenth * Duration::from_millis(100), Runnable::default());
             for slot in running.drain(..running.len().min(threads)) {
                 deliver(&mut ledger, slot);
                 ledger.shrink(slot, Duration::from_millis(90));
@@ -135,13 +133,12 @@ fn assert_a_new_notary_starts_a_second_of_work_at_once(is_stated: bool) {
 }
 
 #[test]
-fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
-    assert_a_new_notary_starts_a_second_of_work_at_once(true);
-}
-
-#[test]
-fn a_new_notary_on_an_unstated_link_starts_its_first_crowd_at_once() {
-    assert_a_new_notary_starts_a_second_of_work_at_once(false);
+fn a_session_that_waits_long_for_a_thread_counts_as_load_and_holds_newcomers_back() {
+    let mut ledger = Admission::new(ROOMY);
+    ledger.advance(TICK, Runnable { count: 1, longest_wait: BURST });
+    assert_eq!((ledger.load().wait(), ledger.admit(owner("a", 1), cost(2048), USUAL)), (BURST, Err(None)));
+    ledger.advance(2 * TICK, Runnable { count: 1, longest_wait: TICK });
+    assert!(ledger.admit(owner("a", 1), cost(2048), USUAL).is_ok());
 }
 
 #[test]
@@ -202,7 +199,7 @@ fn sessions_that_wait_for_a_login_take_little_room_and_never_overfill_it_by_waki
     let mut ledger = Admission::new(Capacity { memory: 1 << 30, ..ROOMY });
     let mut waiting = Vec::new();
     for second in 0..300 {
-        ledger.advance(Duration::from_secs(second), 0);
+        ledger.advance(Duration::from_secs(second), Runnable::default());
         let slot = ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap();
         deliver(&mut ledger, slot);
         ledger.rest(slot);
@@ -246,7 +243,7 @@ fn borrowers_who_wait_for_a_login_evict_none_of_each_other_and_give_way_to_an_ac
         deliver(&mut ledger, slot);
         ledger.rest(slot);
     }
-    ledger.advance(Duration::from_secs(1), 0);
+    ledger.advance(Duration::from_secs(1), Runnable::default());
     ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap();
     assert_eq!(ledger.take_orders(), [(waiting[0], Order::Evict)]);
 
@@ -269,7 +266,7 @@ fn busy() -> Admission {
 fn starts(ledger: &mut Admission) -> Vec<Slot> {
     let mut started = Vec::new();
     while ledger.waiting() > 0 {
-        ledger.advance(ledger.now + TICK, 0);
+        ledger.advance(ledger.now + TICK, Runnable::default());
         (1..=ledger.hellos).for_each(|slot| deliver(ledger, slot));
         ledger.serve();
         let orders = ledger.take_orders().into_iter();
@@ -285,6 +282,45 @@ fn tenants_take_turns_and_each_is_served_oldest_first() {
     let [a0, a9, a5, b0, b1, c0] =
         hellos.map(|(tenant, waited_s)| ledger.ask(request(owner(tenant, 1), waited_s)));
     assert_eq!(starts(&mut ledger), [a9, b1, c0, a5, b0, a0]);
+}
+
+#[test]
+fn a_tenant_that_has_had_little_passes_those_that_have_had_much_though_their_lines_were_empty() {
+    let mut ledger = busy();
+    let large = Vec::from_iter((0..24).map(|number| format!("large-{number}")));
+    for _ in 0..12 {
+        large.iter().for_each(|tenant| _ = ledger.ask(request(owner(tenant, 1), 0)));
+        starts(&mut ledger);
+    }
+    large.iter().for_each(|tenant| _ = ledger.ask(request(owner(tenant, 1), 9)));
+    let small = [0, 1].map(|_| ledger.ask(request(owner("small", 2), 0)));
+    assert_eq!(starts(&mut ledger)[..2], small);
+}
+
+#[test]
+fn a_thousand_tenants_wait_in_no_longer_a_line_than_one_and_are_then_forgotten() {
+    let flood = |tenants: u32| {
+        let mut ledger = busy();
+        (0..1000).for_each(|n| _ = ledger.ask(request(owner(&(n % tenants).to_string(), n), 0)));
+        ledger
+    };
+    let mut many = flood(1000);
+    assert!(many.waiting() <= flood(1).waiting() && many.load().wait() > RETRY.1);
+    starts(&mut many);
+    many.advance(Duration::from_secs(3600), Runnable::default());
+    assert!(many.tenants.is_empty());
+}
+
+#[test]
+fn the_front_of_a_line_is_its_first_borrower_who_is_still_to_be_served() {
+    let mut ledger = busy();
+    let front = |ledger: &Admission| ["a", "b"].map(|tenant| ledger.front(&tenant.into()).as_secs());
+    (1..1000).for_each(|address| _ = ledger.ask(request(owner("a", address), 0)));
+    starts(&mut ledger);
+    ledger.advance(Duration::from_secs(20), Runnable::default());
+    assert_eq!(front(&ledger), [20, 0]);
+    ledger.advance(Duration::from_secs(71), Runnable::default());
+    assert_eq!(front(&ledger), [0, 0]);
 }
 
 #[test]
@@ -322,7 +358,7 @@ fn a_hello_that_finds_no_memory_waits_for_it_but_is_answered_before_its_borrower
     let [first, second, third] = [1, 2, 3].map(|address| ledger.ask(request(owner("a", address), 0)));
     assert_eq!(ledger.take_orders(), [(first, Order::Start)]);
     ledger.leave(first);
-    ledger.advance(LONGEST_HOLD, 0);
+    ledger.advance(LONGEST_HOLD, Runnable::default());
     ledger.serve();
     let refusal = Order::Refuse(Full { reason: Reason::Busy, retry_after: RETRY.0 });
     assert_eq!(ledger.take_orders(), [(second, Order::Start), (third, refusal)]);
@@ -339,7 +375,7 @@ fn long_request_among_short_ones(first_s: u64, short_s: u64) -> (u64, usize) {
     let (mut ends, mut tenants) = (Vec::new(), HashMap::new());
     for step in 0..5000 {
         let now = step * TICK;
-        ledger.advance(now, 0);
+        ledger.advance(now, Runnable::default());
         ends.extract_if(.., |(end, _)| *end <= now).for_each(|(_, slot)| ledger.leave(slot));
         if step % (20 * short_s as u32) == 0 {
             let tenant = ["b", "a"][tenants.len() % 2];
@@ -420,10 +456,10 @@ fn a_small_tenant_that_prepares_ahead_leaves_every_other_turn_to_those_who_wait(
 
 #[test]
 fn a_flood_that_has_waited_long_crowds_out_no_small_tenant_at_its_address() {
-    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: 6_250_000, ..ROOMY });
     let mut small = None;
     for step in 0..3000 {
-        ledger.advance(step * TICK, 0);
+        ledger.advance(step * TICK, Runnable::default());
         ledger.ask(request(owner("big", 1), 30));
         if step % 490 == 489 {
             assert_eq!(small.replace(ledger.ask(request(owner("small", 1), 0))), None);
@@ -440,11 +476,11 @@ fn a_flood_that_has_waited_long_crowds_out_no_small_tenant_at_its_address() {
 /// Whether each of ten newcomers gets a session, beside a flood whose `n`th hello is `flood(n)` with a place of 69 s.
 /// Downloads end at once, as they do where `bandwidth_mbit` is less than the link can carry.
 fn newcomers_beside_saved_places(bandwidth: u64, flood: fn(u32) -> Request, tenant: &str) -> Vec<bool> {
-    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(bandwidth), ..ROOMY });
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth, ..ROOMY });
     let mut newcomer = None;
     let mut admitted = Vec::new();
     for step in 0..5500 {
-        ledger.advance(step * TICK, 0);
+        ledger.advance(step * TICK, Runnable::default());
         ledger.ask(Request { waited: Duration::from_secs(69), ..flood(step) });
         if step > 0 && step % 500 == 0 {
             newcomer = Some(ledger.ask(request(owner(tenant, u32::MAX - step), 0)));
@@ -505,10 +541,10 @@ fn known_issue_saved_places_at_many_addresses_keep_their_own_tenant_out() {
 #[test]
 fn a_flood_of_sessions_that_end_before_their_backlog_has_drained_leaves_turns_to_others() {
     for finishes in [true, false] {
-        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
+        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: 6_250_000, ..ROOMY });
         let mut small = None;
         for step in 0..3200 {
-            ledger.advance(step * TICK, 0);
+            ledger.advance(step * TICK, Runnable::default());
             ledger.ask(request(owner("big", 1), 0));
             if step % 200 == 199 {
                 assert_eq!(small.replace(ledger.ask(request(owner("small", 2), 0))), None, "at step {step}");
@@ -523,7 +559,7 @@ fn a_flood_of_sessions_that_end_before_their_backlog_has_drained_leaves_turns_to
             }
         }
         (1..=ledger.hellos).for_each(|slot| ledger.leave(slot));
-        ledger.advance(Duration::from_secs(70), 0);
+        ledger.advance(Duration::from_secs(70), Runnable::default());
         assert_eq!((ledger.seats.len(), ledger.queue.bytes(), ledger.seats.unfinished.total()), (0, 0, 0));
         assert_eq!(ledger.downloads.origins.total(), 0);
     }
@@ -535,7 +571,7 @@ fn the_retry_hint_is_short_again_soon_after_any_crowd() {
     ledger.admit(owner("a", 1), cost(0), USUAL).unwrap();
     let hello = Request { cost: cost(0), ..request(owner("a", 1), 0) };
     (0..100_000).for_each(|_| _ = ledger.ask(hello.clone()));
-    ledger.advance(Duration::from_secs(4), 0);
+    ledger.advance(Duration::from_secs(4), Runnable::default());
     ledger.ask(hello);
     let Some((_, Order::Refuse(full))) = ledger.take_orders().pop() else { panic!("it wasn't refused") };
     assert!(full.retry_after < Duration::from_millis(600));
@@ -549,7 +585,7 @@ fn unfinished_sessions_add_to_the_load_though_they_are_not_downloading() {
     for second in 1..=100 {
         slots.push(ledger.admit(owner("a", 0), cost(2048), USUAL).unwrap());
         deliver(&mut ledger, slots[slots.len() - 1]);
-        ledger.advance(Duration::from_secs(second), 0);
+        ledger.advance(Duration::from_secs(second), Runnable::default());
         loads.push(ledger.load());
     }
     assert!(loads.is_sorted_by(|less, more| less < more), "the load hides them");

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
-use blindnotary_trust::{Attestation, SessionId};
+use blindnotary_trust::{Attestation, Place, SessionId};
 use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Traffic};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tokio_util::sync::CancellationToken;
@@ -98,10 +98,10 @@ impl Session {
         }
     }
 
-    /// Runs the session to its end, and tells the borrower how it went.
-    pub async fn run(mut self, offer: Offer) {
+    /// Gives the borrower its admission and any new `place`, runs the session to its end, and says how that went.
+    pub async fn run(mut self, offer: Offer, place: Option<Box<Place>>) {
         self.services.metrics.admitted.inc();
-        self.link.send_message(Message::Admitted(self.admitted.id));
+        self.link.send_message(Message::Admitted(self.admitted.id, place));
         let outcome = self.notarize(offer).await;
         let session = self.admitted.id;
         let tenant = &*self.admitted.tenant;
@@ -113,7 +113,8 @@ impl Session {
                 let log_index = attestation.receipt.index;
                 self.link.send_message(Message::Attestation(Box::new(attestation)));
                 self.services.metrics.attested(self.wait);
-                tracing::info!(%session, tenant, log_index, wait_ms, busy_ms, "attested");
+                let thread_wait_ms = self.stopwatch.waited().as_millis() as u64;
+                tracing::info!(%session, tenant, log_index, wait_ms, busy_ms, thread_wait_ms, "attested");
             }
             Err(End::Aborted(why)) => {
                 self.link.abort(why);
@@ -196,7 +197,7 @@ impl Session {
         use blindnotary_session::Error;
         self.enter(phase);
         let task = self.services.compute.run(
-            self.admitted.id.time_ms(),
+            (phase, self.admitted.id.time_ms()),
             self.stopwatch.clone(),
             step(self.line.clone()),
         );
@@ -243,7 +244,12 @@ impl Session {
                 }
                 _ = self.ticks.tick() => {}
             }
-            self.link.heartbeat();
+            // Only the borrower knows whether its request can go to another notary, so the session goes on.
+            if self.services.log.is_reachable() {
+                self.link.heartbeat()
+            } else {
+                self.link.heartbeat_without_log()
+            }
             let mut traffic = self.link.traffic();
             traffic.waiting &= !self.stopwatch.is_queued();
             let behind = pace.is_behind(HEARTBEAT, traffic);
@@ -289,6 +295,6 @@ fn progress(traffic: Traffic, transferring: bool) -> Progress {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.services.metrics.ended(self.stopwatch.elapsed(), self.link.traffic());
+        self.services.metrics.ended(&self.stopwatch, self.link.traffic());
     }
 }

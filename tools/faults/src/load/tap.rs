@@ -151,7 +151,7 @@ impl Tap {
                     return Fate::Cut;
                 }
             }
-            Frame::Heartbeat | Frame::Ack => {}
+            Frame::Heartbeat | Frame::NoLog | Frame::Ack => {}
         }
         Fate::Pass(frame)
     }
@@ -186,7 +186,7 @@ impl Tap {
 
 fn note_message(call: &mut Call, at: Ms, message: &Message) {
     match message {
-        Message::Admitted(session) => (call.admitted, call.spare) = (Some((at, *session)), true),
+        Message::Admitted(session, _) => (call.admitted, call.spare) = (Some((at, *session)), true),
         Message::Refused(refusal) => {
             let reason = refusal.reason.label().to_owned();
             let retry_after_ms = refusal.retry_after_ms;

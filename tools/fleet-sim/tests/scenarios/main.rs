@@ -43,7 +43,8 @@ fn at_four_fifths_of_capacity_borrowers_stay_in_their_region() {
 fn a_lost_region_is_spread_over_the_others() {
     let report = run(&format!("{THREE_REGIONS} --rate 39 --lose b --duration 120s"));
     assert_eq!(report.of(|_| true).failed, 0.0, "{report}");
-    assert!(report.of(|visit| visit.region != 1).p99 < 3.5, "{report}");
+    // The next region fills until its queue costs as much as the longer way, which is 70 ms for each round trip.
+    assert!(report.of(|visit| visit.region != 1).p99 < 3.0 + 22.0 * 0.07, "{report}");
 }
 
 #[test]
@@ -57,43 +58,19 @@ fn an_overload_after_a_loss_falls_on_every_region_and_wastes_no_capacity() {
     assert!(report.goodput(30..120) > 0.9 * 6.0 * 7.2, "{report}");
 }
 
-/// The links can carry 44 proofs a second. The burst lasts from 15 to 30 s, and its 840 too many take until 125 s to serve.
+/// The links can carry 44 proofs a second. The burst lasts from 15 to 30 s, and its 840 too many take until 125 s to serve,
+/// give or take 25 s by the luck of later arrivals.
 const FULL_LINKS: &str = "--notaries 9 --distances a:b=0 --appends 20ms --link-mbit 250 --rate 35 --burst 65";
 
 #[test]
 fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
-    let report = run(&format!("{FULL_LINKS} --stated --duration 200s"));
+    let report = run(&format!("{FULL_LINKS} --duration 200s"));
     assert!(report.goodput(20..35) > 0.9 * 44.4, "{report}");
-    assert!(report.of(|visit| visit.came_in(125..150)).p99 < 2.2, "{report}");
+    assert!(report.of(|visit| visit.came_in(150..175)).p99 < 2.2, "{report}");
     assert!(report.of(|visit| visit.came_in(175..200)).p99 < 2.2, "{report}");
     let [flooding, small] = [0..1, 1..4].map(|tenants| report.of(|visit| tenants.contains(&visit.tenant)));
     assert!(flooding.failed == 0.0 && flooding.p99 < 35.0, "{report}");
     assert!(small.failed == 0.0 && small.p50 < 2.2 && small.p99 < 6.0, "{report}");
-}
-
-#[test]
-fn full_links_whose_rate_is_unstated_fail_nobody() {
-    let report = run(&format!("{FULL_LINKS} --duration 70s"));
-    assert!(report.of(|_| true).failed == 0.0 && report.goodput(30..70) > 0.9 * 44.4, "{report}");
-}
-
-#[test]
-fn waits_on_unstated_links_are_usual_once_a_burst_has_been_served() {
-    let report = run(&format!("{FULL_LINKS} --duration 150s"));
-    assert!(report.of(|visit| visit.came_in(125..150)).p99 < 2.2, "{report}");
-}
-
-#[test]
-fn unstated_links_stay_full_in_a_burst() {
-    let report = run(&format!("{FULL_LINKS} --duration 70s"));
-    assert!(report.goodput(20..35) > 0.9 * 44.4, "too few proofs\n{report}");
-}
-
-#[test]
-fn a_burst_on_unstated_links_spares_small_tenants() {
-    let report = run(&format!("{FULL_LINKS} --duration 70s"));
-    let small = report.of(|visit| (1..4).contains(&visit.tenant));
-    assert!(small.failed == 0.0 && small.p50 < 2.2 && small.p99 < 15.0, "small tenants waited\n{report}");
 }
 
 #[test]
@@ -150,7 +127,7 @@ fn known_issue_another_region_takes_over_five_seconds_at_any_load() {
 #[test]
 #[should_panic(expected = "though the burst is 10 s past")]
 fn known_issue_a_burst_delays_its_tenants_later_borrowers() {
-    let report = run(&format!("{FULL_LINKS} --stated --duration 45s"));
+    let report = run(&format!("{FULL_LINKS} --duration 45s"));
     let [before, after] =
         [0..10, 40..45].map(|seconds| report.of(|it| it.tenant == 0 && it.came_in(seconds.clone())));
     assert!(before.p50 < 2.2 && after.failed == 0.0, "{report}");
@@ -158,24 +135,23 @@ fn known_issue_a_burst_delays_its_tenants_later_borrowers() {
 }
 
 /// The fleet that was measured on real machines.
-const AS_MEASURED: &str =
-    "--tls13 --towers --own-time 270ms --link-mbit 1000 --stated --addresses 2 --capacity 4";
+const AS_MEASURED: &str = "--tls13 --towers --own-time 270ms --link-mbit 1000 --addresses 2 --capacity 4";
 
 #[test]
 #[should_panic(expected = "a borrower elsewhere waited over 5 s")]
 fn known_issue_losing_the_leaders_region_costs_a_borrower_elsewhere_over_five_seconds() {
-    let report = run(&format!(
-        "{THREE_REGIONS} {AS_MEASURED} --rate 18 --requests 2000,10000 --lose b --log-pause 2100ms --duration 40s"
-    ));
-    assert!(report.of(|visit| visit.came_in(0..10)).longest <= 5.0, "{report}");
-    let elsewhere = report.of(|visit| visit.region != 1);
-    assert!(elsewhere.longest <= 5.0, "a borrower elsewhere waited over 5 s\n{report}");
+    for seed in 1..=12 {
+        let trouble = format!("--lose b --log-pause 2100ms --duration 40s --seed {seed}");
+        let report = run(&format!("{THREE_REGIONS} {AS_MEASURED} --rate 18 --requests 2000,10000 {trouble}"));
+        assert!(report.of(|visit| visit.came_in(0..10)).longest <= 5.0, "{report}");
+        let elsewhere = report.of(|visit| visit.region != 1);
+        assert!(elsewhere.longest <= 5.0, "a borrower elsewhere waited over 5 s\n{report}");
+    }
 }
 
 /// The cost of a connection is a guess at why real machines did worse than the simulation.
 #[test]
-#[should_panic(expected = "a tenant within its share lost borrowers")]
-fn known_issue_a_flood_fails_a_small_tenants_borrowers_if_connections_are_costly() {
+fn a_flood_fails_no_small_tenants_borrowers_though_connections_are_costly() {
     let report = run(&format!("{THREE_REGIONS} {AS_MEASURED} --rate 108 --greeting 8ms --duration 100s"));
     assert_eq!(
         report.of(|visit| visit.tenant >= 2).failed,

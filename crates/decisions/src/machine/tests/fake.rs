@@ -75,6 +75,8 @@ pub enum Fault {
     Freeze(Duration),
     /// From then on it sends at this many Mbit/s.
     Slow(u64),
+    /// It says for so long that it can't reach the log, and attests nothing meanwhile.
+    LosesLog(Duration),
     Cheat,
     RelayFreezes,
     PagePauses,
@@ -113,6 +115,7 @@ pub struct Session {
     pub has_spare: bool,
     mbit: Option<u64>,
     pub thaws: Duration,
+    log_returns: Duration,
     relay_froze: Option<Duration>,
     heartbeats: u64,
     permit: Option<Permit>,
@@ -171,7 +174,12 @@ impl Session {
             }
         }
         let waiting = self.job != Job::None;
-        let traffic = Traffic { received: self.bytes + self.heartbeats, waiting, ..Traffic::default() };
+        let traffic = Traffic {
+            received: self.bytes + self.heartbeats,
+            waiting,
+            lacks_log: now < self.log_returns,
+            ..Traffic::default()
+        };
         self.health.pulse.expects_bulk = self.downloads();
         self.health.pulse.observe(now, traffic, self.round_trip);
         if !waiting {
@@ -198,6 +206,7 @@ impl Session {
             Fault::Cut => return Some(self.fail(link, Kind::NotaryLost)),
             Fault::Cheat => return Some(self.fail(link, Kind::NotaryMisbehaved)),
             Fault::Freeze(length) => self.thaws = now + length,
+            Fault::LosesLog(length) => self.log_returns = now + length,
             Fault::Slow(mbit) => self.mbit = Some(mbit),
             Fault::RelayFreezes if may_be_excused => self.relay_froze = Some(now),
             Fault::PagePauses if may_be_excused => {
@@ -244,7 +253,7 @@ impl Session {
             self.sent = Some(now);
             self.health.is_irreplaceable |= !repeatable;
         } else if !self.is_logged {
-            self.is_logged = now >= self.sent? + ms(2000);
+            self.is_logged = now >= self.log_returns.max(self.sent? + ms(2000));
         } else {
             self.clear();
             return Some(Event::Ended(link, Ending::Served { caught: None }));

@@ -23,6 +23,22 @@ fn a_spare_is_dialled_at_the_first_late_heartbeat_and_takes_over_after_three() {
 }
 
 #[test]
+fn a_notary_that_has_lost_the_log_is_left_only_by_a_request_that_another_can_serve() {
+    let play = |scene: Scene| scene.fault(0, RequestSent, LosesLog(ms(8000))).play();
+    let world = play(Scene::new(2));
+    let first = world.sessions()[0];
+    assert!(first.closed.unwrap() < first.struck.unwrap() + ms(1000));
+    assert_eq!(
+        (world.outcome.is_ok(), world.senders(), world.setbacks),
+        (true, vec![0, 1], vec!["log_unavailable"])
+    );
+    for scene in [Scene::new(1), Scene::new(2).post()] {
+        let world = play(scene);
+        assert_eq!((world.outcome.is_ok(), world.senders(), world.budget.spent()), (true, vec![0], 0));
+    }
+}
+
+#[test]
 fn a_notary_that_speaks_again_keeps_its_session_and_the_spare_is_dropped() {
     let world = Scene::new(2).fault(0, KeyExchange, Freeze(ms(600))).play();
     let [first, spare] = world.sessions()[..] else { panic!("two sessions") };
