@@ -2,7 +2,7 @@
 
 use blindnotary_crypto::Prg;
 use blindnotary_mpc::ot::silent::base_count;
-use blindnotary_mpc::ot::{Direction, REVERSE_LEN};
+use blindnotary_mpc::ot::{Direction, REPLY_LEN, REVERSE_LEN};
 
 use super::*;
 use crate::circuit::{Builder, Gate, Hash, LANES};
@@ -167,7 +167,7 @@ fn the_challenge_depends_on_the_base_ots_and_every_earlier_commitment() {
     let (trees, rest) = sent.split_at(Direction::Forward.trees_len());
     let (corrections, response) =
         rest[REVERSE_LEN..].split_at(Direction::Forward.message_len(base_count(1)) - 64);
-    let transcript = derive("base ot", &[&crate::testing::CONTEXT, &ends[0].hello, &replied[..4096]]);
+    let transcript = derive("base ot", &[&crate::testing::CONTEXT, &ends[0].hello, &replied[..REPLY_LEN]]);
     let check =
         blake3::keyed_hash(&derive("ot setup", &[&transcript, trees]), &[corrections, &[0; 8]].concat());
     let base = derive("ot batch", &[check.as_bytes(), &response[..64]]);

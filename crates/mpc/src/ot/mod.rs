@@ -3,7 +3,7 @@
 //! The *holder* gets random bits and their MACs, the *keeper* gets keys and a fixed `delta`, and
 //! `mac = key ^ bit * delta`. Set-up takes three messages, and each batch one more from the holder.
 //!
-//! A cheating holder can test a guess at n bits of `delta`, and passes with probability 2^-n. So a keeper must
+//! A cheating holder can test a guess about `delta` that is worth n bits, and passes with probability 2^-n. So a keeper must
 //! never be used after one of its checks has failed. One that guesses the first tree's part can choose every
 //! bit of a batch, so the bits are fixed only by the batch's message. docs/spec/primitives.md is the specification.
 
@@ -39,19 +39,32 @@ pub enum Direction {
 impl Direction {
     const fn shape(self) -> Shape {
         match self {
-            Self::Forward => Shape::new(base::OTS, FORWARD_TREES).spaced(),
-            Self::Reversed => Shape::new(base::OTS, REVERSED_TREES).spaced(),
+            Self::Forward => Shape::new(base::BITS, FORWARD_TREES).spaced(),
+            Self::Reversed => Shape::new(base::BITS, REVERSED_TREES).spaced(),
         }
     }
 
     /// How many low bits of `delta` a cheating holder must guess to choose its bits.
     pub const fn first_tree_bits(self) -> usize {
-        base::OTS.div_ceil(self.shape().trees())
+        base::BITS.div_ceil(self.shape().trees())
+    }
+
+    /// How many bits of `delta` make the choice of one base OT.
+    const fn width(self) -> usize {
+        match self {
+            Self::Forward => base::WIDTH,
+            Self::Reversed => 1,
+        }
+    }
+
+    /// The length of what the base OTs transfer: a block for each choice and each bit of `delta`.
+    const fn transfers_len(self) -> usize {
+        (size_of::<Gf128>() * base::BITS) << self.width()
     }
 
     /// The length of the holder's trees.
     pub const fn trees_len(self) -> usize {
-        32 * (base::OTS + self.shape().trees() + 1)
+        self.transfers_len() + 32 * (self.shape().trees() + 1)
     }
 
     /// The length of the message that makes `count` OTs.
@@ -107,16 +120,20 @@ impl KeeperSetup {
 
     /// Opens and checks the holder's trees.
     pub fn finish(self, trees: &[u8]) -> Result<Keeper, Error> {
-        let (pairs, &commitment) = trees
+        let (blocks, &commitment) = trees
             .split_last_chunk()
             .filter(|_| trees.len() == self.direction.trees_len())
             .ok_or(Error::Malformed("set of OT trees"))?;
-        let mut transfers: Vec<[Gf128; 2]> = bytemuck::pod_collect_to_vec(pairs);
-        let check = LeafCheck { sums: transfers.split_off(base::OTS), commitment };
+        let (transfers, sums) = blocks.split_at(self.direction.transfers_len());
+        let transfers: Vec<[Gf128; base::BITS]> = bytemuck::pod_collect_to_vec(transfers);
+        let check = LeafCheck { sums: bytemuck::pod_collect_to_vec(sums), commitment };
         let transcript = self.receiver.transcript;
         let mut chosen = self.receiver.pads();
-        for (j, (pad, [zero, one])) in chosen.iter_mut().zip(transfers).enumerate() {
-            *pad ^= zero ^ (zero ^ one).mask(self.delta.bit(j));
+        for (choice, blocks) in (0..).zip(&transfers) {
+            for (bit, (pad, block)) in chosen.iter_mut().zip(blocks).enumerate() {
+                *pad ^=
+                    block.mask(base::choice(*self.delta, self.direction.width(), bit).ct_eq(&choice).into());
+            }
         }
         let forest =
             Punctured::from_transfers(self.direction.shape(), &transcript, *self.delta, &chosen, &check)
@@ -173,13 +190,15 @@ pub struct Holder {
 }
 
 impl Holder {
-    /// Grows trees and encrypts them under base OTs: the pads for choice 0 of each, then those for choice 1.
+    /// Grows trees and encrypts them under base OTs: every bit's pad for choice 0, then for choice 1, and so on.
     fn grow(direction: Direction, transcript: [u8; 32], pads: &[Gf128]) -> (Self, Vec<u8>) {
         let mut forest = Forest::grow(direction.shape(), &transcript, &mut Prg::from_os());
         let mut trees = Vec::with_capacity(direction.trees_len());
-        for (j, [zero, one]) in forest.transfers().iter().enumerate() {
-            trees.extend((*zero ^ pads[j]).to_bytes());
-            trees.extend((*one ^ pads[base::OTS + j]).to_bytes());
+        let transfers = forest.transfers();
+        for (choice, pads) in pads.chunks(base::BITS).enumerate() {
+            for (bit, (pair, &pad)) in transfers.iter().zip(pads).enumerate() {
+                trees.extend((pair[choice >> (bit % direction.width()) & 1] ^ pad).to_bytes());
+            }
         }
         let check = forest.leaf_check();
         trees.extend_from_slice(bytemuck::cast_slice(&check.sums));

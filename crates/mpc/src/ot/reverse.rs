@@ -10,13 +10,13 @@ use crate::Error;
 pub const REVERSE_BATCH: u64 = u64::MAX;
 
 /// The length of the message of [`Holder::reverse`].
-pub const REVERSE_LEN: usize = Direction::Forward.message_len(base::OTS);
+pub const REVERSE_LEN: usize = Direction::Forward.message_len(base::BITS);
 
 impl Holder {
     /// Starts this party as the keeper of a second extension, and returns the message for
     /// [`Keeper::reverse`]. Call it once.
     pub fn reverse(&self) -> (KeeperSetup, Vec<u8>) {
-        let Batch { bits, macs, message, .. } = self.extend(REVERSE_BATCH, base::OTS);
+        let Batch { bits, macs, message, .. } = self.extend(REVERSE_BATCH, base::BITS);
         let bits = Zeroizing::new(bits);
         let macs = Zeroizing::new(macs);
         let transcript = self.challenges.of(REVERSE_BATCH, &message);
@@ -31,7 +31,7 @@ impl Keeper {
     /// Makes this party the holder of a second extension, and returns the trees for [`KeeperSetup::finish`].
     /// Call it once.
     pub fn reverse(&self, message: &[u8]) -> Result<(Holder, Vec<u8>), Error> {
-        let keys = Zeroizing::new(self.extend(REVERSE_BATCH, base::OTS, message)?.0);
+        let keys = Zeroizing::new(self.extend(REVERSE_BATCH, base::BITS, message)?.0);
         let transcript = self.challenges.of(REVERSE_BATCH, message);
         let both = keys.iter().copied().chain(keys.iter().map(|&key| key ^ self.delta()));
         Ok(Holder::grow(Direction::Reversed, transcript, &base::pads(&transcript, both.map(Gf128::to_bytes))))

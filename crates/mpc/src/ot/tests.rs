@@ -1,3 +1,8 @@
+use std::collections::HashSet;
+
+use curve25519_dalek::Scalar;
+use curve25519_dalek::ristretto::CompressedRistretto;
+
 use super::*;
 
 const CONTEXT: [u8; 32] = [3; 32];
@@ -20,7 +25,7 @@ fn pair() -> (Holder, Keeper) {
 #[test]
 fn batches_of_any_size_and_order_are_correlated_and_fresh() {
     let (holder, keeper) = pair();
-    let mut seen = std::collections::HashSet::new();
+    let mut seen = HashSet::new();
     for (batch, count) in [(9, 128), (0, 136), (u64::MAX, 3840), (2, 4096), (1, 200_000), (3, 0)] {
         let Batch { bits, macs, message, hash } = holder.extend(batch, count);
         let (keys, same) = keeper.extend(batch, count, &message).unwrap();
@@ -78,7 +83,8 @@ fn a_holder_that_gives_trees_different_bits_is_caught() {
 
 #[test]
 fn altered_trees_and_other_contexts_are_caught() {
-    for altered in [0..32, 32 * 127..32 * 128, 32 * 130..32 * 130 + 1, TREES_LEN - 1..TREES_LEN] {
+    let sums = Direction::Forward.transfers_len();
+    for altered in [0..sums, sums + 64..sums + 65, TREES_LEN - 1..TREES_LEN] {
         let (_, keeper, mut trees) = until_trees(&CONTEXT);
         trees[altered].iter_mut().for_each(|byte| *byte ^= 1);
         assert!(matches!(keeper.finish(&trees), Err(Error::CheckFailed(_))));
@@ -94,7 +100,7 @@ fn bad_points_are_refused() {
     for point in [&[0; 32][..], &[0xff; 32], &[1; 31], &[]] {
         assert!(matches!(KeeperSetup::new(&CONTEXT, point), Err(Error::Malformed(_))));
         assert!(matches!(
-            HolderSetup::new().0.finish(&CONTEXT, &point.repeat(128)),
+            HolderSetup::new().0.finish(&CONTEXT, &point.repeat(base::OTS)),
             Err(Error::Malformed(_))
         ));
     }
@@ -102,11 +108,54 @@ fn bad_points_are_refused() {
 
 #[test]
 fn a_reply_that_repeats_a_special_point_still_gives_distinct_pads() {
-    let sender = base::Sender::new(&mut Prg::new(Gf128(1)));
-    let point = curve25519_dalek::ristretto::CompressedRistretto(sender.first).decompress().unwrap();
-    // With B = 2A, the point behind each second pad is the identity, which has no inverse to share.
-    let pads = sender.finish(&CONTEXT, &(point + point).compress().0.repeat(128)).unwrap();
-    assert_eq!(pads.iter().collect::<std::collections::HashSet<_>>().len(), 256);
+    for multiple in 1..8_u8 {
+        let sender = base::Sender::new(&mut Prg::new(Gf128(1)));
+        let point = CompressedRistretto(sender.first).decompress().unwrap();
+        // With B = 2jA, the point behind the pads of choice j is the identity, which has no inverse to share.
+        let reply = (point * Scalar::from(2 * multiple)).compress().0.repeat(base::OTS);
+        let pads = sender.finish(&CONTEXT, &reply).unwrap();
+        assert_eq!(pads.iter().collect::<HashSet<_>>().len(), 8 * 128);
+    }
+}
+
+#[test]
+fn the_receiver_gets_the_pads_of_its_choices_and_no_others() {
+    let mut prg = Prg::new(Gf128(2));
+    let choices = prg.block();
+    let sender = base::Sender::new(&mut prg);
+    let (receiver, reply) = base::Receiver::new(&CONTEXT, &sender.first, choices, &mut prg).unwrap();
+    let all = sender.finish(&receiver.transcript, &reply).unwrap();
+    assert_eq!(all.iter().collect::<HashSet<_>>().len(), 8 * 128);
+    let chosen = (0..128).map(|bit| all[128 * (choices.0 >> (bit / 3 * 3) & 7) as usize + bit]);
+    assert!(chosen.eq(receiver.pads().iter().copied()));
+}
+
+/// A holder can give each choice a different block. The leaf check passes only if the chosen one is true, and
+/// the keeper then has the right keys.
+#[test]
+fn a_false_transfer_is_caught_exactly_if_it_is_chosen() {
+    let (setup, first) = HolderSetup::new();
+    let mut prg = Prg::new(Gf128(3));
+    let delta = prg.block();
+    let (receiver, reply) = base::Receiver::new(&CONTEXT, &first, delta, &mut prg).unwrap();
+    let transcript = receiver.transcript;
+    let pads = receiver.pads();
+    let (holder, trees) = setup.finish(&CONTEXT, &reply).unwrap();
+    let Batch { bits, macs, message, .. } = holder.extend(0, 8);
+    let corrections = &message[..message.len() - 64];
+    for (choice, bit) in (0..8).flat_map(|choice| (0..128).map(move |bit| (choice, bit))) {
+        let mut altered = trees.clone();
+        altered[16 * (128 * choice + bit) + bit % 16] ^= 1;
+        let receiver = base::Receiver { transcript, pads: base::Pads::Known(pads.clone()) };
+        let keeper =
+            KeeperSetup { direction: Direction::Forward, receiver, delta: delta.into() }.finish(&altered);
+        if delta.0 >> (bit / 3 * 3) & 7 == choice as u128 {
+            assert!(matches!(keeper, Err(Error::CheckFailed("OT trees"))), "bit {bit}");
+        } else {
+            let keys = keeper.unwrap().forest.expand(0, 1, corrections).unwrap().into_columns();
+            assert!((0..8).all(|i| macs[i] == keys[i] ^ delta.mask(bits[0] >> i & 1 == 1)));
+        }
+    }
 }
 
 #[test]
