@@ -8,7 +8,7 @@ use crate::{Aes, Gf128};
 /// It costs half as much as [`crate::Tccr`], but has no tweak: no two inputs under one key may be equal.
 pub struct Ccr(pub(crate) Aes);
 
-/// A node of each of some trees that grow side by side.
+/// Nodes that grow side by side.
 pub(crate) type Row = [Gf128; 16];
 
 impl Ccr {
@@ -17,10 +17,10 @@ impl Ccr {
         Self(Aes::new(key))
     }
 
-    /// Grows 16 trees by a level. Sets each of `rights` to the hash of its counterpart in `lefts`, and adds it to
-    /// that. Returns the sum of the rows of `rights`. Panics if the lengths differ or are odd.
+    /// Grows trees by a level. Sets each of `rights` to the hash of its counterpart in `lefts`, and adds it to
+    /// that. Returns the sum of the rows of `rights`. Panics if the lengths differ.
     pub fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
-        assert!(lefts.len() == rights.len() && lefts.len().is_multiple_of(2));
+        assert_eq!(lefts.len(), rights.len());
         self.0.branch(lefts, rights)
     }
 }

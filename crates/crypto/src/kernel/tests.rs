@@ -179,7 +179,7 @@ fn keystreams_and_hashes_count_across_carries() {
 fn hashes_without_a_tweak() {
     each_level_and_length(|level, len, prg| {
         let key = prg.block();
-        let inputs = prg.blocks(32 * len);
+        let inputs = prg.blocks(16 * len);
         let mut lefts = inputs.clone();
         let mut hashes = inputs.clone();
         let mut sums = Ccr(Aes::at(level, key)).branch(lefts.as_chunks_mut().0, hashes.as_chunks_mut().0);

@@ -128,23 +128,23 @@ pub(super) unsafe fn tweaked_hash<V: Vector>(
 
 #[inline(always)]
 pub(super) unsafe fn branch<V: Vector>(keys: &RoundKeys, lefts: &mut [Row], rights: &mut [Row]) -> Row {
-    // Two rows fill the registers in flight at least once, at every width.
-    let mut sums = [[Gf128::ZERO; 16]; 2];
-    for (lefts, rights) in lefts.as_chunks_mut::<2>().0.iter_mut().zip(rights.as_chunks_mut::<2>().0) {
-        for at in (0..32).step_by(DEPTH * V::LANES) {
-            let lefts = &mut lefts.as_flattened_mut()[at..];
-            let sums = &mut sums.as_flattened_mut()[at..];
-            let mut mixed = load::<V, DEPTH>(lefts);
-            for block in &mut mixed {
-                *block = block.highs(*block).xor(V::zeroed().lows(*block));
+    #[inline(always)]
+    unsafe fn run<V: Vector, const N: usize>(keys: &RoundKeys, lefts: &mut [Row], rights: &mut [Row]) -> Row {
+        let mut sums = Row::default();
+        for (left, right) in lefts.iter_mut().zip(rights) {
+            for at in (0..sums.len()).step_by(N * V::LANES) {
+                let mut mixed = load::<V, N>(&left[at..]);
+                for block in &mut mixed {
+                    *block = block.highs(*block).xor(V::zeroed().lows(*block));
+                }
+                let hashes = xor(encrypt(keys, mixed), mixed);
+                store(hashes, &mut right[at..]);
+                store(xor(load(&left[at..]), hashes), &mut left[at..]);
+                store(xor(load(&sums[at..]), hashes), &mut sums[at..]);
             }
-            let hashes = xor(encrypt(keys, mixed), mixed);
-            store(hashes, &mut rights.as_flattened_mut()[at..]);
-            store(xor(load(lefts), hashes), lefts);
-            store(xor(load(sums), hashes), sums);
         }
+        sums
     }
-    let [mut sum, other] = sums;
-    crate::xor_into(&mut sum, &other);
-    sum
+    // A row is four of the widest registers. With two rows in flight, the inputs would wait in memory.
+    if V::LANES == 4 { run::<V, 4>(keys, lefts, rights) } else { run::<V, DEPTH>(keys, lefts, rights) }
 }

@@ -1,209 +1,196 @@
-//! The linear map that compresses a batch's noise: a block-accumulate-accumulate code, transposed.
+//! The linear map that compresses a batch's noise: the transpose of a code with one long shuffle.
 //!
-//! Each tree's leaves are summed up, shuffled, summed up again and shuffled again, and every 128
-//! results are multiplied by the generator of RM(3, 7). The map is fixed and public.
+//! Each tree's leaves take on the running sums of the tree before, in a shuffled order. The results are shuffled
+//! together, and every 128 are multiplied by the generator of RM(3, 7). The map is fixed and public.
 
-use std::mem::take;
-use std::ops::BitXorAssign;
+use std::ops::{BitXor, BitXorAssign};
 
 use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, prefetch, vectorized};
-use bytemuck::{Pod, cast_slice, cast_slice_mut};
+use bytemuck::{Pod, cast_ref, cast_slice, cast_slice_mut};
 use wide::u64x2;
 
-use super::GROUP;
+use super::LEAVES;
 use super::aligned::{Aligned, LINE};
-use super::shuffle::{PIECE, PIECES, ROUTES, RUN};
+use super::shuffle::{PIECE, PIECES, ROUTES};
 
 /// The length of the Reed-Muller code.
 const BLOCK: usize = 128;
-/// Blocks that are encoded side by side.
-const SIDE_BY_SIDE: usize = RUN / BLOCK;
-/// Half of a piece. Smaller parts would free more memory early, but each wipe among the reads costs time.
-const HALF: usize = PIECE / 2;
-/// Elements that are written between two hints to the cache about where later ones will go.
-const STRIDE: usize = 64;
+/// Blocks whose places alternate, and that are encoded side by side.
+const SIDE_BY_SIDE: usize = 4;
+/// The inputs of those blocks.
+const SPAN: usize = BLOCK * SIDE_BY_SIDE;
+/// Outputs that are passed on together.
+const RUN: usize = 512;
 
 /// What the map is applied to: a block for MACs and keys, or one byte for eight batches' bits.
-pub(super) trait Element: Pod + BitXorAssign {}
+pub(super) trait Element: Pod + BitXorAssign {
+    /// A register of up to [`SIDE_BY_SIDE`] elements.
+    type Word<L: Lanes>: Copy + BitXor<Output = Self::Word<L>>;
 
-impl Element for u8 {}
-impl Element for Block {}
+    /// The first elements that fit a word.
+    fn gather<L: Lanes>(elements: [&Self; SIDE_BY_SIDE]) -> Self::Word<L>;
+
+    /// Overwrites the first elements.
+    fn store<L: Lanes>(word: Self::Word<L>, elements: &mut [Self]);
+}
+
+impl Element for u8 {
+    type Word<L: Lanes> = u32;
+
+    #[inline(always)]
+    fn gather<L: Lanes>([&a, &b, &c, &d]: [&Self; SIDE_BY_SIDE]) -> u32 {
+        u32::from_le_bytes([a, b, c, d])
+    }
+
+    #[inline(always)]
+    fn store<L: Lanes>(word: u32, elements: &mut [Self]) {
+        elements[..SIDE_BY_SIDE].copy_from_slice(&word.to_le_bytes());
+    }
+}
 
 /// A block that moves in one instruction, where a number of that size takes two.
 pub(super) type Block = u64x2;
 
-/// The blocks that hold this many elements.
-const fn blocks<T>(elements: usize) -> usize {
-    elements * size_of::<T>() / size_of::<Gf128>()
+impl Element for Block {
+    type Word<L: Lanes> = L;
+
+    #[inline(always)]
+    fn gather<L: Lanes>([a, b, c, d]: [&Self; SIDE_BY_SIDE]) -> L {
+        L::gather([cast_ref(a), cast_ref(b), cast_ref(c), cast_ref(d)])
+    }
+
+    #[inline(always)]
+    fn store<L: Lanes>(word: L, elements: &mut [Self]) {
+        word.store(cast_slice_mut(elements));
+    }
 }
 
-/// Applies the map to one batch. It holds a little over 4 MiB of blocks, and frees half of them halfway
-/// through its outputs, which is room for whoever keeps those.
+/// Working memory for this many elements.
+fn room<T>(elements: usize) -> Aligned {
+    Aligned::new(elements * size_of::<T>() / size_of::<Gf128>())
+}
+
+/// Applies the map to one batch. It holds a little over 4 MiB of blocks, and frees them at twice the rate at
+/// which outputs appear, which is room for whoever keeps those.
 pub(super) struct Encoder<T: Element> {
-    leaves: Aligned,
+    /// The elements of the last tree, and room for the next.
+    trees: [Aligned; 2],
     absorbed: usize,
-    /// The shuffled elements. Within a piece, they are in the order in which they came, or will leave.
-    pieces: [[Secret<T>; 2]; PIECES],
+    /// Within a piece, the elements are in the order in which they came.
+    pieces: [Secret<T>; PIECES],
 }
 
 impl<T: Element> Encoder<T> {
     pub fn new() -> Self {
-        // The halves that are freed together lie together.
-        let halves = || std::array::from_fn(|_| Secret::new(Vec::with_capacity(HALF)));
-        let [mut firsts, mut seconds]: [[Secret<T>; PIECES]; 2] = [halves(), halves()];
-        let pieces = std::array::from_fn(|piece| [take(&mut firsts[piece]), take(&mut seconds[piece])]);
-        Self { leaves: Aligned::new(blocks::<T>(PIECE)), absorbed: 0, pieces }
+        let pieces = std::array::from_fn(|_| Secret::new(Vec::with_capacity(PIECE)));
+        Self { trees: [room::<T>(LEAVES), room::<T>(LEAVES)], absorbed: 0, pieces }
     }
 
-    /// Has `grow` overwrite the leaves of the next group of trees, which have a tree to each column.
+    /// Has `grow` overwrite the leaves of the next tree.
     #[inline(never)]
     pub fn absorb(&mut self, grow: impl FnOnce(&mut [Gf128])) {
-        grow(&mut self.leaves);
-        vectorized(SumRows::<T>(cast_slice_mut(&mut self.leaves)));
-        let leaves: &[T] = &cast_slice(&self.leaves)[..PIECE];
-        for (piece, places) in self.pieces.iter_mut().zip(ROUTES[0].segments(self.absorbed)) {
-            let (first, second) = places.split_at(places.len().min(HALF - piece[0].len()));
-            for (half, places) in piece.iter_mut().zip([first, second]) {
-                for places in places.chunks(STRIDE) {
-                    let ahead = half.spare_capacity_mut().iter().skip(4 * STRIDE).take(STRIDE);
-                    ahead.step_by(LINE / size_of::<T>()).for_each(prefetch);
-                    half.extend(places.iter().map(|&place| leaves[usize::from(place) % PIECE]));
-                }
+        let [last, next] = &mut self.trees;
+        grow(next);
+        let last: &[T; LEAVES] = cast_slice(last).first_chunk().expect("it has room for a tree");
+        let next: &mut [T; LEAVES] = cast_slice_mut(next).first_chunk_mut().expect("it has room for a tree");
+        let mut sum = T::zeroed();
+        let order = ROUTES.order(self.absorbed).as_chunks::<SHARE>().0;
+        for ((leaves, order), piece) in
+            next.as_chunks_mut::<SHARE>().0.iter_mut().zip(order).zip(&mut self.pieces)
+        {
+            // The room that the next tree's elements will take comes from memory meanwhile.
+            let ahead = piece.spare_capacity_mut().get(2 * SHARE..3 * SHARE).unwrap_or_default();
+            ahead.iter().step_by(LINE / size_of::<T>()).for_each(prefetch);
+            for (leaf, &from) in leaves.iter_mut().zip(order) {
+                sum ^= last[usize::from(from) % LEAVES];
+                *leaf ^= sum;
             }
         }
+        for (piece, places) in self.pieces.iter_mut().zip(ROUTES.segments(self.absorbed)) {
+            piece.extend(places.iter().map(|&place| next[usize::from(place) % LEAVES]));
+        }
+        self.trees.swap(0, 1);
         self.absorbed += 1;
     }
 
-    /// Passes on at least the first `count` outputs, a run at a time, once every group has been absorbed.
+    /// Passes on at least the first `count` outputs, a run at a time, once every tree has been absorbed.
     pub fn finish(mut self, count: usize, mut each: impl FnMut(&[Gf128])) {
-        self.accumulate();
-        drop(self.leaves);
-        let mut rows = Aligned::new(blocks::<T>(RUN));
-        let mut outputs = Aligned::new(blocks::<T>(RUN / 2));
-        let mut pieces = self.pieces.map(|halves| Leaving { halves, read: 0 });
-        for run in 0..(2 * count).div_ceil(RUN) {
-            let inputs: &mut [T] = &mut cast_slice_mut(&mut rows)[..RUN];
-            for (piece, places) in pieces.iter_mut().zip(ROUTES[1].segments(run)) {
-                piece.scatter(places, inputs);
-            }
-            vectorized(ReedMuller::<T> { rows: cast_slice_mut(&mut rows), outputs: &mut outputs });
+        let mut outputs = room::<T>(RUN);
+        for run in 0..count.div_ceil(RUN) {
+            let (number, first) = (2 * RUN * run / PIECE, 2 * RUN * run % PIECE);
+            let piece = self.pieces[number].first_chunk().expect("every tree was absorbed");
+            vectorized(ReedMuller {
+                piece,
+                turns: &ROUTES.turns(number)[first..][..2 * RUN],
+                later: &self.pieces[(number + 1).min(PIECES - 1)][first..][..2 * RUN],
+                outputs: cast_slice_mut(&mut outputs),
+            });
             each(&outputs);
-        }
-    }
-
-    /// Adds to each element all those that the first shuffle puts before it.
-    fn accumulate(&mut self) {
-        let spare: &mut [T] = &mut cast_slice_mut(&mut self.leaves)[..PIECE];
-        let mut sum = T::zeroed();
-        for number in 0..PIECES {
-            let (piece, later) = self.pieces[number..].split_first_mut().expect("the piece exists");
-            let halves: [&mut [T; HALF]; 2] =
-                piece.each_mut().map(|half| half.first_chunk_mut().expect("every group was absorbed"));
-            // A copy in order is the quickest way to bring a piece into the cache.
-            spare.chunks_mut(HALF).zip(&halves).for_each(|(spare, half)| spare.copy_from_slice(*half));
-            let [froms, tos] = ROUTES.each_ref().map(|route| route.turns(number).as_chunks::<HALF>().0);
-            for (half, (froms, tos)) in froms.iter().zip(tos).enumerate() {
-                // The next piece comes from memory while this one is summed.
-                let next: &[T] = later.first().map_or(spare, |next| &next[half]);
-                let turns = froms.as_chunks::<4>().0.iter().zip(tos.as_chunks::<4>().0);
-                for ((froms, tos), next) in turns.zip(next.as_chunks::<4>().0) {
-                    prefetch(next);
-                    for (&from, &to) in froms.iter().zip(tos) {
-                        sum ^= spare[usize::from(from) % PIECE];
-                        halves[usize::from(to) / HALF % 2][usize::from(to) % HALF] = sum;
-                    }
-                }
+            if first + 2 * RUN == PIECE {
+                self.pieces[number] = Secret::default();
             }
         }
     }
 }
 
-/// A piece whose elements are being read in order.
-struct Leaving<T: Element> {
-    halves: [Secret<T>; 2],
-    read: usize,
-}
+/// How many of a tree's elements join each piece, on average.
+const SHARE: usize = LEAVES / PIECES;
 
-impl<T: Element> Leaving<T> {
-    /// Puts the next elements at these places of a run.
-    #[inline(always)]
-    fn scatter(&mut self, mut places: &[u16], run: &mut [T]) {
-        while !places.is_empty() {
-            let half = &mut self.halves[self.read / HALF];
-            let unread = &half[self.read % HALF..];
-            let (elements, rest) = unread.split_at(unread.len().min(places.len()));
-            rest.iter().take(RUN / PIECES).step_by(LINE / size_of::<T>()).for_each(prefetch);
-            for (&place, &element) in places.iter().zip(elements) {
-                run[usize::from(place) % RUN] = element;
-            }
-            places = &places[elements.len()..];
-            self.read += elements.len();
-            if rest.is_empty() {
-                *half = Secret::default();
-            }
-        }
-    }
-}
-
-/// Adds to each row all the rows before it.
-struct SumRows<'a, T>(&'a mut [T]);
-
-impl<T: Element> Vectorized for SumRows<'_, T> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) {
-        let width = blocks::<T>(GROUP);
-        let mut sums = [L::splat(Gf128::ZERO); GROUP];
-        for row in cast_slice_mut::<_, Gf128>(self.0).chunks_exact_mut(width) {
-            for (sum, cell) in sums.iter_mut().zip(row.chunks_mut(L::WIDTH)) {
-                *sum = *sum ^ L::load_some(cell);
-                sum.store_some(cell);
-            }
-        }
-    }
-}
-
-/// Uses up [`BLOCK`] rows. For each number with at most three bits set, outputs the sum of the rows whose
-/// numbers have those bits: the inner products with the monomials of degree three or less.
+/// For each block, and each number with at most three bits set, outputs the sum of the inputs whose numbers have
+/// those bits: the inner products with the monomials of degree three or less.
 struct ReedMuller<'a, T> {
-    rows: &'a mut [T],
-    outputs: &'a mut [Gf128],
+    piece: &'a [T; PIECE],
+    /// Where the piece has each input.
+    turns: &'a [u16],
+    /// As many elements of the next piece, which come from memory meanwhile.
+    later: &'a [T],
+    outputs: &'a mut [T],
 }
 
 impl<T: Element> Vectorized for ReedMuller<'_, T> {
     type Output = ();
 
-    /// A register at a time: the low three bits of the rows' numbers, and then the high four.
+    /// A register at a time: the low three bits of the inputs' numbers, and then the high four.
     #[inline(always)]
     fn run<L: Lanes>(self) {
-        let width = blocks::<T>(SIDE_BY_SIDE);
-        let rows = &mut cast_slice_mut::<_, Gf128>(self.rows)[..BLOCK * width];
-        let outputs = &mut self.outputs[..BLOCK / 2 * width];
-        let zero = L::splat(Gf128::ZERO);
-        for at in (0..width).step_by(L::WIDTH) {
-            let cell = at..width.min(at + L::WIDTH);
-            for eight in rows.chunks_exact_mut(8 * width) {
-                let mut sums = [zero; 8];
-                for (sum, row) in sums.iter_mut().zip(eight.chunks_exact(width)) {
-                    *sum = L::load_some(&row[cell.clone()]);
-                }
-                sum_supersets(&mut sums);
-                for (sum, row) in sums.iter().zip(eight.chunks_exact_mut(width)) {
-                    sum.store_some(&mut row[cell.clone()]);
-                }
-            }
-            for low in 0..8 {
-                let mut sums = [zero; 16];
-                for (high, sum) in sums.iter_mut().enumerate() {
-                    *sum = L::load_some(&rows[(8 * high + low) * width..][cell.clone()]);
-                }
-                sum_supersets(&mut sums);
-                for (high, sum) in sums.iter().enumerate() {
-                    if let Some(rank) = RANKS[8 * high + low] {
-                        sum.store_some(&mut outputs[usize::from(rank) * width..][cell.clone()]);
+        let width = size_of::<T::Word<L>>() / size_of::<T>();
+        let zero = T::gather::<L>([&T::zeroed(); SIDE_BY_SIDE]);
+        let mut halfway = [[zero; 8]; 16];
+        let spans = self.turns.as_chunks::<SPAN>().0.iter().zip(self.later.as_chunks::<SPAN>().0);
+        for ((turns, later), outputs) in spans.zip(self.outputs.as_chunks_mut::<{ SPAN / 2 }>().0) {
+            for at in (0..SIDE_BY_SIDE).step_by(width) {
+                for (high, eight) in halfway.iter_mut().enumerate() {
+                    let mut sums = [zero; 8];
+                    for (low, sum) in sums.iter_mut().enumerate() {
+                        let row = SIDE_BY_SIDE * (8 * high + low);
+                        let mut inputs = [&self.piece[0]; SIDE_BY_SIDE];
+                        for (lane, input) in inputs.iter_mut().enumerate().take(width) {
+                            *input = &self.piece[usize::from(turns[row + at + lane]) % PIECE];
+                        }
+                        *sum = T::gather::<L>(inputs);
+                        if at == 0 && row % (LINE / size_of::<T>()) == 0 {
+                            prefetch(&later[row]);
+                        }
                     }
+                    sum_supersets(&mut sums);
+                    *eight = sums;
                 }
+                // Spelled out, the sums that no output needs are left out.
+                macro_rules! for_lows {
+                    ($($low:literal)*) => {$(
+                        let mut sums = [zero; 16];
+                        for (sum, eight) in sums.iter_mut().zip(&halfway) {
+                            *sum = eight[$low];
+                        }
+                        sum_supersets(&mut sums);
+                        for (high, &sum) in sums.iter().enumerate() {
+                            if let Some(rank) = RANKS[8 * high + $low] {
+                                T::store::<L>(sum, &mut outputs[SIDE_BY_SIDE * usize::from(rank) + at..]);
+                            }
+                        }
+                    )*};
+                }
+                for_lows!(0 1 2 3 4 5 6 7);
             }
         }
     }
@@ -226,7 +213,7 @@ const RANKS: [Option<u8>; BLOCK] = {
 
 /// Adds to each register all those whose numbers have its number's bits, and more.
 #[inline(always)]
-fn sum_supersets<L: Lanes, const N: usize>(sums: &mut [L; N]) {
+fn sum_supersets<W: Copy + BitXor<Output = W>, const N: usize>(sums: &mut [W; N]) {
     // Spelled out, the loops are short enough for the compiler to unroll.
     macro_rules! for_bits {
         ($($bit:literal)*) => {$(
@@ -245,17 +232,17 @@ mod tests {
     use blindnotary_crypto::Prg;
 
     use super::*;
-    use crate::ot::silent::shuffle::{LENGTH, shuffle};
-    use crate::ot::silent::{BATCH, LEAVES};
+    use crate::ot::silent::shuffle::{LEAD, LENGTH, Shuffles};
+    use crate::ot::silent::{BATCH, TREES};
 
     /// A weaker map, on both sides, would fail no session. So this is the code whose bias was bounded,
     /// run forwards: a sum of outputs must be the codeword's inner product with the noise.
     #[test]
     fn the_map_is_the_transpose_of_the_code() {
         let mut prg = Prg::new(Gf128(1));
-        let noise = prg.blocks(LENGTH);
+        let noise = prg.blocks(TREES * LEAVES);
         let mut encoder = Encoder::<Block>::new();
-        for noise in noise.chunks(PIECE) {
+        for noise in noise.chunks(LEAVES) {
             encoder.absorb(|leaves| leaves.copy_from_slice(noise));
         }
         let mut outputs = Vec::new();
@@ -264,18 +251,22 @@ mod tests {
 
         let message: Vec<bool> = prg.blocks(BATCH).into_iter().map(|block| block.bit(0)).collect();
         let monomials: Vec<usize> = (0..BLOCK).filter(|monomial| monomial.count_ones() <= 3).collect();
-        let mut word = vec![false; LENGTH];
-        for (place, &to) in shuffle(1).iter().enumerate() {
+        let outer = |place: usize| {
             let point = place / SIDE_BY_SIDE % BLOCK;
-            let first = place / (BLOCK * SIDE_BY_SIDE) * (64 * SIDE_BY_SIDE) + place % SIDE_BY_SIDE;
-            for (row, monomial) in monomials.iter().enumerate() {
-                word[to as usize] ^= message[first + SIDE_BY_SIDE * row] && point & monomial == *monomial;
+            let first = place / SPAN * (SPAN / 2) + place % SIDE_BY_SIDE;
+            let terms = monomials.iter().enumerate().filter(|(_, monomial)| point & **monomial == **monomial);
+            terms.fold(false, |sum, (row, _)| sum ^ message[first + SIDE_BY_SIDE * row])
+        };
+        let Shuffles { orders, long } = Shuffles::new();
+        assert_eq!(long.len(), LENGTH);
+        let mut word = vec![false; LEAD * LEAVES];
+        word.extend(long.iter().map(|&place| outer(place as usize)));
+        for tree in (1..TREES).rev() {
+            let mut sum = false;
+            for (leaf, &to) in orders[tree].iter().enumerate().rev() {
+                sum ^= word[tree * LEAVES + leaf];
+                word[(tree - 1) * LEAVES + to as usize] ^= sum;
             }
-        }
-        (1..LENGTH).rev().for_each(|place| word[place - 1] ^= word[place]);
-        let mut word: Vec<bool> = shuffle(0).iter().map(|&from| word[from as usize]).collect();
-        for group in word.chunks_mut(LEAVES * GROUP) {
-            (GROUP..group.len()).rev().for_each(|place| group[place - GROUP] ^= group[place]);
         }
 
         let inner_product = |bits: &[bool], blocks: &[Gf128]| {

@@ -1,4 +1,4 @@
-//! Silent OT: stretches a few correlated OTs into many under the same `delta`, for 2.25 bits each.
+//! Silent OT: stretches a few correlated OTs into many under the same `delta`, for 2.4 bits each.
 //!
 //! The keeper sends trees, the holder a challenge and the keeper a response. The holder's bits depend
 //! on its base bits alone. Its MACs depend on the keeper's trees, so it must send nothing that depends
@@ -12,18 +12,18 @@ mod tests;
 mod tree;
 
 use blindnotary_crypto::{Ccr, Gf128, Prg, Secret, dot, lift, random, xor_into};
-use bytemuck::{cast_slice, pod_collect_to_vec};
+use bytemuck::{cast_slice, cast_slice_mut, pod_collect_to_vec};
 use zeroize::Zeroizing;
 
 use self::aligned::Aligned;
 use self::code::{Block, Encoder};
-use self::tree::{Corrections, Grove, Punctures, Row, weight_of, weights};
+use self::tree::{Corrections, Grove, Punctures, ROOM, Row, weigh, weight_of};
 use crate::Error;
 
 /// The OTs that are made together.
-pub const BATCH: usize = TREES * LEAVES / 2;
+pub const BATCH: usize = 1 << 17;
 /// The trees of a batch, and so the weight of its noise.
-pub const TREES: usize = 256;
+pub const TREES: usize = 272;
 /// The leaves of a tree.
 pub const LEAVES: usize = 1 << DEPTH;
 /// The length of the holder's challenge.
@@ -32,7 +32,7 @@ pub const CHALLENGE_LEN: usize = 32;
 pub const RESPONSE_LEN: usize = 32;
 
 const DEPTH: usize = 10;
-/// Trees that grow side by side.
+/// Trees that share a hash and a point of the check.
 const GROUP: usize = 16;
 const GROUPS: usize = TREES / GROUP;
 /// Base OTs that mask the challenge. They come first.
@@ -70,7 +70,7 @@ impl Public {
 
     fn blocks<const N: usize>(hasher: &blake3::Hasher) -> [Gf128; N] {
         let mut blocks = [Gf128::ZERO; N];
-        hasher.finalize_xof().fill(bytemuck::cast_slice_mut(&mut blocks));
+        hasher.finalize_xof().fill(cast_slice_mut(&mut blocks));
         blocks
     }
 
@@ -90,13 +90,22 @@ impl Public {
     }
 }
 
-/// Passes on at least the first `count` outputs of the batch whose groups `grow` makes, given their numbers.
-fn encode(batch: usize, count: usize, mut grow: impl FnMut(usize, &mut [Gf128]), each: impl FnMut(&[Gf128])) {
-    let mut encoder = Encoder::<Block>::new();
-    for group in batch * GROUPS..(batch + 1) * GROUPS {
-        encoder.absorb(|leaves| grow(group, leaves));
-    }
+/// Passes on at least the first `count` outputs of a batch. `feed` gets each group's number, and room for a grove.
+fn encode(
+    batch: usize,
+    count: usize,
+    mut feed: impl FnMut(usize, &mut [Gf128], &mut Encoder<Block>),
+    each: impl FnMut(&[Gf128]),
+) {
+    let mut encoder = Encoder::new();
+    let mut room = Aligned::new(ROOM);
+    (batch * GROUPS..(batch + 1) * GROUPS).for_each(|group| feed(group, &mut room, &mut encoder));
     encoder.finish(count, each);
+}
+
+/// Each tree is encoded as soon as it has grown, while it is in the nearest cache.
+fn absorb(mut grove: Grove<'_>, encoder: &mut Encoder<Block>) {
+    (0..GROUP).for_each(|tree| encoder.absorb(|leaves| grove.grow(tree, leaves)));
 }
 
 /// A group's base MACs or keys, a row for each level.
@@ -136,12 +145,14 @@ impl Keeper {
         let keeper =
             Self { public: Public::new(base_hash, &trees), delta: delta.into(), roots, first_batch: 0 };
         let mut sums = Secret::new(Vec::with_capacity(batches * TREES));
-        let mut leaves = Aligned::new(LEAVES * GROUP);
+        let [mut room, mut leaves] = [ROOM, LEAVES * GROUP].map(Aligned::new);
         for group in 0..batches * GROUPS {
-            let mut corrections = keeper.grow(group, &mut leaves);
+            let mut grove = keeper.grove(group, &mut room);
+            grove.grow_all(&mut leaves);
+            let mut corrections = *grove.sums();
             xor_into(corrections.as_flattened_mut(), base_rows(&keys, group)[1..].as_flattened());
             trees.extend_from_slice(cast_slice(&corrections));
-            sums.extend(Grove(&mut leaves).weigh(&weights(&keeper.public.point(group, &corrections))));
+            sums.extend(weigh(&leaves, &keeper.public.point(group, &corrections)));
         }
         (keeper, Responder { mask: keys[..MASK].to_vec().into(), sums }, trees)
     }
@@ -155,7 +166,7 @@ impl Keeper {
 
     /// Passes on at least the first `count` keys of one batch, in runs of whole bytes.
     pub fn keys(&self, batch: usize, count: usize, each: impl FnMut(&[Gf128])) {
-        encode(batch, count, |group, leaves| _ = self.grow(group, leaves), each);
+        encode(batch, count, |group, room, encoder| absorb(self.grove(group, room), encoder), each);
     }
 
     /// Answers [`Holder::challenge`].
@@ -166,9 +177,9 @@ impl Keeper {
             .into()
     }
 
-    fn grow(&self, group: usize, leaves: &mut [Gf128]) -> Corrections {
+    fn grove<'a>(&self, group: usize, room: &'a mut [Gf128]) -> Grove<'a> {
         let (hash, offsets) = self.public.planting(group);
-        Grove(leaves).grow(&hash, &offsets, &self.roots[group - self.first_batch * GROUPS], *self.delta)
+        Grove::of_keeper(room, hash, offsets, &self.roots[group - self.first_batch * GROUPS], *self.delta)
     }
 }
 
@@ -224,29 +235,44 @@ impl Holder {
     /// the MACs of the first batches.
     pub fn expect(&self, kept: &mut [Secret<Gf128>]) -> Expected {
         let mut sums = Secret::new(Vec::with_capacity(GROUP * self.punctures.len()));
-        let mut check = |group: usize, leaves: &mut [Gf128]| {
-            self.regrow(group, leaves);
-            sums.extend(Grove(leaves).weigh(&weights(&self.points[group])));
-        };
-        for (batch, macs) in kept.iter_mut().enumerate() {
-            *macs = Secret::new(Vec::with_capacity(BATCH));
-            encode(batch, BATCH, &mut check, |run| macs.extend_from_slice(run));
+        for batch in 0..self.corrections.len() / GROUPS {
+            sums.extend_from_slice(&self.check(batch, kept.get_mut(batch)));
         }
-        let mut leaves = Aligned::new(LEAVES * GROUP);
-        (kept.len() * GROUPS..self.corrections.len()).for_each(|group| check(group, &mut leaves));
         let seed = Gf128::from_bytes(self.challenge.as_chunks().0[0]);
         Expected(self.public.response(combine(&self.macs, &sums, seed)))
     }
 
-    /// Passes on at least the first `count` MACs of one batch, in runs of whole bytes.
-    pub fn macs(&self, batch: usize, count: usize, each: impl FnMut(&[Gf128])) {
-        encode(batch, count, |group, leaves| self.regrow(group, leaves), each);
+    /// The sum of each tree of one batch. The same pass fills `kept` with the batch's MACs.
+    fn check(&self, batch: usize, kept: Option<&mut Secret<Gf128>>) -> Secret<Gf128> {
+        let mut sums = Secret::new(Vec::with_capacity(TREES));
+        let mut leaves = Aligned::new(LEAVES * GROUP);
+        let mut check = |group: usize, room: &mut [Gf128], leaves: &mut [Gf128]| {
+            self.grove(group, room).grow_all(leaves);
+            sums.extend(weigh(leaves, &self.points[group]));
+        };
+        if let Some(macs) = kept {
+            *macs = Secret::new(Vec::with_capacity(BATCH));
+            let feed = |group: usize, room: &mut [Gf128], encoder: &mut Encoder<Block>| {
+                check(group, room, &mut leaves);
+                leaves.chunks(LEAVES).for_each(|tree| encoder.absorb(|leaves| leaves.copy_from_slice(tree)));
+            };
+            encode(batch, BATCH, feed, |run| macs.extend_from_slice(run));
+        } else {
+            let mut room = Aligned::new(ROOM);
+            (batch * GROUPS..(batch + 1) * GROUPS).for_each(|group| check(group, &mut room, &mut leaves));
+        }
+        sums
     }
 
-    fn regrow(&self, group: usize, leaves: &mut [Gf128]) {
+    /// Passes on at least the first `count` MACs of one batch, in runs of whole bytes.
+    pub fn macs(&self, batch: usize, count: usize, each: impl FnMut(&[Gf128])) {
+        encode(batch, count, |group, room, encoder| absorb(self.grove(group, room), encoder), each);
+    }
+
+    fn grove<'a>(&'a self, group: usize, room: &'a mut [Gf128]) -> Grove<'a> {
         let (hash, offsets) = self.public.planting(group);
         let macs = base_rows(&self.macs, group);
-        Grove(leaves).regrow(&hash, &offsets, macs, &self.punctures[group], &self.corrections[group]);
+        Grove::of_holder(room, hash, offsets, macs, &self.punctures[group], &self.corrections[group])
     }
 }
 
@@ -257,13 +283,10 @@ pub fn bits(base_bits: &[u8]) -> Secret<u8> {
     // Each of eight batches has one bit of every byte.
     for (punctures, bits) in punctures.chunks(8 * GROUPS).zip(bits.chunks_mut(BATCH)) {
         let mut encoder = Encoder::<u8>::new();
-        for group in 0..GROUPS {
-            encoder.absorb(|noise| {
-                noise.fill(Gf128::ZERO);
-                for (plane, punctures) in punctures[group..].iter().step_by(GROUPS).enumerate() {
-                    mark(noise, punctures, 1 << plane);
-                }
-            });
+        for tree in 0..TREES {
+            let planes = punctures[tree / GROUP..].iter().step_by(GROUPS);
+            encoder
+                .absorb(|noise| mark(cast_slice_mut(noise), planes.map(|punctures| punctures[tree % GROUP])));
         }
         let mut done = 0;
         encoder.finish(BATCH, |planes| {
@@ -291,20 +314,22 @@ fn punctures(base_bits: &[u8]) -> Secret<Punctures> {
     Secret::new(base_bits[MASK / 8..].as_chunks().0.iter().map(of_group).collect())
 }
 
-/// Sets `flag` at each tree's puncture, and writes to every other leaf too.
-fn mark(noise: &mut [Gf128], punctures: &Punctures, flag: u8) {
+/// Overwrites a tree's leaves, so that bit i of a leaf is set only if it is puncture i.
+fn mark(noise: &mut [u8], punctures: impl Iterator<Item = u16>) {
     // The optimiser must not see that the arithmetic below makes a choice, or it may branch.
-    let one = std::hint::black_box(u128::MAX / 0xff);
-    let [lows, highs] =
-        [0, 5].map(|shift| u128::from_le_bytes(punctures.map(|puncture| (puncture >> shift) as u8 % 32)));
-    // A byte has the flag if its five bits are the number's.
-    let flags = |fives: u128, number: u128| {
-        (((fives ^ (number * one)) + 31 * one) >> 5 & one ^ one) * u128::from(flag)
-    };
-    let by_low: Zeroizing<[u128; 32]> = std::array::from_fn(|low| flags(lows, low as u128)).into();
-    for (high, rows) in (0..).zip(noise.chunks_mut(32)) {
-        let by_high = flags(highs, high);
-        rows.iter_mut().zip(by_low.iter()).for_each(|(row, by_low)| row.0 |= by_low & by_high);
+    let one = std::hint::black_box(1);
+    // For the low five bits of a leaf's number, and for the high five, the punctures that have each value.
+    let mut flags = Zeroizing::new([[0_u8; 32]; 2]);
+    for (plane, puncture) in punctures.enumerate() {
+        for (flags, five) in flags.iter_mut().zip([puncture % 32, puncture / 32]) {
+            for (value, flags) in (0..).zip(flags) {
+                *flags |= (((five as u8 ^ value) + 31 * one) >> 5 ^ one) << plane;
+            }
+        }
+    }
+    let [by_low, by_high] = &*flags;
+    for (leaves, by_high) in noise.as_chunks_mut().0.iter_mut().zip(by_high) {
+        *leaves = by_low.map(|by_low| by_low & by_high);
     }
 }
 

@@ -1,35 +1,47 @@
-//! The code's two fixed, public permutations, and how to apply them without leaving the cache.
+//! The code's fixed, public permutations, and how to apply the long one without leaving the cache.
 //!
-//! Both have one end in a long array, which is cut into pieces, and go through the other a span at a time.
-//! A span's elements go to each piece in order, or come from it in order. Only accesses within one span
-//! or one piece are scattered.
+//! Its far end is cut into pieces. Each tree's elements join their pieces in order, so only accesses within
+//! one tree or one piece are scattered.
 
 use std::sync::LazyLock;
 
 use blindnotary_crypto::{Gf128, Prg};
 
-use super::{GROUP, LEAVES, TREES};
+use super::{BATCH, LEAVES, TREES};
 
-pub(super) const LENGTH: usize = TREES * LEAVES;
-/// As many elements as a group has leaves.
-pub(super) const PIECE: usize = GROUP * LEAVES;
+/// The elements that the long permutation moves.
+pub(super) const LENGTH: usize = 2 * BATCH;
+/// The first trees, whose elements only enter those of later trees.
+pub(super) const LEAD: usize = TREES - LENGTH / LEAVES;
+/// Two pieces, one in use and one on its way, fit the second-level cache with room to spare.
+pub(super) const PIECE: usize = 8192;
 pub(super) const PIECES: usize = LENGTH / PIECE;
-/// Inputs of the Reed-Muller code that are encoded together.
-pub(super) const RUN: usize = 2048;
 
-/// The first shuffle's spans are groups of leaves, and the second's are runs.
-pub(super) static ROUTES: LazyLock<[Route; 2]> =
-    LazyLock::new(|| [Route::new(&shuffle(0), PIECE), Route::new(&shuffle(1), RUN)]);
+pub(super) static ROUTES: LazyLock<Routes> = LazyLock::new(Routes::new);
 
-/// A uniform permutation, by Fisher and Yates's method. The first says where each sum of leaves goes, and
-/// the second where each input of the Reed-Muller code comes from.
-pub(super) fn shuffle(which: usize) -> Vec<u32> {
-    let seed = blake3::derive_key("blindnotary 1 silent code", &[]);
-    let mut prg = Prg::new(Gf128::from_bytes(seed.as_chunks().0[which]));
-    let blocks = std::iter::repeat_with(|| bytemuck::pod_collect_to_vec::<_, u32>(&prg.blocks(256)));
-    let mut words = blocks.flatten();
-    let mut places: Vec<u32> = (0..LENGTH as u32).collect();
-    for count in (2..=LENGTH as u32).rev() {
+/// Independent and uniform permutations.
+pub(super) struct Shuffles {
+    /// For each tree, the order in which it sums up the elements of the tree before it.
+    pub orders: Vec<Vec<u32>>,
+    /// Which input of the Reed-Muller codes each element becomes, after the [`LEAD`].
+    pub long: Vec<u32>,
+}
+
+impl Shuffles {
+    pub fn new() -> Self {
+        let seed = blake3::derive_key("blindnotary 1 silent code", &[]);
+        let mut prg = Prg::new(Gf128::from_bytes(seed.as_chunks().0[0]));
+        let blocks = std::iter::repeat_with(|| bytemuck::pod_collect_to_vec::<_, u32>(&prg.blocks(256)));
+        let mut words = blocks.flatten();
+        let orders = (0..TREES).map(|_| shuffle(LEAVES, &mut words)).collect();
+        Self { orders, long: shuffle(LENGTH, &mut words) }
+    }
+}
+
+/// Fisher and Yates's method.
+fn shuffle(len: usize, words: &mut impl Iterator<Item = u32>) -> Vec<u32> {
+    let mut places: Vec<u32> = (0..len as u32).collect();
+    for count in (2..=len as u32).rev() {
         // Without the rejected products, every choice has the same number of words.
         let rejected = count.wrapping_neg() % count;
         let mut products = words.by_ref().map(|word| u64::from(word) * u64::from(count));
@@ -39,44 +51,56 @@ pub(super) fn shuffle(which: usize) -> Vec<u32> {
     places
 }
 
-/// A permutation, as two steps that each stay in the cache.
-pub(super) struct Route {
-    /// Each span's places, sorted by their piece.
+/// The [`Shuffles`], as steps that each stay in the cache.
+pub(super) struct Routes {
+    orders: Vec<u16>,
+    /// Each tree's places, sorted by their piece.
     places: Vec<u16>,
-    /// Where each piece starts among those, span by span, and then their end.
-    starts: Vec<usize>,
-    /// For each place of the long array, how many of its piece's elements come or leave before it.
+    /// Where each piece starts among those, tree by tree, and then their end.
+    starts: Vec<u32>,
+    /// For each input of the Reed-Muller codes, how many elements joined its piece before it.
     turns: Vec<u16>,
 }
 
-impl Route {
-    fn new(shuffle: &[u32], span: usize) -> Self {
-        let mut route = Self { places: Vec::with_capacity(LENGTH), starts: vec![0], turns: vec![0; LENGTH] };
+impl Routes {
+    fn new() -> Self {
+        let Shuffles { orders, long } = Shuffles::new();
+        let mut routes = Self {
+            orders: orders.concat().into_iter().map(|place| place as u16).collect(),
+            places: Vec::with_capacity(LENGTH),
+            starts: vec![0],
+            turns: vec![0; LENGTH],
+        };
         let mut passed = [0; PIECES];
         let mut segments = [const { Vec::new() }; PIECES];
-        for ends in shuffle.chunks(span) {
+        for ends in long.chunks(LEAVES) {
             for (place, &end) in (0..).zip(ends) {
                 let piece = end as usize / PIECE;
                 segments[piece].push(place);
-                route.turns[end as usize] = passed[piece];
+                routes.turns[end as usize] = passed[piece];
                 passed[piece] += 1;
             }
             for segment in &mut segments {
-                route.places.append(segment);
-                route.starts.push(route.places.len());
+                routes.places.append(segment);
+                routes.starts.push(routes.places.len() as u32);
             }
         }
-        route
+        routes
     }
 
-    /// For each piece, the places of one span that belong to it, in turn.
-    pub fn segments(&self, span: usize) -> impl Iterator<Item = &[u16]> {
-        self.starts[span * PIECES..][..=PIECES].windows(2).map(|ends| &self.places[ends[0]..ends[1]])
+    pub fn order(&self, tree: usize) -> &[u16; LEAVES] {
+        &self.orders.as_chunks().0[tree]
+    }
+
+    /// For each piece, the places of one tree that belong to it, in turn. The [`LEAD`] has no pieces.
+    pub fn segments(&self, tree: usize) -> impl Iterator<Item = &[u16]> {
+        let starts = tree.checked_sub(LEAD).map_or(&[][..], |tree| &self.starts[tree * PIECES..][..=PIECES]);
+        starts.windows(2).map(|ends| &self.places[ends[0] as usize..ends[1] as usize])
     }
 
     /// The turn of each place of one piece.
-    pub fn turns(&self, piece: usize) -> &[u16] {
-        &self.turns[piece * PIECE..][..PIECE]
+    pub fn turns(&self, piece: usize) -> &[u16; PIECE] {
+        &self.turns.as_chunks().0[piece]
     }
 }
 
@@ -85,16 +109,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_shuffles_are_two_fixed_permutations() {
-        let shuffles = [0, 1].map(shuffle);
-        for mut sorted in shuffles.clone() {
+    fn the_shuffles_are_fixed_and_distinct_permutations() {
+        let Shuffles { mut orders, long } = Shuffles::new();
+        orders.push(long);
+        for mut sorted in orders.clone() {
             sorted.sort_unstable();
-            assert!(sorted.into_iter().eq(0..LENGTH as u32));
+            assert!((0..).zip(sorted).all(|(place, end)| place == end));
         }
-        let hashes = shuffles.map(|shuffle| blake3::hash(bytemuck::cast_slice(&shuffle)));
-        assert_eq!(
-            hashes.map(|hash| hash.to_hex()[..16].to_owned()),
-            ["69e4f61bad4d587f", "1c5abbaeca6ba3e3"]
-        );
+        assert_eq!(orders.iter().collect::<std::collections::HashSet<_>>().len(), TREES + 1);
+        assert_eq!(&blake3::hash(bytemuck::cast_slice(&orders.concat())).to_hex()[..16], "b7a5a42110b898ea");
     }
 }

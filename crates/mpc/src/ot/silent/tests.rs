@@ -1,5 +1,6 @@
 use std::collections::HashSet;
 
+use super::tree::weights;
 use super::*;
 
 const BASE_HASH: [u8; 32] = [5; 32];
@@ -13,6 +14,12 @@ struct Base {
 
 fn bit(bits: &[u8], i: usize) -> bool {
     bits[i / 8] >> (i % 8) & 1 == 1
+}
+
+fn leaves(keeper: &Keeper, group: usize) -> Vec<Gf128> {
+    let mut leaves = vec![Gf128::ZERO; LEAVES * GROUP];
+    keeper.grove(group, &mut Aligned::new(ROOM)).grow_all(&mut leaves);
+    leaves
 }
 
 impl Base {
@@ -74,10 +81,8 @@ fn a_false_correction_at_any_level_is_caught() {
         let group = (5 * level) % GROUPS;
         trees[SALT_LEN + group * size_of::<Corrections>() + level * size_of::<Row>() + 17 * level] ^= 1;
         let holder = base.holder(&trees).unwrap();
-        let mut leaves = Aligned::new(LEAVES * GROUP);
-        keeper.grow(group, &mut leaves);
         let point = keeper.public.point(group, &holder.corrections[group]);
-        responder.sums[GROUP * group..][..GROUP].copy_from_slice(&Grove(&mut leaves).weigh(&weights(&point)));
+        responder.sums[GROUP * group..][..GROUP].copy_from_slice(&weigh(&leaves(&keeper, group), &point));
         let response = keeper.respond(responder, &holder.challenge());
         // A holder in WebAssembly keeps its MACs from this pass.
         for kept in [&mut [][..], &mut [Secret::default()]] {
@@ -96,10 +101,9 @@ fn a_cheating_keeper_passes_only_by_guessing_the_puncture_and_then_knows_the_key
         trees[SALT_LEN + (DEPTH - 2) * size_of::<Row>()] ^= 1;
         let holder = base.holder(&trees).unwrap();
         let guess = usize::from(holder.punctures[0][0] ^ miss) % (LEAVES / 2);
-        let mut leaves = Aligned::new(LEAVES * GROUP);
-        keeper.grow(0, &mut leaves);
-        let weights = weights(&keeper.public.point(0, &holder.corrections[0]));
-        responder.sums[..GROUP].copy_from_slice(&Grove(&mut leaves).weigh(&weights));
+        let point = keeper.public.point(0, &holder.corrections[0]);
+        let weights = weights(&point);
+        responder.sums[..GROUP].copy_from_slice(&weigh(&leaves(&keeper, 0), &point));
         responder.sums[0] ^= weights[guess] ^ weights[guess + LEAVES / 2];
         let verdict = holder.expect(&mut []).check(&keeper.respond(responder, &holder.challenge()));
         assert_eq!(verdict.is_ok(), miss == 0);
@@ -172,7 +176,7 @@ fn a_tree_and_the_response_are_as_specified() {
         blocks
     };
     let sent: Vec<Gf128> = pod_collect_to_vec(&trees[16..]);
-    for (group, tree) in [(0, 0), (3, 5), (15, 15)] {
+    for (group, tree) in [(0, 0), (3, 5), (16, 15)] {
         let planting = stream(0, group as u64, &[]);
         let base_key = |level: usize| base.keys[128 + 160 * group + 16 * level + tree];
         let first = base_key(0) ^ planting[1 + tree];
@@ -200,7 +204,7 @@ fn a_tree_and_the_response_are_as_specified() {
 
     let seed = Gf128(1);
     let x = Gf128(2);
-    let sum = dot(&responder.sums, &Prg::new(seed).blocks(256))
+    let sum = dot(&responder.sums, &Prg::new(seed).blocks(272))
         ^ lift(base.keys.first_chunk().unwrap())
         ^ (x * base.delta);
     let response = keeper.respond(responder, &bytemuck::cast([seed, x]));

@@ -1,11 +1,20 @@
-//! Correlated GGM trees ("half trees"), a group at a time and a tree to each column.
+//! Correlated GGM trees ("half trees"), a group at a time.
 //!
 //! A node's right child is its hash, and its left child is the rest, so every level has the same sum:
 //! Δ for the keeper, and zero for the holder. Their nodes differ, by Δ, only on the path to the puncture.
 
-use blindnotary_crypto::{Ccr, Gf128, Lanes, Vectorized, dots_with_public, scale, vectorized, xor_into};
+use blindnotary_crypto::{
+    Ccr, Gf128, Lanes, Secret, Vectorized, dots_with_public, scale, vectorized, xor_into,
+};
+use zeroize::Zeroizing;
 
 use super::{DEPTH, GROUP, LEAVES};
+
+/// The levels that a group's trees grow side by side. Then one tree alone has enough nodes for the widest cipher,
+/// and grows on by itself within the nearest cache.
+const TOP: usize = 7;
+/// The blocks of working memory that a [`Grove`] borrows.
+pub(super) const ROOM: usize = GROUP << TOP;
 
 /// One block for each tree of a group.
 pub(super) type Row = [Gf128; GROUP];
@@ -16,71 +25,110 @@ pub(super) type Corrections = [Row; DEPTH - 1];
 /// Each tree's puncture. Bit i is the holder's base bit for level i.
 pub(super) type Punctures = [u16; GROUP];
 
-/// Room for a group's nodes, which end as its leaves.
-pub(super) struct Grove<'a>(pub &'a mut [Gf128]);
+/// A group of trees whose top levels have grown.
+pub(super) struct Grove<'a> {
+    hash: Ccr,
+    /// The nodes at the end of those levels, with a tree to each column.
+    nodes: &'a mut [Row],
+    /// What the caller gave, plus the sum of the right children of each level that has grown.
+    sums: Zeroizing<Corrections>,
+    /// Only the holder has these.
+    punctures: Option<&'a Punctures>,
+}
 
-impl Grove<'_> {
-    fn rows(&mut self) -> &mut [Row] {
-        self.0.as_chunks_mut().0
+impl<'a> Grove<'a> {
+    /// The keeper's trees, from their first base keys. Once all have grown, [`Self::sums`] has the corrections,
+    /// less the other base keys.
+    pub fn of_keeper(room: &'a mut [Gf128], hash: Ccr, mut offsets: Row, keys: &Row, delta: Gf128) -> Self {
+        xor_into(&mut offsets, keys);
+        let nodes = room.as_chunks_mut().0;
+        nodes[..2].fill(offsets);
+        xor_into(&mut nodes[0], &[delta; GROUP]);
+        Self { hash, nodes, sums: Zeroizing::default(), punctures: None }.with_top()
     }
 
-    /// Grows the keeper's trees from its first base keys. Returns the corrections, less the other base keys.
-    pub fn grow(&mut self, hash: &Ccr, offsets: &Row, keys: &Row, delta: Gf128) -> Corrections {
-        self.plant(offsets, keys);
-        xor_into(&mut self.rows()[0], &[delta; GROUP]);
-        std::array::from_fn(|i| self.branch(hash, i + 1))
-    }
-
-    /// Grows the holder's trees from its base MACs. No address depends on a puncture.
-    pub fn regrow(
-        &mut self,
-        hash: &Ccr,
-        offsets: &Row,
+    /// The holder's trees, from their base MACs. No address depends on a puncture.
+    pub fn of_holder(
+        room: &'a mut [Gf128],
+        hash: Ccr,
+        mut offsets: Row,
         macs: &[Row],
-        punctures: &Punctures,
+        punctures: &'a Punctures,
         sent: &Corrections,
-    ) {
-        self.plant(offsets, &macs[0]);
-        for level in 1..DEPTH {
-            let mut repair = self.branch(hash, level);
-            xor_into(&mut repair, &macs[level]);
-            xor_into(&mut repair, &sent[level - 1]);
-            self.repair(level, punctures, &repair);
+    ) -> Self {
+        xor_into(&mut offsets, &macs[0]);
+        let nodes = room.as_chunks_mut().0;
+        nodes[..2].fill(offsets);
+        let mut sums = Zeroizing::new(*sent);
+        xor_into(sums.as_flattened_mut(), macs[1..].as_flattened());
+        Self { hash, nodes, sums, punctures: Some(punctures) }.with_top()
+    }
+
+    fn with_top(mut self) -> Self {
+        for level in 1..TOP {
+            let (lefts, rights) = self.nodes[..2 << level].split_at_mut(1 << level);
+            let sums = &mut self.sums[level - 1];
+            xor_into(sums, &self.hash.branch(lefts, rights));
+            if let Some(punctures) = self.punctures {
+                let paths = punctures.map(|puncture| in_both_halves(usize::from(puncture) % (1 << level)));
+                vectorized(Repair { lefts, rights, paths: &paths, repair: sums });
+            }
+        }
+        self
+    }
+
+    /// Overwrites `leaves` with those of one tree. Call it once for each.
+    pub fn grow(&mut self, tree: usize, leaves: &mut [Gf128]) {
+        for (leaf, row) in leaves.iter_mut().zip(&*self.nodes) {
+            *leaf = row[tree];
+        }
+        // From here on, a row has nodes of this tree alone.
+        let rows: &mut [Row] = leaves.as_chunks_mut().0;
+        for level in TOP..DEPTH {
+            let (lefts, rights) = rows[..(2 << level) / GROUP].split_at_mut((1 << level) / GROUP);
+            let sum = &mut self.sums[level - 1][tree];
+            self.hash.branch(lefts, rights).into_iter().for_each(|part| *sum ^= part);
+            if let Some(punctures) = self.punctures {
+                let path = usize::from(punctures[tree]) % (1 << level);
+                let repair = std::array::from_fn(|column| sum.mask(column == path % GROUP));
+                vectorized(Repair {
+                    lefts,
+                    rights,
+                    paths: &[in_both_halves(path / GROUP); GROUP],
+                    repair: &repair,
+                });
+            }
         }
     }
 
-    /// Each tree's inner product with `weights`, which must be public.
-    pub fn weigh(&self, weights: &[Gf128]) -> Row {
-        vectorized(Weigh { leaves: self.0.as_chunks().0, weights })
+    /// Overwrites `leaves` with those of every tree, one tree after another.
+    pub fn grow_all(&mut self, leaves: &mut [Gf128]) {
+        for (tree, leaves) in leaves.chunks_mut(LEAVES).enumerate() {
+            self.grow(tree, leaves);
+        }
     }
 
-    fn plant(&mut self, offsets: &Row, tags: &Row) {
-        self.rows()[0] = *offsets;
-        xor_into(&mut self.rows()[0], tags);
-        self.rows()[1] = self.rows()[0];
-    }
-
-    /// Doubles the nodes, with the right children above the left ones. Returns the right ones' sum.
-    fn branch(&mut self, hash: &Ccr, level: usize) -> Row {
-        let (lefts, rights) = self.rows()[..2 << level].split_at_mut(1 << level);
-        hash.branch(lefts, rights)
-    }
-
-    /// Adds `repair` to both children of each tree's node on the path.
-    fn repair(&mut self, level: usize, punctures: &Punctures, repair: &Row) {
-        let (lefts, rights) = self.rows()[..2 << level].split_at_mut(1 << level);
-        let paths = punctures.map(|puncture| Gf128((u128::from(puncture) % (1 << level)) * BOTH_HALVES));
-        vectorized(Repair { lefts, rights, paths: &paths, repair });
+    /// For a keeper, the sum of each level's right children.
+    pub fn sums(&self) -> &Corrections {
+        &self.sums
     }
 }
 
-/// The number 1 in each half of a block.
-const BOTH_HALVES: u128 = 1 << 64 | 1;
+/// Each tree's inner product with the weights that `point` gives, which must be public.
+pub(super) fn weigh(leaves: &[Gf128], point: &[Gf128]) -> Row {
+    let trees = leaves.as_chunks().0.first_chunk().expect("a whole group has grown");
+    vectorized(Weigh { trees, weights: &weights(point) })
+}
 
+fn in_both_halves(number: usize) -> Gf128 {
+    bytemuck::cast([number as u64; 2])
+}
+
+/// Adds to both children of each column's node on the path.
 struct Repair<'a> {
     lefts: &'a mut [Row],
     rights: &'a mut [Row],
-    /// Each tree's node on the path, in both halves of a block.
+    /// The row of each column's node on the path, in both halves of a block.
     paths: &'a Row,
     repair: &'a Row,
 }
@@ -107,7 +155,7 @@ impl Vectorized for Repair<'_> {
 }
 
 struct Weigh<'a> {
-    leaves: &'a [Row],
+    trees: &'a [[Gf128; LEAVES]; GROUP],
     weights: &'a [Gf128],
 }
 
@@ -116,21 +164,24 @@ impl Vectorized for Weigh<'_> {
 
     #[inline(always)]
     fn run<L: Lanes>(self) -> Row {
+        let weights = &self.weights[..LEAVES];
         if !L::CHEAP_PRODUCTS {
+            let row = |leaf: usize| self.trees.each_ref().map(|tree| tree[leaf]);
             // Both parties derive the weights from what the keeper has sent.
-            return dots_with_public(self.leaves, self.weights);
+            return dots_with_public(&Secret::new((0..LEAVES).map(row).collect()), weights);
         }
         let mut sums = [Gf128::ZERO; GROUP];
-        // Four registers share each weight.
-        for first in (0..GROUP).step_by(4 * L::WIDTH) {
+        // Four trees share each weight.
+        for (sums, trees) in sums.chunks_mut(4).zip(self.trees.as_chunks::<4>().0) {
             let mut four = [L::NOTHING; 4];
-            for (row, &weight) in self.leaves.iter().zip(self.weights) {
-                for (i, sum) in four.iter_mut().enumerate() {
-                    *sum = *sum ^ L::load(&row[first + i * L::WIDTH..]).times(L::splat(weight));
+            for at in (0..LEAVES).step_by(L::WIDTH) {
+                let weights = L::load(&weights[at..]);
+                for (sum, tree) in four.iter_mut().zip(trees) {
+                    *sum = *sum ^ L::load(&tree[at..]).times(weights);
                 }
             }
-            for (i, sum) in four.into_iter().enumerate() {
-                L::reduce(sum).store(&mut sums[first + i * L::WIDTH..]);
+            for (sum, lanes) in sums.iter_mut().zip(four) {
+                *sum = L::reduce(lanes).total();
             }
         }
         sums
