@@ -29,7 +29,7 @@ pub use ccr::Ccr;
 pub use cipher::Aes;
 pub use dispatch::{portably, vectorized, widened};
 pub use gf128::{Gf128, lift, xor_into};
-pub use kernel::{prefetch, prefetch_after};
+pub use kernel::{prefetch, prefetch_after, prefetch_far};
 pub use keystreams::Keystreams;
 pub use lanes::{HashKey, Lanes, Vectorized};
 pub use planes::Planes;

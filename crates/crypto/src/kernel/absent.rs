@@ -9,7 +9,7 @@ use crate::{Gf128, Run, Vectorized};
 pub(crate) enum Hardware {}
 
 #[inline(always)]
-pub(crate) fn prefetch(_: *const Gf128) {}
+pub(crate) fn prefetch<const NEAR: bool>(_: *const Gf128) {}
 
 macro_rules! uncallable {
     ($($name:ident$(<$n:ident>)?($($type:ty),*) $(-> $output:ty)?;)*) => {$(

@@ -86,7 +86,16 @@ either! {
 /// Starts `item` on its way to the cache. It is only a hint, and changes no result.
 #[inline(always)]
 pub fn prefetch<T>(item: &T) {
-    hardware::prefetch(std::ptr::from_ref(item).cast());
+    hardware::prefetch::<true>(std::ptr::from_ref(item).cast());
+}
+
+/// Starts `items` on their way to the second-level cache, where they don't crowd out what is in use. It is only a
+/// hint, and changes no result.
+#[inline(always)]
+pub fn prefetch_far<T>(items: &[T]) {
+    for line in 0..size_of_val(items).div_ceil(64) {
+        hardware::prefetch::<false>(items.as_ptr().cast::<Gf128>().wrapping_add(4 * line));
+    }
 }
 
 /// For a loop that reads a long array in order, and is now at `blocks`: starts as many blocks on their way to the
@@ -94,6 +103,6 @@ pub fn prefetch<T>(item: &T) {
 #[inline(always)]
 pub fn prefetch_after(blocks: &[Gf128]) {
     for line in (0..blocks.len()).step_by(4) {
-        hardware::prefetch(blocks.as_ptr().wrapping_add(512 + line));
+        hardware::prefetch::<true>(blocks.as_ptr().wrapping_add(512 + line));
     }
 }

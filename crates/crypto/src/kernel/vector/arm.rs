@@ -47,7 +47,7 @@ pub(super) use {at_width, narrowly};
 
 /// Stable Rust has no such hint for Arm, whose processors follow a stream well by themselves.
 #[inline(always)]
-pub(crate) fn prefetch(_: *const Gf128) {}
+pub(crate) fn prefetch<const NEAR: bool>(_: *const Gf128) {}
 
 #[inline]
 #[target_feature(enable = "neon,aes")]

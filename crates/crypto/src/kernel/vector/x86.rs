@@ -71,9 +71,15 @@ macro_rules! narrowly {
 pub(super) use {at_width, narrowly};
 
 #[inline(always)]
-pub(crate) fn prefetch(address: *const Gf128) {
-    // SAFETY: every x86-64 processor has this hint, which takes any address and never faults.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+pub(crate) fn prefetch<const NEAR: bool>(address: *const Gf128) {
+    // SAFETY: every x86-64 processor has these hints, which take any address and never fault.
+    unsafe {
+        if NEAR {
+            _mm_prefetch::<_MM_HINT_T0>(address.cast())
+        } else {
+            _mm_prefetch::<_MM_HINT_T1>(address.cast())
+        }
+    }
 }
 
 #[inline(always)]

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut, Range};
 use blindnotary_crypto::{Gf128, Secret};
 
 /// The bytes in a line of the cache.
-pub(super) const LINE: usize = 64;
+const LINE: usize = 64;
 const SLACK: usize = LINE / size_of::<Gf128>() - 1;
 
 /// Blocks that are wiped on drop. They are cut from a longer vector, because glibc can't reuse the gap that

@@ -5,13 +5,13 @@
 
 use std::ops::{BitXor, BitXorAssign};
 
-use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, prefetch, vectorized};
-use bytemuck::{Pod, cast_ref, cast_slice, cast_slice_mut};
+use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, prefetch_far, vectorized};
+use bytemuck::{Pod, cast, cast_slice, cast_slice_mut};
 use wide::u64x2;
 
 use super::LEAVES;
-use super::aligned::{Aligned, LINE};
-use super::shuffle::{PIECE, PIECES, ROUTES};
+use super::aligned::Aligned;
+use super::shuffle::{PIECE, PIECES, ROUTES, STRIDE, Turn};
 
 /// The length of the Reed-Muller code.
 const BLOCK: usize = 128;
@@ -28,7 +28,7 @@ pub(super) trait Element: Pod + BitXorAssign {
     type Word<L: Lanes>: Copy + BitXor<Output = Self::Word<L>>;
 
     /// The first elements that fit a word.
-    fn gather<L: Lanes>(elements: [&Self; SIDE_BY_SIDE]) -> Self::Word<L>;
+    fn join<L: Lanes>(elements: [Self; SIDE_BY_SIDE]) -> Self::Word<L>;
 
     /// Overwrites the first elements.
     fn store<L: Lanes>(word: Self::Word<L>, elements: &mut [Self]);
@@ -38,8 +38,8 @@ impl Element for u8 {
     type Word<L: Lanes> = u32;
 
     #[inline(always)]
-    fn gather<L: Lanes>([&a, &b, &c, &d]: [&Self; SIDE_BY_SIDE]) -> u32 {
-        u32::from_le_bytes([a, b, c, d])
+    fn join<L: Lanes>(elements: [Self; SIDE_BY_SIDE]) -> u32 {
+        u32::from_le_bytes(elements)
     }
 
     #[inline(always)]
@@ -55,8 +55,8 @@ impl Element for Block {
     type Word<L: Lanes> = L;
 
     #[inline(always)]
-    fn gather<L: Lanes>([a, b, c, d]: [&Self; SIDE_BY_SIDE]) -> L {
-        L::gather([cast_ref(a), cast_ref(b), cast_ref(c), cast_ref(d)])
+    fn join<L: Lanes>([a, b, c, d]: [Self; SIDE_BY_SIDE]) -> L {
+        L::gather([&cast(a), &cast(b), &cast(c), &cast(d)])
     }
 
     #[inline(always)]
@@ -82,7 +82,7 @@ pub(super) struct Encoder<T: Element> {
 
 impl<T: Element> Encoder<T> {
     pub fn new() -> Self {
-        let pieces = std::array::from_fn(|_| Secret::new(Vec::with_capacity(PIECE)));
+        let pieces = std::array::from_fn(|_| Secret::new(Vec::with_capacity(PIECE + STRIDE)));
         Self { trees: [room::<T>(LEAVES), room::<T>(LEAVES)], absorbed: 0, pieces }
     }
 
@@ -93,21 +93,28 @@ impl<T: Element> Encoder<T> {
         grow(next);
         let last: &[T; LEAVES] = cast_slice(last).first_chunk().expect("it has room for a tree");
         let next: &mut [T; LEAVES] = cast_slice_mut(next).first_chunk_mut().expect("it has room for a tree");
+        let tree = self.absorbed;
+        // Meanwhile, what the next tree will read and write comes from memory, a little at a time.
+        let ahead =
+            [ROUTES.order(tree + 1), ROUTES.places(tree + 1)].map(|places| places.as_chunks::<SHARE>().0);
+        let shares =
+            next.as_chunks_mut::<SHARE>().0.iter_mut().zip(ROUTES.order(tree).as_chunks::<SHARE>().0);
         let mut sum = T::zeroed();
-        let order = ROUTES.order(self.absorbed).as_chunks::<SHARE>().0;
-        for ((leaves, order), piece) in
-            next.as_chunks_mut::<SHARE>().0.iter_mut().zip(order).zip(&mut self.pieces)
-        {
-            // The room that the next tree's elements will take comes from memory meanwhile.
-            let ahead = piece.spare_capacity_mut().get(2 * SHARE..3 * SHARE).unwrap_or_default();
-            ahead.iter().step_by(LINE / size_of::<T>()).for_each(prefetch);
-            for (leaf, &from) in leaves.iter_mut().zip(order) {
-                sum ^= last[usize::from(from) % LEAVES];
+        for (number, ((leaves, order), piece)) in shares.zip(&mut self.pieces).enumerate() {
+            ahead.iter().for_each(|places| prefetch_far(&places[number]));
+            prefetch_room(piece, 2 * SHARE);
+            for (leaf, from) in leaves.iter_mut().zip(order) {
+                sum ^= from.of(last);
                 *leaf ^= sum;
             }
         }
-        for (piece, places) in self.pieces.iter_mut().zip(ROUTES.segments(self.absorbed)) {
-            piece.extend(places.iter().map(|&place| next[usize::from(place) % LEAVES]));
+        for (piece, (len, strides)) in self.pieces.iter_mut().zip(ROUTES.segments(tree)) {
+            prefetch_room(piece, 2 * SHARE + SHARE / 2);
+            let end = piece.len() + len;
+            for places in strides {
+                piece.extend(places.iter().map(|place| place.of(next)));
+            }
+            piece.truncate(end);
         }
         self.trees.swap(0, 1);
         self.absorbed += 1;
@@ -116,17 +123,19 @@ impl<T: Element> Encoder<T> {
     /// Passes on at least the first `count` outputs, a run at a time, once every tree has been absorbed.
     pub fn finish(mut self, count: usize, mut each: impl FnMut(&[Gf128])) {
         let mut outputs = room::<T>(RUN);
+        self.pieces.iter_mut().for_each(|piece| piece.extend([T::zeroed(); STRIDE]));
         for run in 0..count.div_ceil(RUN) {
             let (number, first) = (2 * RUN * run / PIECE, 2 * RUN * run % PIECE);
-            let piece = self.pieces[number].first_chunk().expect("every tree was absorbed");
+            let next = (number + 1).min(PIECES - 1);
+            let inputs = first..first + 2 * RUN;
             vectorized(ReedMuller {
-                piece,
-                turns: &ROUTES.turns(number)[first..][..2 * RUN],
-                later: &self.pieces[(number + 1).min(PIECES - 1)][first..][..2 * RUN],
+                piece: self.pieces[number].first_chunk().expect("every tree was absorbed"),
+                turns: &ROUTES.turns(number)[inputs.clone()],
+                later: (&self.pieces[next][inputs.clone()], &ROUTES.turns(next)[inputs.clone()]),
                 outputs: cast_slice_mut(&mut outputs),
             });
             each(&outputs);
-            if first + 2 * RUN == PIECE {
+            if inputs.end == PIECE {
                 self.pieces[number] = Secret::default();
             }
         }
@@ -136,14 +145,22 @@ impl<T: Element> Encoder<T> {
 /// How many of a tree's elements join each piece, on average.
 const SHARE: usize = LEAVES / PIECES;
 
+/// Fetches room for half a share of elements, this far past a piece's end.
+#[inline(always)]
+fn prefetch_room<T>(piece: &mut Vec<T>, distance: usize) {
+    if let Some(room) = piece.spare_capacity_mut().get(distance..distance + SHARE / 2) {
+        prefetch_far(room);
+    }
+}
+
 /// For each block, and each number with at most three bits set, outputs the sum of the inputs whose numbers have
 /// those bits: the inner products with the monomials of degree three or less.
 struct ReedMuller<'a, T> {
-    piece: &'a [T; PIECE],
+    piece: &'a [T; PIECE + STRIDE],
     /// Where the piece has each input.
-    turns: &'a [u16],
-    /// As many elements of the next piece, which come from memory meanwhile.
-    later: &'a [T],
+    turns: &'a [Turn],
+    /// As much of the next piece and of its turns, which come from memory meanwhile.
+    later: (&'a [T], &'a [Turn]),
     outputs: &'a mut [T],
 }
 
@@ -154,23 +171,25 @@ impl<T: Element> Vectorized for ReedMuller<'_, T> {
     #[inline(always)]
     fn run<L: Lanes>(self) {
         let width = size_of::<T::Word<L>>() / size_of::<T>();
-        let zero = T::gather::<L>([&T::zeroed(); SIDE_BY_SIDE]);
+        let zero = T::join::<L>([T::zeroed(); SIDE_BY_SIDE]);
         let mut halfway = [[zero; 8]; 16];
-        let spans = self.turns.as_chunks::<SPAN>().0.iter().zip(self.later.as_chunks::<SPAN>().0);
-        for ((turns, later), outputs) in spans.zip(self.outputs.as_chunks_mut::<{ SPAN / 2 }>().0) {
+        let spans =
+            self.turns.as_chunks::<SPAN>().0.iter().zip(self.outputs.as_chunks_mut::<{ SPAN / 2 }>().0);
+        for (span, (turns, outputs)) in spans.enumerate() {
             for at in (0..SIDE_BY_SIDE).step_by(width) {
                 for (high, eight) in halfway.iter_mut().enumerate() {
+                    let first = 8 * SIDE_BY_SIDE * high;
+                    if at == 0 {
+                        prefetch_far(&self.later.0[SPAN * span + first..][..8 * SIDE_BY_SIDE]);
+                        prefetch_far(&self.later.1[SPAN * span + first..][..8 * SIDE_BY_SIDE]);
+                    }
                     let mut sums = [zero; 8];
                     for (low, sum) in sums.iter_mut().enumerate() {
-                        let row = SIDE_BY_SIDE * (8 * high + low);
-                        let mut inputs = [&self.piece[0]; SIDE_BY_SIDE];
+                        let mut inputs = [T::zeroed(); SIDE_BY_SIDE];
                         for (lane, input) in inputs.iter_mut().enumerate().take(width) {
-                            *input = &self.piece[usize::from(turns[row + at + lane]) % PIECE];
+                            *input = turns[first + SIDE_BY_SIDE * low + at + lane].of(self.piece);
                         }
-                        *sum = T::gather::<L>(inputs);
-                        if at == 0 && row % (LINE / size_of::<T>()) == 0 {
-                            prefetch(&later[row]);
-                        }
+                        *sum = T::join::<L>(inputs);
                     }
                     sum_supersets(&mut sums);
                     *eight = sums;

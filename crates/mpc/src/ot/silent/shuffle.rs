@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 
 use blindnotary_crypto::{Gf128, Prg};
+use bytemuck::{Pod, cast_slice, pod_read_unaligned};
 
 use super::{BATCH, LEAVES, TREES};
 
@@ -16,6 +17,8 @@ pub(super) const LEAD: usize = TREES - LENGTH / LEAVES;
 /// Two pieces, one in use and one on its way, fit the second-level cache with room to spare.
 pub(super) const PIECE: usize = 8192;
 pub(super) const PIECES: usize = LENGTH / PIECE;
+/// Elements that join a piece with no test between them.
+pub(super) const STRIDE: usize = 8;
 
 pub(super) static ROUTES: LazyLock<Routes> = LazyLock::new(Routes::new);
 
@@ -51,33 +54,68 @@ fn shuffle(len: usize, words: &mut impl Iterator<Item = u32>) -> Vec<u32> {
     places
 }
 
+/// A place in a tree, kept as a block's offset in bytes, which spares each access a shift.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Place(u16);
+
+impl Place {
+    fn new(place: usize) -> Self {
+        Self((place * size_of::<Gf128>()) as u16)
+    }
+
+    #[inline(always)]
+    pub fn of<T: Copy>(self, tree: &[T; LEAVES]) -> T {
+        tree[usize::from(self.0) / size_of::<Gf128>() % LEAVES]
+    }
+}
+
+/// A place in a piece, scaled to fill its 16 bits, so that none is out of bounds.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Turn(u16);
+
+impl Turn {
+    const SCALE: usize = (1 << u16::BITS) / PIECE;
+
+    fn new(turn: usize) -> Self {
+        Self((turn * Self::SCALE) as u16)
+    }
+
+    #[inline(always)]
+    pub fn of<T: Pod>(self, piece: &[T; PIECE + STRIDE]) -> T {
+        let offset = usize::from(self.0) * size_of::<T>() / Self::SCALE;
+        pod_read_unaligned(&cast_slice(piece)[offset..offset + size_of::<T>()])
+    }
+}
+
 /// The [`Shuffles`], as steps that each stay in the cache.
 pub(super) struct Routes {
-    orders: Vec<u16>,
-    /// Each tree's places, sorted by their piece.
-    places: Vec<u16>,
+    /// Each tree's order, and a spare one.
+    orders: Vec<Place>,
+    /// Each tree's places, sorted by their piece, and a spare tree's.
+    places: Vec<Place>,
     /// Where each piece starts among those, tree by tree, and then their end.
     starts: Vec<u32>,
     /// For each input of the Reed-Muller codes, how many elements joined its piece before it.
-    turns: Vec<u16>,
+    turns: Vec<Turn>,
 }
 
 impl Routes {
     fn new() -> Self {
         let Shuffles { orders, long } = Shuffles::new();
+        let spare = [Place::default(); LEAVES];
         let mut routes = Self {
-            orders: orders.concat().into_iter().map(|place| place as u16).collect(),
-            places: Vec::with_capacity(LENGTH),
+            orders: orders.iter().flatten().map(|&place| Place::new(place as usize)).chain(spare).collect(),
+            places: Vec::with_capacity(LENGTH + LEAVES),
             starts: vec![0],
-            turns: vec![0; LENGTH],
+            turns: vec![Turn::default(); LENGTH],
         };
         let mut passed = [0; PIECES];
         let mut segments = [const { Vec::new() }; PIECES];
         for ends in long.chunks(LEAVES) {
-            for (place, &end) in (0..).zip(ends) {
+            for (place, &end) in ends.iter().enumerate() {
                 let piece = end as usize / PIECE;
-                segments[piece].push(place);
-                routes.turns[end as usize] = passed[piece];
+                segments[piece].push(Place::new(place));
+                routes.turns[end as usize] = Turn::new(passed[piece]);
                 passed[piece] += 1;
             }
             for segment in &mut segments {
@@ -85,21 +123,31 @@ impl Routes {
                 routes.starts.push(routes.places.len() as u32);
             }
         }
+        routes.places.extend(spare);
         routes
     }
 
-    pub fn order(&self, tree: usize) -> &[u16; LEAVES] {
+    pub fn order(&self, tree: usize) -> &[Place; LEAVES] {
         &self.orders.as_chunks().0[tree]
     }
 
-    /// For each piece, the places of one tree that belong to it, in turn. The [`LEAD`] has no pieces.
-    pub fn segments(&self, tree: usize) -> impl Iterator<Item = &[u16]> {
+    /// The places of all a tree's [segments](Self::segments), or of the first tree to have any.
+    pub fn places(&self, tree: usize) -> &[Place; LEAVES] {
+        &self.places.as_chunks().0[tree.saturating_sub(LEAD)]
+    }
+
+    /// For each piece: how many of a tree's elements join it, and their places, with more to fill the last stride.
+    /// The [`LEAD`] has none.
+    pub fn segments(&self, tree: usize) -> impl Iterator<Item = (usize, &[[Place; STRIDE]])> {
         let starts = tree.checked_sub(LEAD).map_or(&[][..], |tree| &self.starts[tree * PIECES..][..=PIECES]);
-        starts.windows(2).map(|ends| &self.places[ends[0] as usize..ends[1] as usize])
+        starts.windows(2).map(|ends| {
+            let len = (ends[1] - ends[0]) as usize;
+            (len, &self.places[ends[0] as usize..].as_chunks().0[..len.div_ceil(STRIDE)])
+        })
     }
 
     /// The turn of each place of one piece.
-    pub fn turns(&self, piece: usize) -> &[u16; PIECE] {
+    pub fn turns(&self, piece: usize) -> &[Turn; PIECE] {
         &self.turns.as_chunks().0[piece]
     }
 }
