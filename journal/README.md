@@ -17,9 +17,10 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Searching the key schedule's unproved hashes](substitutions.md) | Current |
 | [Point conversion: three checked products, all made at set-up](point-conversion.md) | Current |
 | [Correlated OT: tree depth, the check, and base OTs](softspoken.md) | Current |
-| [Silent OT, and which code](silent-ot.md) | Current |
+| [Silent OT, and which code](silent-ot.md) | Current, but for the code |
+| [A silent-OT code with one long shuffle](one-shuffle.md) | Current |
 | [The OT extension: fewer than ten AES rounds a block, and more trees](ot-speed.md) | Current |
-| [Base OTs: a curve kernel of our own, built and taken out](base-ots.md) | Rejected |
+| [Base OTs: a curve kernel of our own, and eight choices](base-ots.md) | Current |
 | [Keeping the uplink busy during the round trips](overlap.md) | Current |
 | [The slowest borrowers' wait](slow-links.md) | Current |
 | [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
