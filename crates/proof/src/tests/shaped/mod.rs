@@ -15,6 +15,7 @@ mod known_issues;
 mod lies;
 mod memos;
 mod open;
+mod outlines;
 mod paging;
 mod policy;
 mod reports;
@@ -111,11 +112,11 @@ impl Loan {
     fn fetch_with(
         &mut self,
         group: &[usize],
-        responses: &str,
+        responses: impl AsRef<[u8]>,
         change: impl FnOnce(&mut Recording),
     ) -> &mut Self {
         let request = self.template.fill_group(group, &self.values, self.has_marker).unwrap();
-        let records = responses.as_bytes().chunks(100).map(data).chain(self.closes.then_some(CLOSE_NOTIFY));
+        let records = responses.as_ref().chunks(100).map(data).chain(self.closes.then_some(CLOSE_NOTIFY));
         let mut recording = self.world.script(&request, records).recording;
         recording.binding = Binding::for_template(LOAN, self.template.hash());
         change(&mut recording);
@@ -197,8 +198,12 @@ impl Loan {
         }
     }
 
-    /// Submits the best proof of `plan`: a true one if there is any, or else one of the right length.
     fn submit(&self, plan: &Plan) -> Result<Verified> {
+        self.verify(&self.forge(plan))
+    }
+
+    /// The best proof of `plan`: a true one if there is any, or else one of the right length.
+    fn forge(&self, plan: &Plan) -> Vec<u8> {
         let capture = self.capture();
         let unsigned = plan.claim.unsigned(&self.template);
         let zero_knowledge = plan.claim.read(&self.template).map(|reading| {
@@ -206,7 +211,7 @@ impl Loan {
                 reading.prove(HeadStart::default(), &capture.recordings(), &plan.picks, &unsigned.context());
             proved.unwrap_or_else(|_| vec![2; reading.proof_len()])
         });
-        self.verify(&unsigned.complete(&zero_knowledge.unwrap_or_default(), &capture.attestations()))
+        unsigned.complete(&zero_knowledge.unwrap_or_default(), &capture.attestations())
     }
 
     /// Submits the blind plan after `change`.
