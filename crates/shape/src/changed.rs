@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use crate::closed::Sort;
 use crate::language::{Body, Field, Form, Kind, Node, Shape, Word};
-use crate::outline::{self, Edit, MAX_EDITS};
+use crate::outline::{self, Edit, MAX_EDITS, Outline};
 use crate::{Fault, MAX_NAME, MAX_NEW_NAMES, NewName, ShapeError};
 
 impl Shape {
@@ -78,7 +78,9 @@ pub fn fewest(names: &BTreeSet<NewName>) -> BTreeSet<NewName> {
 impl Body {
     fn ignore(&mut self, shape: &Shape, new: &NewName) -> bool {
         match self {
-            Self::Json(node) if shape.is_closed => node.allow_change(new, &shape.end_flags),
+            Self::Json(node) | Self::Outline(Outline { json: Some(node), .. }) if shape.is_closed => {
+                node.allow_change(new, &shape.end_flags)
+            }
             Self::Json(node) => node.ignore(new),
             Self::Markup(markup) => markup.ignore(new),
             Self::Csv(_) | Self::Outline(_) | Self::Document(_) => false,

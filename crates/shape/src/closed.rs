@@ -214,7 +214,7 @@ impl Shape {
     pub fn skipped_values(&self) -> Vec<String> {
         let mut places = Vec::new();
         for request in self.requests.iter().filter(|_| self.is_closed) {
-            if let crate::language::Body::Json(node) = &request.body {
+            if let Some(node) = request.body.json() {
                 node.clone().visit(&mut |node| places.extend(node.is_free().then(|| node.place.clone())));
             }
         }

@@ -144,11 +144,11 @@ impl Shape {
         let mut constants = Vec::new();
         for request in &self.requests {
             constants.extend(request.head.constants());
+            constants.extend(request.body.json().into_iter().flat_map(Node::constants));
             match &request.body {
-                Body::Json(node) => constants.extend(node.constants()),
                 Body::Markup(markup) => constants.extend(markup.constants.clone()),
                 Body::Csv(csv) => constants.extend(csv.constants.clone()),
-                Body::Outline(_) | Body::Document(_) => {}
+                Body::Json(_) | Body::Outline(_) | Body::Document(_) => {}
             }
         }
         constants

@@ -136,6 +136,14 @@ pub enum Body {
 }
 
 impl Body {
+    /// The skeleton of its JSON, or of its script's.
+    pub fn json(&self) -> Option<&Node> {
+        match self {
+            Self::Json(node) | Self::Outline(Outline { json: Some(node), .. }) => Some(node),
+            _ => None,
+        }
+    }
+
     /// The picks that a page needs outside its lists.
     pub fn picks(&self) -> usize {
         match self {

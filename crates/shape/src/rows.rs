@@ -34,14 +34,14 @@ impl<'a> PickedRows<'a> {
     pub fn of(shape: &'a Shape) -> Self {
         let mut picked = Self { shape, rows: Vec::new() };
         for (request, declared) in shape.requests.iter().enumerate() {
+            declared.body.json().into_iter().for_each(|node| picked.add_lists(request, node));
             match &declared.body {
-                Body::Json(node) => picked.add_lists(request, node),
                 Body::Markup(markup) => markup.units.iter().for_each(|unit| picked.add_unit(request, unit)),
                 Body::Csv(csv) => picked.add(request, csv.list, csv.fields().collect()),
                 Body::Outline(outline) => {
                     outline.fields_by_list().into_iter().for_each(|it| picked.add(request, Some(it.0), it.1));
                 }
-                Body::Document(_) => {}
+                Body::Json(_) | Body::Document(_) => {}
             }
         }
         picked

@@ -60,7 +60,7 @@ impl Compiled {
             bodies.push(match &request.body {
                 Body::Markup(units) => markup::compile::reader(target, units)?,
                 Body::Csv(file) => csv::compile::reader(target, file)?,
-                Body::Outline(it) => outline::reader::compile(shape, it, &layout)?,
+                Body::Outline(it) => outline::reader::compile(shape, it, &mut layout)?,
                 Body::Document(_) => Document::reader()?,
                 Body::Json(node) => json::Automaton::of(shape, &mut layout, index, node)?.reader()?,
             });

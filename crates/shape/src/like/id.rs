@@ -74,6 +74,11 @@ impl IdPattern {
         varying >= SHORTEST_CODE && self.runs.iter().all(|run| run.most == Some(run.fewest))
     }
 
+    /// Whether an id may have a choice of letters anywhere, and so could be a word.
+    pub fn has_free_letters(&self) -> bool {
+        self.runs.iter().any(|run| run.chars.len() > 1 && run.chars.iter().any(char::is_ascii_alphabetic))
+    }
+
     /// Whether an id may have this character.
     pub fn allows(&self, c: char) -> bool {
         self.runs.iter().any(|run| run.chars.contains(&c))

@@ -20,6 +20,8 @@ pub enum Meaning {
     Field(usize),
     /// It is in a slot whose words can keep a row from being taken.
     Gate,
+    /// It is in the script that has the request's JSON.
+    Json,
     /// It ends the first tag of a row of the list with this index, which has fields or not.
     Row(usize, bool),
 }
@@ -114,6 +116,7 @@ impl<'a> Automaton<'a> {
             segment.meaning = match piece.hole().map(|hole| hole.role) {
                 Some(Role::Field(field)) => Meaning::Field(field),
                 Some(Role::Gate) => Meaning::Gate,
+                Some(Role::Json) => Meaning::Json,
                 _ => Meaning::Nothing,
             };
         }

@@ -69,6 +69,6 @@ fn blank(table: Table) -> Piece {
 
 impl Hole {
     pub fn blind(role: Role, table: Table) -> Self {
-        Self { role, table, untaken: None, takes_words: false, is_blind: true }
+        Self { role, table, untaken: None, takes_words: false, is_blind: true, kept_as: None }
     }
 }

@@ -146,7 +146,7 @@ impl<'a> Items<'a> {
     }
 
     /// Each end up to `limit` that `table` reaches from some of `starts`, which are in order.
-    fn run(
+    pub fn run(
         &self,
         table: &Table,
         is_blind: bool,

@@ -54,11 +54,12 @@ pub(crate) use self::edit::are_within_limits;
 pub use self::edit::{Answer, Change, Edit, MAX_EDIT_BYTES, MAX_EDITS, Placed};
 use self::parse::{Parser, mask};
 pub use self::read::Told;
-use self::tree::{Form, Piece, Reads, Role, Sequence};
+use self::tree::{Form, Given, Piece, Reads, Role, Sequence};
 pub use self::write::{Mark, draft};
 use crate::json::unescape;
-use crate::language::Body;
+use crate::language::{Body, Node};
 use crate::parse::source::{Object, Source};
+use crate::parse::{Paging, skeleton};
 use crate::{Escapes, Fault, Page, Shape, ShapeError, Unmet};
 
 /// The most lines of an outline.
@@ -69,6 +70,8 @@ const MAX_LINES: usize = 1 << 15;
 pub(crate) struct Outline {
     written: Arc<Written>,
     edits: Arc<[Applied]>,
+    /// The skeleton of its script's `{json}`, if it has one.
+    pub json: Option<Node>,
 }
 
 #[derive(Debug)]
@@ -84,6 +87,8 @@ struct Written {
     charset: Charset,
     /// How a page becomes XML, if it is CSV.
     csv: Option<Csv>,
+    /// The index of its first list. Those of its script's JSON come before.
+    first_list: usize,
     /// What may come before the first token.
     gap: Piece,
     root: Sequence,
@@ -99,13 +104,13 @@ fn escapes(charset: Charset, csv: Option<Csv>) -> Escapes {
 }
 
 impl Outline {
-    /// Parses the outline of the next request of `shape`, and takes `lists` from that `request`.
+    /// Parses the outline of the next request of `shape`, and takes `lists` and any `json` from that `request`.
     pub fn parse(
         shape: &mut Shape,
         source: &Source,
         request: &mut Object,
         (is_html, csv): (bool, Option<Csv>),
-        charset: Charset,
+        (charset, paging): (Charset, &mut Paging),
     ) -> Result<Self, ShapeError> {
         let (mut text, mut line_ends) = (String::new(), Vec::new());
         for line in source.items(MAX_LINES)? {
@@ -114,9 +119,21 @@ impl Outline {
             line_ends.push(text.len());
         }
         let (masked, context) = (mask(&text), Context::of_page(is_html));
-        let lists = request.optional("lists", Source::object)?.unwrap_or_default();
+        let mut lists = request.optional("lists", Source::object)?.unwrap_or_default();
+        let json = request.members.remove("json").map(|json| {
+            json.require(
+                is_html && charset.keeps_ascii(),
+                "a script's JSON is read only in HTML whose charset keeps ASCII apart",
+            )?;
+            let mut of_json = Object::default();
+            of_json.members =
+                lists.members.extract_if(.., |key, _| key.is_empty() || key.starts_with('/')).collect();
+            skeleton::guarded(skeleton::parse(shape, &json, of_json, paging)?, request)
+        });
+        let (json, first_list) = (json.transpose()?, shape.lists.len());
+        let cursor = paging.cursor.as_ref().filter(|_| json.is_none()).map(|it| &it.field);
         let (root, unused) = Parser::new(&text, &masked, charset, shape)
-            .outline(context, escapes(charset, csv), lists)
+            .outline((context, escapes(charset, csv)), lists, cursor)
             .map_err(|flaw| {
                 let near = String::from_iter(text[flaw.offset..].chars().take_while(|&c| c != '\n').take(30));
                 ShapeError::new(
@@ -126,10 +143,12 @@ impl Outline {
             })?;
         unused.finish()?;
         csv.map_or(Ok(()), |_| root.check_counted_lines(shape)).map_err(|cause| source.error(cause))?;
+        let cause = "a request has `json` exactly if its outline has a script whose content is {json}";
+        source.require(root.holds.gives.contains(&Given::Json) == json.is_some(), cause)?;
         let (place, request, gap) =
             (source.place.clone(), shape.requests.len(), defaults::gap(context, true));
-        let written = Written { text, line_ends, place, request, charset, csv, gap, root };
-        let outline = Self { written: written.into(), edits: Arc::new([]) };
+        let written = Written { text, line_ends, place, request, charset, csv, first_list, gap, root };
+        let outline = Self { written: written.into(), edits: Arc::new([]), json };
         twice::check(shape, &outline).map(|()| outline)
     }
 

@@ -12,7 +12,7 @@ use super::write::is_styling;
 use super::{Edit, Outline};
 use crate::interpret::{self, Matched};
 use crate::language::Take;
-use crate::{Fault, Found, NewName, Shape, Unmet};
+use crate::{Escapes, Fault, Found, NewName, Shape, Unmet};
 
 /// One match of a page. Any other has the same fields in every row that can be taken.
 #[derive(Default)]
@@ -20,6 +20,10 @@ pub struct Reading<'a> {
     /// Those of lists with a name, in the order of their starts.
     pub rows: Vec<Row>,
     pub values: Vec<Value<'a>>,
+    /// Where the page has its script's JSON.
+    pub json: Option<Range<usize>>,
+    /// Where it last has its cursor.
+    cursor: Option<Range<usize>>,
     /// The written tokens that a proof would confirm, and of which a borrower must be told, by their offsets.
     pub told: BTreeMap<usize, &'a Token>,
 }
@@ -103,9 +107,13 @@ impl Outline {
                 for (hole, span) in
                     items.fill(token, span, way.stance.mode == Mode::Untaken).into_iter().flatten()
                 {
-                    let field = hole.role.field();
-                    if field.is_some() || hole.role == Role::Gate {
-                        reading.values.push(Value { hole, token, field, span, row });
+                    match hole.role {
+                        Role::Json => reading.json = Some(span),
+                        Role::Cursor => reading.cursor = Some(span),
+                        Role::Field(_) | Role::Gate => {
+                            reading.values.push(Value { hole, token, field: hole.role.field(), span, row })
+                        }
+                        _ => {}
                     }
                 }
             }
@@ -140,7 +148,7 @@ impl Outline {
 
     fn matched(&self, shape: &Shape, page: &[u8], reading: &Reading) -> Result<Matched, Unmet> {
         let empty = |parent: Option<usize>| {
-            let lists = shape.lists.iter().enumerate();
+            let lists = shape.lists.iter().enumerate().skip(self.written.first_list);
             let ones = lists.filter(|(_, it)| {
                 (it.request, it.parent, it.take) == (self.written.request, parent, Take::One)
             });
@@ -178,6 +186,13 @@ impl Outline {
         }
         let mut matched = all.pop().expect("the page has an entry")?;
         matched.rows.reverse();
+        if let Some((node, span)) = self.json.as_ref().zip(reading.json.clone()) {
+            matched.absorb(interpret::walk::json(shape, node, &page[span.clone()], span.start)?);
+        }
+        if let Some(span) = reading.cursor.clone() {
+            shape.veil.check_whole(span.clone()).map_err(|fault| Unmet::at(&self.written.place, fault))?;
+            matched.cursor = Escapes::Url.decode(&String::from_utf8_lossy(&page[span]));
+        }
         Ok(matched)
     }
 

@@ -2,7 +2,8 @@
 //!
 //! The reader follows all threads of the automaton at once. Where they would give a byte two different labels, a pick
 //! says which: so the prover starts a taken row's first value, or ends a name that could go on. Whatever the picks,
-//! the labels are those of one match, and [no other match differs in a field](super::twice).
+//! the labels are those of one match, and [no other match differs in a field](super::twice). In a script's JSON, labels
+//! and picks are those of JSON's own reader.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,27 +16,40 @@ use super::table::Edge;
 use super::{Outline, csv};
 use crate::Shape;
 use crate::compile::layout::Layout;
-use crate::compile::slot;
+use crate::compile::{json, slot};
 
 /// The most threads that are stepped, counted over all states.
 const MAX_WORK: usize = 1 << 24;
 
 const TOO_MUCH_WORK: ReadingError = ReadingError::TooMany { of: "steps to build a reader", limit: MAX_WORK };
 
-/// Threads in order, each with the field whose value its next byte must end.
-type State = Vec<(Thread, Option<Field>)>;
+/// A thread, with the field whose value its next byte must end.
+type Ending = (Thread, Option<Field>);
 
-pub fn compile(shape: &Shape, outline: &Outline, layout: &Layout) -> Result<Reader, ReadingError> {
+/// Threads in order, and how far any that are in the script's JSON have come.
+type State = (Vec<Ending>, Option<json::State>);
+
+pub fn compile(shape: &Shape, outline: &Outline, layout: &mut Layout) -> Result<Reader, ReadingError> {
     let automaton = Automaton::of(shape, outline, Taking::AsDeclared).ok_or(TOO_MUCH_WORK)?;
-    let builder = Builder { automaton, layout, work: Cell::new(0), error: Cell::new(None) };
+    let json =
+        outline.json.as_ref().map(|node| json::Automaton::of(shape, layout, outline.written.request, node));
+    let json = json.transpose()?.map(|json| {
+        let kinds = json.kinds();
+        (json, Kinds::by(|byte| kinds[usize::from(byte)]))
+    });
+    let builder = Builder { automaton, json, layout, work: Cell::new(0), error: Cell::new(None) };
     let mut start = Vec::from_iter(builder.automaton.start().map(|thread| (thread, None)));
     start.sort_unstable();
     let reader = Reader::explore_by_state(
-        |state, picked, kinds| builder.split(state, picked, kinds),
-        start,
-        |state, byte, picked| builder.step(state, byte, picked),
-        |state: &State| {
-            let ends = state.iter().filter(|(thread, _)| builder.automaton.is_end(*thread));
+        |(threads, _), picked, kinds| builder.split(threads, picked, kinds),
+        (start, None),
+        |state, byte, picked| {
+            builder.step_json(state, byte, picked).or_else(|| {
+                builder.step(&state.0, byte, picked).map(|(threads, label)| ((threads, None), label))
+            })
+        },
+        |(threads, _): &State| {
+            let ends = threads.iter().filter(|(thread, _)| builder.automaton.is_end(*thread));
             ends.map(|(_, field)| field.map_or(Label::None, Label::End)).max()
         },
     );
@@ -45,6 +59,8 @@ pub fn compile(shape: &Shape, outline: &Outline, layout: &Layout) -> Result<Read
 
 struct Builder<'a> {
     automaton: Automaton<'a>,
+    /// The reader of the script's JSON, and the bytes that it treats alike.
+    json: Option<(json::Automaton, Kinds)>,
     layout: &'a Layout,
     work: Cell<usize>,
     error: Cell<Option<ReadingError>>,
@@ -60,7 +76,7 @@ impl Builder<'_> {
         }
     }
 
-    fn label(&self, (thread, ends): (Thread, Option<Field>), edge: Edge) -> Label {
+    fn label(&self, (thread, ends): Ending, edge: Edge) -> Label {
         match (ends, self.automaton.segment(thread).meaning) {
             (Some(field), _) => Label::End(field),
             (_, Meaning::Row(list, _)) => self.layout.tallies[list].map_or(Label::None, Label::End),
@@ -68,19 +84,50 @@ impl Builder<'_> {
         }
     }
 
-    fn split(&self, state: &State, picked: bool, kinds: &mut Kinds) {
-        let edges = || state.iter().flat_map(|&it| self.automaton.edges(it.0).map(move |edge| (it, edge)));
-        let wanted = edges().filter(|&(thread, edge)| !picked || self.label(thread, edge) != Label::None);
-        kinds.keep(wanted.fold(ByteSet::default(), |all, (_, edge)| all.or(edge.bytes)));
-        edges().for_each(|(_, edge)| kinds.split(edge.bytes));
+    fn is_in_json(&self, (thread, _): &Ending) -> bool {
+        self.automaton.segment(*thread).meaning == Meaning::Json
     }
 
-    fn step(&self, state: &State, byte: u8, picked: bool) -> Option<(State, Label)> {
-        let takes = |&thread: &(Thread, _)| {
+    fn split(&self, state: &[Ending], picked: bool, kinds: &mut Kinds) {
+        let edges = || state.iter().flat_map(|&it| self.automaton.edges(it.0).map(move |edge| (it, edge)));
+        let wanted = edges().filter(|&(thread, edge)| {
+            !picked || self.is_in_json(&thread) || self.label(thread, edge) != Label::None
+        });
+        kinds.keep(wanted.fold(ByteSet::default(), |all, (_, edge)| all.or(edge.bytes)));
+        edges().for_each(|(_, edge)| kinds.split(edge.bytes));
+        if let Some((_, of_json)) = self.json.as_ref().filter(|_| state.iter().any(|it| self.is_in_json(it)))
+        {
+            kinds.split_like(of_json);
+        }
+    }
+
+    /// The step of the threads in the script's JSON, if they take `byte`. The others go on as long as no label or pick
+    /// tells them apart.
+    fn step_json(&self, (threads, at): &State, byte: u8, picked: bool) -> Option<(State, Label)> {
+        let (json, _) = self.json.as_ref()?;
+        let inside = threads.iter().filter(|it| self.is_in_json(it));
+        let edges = inside.filter_map(|&(it, _)| {
+            Some((it, self.automaton.edges(it).find(|edge| edge.bytes.contains(byte))?))
+        });
+        let after = Vec::from_iter(edges.flat_map(|(thread, edge)| self.automaton.after(thread, edge)));
+        let (at, label) = json.step(after.first().map(|_| at.unwrap_or(json.start()))?, byte, picked)?;
+        let after = after.into_iter().filter(|(_, has_left)| !has_left || json.is_whole(at));
+        let mut next = Vec::from_iter(after.map(|(thread, _)| (thread, None)));
+        let others =
+            self.step(threads, byte, false).filter(|it| !picked && [label, it.1] == [Label::None; 2]);
+        next.extend(others.into_iter().flat_map(|it| it.0));
+        next.sort_unstable();
+        next.dedup();
+        Some(((next, Some(at)), label))
+    }
+
+    /// The step of the threads outside the script's JSON.
+    fn step(&self, state: &[Ending], byte: u8, picked: bool) -> Option<(Vec<Ending>, Label)> {
+        let takes = |&thread: &Ending| {
             let edge = self.automaton.edges(thread.0).find(|edge| edge.bytes.contains(byte))?;
             Some((self.label(thread, edge), thread.0, edge))
         };
-        let mut steps = Vec::from_iter(state.iter().filter_map(takes));
+        let mut steps = Vec::from_iter(state.iter().filter(|it| !self.is_in_json(it)).filter_map(takes));
         steps.sort_by_key(|step| step.0);
         let ways = || steps.chunk_by(|one, other| one.0 == other.0);
         if ways().count() > 2 {
@@ -138,7 +185,9 @@ pub fn picks(
     for (offset, &byte) in page.iter().enumerate() {
         let is_wanted = |&(_, label): &(u32, Label)| {
             let label = if let Label::Write(field, _) = label { Label::Copy(field) } else { label };
-            labels.get(&offset) == Some(&label) || breaks_before_rows.contains(&offset)
+            labels.get(&offset) == Some(&label)
+                || breaks_before_rows.contains(&offset)
+                || reading.json.as_ref().is_some_and(|it| it.contains(&offset) && is_taken(offset))
         };
         let picked = reader.step(state, byte, true).filter(is_wanted);
         picks.extend(picked.map(|_| offset));

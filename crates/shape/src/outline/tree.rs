@@ -126,6 +126,8 @@ pub enum Given {
     Field(usize),
     /// The row of the list with this index, which takes one.
     Row(usize),
+    /// The script that has the request's JSON.
+    Json,
 }
 
 #[derive(Debug)]
@@ -201,6 +203,8 @@ pub struct Hole {
     pub takes_words: bool,
     /// Whether its table tells no letters or digits apart, so that it may cover a secret.
     pub is_blind: bool,
+    /// What the outline has in its braces, if an edit that swaps its text may keep it. No such hole can hide a word.
+    pub kept_as: Option<String>,
 }
 
 impl Hole {
@@ -222,6 +226,10 @@ pub enum Role {
     Gate,
     /// The field with this index.
     Field(usize),
+    /// A slot whose value the request for the next page sends.
+    Cursor,
+    /// The content of the script that the request's skeleton of JSON describes.
+    Json,
 }
 
 impl Role {
@@ -234,6 +242,6 @@ impl Role {
     }
 
     pub fn is_slot(self) -> bool {
-        matches!(self, Self::Slot | Self::Gate)
+        matches!(self, Self::Slot | Self::Gate | Self::Cursor)
     }
 }

@@ -21,7 +21,7 @@ pub fn check(shape: &Shape, outline: &Outline) -> Result<(), ShapeError> {
     let error = |offset: usize, cause: &str| ShapeError::new(&outline.line(offset), cause);
     let automaton = Automaton::of(shape, outline, Taking::Any).ok_or_else(|| error(0, TOO_MUCH_WORK))?;
     let claims = |segment: &Segment| match (segment.mode, segment.meaning) {
-        (Mode::Taken, _) | (Mode::OutsideRows, Meaning::Field(_)) => true,
+        (Mode::Taken, _) | (Mode::OutsideRows, Meaning::Field(_) | Meaning::Json) => true,
         (_, Meaning::Row(list, _)) => matches!(shape.lists[list].take, Take::All(_)),
         _ => false,
     };

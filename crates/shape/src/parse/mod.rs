@@ -155,12 +155,11 @@ impl Shape {
             Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
         } else if let Some(lines) = object.members.remove("outline") {
             lines.require(self.is_closed, "an outline needs \"version\": 4")?;
-            source.require(paging.cursor.is_none(), "an outline has no `cursor`")?;
             let grammar = match csv(&mut object, &content_type, charset)? {
                 None => (dialect(&mut object, source, &content_type, self.edition)? == Dialect::Html, None),
                 csv => (false, csv),
             };
-            Body::Outline(Outline::parse(self, &lines, &mut object, grammar, charset)?)
+            Body::Outline(Outline::parse(self, &lines, &mut object, grammar, (charset, &mut paging))?)
         } else if let Some(label) = object.members.remove("document") {
             Body::Document(Document::parse(&label, &content_type, most_pages)?)
         } else if let Some(csv) = object.members.remove("csv") {

@@ -1,9 +1,10 @@
 //! Finds the edits of an honest borrower, by aligning each page with its outline.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::spots::{self, Spot};
-use super::{Change, Edit, are_within_limits};
+use super::{Change, Edit, are_within_limits, reworded};
 use crate::language::{Shape, Take};
 use crate::outline::Outline;
 use crate::outline::cut::{Cut, Element, Inside, Refusal};
@@ -11,7 +12,7 @@ use crate::outline::graph::{Graph, Taking};
 use crate::outline::items::Items;
 use crate::outline::search::{self, Move, Point};
 use crate::outline::tree::{Form, Part, Reads};
-use crate::outline::write::Writer;
+use crate::outline::write::{Mark, Writer};
 use crate::{Fault, NewName, Pages, Unmet};
 
 /// What one repair costs, besides a unit for each byte that it has the lender read.
@@ -115,19 +116,23 @@ impl<'a> Aligner<'a> {
             };
             repairs.push((Repair::Add, COST + len, Point { item: item.after, ..point }));
         }
-        if self.kept(spot, cut).is_some() {
+        if self.kept(spot, cut).is_some() || self.marks(spot, cut).is_some() {
             let to = Point { position: position.ways[0].to, item: index + 1 };
             repairs.push((Repair::Swap, COST + item.span.len(), to));
         }
         repairs
     }
 
+    /// If a swap can make the text at `spot` fit `cut`, where that has the holes which it keeps.
+    fn marks(&self, spot: &Spot<'a>, cut: &Cut) -> Option<Vec<(Range<usize>, Mark)>> {
+        let (old, Cut::Text(span)) = (spot.swapped().ok()?.1, cut) else { return None };
+        (old.reads == Reads::Text).then(|| reworded::marks(self.items, spot, &old.parts[0], span.clone()))?
+    }
+
     /// If a swap can make the node at `spot` start like `cut`, the part that it keeps for each attribute.
     fn kept(&self, spot: &Spot<'a>, cut: &Cut) -> Option<Vec<Option<&'a Part>>> {
         let (node, old) = spot.swapped().ok()?;
-        let Cut::Element(Element { start, inside, .. }) = cut else {
-            return (old.reads == Reads::Text && matches!(cut, Cut::Text(_))).then(Vec::new);
-        };
+        let Cut::Element(Element { start, inside, .. }) = cut else { return None };
         let is_open = matches!(inside, Inside::Markup(_));
         if old.reads != Reads::Tag
             || start.name != old.name
@@ -142,15 +147,20 @@ impl<'a> Aligner<'a> {
             old.parts.iter().find(|part| part.name == attribute.name && part.has_own_holes() && fits(part))
         }));
         let is_kept = |part: &Part| kept.iter().flatten().any(|it| std::ptr::eq(*it, part));
-        old.parts.iter().filter(|part| spot.must_keep(part)).all(is_kept).then_some(kept)
+        old.parts
+            .iter()
+            .filter(|part| part.own_holes().any(|it| spot.must_keep(it)))
+            .all(is_kept)
+            .then_some(kept)
     }
 
     fn change(&self, repair: Repair, spot: &Spot<'a>, point: Point) -> Result<Change, Refusal> {
         let cut = self.items.all.get(self.items.next(point.item)).and_then(|item| item.cut);
+        let marks = cut.filter(|_| repair == Repair::Swap).and_then(|cut| self.marks(spot, cut));
         let writer = Writer {
             page: self.items.bytes,
             charset: self.outline.written.charset,
-            marks: &[],
+            marks: &marks.unwrap_or_default(),
             veil: &self.items.shape.veil,
             hides_digits: repair == Repair::Add,
             width: usize::MAX,

@@ -184,6 +184,9 @@ impl<'a> Folder<'a> {
                 continue;
             };
             self.at = end;
+            // A slot can't take the place of a field.
+            let answer =
+                if own.reads == Reads::Text && node.holds.counts { Answer::Harmless } else { answer };
             if self.is_needed(edit) || answer == Answer::Personal && own.reads == Reads::Text {
                 all = vec![if answer == Answer::Personal { "{text}".to_owned() } else { markup.clone() }];
                 break;

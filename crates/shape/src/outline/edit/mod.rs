@@ -6,6 +6,7 @@
 mod align;
 mod fold;
 mod name;
+mod reworded;
 mod spots;
 
 use std::collections::BTreeSet;
@@ -177,14 +178,11 @@ impl Outline {
             Change::Swap(_) => {
                 let (node, old) = spot.swapped().map_err(flaw)?;
                 let new = parser.swap(node, old, around)?;
-                let is_kept = |part: &Part| new.parts.iter().any(|it| it.written == part.written);
-                let keeps_all = old.parts.iter().filter(|part| spot.must_keep(part)).all(is_kept);
-                require(
-                    keeps_all,
-                    0,
-                    "a swap keeps each attribute with a field, and in a row each with a slot",
-                )?;
-                (Effect::Swap(new), &self.written.text[old.offset..][..old.len], false)
+                let cause = "a swap keeps each field, and in a row each slot, in their order and with their attributes";
+                require(spot.is_kept(old, &new), 0, cause)?;
+                // Under other words, a hidden figure may be a debt.
+                let has_figure = new.reads == Reads::Text && new.parts[0].roles().any(Role::is_slot);
+                (Effect::Swap(new), &self.written.text[old.offset..][..old.len], has_figure)
             }
         };
         let new = match &effect {

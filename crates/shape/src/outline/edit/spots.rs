@@ -1,6 +1,6 @@
 //! The places of an outline, and which edits each allows. The aligner and the verifier both ask here.
 
-use crate::outline::tree::{Form, Node, Part, Reads, Sequence, Token};
+use crate::outline::tree::{Form, Hole, Node, Reads, Sequence, Token};
 
 /// The place before a node, or after a sequence's last.
 #[derive(Clone, Copy)]
@@ -106,15 +106,28 @@ impl<'a> Spot<'a> {
 
     /// The node here with its text or its start tag, if an edit may swap that.
     pub fn swapped(&self) -> Allowed<(&'a Node, &'a Token)> {
-        let swapped = self.node().and_then(|node| Some((node, node.token()?))).filter(|(node, token)| {
+        let may_stay = |hole: &Hole| hole.kept_as.is_some() || !self.must_keep(hole);
+        let swapped = self.node().and_then(|node| Some((node, node.token()?))).filter(|(_, token)| {
             token.reads == Reads::Tag && !token.name.is_empty()
-                || token.reads == Reads::Text && !node.holds.has_slot && !node.holds.counts
+                || token.reads == Reads::Text && token.parts[0].own_holes().all(may_stay)
         });
-        swapped.ok_or("an edit swaps a constant text, or the attributes of an element that isn't skipped")
+        swapped.ok_or("an edit swaps the constants of a text that hides no word, or the attributes of an element that isn't skipped")
     }
 
-    /// Whether a swap must keep this attribute as it is.
-    pub fn must_keep(&self, part: &Part) -> bool {
-        part.roles().any(|role| role.is_field() || role.is_slot() && self.sequence.around.is_in_row)
+    /// Whether a swap must keep this hole, with all of any attribute that has it.
+    pub fn must_keep(&self, hole: &Hole) -> bool {
+        hole.role.is_field() || hole.role.is_slot() && self.sequence.around.is_in_row
+    }
+
+    /// Whether `new` has all that a swap must keep of `old`, and no hole that `old` has less often or in another order.
+    pub fn is_kept(&self, old: &Token, new: &Token) -> bool {
+        if old.reads != Reads::Text {
+            let mut needed = old.parts.iter().filter(|part| part.own_holes().any(|it| self.must_keep(it)));
+            return needed.all(|part| new.parts.iter().any(|it| it.written == part.written));
+        }
+        let mut kept = new.parts[0].own_holes().peekable();
+        let is_served =
+            |hole: &Hole| kept.next_if(|it| std::ptr::eq(*it, hole)).is_some() || !self.must_keep(hole);
+        old.parts[0].own_holes().all(is_served) && kept.next().is_none()
     }
 }

@@ -54,6 +54,15 @@ fn is_in_token(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || b"+-./=_".contains(&byte)
 }
 
+/// A script's content that isn't empty and has no `</` or `<!`, and so ends at its end tag for every browser.
+pub fn json() -> Hole {
+    // The state says whether the last byte, if there is any, was a `<`.
+    let step = |last: Option<bool>, byte| {
+        (last != Some(true) || !b"/!".contains(&byte)).then_some(Some(byte == b'<'))
+    };
+    Hole::blind(Role::Json, Table::silent(None, step, |last| last.is_some()))
+}
+
 type Made = Result<Hole, String>;
 
 /// Makes the holes of one place.
@@ -80,6 +89,13 @@ impl Holes {
             Role::Slot,
             Table::silent(false, |_, byte| byte.is_ascii_digit().then_some(true), |it| it),
         )
+    }
+
+    /// The value of one key of an address's query, as that spells it.
+    pub fn cursor(&self) -> Hole {
+        let step =
+            |_, byte: u8| (byte.is_ascii_alphanumeric() || b"%-._~=:,".contains(&byte)).then_some(true);
+        Hole { takes_words: true, ..Hole::blind(Role::Cursor, Table::silent(false, step, |it| it)) }
     }
 
     pub fn token(&self, length: &str) -> Made {
@@ -135,6 +151,7 @@ impl Holes {
             untaken: Some(self.any_trimmed()),
             takes_words: true,
             is_blind: false,
+            kept_as: None,
         })
     }
 
@@ -165,7 +182,14 @@ impl Holes {
         let table =
             self.trimmed(|state, byte| machine.step(state, byte), |state| machine.accepts(state).is_some());
         let is_blind = matches!(field.kind, Kind::Name | Kind::Text) || field.may_cover_secret();
-        Ok(Hole { role, table, untaken: is_text.then(|| self.any_trimmed()), takes_words, is_blind })
+        Ok(Hole {
+            role,
+            table,
+            untaken: is_text.then(|| self.any_trimmed()),
+            takes_words,
+            is_blind,
+            kept_as: None,
+        })
     }
 
     /// What a text field takes in a row that isn't taken: anything, without the white space around it.

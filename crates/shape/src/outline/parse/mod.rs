@@ -17,6 +17,7 @@ use super::cut::{self, ALSO, Cut, END, Element, Inside, OR, Refusal, Siblings, T
 use super::skip;
 use super::table::Table;
 use super::tree::{Around, Form, Given, Holds, Hole, Node, Part, Piece, Reads, Role, Sequence, Token};
+use crate::language::Field;
 use crate::parse::source::Object;
 use crate::{Escapes, Shape};
 
@@ -52,7 +53,7 @@ pub fn require(holds: bool, offset: usize, cause: impl ToString) -> Parsed<()> {
 pub enum Writer<'a> {
     Author,
     Addition,
-    /// It may keep any of these parts of the old tag.
+    /// It may keep any of these parts of the old tag, or some holes of the old text.
     Swap(&'a [Part]),
 }
 
@@ -77,6 +78,8 @@ pub struct Parser<'a> {
     holes: HashMap<(String, Within, Option<usize>), Arc<Hole>>,
     /// The content of elements that are read whole, by their names and whether they are tame.
     contents: HashMap<(String, bool), Arc<Hole>>,
+    /// The request's cursor, unless its JSON has that.
+    cursor: Option<&'a Field>,
     hole_states: usize,
     places: u32,
 }
@@ -117,6 +120,7 @@ impl<'a> Parser<'a> {
             fields: HashMap::new(),
             holes: HashMap::new(),
             contents: HashMap::new(),
+            cursor: None,
             hole_states: 0,
             places: 0,
         }
@@ -125,11 +129,11 @@ impl<'a> Parser<'a> {
     /// Parses a whole outline, and returns it with those of `lists` that it lacks.
     pub fn outline(
         mut self,
-        context: Context,
-        escapes: Escapes,
+        (context, escapes): (Context, Escapes),
         lists: Object<'a>,
+        cursor: Option<&'a Field>,
     ) -> Parsed<(Sequence, Object<'a>)> {
-        (self.escapes, self.unnamed_lists) = (escapes, lists);
+        (self.escapes, self.unnamed_lists, self.cursor) = (escapes, lists, cursor);
         let around = Around {
             context,
             ancestors: String::new(),
@@ -140,6 +144,12 @@ impl<'a> Parser<'a> {
         };
         let root = self.sequence(&cut::written(self.written, self.masked, &[], context)?, around)?;
         require(!root.nodes.is_empty(), 0, "an outline needs a tag")?;
+        let has_cursor = self.holes.values().any(|hole| hole.role == Role::Cursor);
+        require(
+            has_cursor == cursor.is_some(),
+            0,
+            "the outline needs the name of its request's `cursor` in braces",
+        )?;
         Ok((root, self.unnamed_lists))
     }
 
@@ -153,7 +163,7 @@ impl<'a> Parser<'a> {
     /// Parses what an edit puts in place of the text or the start tag of `node`.
     pub fn swap(mut self, node: &'a Node, old: &'a Token, around: &Around) -> Parsed<Token> {
         if old.reads == Reads::Text {
-            return match &self.cut_edit(Writer::Swap(&[]), around, old.offset)?.cuts[..] {
+            return match &self.cut_edit(Writer::Swap(&old.parts), around, old.offset)?.cuts[..] {
                 [Cut::Text(span)] => self.text(span.clone(), around),
                 _ => Err(Flaw::new(0, "a text is swapped for one text")),
             };
@@ -233,6 +243,19 @@ impl<'a> Parser<'a> {
         let inner = end.as_ref().map(|end| self.written[from..end.start].trim_ascii());
         let (form, holds) = match inside {
             Inside::Nothing => leaf(self.tag(tag, around)?)?,
+            Inside::Code(_)
+                if inner == Some("{json}")
+                    && tag.name == "script"
+                    && matches!(self.writer, Writer::Author) =>
+            {
+                require(!around.is_in_row, tag.span.end, "a row can't have a script's {json}")?;
+                let mut token = Token { reads: Reads::Code, ..self.tag(tag, around)? };
+                token
+                    .parts
+                    .push(Part { pieces: vec![Piece::Hole(Arc::new(holes::json()))], ..Part::default() });
+                token.parts.extend(self.end_tag(end.clone().expect("it has content"), around)?.parts);
+                leaf(token)?
+            }
             Inside::Code(raw) => {
                 require(
                     inner == Some("{any}"),
@@ -300,9 +323,11 @@ impl Holds {
         };
         for role in token.parts.iter().flat_map(Part::roles) {
             holds.has_slot |= role.is_slot();
-            if let Role::Field(field) = role {
+            if let Some(given) =
+                role.field().map(Given::Field).or((role == Role::Json).then_some(Given::Json))
+            {
                 holds.counts = true;
-                require(holds.gives.insert(Given::Field(field)), token.offset, TWICE)?;
+                require(holds.gives.insert(given), token.offset, TWICE)?;
             }
         }
         Ok(holds)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::holes::{Holes, Within};
 use super::{Flaw, Parsed, Parser, Writer, hole_len, require};
 use crate::language::{Kind, Take};
+use crate::like::IdPattern;
 use crate::outline::cut::Tag;
 use crate::outline::cut::lexers::{Cdata, Lexer};
 use crate::outline::defaults;
@@ -183,6 +184,16 @@ impl Parser<'_> {
         around: &Around,
         at: usize,
     ) -> Parsed<()> {
+        if let Writer::Swap(old) = self.writer
+            && within == Within::Text
+            && !opens_reference(&part.last_constant())
+        {
+            let is_named =
+                |piece: &&Piece| piece.hole().is_some_and(|it| it.kept_as.as_deref() == Some(name));
+            if let Some(kept) = old.iter().flat_map(|it| &it.pieces).find(is_named) {
+                return self.add_hole(part, kept.clone(), at);
+            }
+        }
         let is_allowed = match self.writer {
             Writer::Author => true,
             Writer::Addition if name == "digits" => !opens_reference(&part.last_constant()),
@@ -218,12 +229,31 @@ impl Parser<'_> {
         let key = (name.to_owned(), within, around.list);
         let hole = match self.holes.get(&key) {
             Some(hole) => hole.clone(),
-            None => Arc::new(self.hole(name, within, around).map_err(|cause| Flaw::new(at, cause))?),
+            None => {
+                let hole = self.hole(name, within, around).map_err(|cause| Flaw::new(at, cause))?;
+                let may_be_kept = within == Within::Text && !self.may_hide_word(name, &hole, around);
+                Arc::new(Hole { kept_as: may_be_kept.then(|| name.to_owned()), ..hole })
+            }
         };
         if self.holes.insert(key, hole.clone()).is_none() {
             self.count_states(&hole.table, at)?;
         }
         self.add_hole(part, Piece::Hole(hole), at)
+    }
+
+    /// Whether the hole `name` could hide a word from the lender, if a cheater moved it within its text.
+    fn may_hide_word(&self, name: &str, hole: &Hole, around: &Around) -> bool {
+        let of_name =
+            self.shape.fields.iter().find(|it| it.name == name.strip_prefix("like ").unwrap_or(name));
+        match of_name.filter(|_| hole.role.is_field() || name.starts_with("like ")) {
+            Some(field) if matches!(field.kind, Kind::Amount { .. } | Kind::Date { .. }) => false,
+            // A row that isn't taken shows nothing.
+            Some(field) if field.show && hole.role.is_field() && around.list.is_none() => false,
+            Some(field) => {
+                hole.untaken.is_some() || field.pattern.as_ref().is_none_or(IdPattern::has_free_letters)
+            }
+            None => hole.takes_words || name.starts_with("token "),
+        }
     }
 
     fn add_hole(&self, part: &mut Part, hole: Piece, at: usize) -> Parsed<()> {
@@ -246,6 +276,10 @@ impl Parser<'_> {
         match (keyword, rest) {
             ("any", "") => Ok(holes.any(Role::Unshown)),
             ("text", "") => Ok(holes.any(Role::Slot)),
+            _ if self.cursor.is_some_and(|it| it.name == name) => match within {
+                Within::Quotes { .. } => Ok(holes.cursor()),
+                _ => Err("a cursor stands in an attribute's quoted value, such as a link's".into()),
+            },
             ("digits", "") => Ok(holes.digits()),
             ("skip", "") => Err("{skip} is the whole content of an element that has its end tag".into()),
             _ if self.shape.fields.iter().any(|field| field.name == name) => {
@@ -322,8 +356,16 @@ impl Part {
         Vec::from_iter(bytes).into_iter().rev().flatten().copied().collect()
     }
 
+    /// Its fields and slots, in order.
+    pub fn own_holes(&self) -> impl Iterator<Item = &Hole> {
+        self.pieces
+            .iter()
+            .filter_map(Piece::hole)
+            .filter(|it| !matches!(it.role, Role::Blank | Role::Unshown))
+    }
+
     /// Whether it has holes that only the outline's author may write.
     pub fn has_own_holes(&self) -> bool {
-        self.roles().any(|role| !matches!(role, Role::Blank | Role::Unshown))
+        self.own_holes().next().is_some()
     }
 }

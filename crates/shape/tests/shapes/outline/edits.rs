@@ -188,9 +188,75 @@ fn no_edit_drops_a_field_or_a_rows_slot() {
     rig.refuses_everywhere(swap("<p>"));
     rig.refuses_everywhere(swap("<p title=\"{funds}\" title=\"{funds}\">"));
 
-    let page = PAGE.replace("<td>Trip</td>", "").replace("Hello", "Goodbye");
+    let page = PAGE.replace("<td>Trip</td>", "").replace("Hello Ada", "<b>Ada</b>");
     let unmet = Rig::new(OUTLINE, one()).shape.find_edits(&rig.pages(page.as_bytes()));
     assert!(matches!(unmet, Err(Unmet::At { fault: Fault::Differs, .. })), "{unmet:?}");
+}
+
+#[test]
+fn a_text_keeps_its_holes_if_its_constants_change() {
+    for (old, new, edit) in [
+        ("Hello {holder}", "Good evening, Ada de Marsh", "Good evening, {holder}"),
+        ("Hello {holder}", "Welcome back Ada de Marsh!", "Welcome back {holder}!"),
+        (
+            "Good morning, {holder}!",
+            "Good evening, Ada de Marsh! You have mail",
+            "Good evening, {holder}! You have mail",
+        ),
+        ("{holder} (private)", "Ada de Marsh (business)", "{holder} (business)"),
+        ("Balance: {funds}", "Owed on 3 May: $6,000.00 DR", "Owed on 3 May: {funds} DR"),
+        ("{funds}", "$6,000.00 CR", "{funds} CR"),
+        ("No. {digits} has {funds}", "Account 4711 holds $6,000.00", "Account {digits} holds {funds}"),
+        ("Seen on {date 12/31/2026}", "Last visit 01/09/2027", "Last visit {date 12/31/2026}"),
+        ("Hello {text}", "These are debts", "These are debts"),
+    ] {
+        let page = format!("<p>{new}</p>");
+        let edited = Rig::new(&format!("<p>{old}</p>"), json!({})).mended(&page);
+        assert_eq!(edited.changes(), [(swap(edit), false)]);
+        let values = edited.accepts(&page).into_values().flatten();
+        assert!(values.into_iter().all(|it| ["Ada de Marsh", "$6,000.00"].contains(&&*it.spelling)), "{new}");
+    }
+    let edited = Rig::new(OUTLINE, one()).mended(&PAGE.replace("$6,000.00", "$6,000.00 due"));
+    assert_eq!(edited.changes(), [(swap("{funds} due"), true)]);
+}
+
+#[test]
+fn a_kept_hole_hides_no_word_and_changes_no_value() {
+    let outline =
+        "<p>Hello {text}</p><p>Code {token 4}</p><p>No. {digits}</p><p>Sum {funds}</p><p>Of {holder}</p>";
+    let rig = Rig::new(outline, json!({}));
+    assert_eq!(
+        ["Account {digits}", "Total {funds}", "For {holder}"].map(|it| rig.wherever(&swap(it)).len()),
+        [1; 3]
+    );
+    for markup in [
+        "A{text}",
+        "Your {token 4}",
+        "&#{digits};",
+        "{digits} and {digits}",
+        "Sum -{funds}",
+        "Sum {funds}0",
+        "{funds} or {funds}",
+        "Sum {funds} {holder}",
+        "Of Dr {holder}",
+        "O{holder}",
+    ] {
+        rig.refuses_everywhere(swap(markup));
+    }
+    let mut hidden = super::text("<p>Of {holder}</p>", json!({}));
+    hidden["fields"]["holder"]["show"] = false.into();
+    Rig::of(&hidden).refuses_everywhere(swap("For {holder}"));
+    let in_rows = Rig::new("{rows accounts}<p>Of {holder}<b>{funds}</b></p>{end}", one());
+    in_rows.refuses_everywhere(swap("For {holder}"));
+    let in_cdata = Rig::new("<a><![CDATA[{holder}]]></a>", super::xml());
+    in_cdata.refuses_everywhere(swap("For {holder}"));
+
+    let beside_all =
+        Rig::new(&format!("<p>No. {{digits}}</p>{DEBTS}"), all()).wherever(&swap("Owed {digits}"));
+    assert_eq!(
+        Vec::from_iter(beside_all.iter().flat_map(|it| it.shape.edits()).map(|it| it.is_amendable)),
+        [false]
+    );
 }
 
 const DEBTS: &str = "<h1>Debts</h1><ul>{rows debts}<li>{text}<b>{debt}</b></li>{end}</ul>\

@@ -10,6 +10,7 @@ mod generate;
 mod language;
 mod lists;
 mod properties;
+mod scripts;
 mod secrets;
 mod skips;
 mod slots;
