@@ -112,7 +112,7 @@ impl Loan {
     fn fetch_with(
         &mut self,
         group: &[usize],
-        responses: impl AsRef<[u8]>,
+        responses: &(impl AsRef<[u8]> + ?Sized),
         change: impl FnOnce(&mut Recording),
     ) -> &mut Self {
         let request = self.template.fill_group(group, &self.values, self.has_marker).unwrap();

@@ -67,7 +67,7 @@ impl Case {
         self.body = body.as_ref().to_vec();
         let response = ok(&format!("Content-Type: {}\r\n", self.content_type), &self.body);
         self.loan.sessions.clear();
-        self.loan.fetch_with(&[0], response, |_| {});
+        self.loan.fetch_with(&[0], &response, |_| {});
         self
     }
 
