@@ -24,8 +24,18 @@ pub struct Outgoing(u16);
 /// A parcel that this party expects.
 pub struct Incoming(u16);
 
+/// The sizes to which a party tops up its flights.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pace {
+    /// With parcels that the other party needs soon.
+    pub early: usize,
+    /// With the others, which later round trips can carry too.
+    pub late: usize,
+}
+
 struct Unsent {
     lane: u16,
+    is_early: bool,
     bytes: Vec<u8>,
     from: usize,
 }
@@ -56,13 +66,14 @@ pub struct Channel {
     flight: usize,
     /// Whether anything was sent since then.
     spoke: bool,
-    /// The size to which a flight is topped up.
-    pace: usize,
+    pace: Pace,
+    /// Bulk that this flight carries whatever the pace.
+    granted: usize,
 }
 
 impl Channel {
-    /// A channel that accepts `allowance` bytes in all, and tops its flights up to `pace` bytes.
-    pub fn new(allowance: usize, pace: usize) -> Self {
+    /// A channel that accepts `allowance` bytes in all, and tops its flights up at this `pace`.
+    pub fn new(allowance: usize, pace: Pace) -> Self {
         Self {
             outbox: Vec::new(),
             inbox: VecDeque::new(),
@@ -75,16 +86,32 @@ impl Channel {
             flight: 0,
             spoke: false,
             pace,
+            granted: 0,
         }
     }
 
-    /// The bytes of posted parcels that have yet to be sent.
-    pub(super) fn unsent(&self) -> usize {
-        self.unsent.iter().map(|parcel| parcel.bytes.len() - parcel.from).sum()
+    /// The bytes of posted parcels that have yet to be sent, beyond those that this flight has been granted.
+    pub(super) fn ungranted(&self) -> usize {
+        let unsent: usize = self.unsent.iter().map(|parcel| parcel.bytes.len() - parcel.from).sum();
+        unsent.saturating_sub(self.granted)
     }
 
-    /// Changes the size to which flights are topped up.
-    pub fn set_pace(&mut self, pace: usize) {
+    /// Lets this flight carry `len` more bytes of bulk, whatever the pace.
+    pub(super) fn grant(&mut self, len: usize) {
+        self.granted += len;
+    }
+
+    /// Sends the queued messages, and then as much of the granted bulk as has been posted.
+    pub(super) async fn spend(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.flush(link).await?;
+        let size = self.flight + self.granted;
+        self.send_bulk(link, Pace { early: size, late: size }).await?;
+        self.granted = size - self.flight;
+        Ok(())
+    }
+
+    /// Changes the sizes to which flights are topped up.
+    pub fn set_pace(&mut self, pace: Pace) {
         self.pace = pace;
     }
 
@@ -107,7 +134,7 @@ impl Channel {
     /// Ends a turn after which the other party's next message is already on its way. A whole slice would delay
     /// the answer to that.
     pub(crate) async fn end_brief_flight(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        self.end_flight_at(link, self.pace / 4).await
+        self.end_flight_at(link, Pace { early: self.pace.early / 4, late: self.pace.late / 4 }).await
     }
 
     /// Whether a message has arrived that has yet to be received.
@@ -115,12 +142,12 @@ impl Channel {
         !self.inbox.is_empty()
     }
 
-    async fn end_flight_at(&mut self, link: &mut impl Link, size: usize) -> Result<(), Error> {
-        self.flush(link).await?;
+    async fn end_flight_at(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
+        self.spend(link).await?;
         if self.spoke {
-            self.send_bulk(link, size).await?;
+            self.send_bulk(link, pace).await?;
         }
-        (self.flight, self.spoke) = (0, false);
+        (self.flight, self.spoke, self.granted) = (0, false, 0);
         Ok(())
     }
 
@@ -153,14 +180,23 @@ impl Channel {
 
     /// Queues bulk. The other party must [`expect`](Self::expect) parcels in the same order.
     pub fn post(&mut self, bytes: Vec<u8>) -> Outgoing {
+        self.queue(bytes, false)
+    }
+
+    /// Queues bulk that travels at the [early pace](Pace::early).
+    pub fn post_early(&mut self, bytes: Vec<u8>) -> Outgoing {
+        self.queue(bytes, true)
+    }
+
+    fn queue(&mut self, bytes: Vec<u8>, is_early: bool) -> Outgoing {
         let parcel = self.reserve();
-        self.unsent.push_back(Unsent { lane: parcel.0, bytes, from: 0 });
+        self.unsent.push_back(Unsent { lane: parcel.0, is_early, bytes, from: 0 });
         parcel
     }
 
-    /// The same, ahead of all other bulk: for a parcel that the next one depends on.
+    /// Queues bulk ahead of all other: for a parcel that the next one depends on.
     pub fn post_first(&mut self, bytes: Vec<u8>) -> Outgoing {
-        let parcel = self.post(bytes);
+        let parcel = self.post_early(bytes);
         self.unsent.rotate_right(1);
         parcel
     }
@@ -184,8 +220,8 @@ impl Channel {
 
     /// Sends up to `len` more bytes of bulk now, whatever the pace.
     pub async fn hasten(&mut self, link: &mut impl Link, len: usize) -> Result<(), Error> {
-        self.flush(link).await?;
-        self.send_bulk(link, self.flight + len).await
+        self.grant(len);
+        self.spend(link).await
     }
 
     /// Makes room for the other party's next parcel.
@@ -217,7 +253,7 @@ impl Channel {
     /// Sends the queued messages and every posted parcel.
     pub async fn deliver_all(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.flush(link).await?;
-        self.send_bulk(link, usize::MAX).await
+        self.send_bulk(link, Pace { early: usize::MAX, late: usize::MAX }).await
     }
 
     /// Sends every posted parcel and waits for every expected one.
@@ -244,10 +280,11 @@ impl Channel {
         Ok(())
     }
 
-    /// Sends from the first parcels until the flight has `size` bytes.
-    async fn send_bulk(&mut self, link: &mut impl Link, size: usize) -> Result<(), Error> {
-        while self.flight < size
-            && let Some(mut parcel) = self.unsent.pop_front()
+    /// Sends from the first parcels until the flight has the size that `pace` gives the next one.
+    async fn send_bulk(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
+        while let Some(size) =
+            self.unsent.front().map(|next| if next.is_early { pace.early } else { pace.late })
+            && let Some(mut parcel) = self.unsent.pop_front_if(|_| self.flight < size)
         {
             let end = parcel.bytes.len().min(parcel.from.saturating_add(size - self.flight));
             self.transmit(link, parcel.lane, &parcel.bytes[parcel.from..end]).await?;

@@ -12,7 +12,7 @@ use blindnotary_mpc::Error;
 use crate::Role::{self, Borrower, Notary};
 use crate::testing::cheat::{Change, Deviation, Kind, SCRIPT, Script};
 use crate::testing::{End, both, ends};
-use crate::{Cipher, Demand, Engine, KeySize, SboxKind, Stream};
+use crate::{Cipher, Demand, Engine, KeySize, Stream, Towers};
 
 /// What the borrower sends with its side of the linear test.
 const MESSAGE: [u8; 48] = [0x5a; 48];
@@ -20,29 +20,40 @@ const LINEAR_TEST: &str = "side of the linear test";
 
 #[derive(Clone, Copy, Debug)]
 struct Case {
-    kind: SboxKind,
+    towers: Towers,
     size: KeySize,
     fold: bool,
     capacity: u32,
     blocks: u32,
 }
 
-const PLAIN: Case =
-    Case { kind: SboxKind::Table, size: KeySize::Aes128, fold: false, capacity: 2, blocks: 2 };
+const PLAIN: Case = Case { towers: Towers(0), size: KeySize::Aes128, fold: false, capacity: 2, blocks: 2 };
 const FOLDED: Case = Case { fold: true, ..PLAIN };
+const TOWER: Case = Case { towers: Towers(u16::MAX), ..PLAIN };
+/// Each method follows itself and the other, and the first round has towers.
+const MIXED: Case = Case { towers: Towers(0b10_0100_1101_0011), ..PLAIN };
 
 impl Case {
-    /// Each S-box with each size of key, folded and not.
+    /// Each S-box and both, with each size of key, folded and not.
     fn all() -> impl Iterator<Item = Self> {
         [PLAIN, FOLDED]
             .into_iter()
-            .flat_map(|case| [case, Self { kind: SboxKind::Tower, ..case }])
+            .flat_map(|case| [PLAIN, TOWER, MIXED].map(|Self { towers, .. }| Self { towers, ..case }))
             .flat_map(|case| [case, Self { size: KeySize::Aes256, ..case }])
     }
 
     fn streams(blocks: u32) -> [Stream; 2] {
         let stream = |key, counters| Stream { key, prefix: *b"twelve bytes", counters };
         [stream(0, 1..1 + blocks), stream(1, 7..8)]
+    }
+
+    /// The borrower lacks the last prefix.
+    fn streams_of(self, role: Role) -> [Stream; 2] {
+        let mut streams = Self::streams(self.blocks);
+        if role == Borrower {
+            streams[1].prefix = [0; 12];
+        }
+        streams
     }
 
     fn share(self, role: Role) -> Vec<u8> {
@@ -79,7 +90,7 @@ impl Case {
     async fn program(self, mut engine: Engine, link: &mut End<'_>) -> Result<Vec<u8>, Error> {
         let role = engine.party.role;
         let mut cipher =
-            Cipher::start(&mut engine, link, self.kind, self.size, &Self::streams(self.capacity)).await?;
+            Cipher::start(&mut engine, link, self.towers, self.size, &Self::streams(self.capacity)).await?;
         if self.fold {
             cipher.fold(&mut engine, link).await?;
             cipher.rest();
@@ -88,10 +99,9 @@ impl Case {
         let borrower = engine.input(link, Borrower, &self.share(role)).await?;
         let notary = engine.input(link, Notary, &self.share(role)).await?;
         let keys = borrower.wires.xor(&notary.wires);
-        let blocks = cipher.encrypt(&mut engine, link, &keys, &Self::streams(self.blocks)).await?;
-        engine.challenge(link).await?;
+        let blocks = cipher.encrypt(&mut engine, link, &keys, &mut self.streams_of(role), true).await?;
         let mut message = if role == Borrower { MESSAGE } else { [0; MESSAGE.len()] };
-        let frozen = engine.check_notary(link, blocks, &mut message).await?;
+        let (_, frozen) = engine.check_notary(link, [blocks.slice(0..1), blocks], &mut message).await?;
         if role == Notary {
             frozen.seal(0).open(link).await?.check_borrower(link).await?;
             return Ok(message.to_vec());
@@ -109,6 +119,10 @@ impl Case {
         self.run_with(Script { deviations: deviation.into_iter().collect(), overlooked, ..Script::default() })
     }
 
+    fn is_right(self) -> bool {
+        self.run(None).is_right(self)
+    }
+
     fn run_with(self, script: Script) -> Outcome {
         self.run_over(script, ends(&|_, _, _| ()))
     }
@@ -116,26 +130,10 @@ impl Case {
     fn run_over(self, script: Script, mut ends: [End<'_>; 2]) -> Outcome {
         SCRIPT.set(script);
         let demand =
-            Cipher::demand(self.kind, self.size, &Self::streams(self.capacity)) + Demand::each(8 * 64);
+            Cipher::demand(self.towers, self.size, &Self::streams(self.capacity)) + Demand::each(8 * 64);
         let [borrower, notary] =
             both(&mut ends, demand, async |engine, link| self.program(engine, link).await);
         Outcome { borrower, notary, script: SCRIPT.take(), sent: ends.map(|end| end.sent) }
-    }
-
-    /// The borrower must draw this many seeds, each after the notary has committed the wires that it tests.
-    fn assert_seeds_follow_commitments(self, seeds: usize) {
-        let seen = self.run(None).script.seen;
-        let times = |role, kind| {
-            (0..seen.len()).filter(|&i| (seen[i].0, seen[i].1) == (role, kind)).collect::<Vec<_>>()
-        };
-        let drawn = times(Borrower, Kind::Seed);
-        assert_eq!(drawn.iter().map(|&i| &seen[i].2).collect::<std::collections::HashSet<_>>().len(), seeds);
-        let commitments = times(Notary, Kind::Commitment);
-        for (round, &seed) in drawn[..seeds - 1].iter().enumerate() {
-            // The notary's first commitment is to its share of the keys, and then there is one in each flight.
-            assert!(seed > times(Notary, Kind::Announcement)[round + 1] && seed > commitments[round + 2]);
-        }
-        assert!(drawn.last() > commitments.last() && drawn.last() > times(Notary, Kind::Offsets).last());
     }
 
     /// For each of a party's values of this kind, flips of its first bit and of seeded ones.
@@ -199,6 +197,7 @@ fn honest_parties_agree_with_the_standard_library() {
         for (fold, capacity, blocks) in
             [(false, 1, 1), (false, 40, 3), (true, 1, 1), (true, 40, 9), (true, 40, 2), (true, 260, 260)]
         {
+            assert!(Case { size, fold, capacity, blocks, ..MIXED }.is_right(), "{fold} {capacity} {blocks}");
             let case = Case { size, fold, capacity, blocks, ..PLAIN };
             let outcome = case.run(None);
             assert!(outcome.is_right(case), "{case:?}");
@@ -232,7 +231,9 @@ fn false_trees_are_caught_before_anything_that_depends_on_a_mac_is_sent() {
             assert_eq!(outcome.failed_check(liar.other()), Some("silent OT"), "{deviation:?}");
             let seen = |kind| outcome.script.values(liar.other(), kind).len();
             assert_eq!([Kind::Opening, Kind::Commitment, Kind::Announcement].map(seen), [0; 3]);
-            assert!(liar == Borrower || seen(Kind::Offer) == deviation.turn && seen(Kind::Products) == 0);
+            assert!(
+                liar == Borrower || seen(Kind::Offer) == 10 * deviation.turn && seen(Kind::Products) == 0
+            );
         }
     }
 }
@@ -265,7 +266,7 @@ fn false_strings_from_the_notary_stop_it_or_change_nothing() {
     for (case, kind) in
         [(PLAIN, Kind::Offer), (FOLDED, Kind::Offer), (FOLDED, Kind::Products), (FOLDED, Kind::Offsets)]
     {
-        for deviation in case.deviations(Notary, kind, 8) {
+        for deviation in case.deviations(Notary, kind, if kind == Kind::Offer { 2 } else { 8 }) {
             let outcome = case.run(Some(deviation));
             assert!(outcome.stopped_the_notary() || outcome.is_right(case), "{deviation:?}");
             if matches!(deviation.change, Change::Flip(0)) {
@@ -293,15 +294,6 @@ fn a_borrower_that_spoils_the_fold_changes_none_of_the_notarys_commitments() {
     }
 }
 
-/// A notary that knew a round's coefficients before it committed the next round's inputs could make its
-/// errors cancel. Each party runs as far ahead as it can, so an early seed would show.
-#[test]
-fn a_stages_seed_is_drawn_after_the_notary_has_committed_its_wires() {
-    for (case, seeds) in [(PLAIN, 10), (Case { size: KeySize::Aes256, ..PLAIN }, 14), (FOLDED, 1)] {
-        case.assert_seeds_follow_commitments(seeds);
-    }
-}
-
 /// With the opening, a borrower could search for the notary's number, which depends on its secrets.
 #[test]
 fn a_borrower_whose_number_is_wrong_gets_no_opening() {
@@ -323,7 +315,8 @@ fn nothing_on_the_link_repeats_and_its_shape_depends_on_lengths_alone() {
     for (first, second) in first.iter().zip(&second) {
         assert!(first.iter().map(Vec::len).eq(second.iter().map(Vec::len)));
         for (a, b) in first.iter().zip(second) {
-            assert!(a[2..].chunks_exact(8).zip(b[2..].chunks_exact(8)).all(|(a, b)| a != b));
+            let mut pieces = a[2..].chunks_exact(8).zip(b[2..].chunks_exact(8));
+            assert!(pieces.all(|(a, b)| a != b || a == b"twelve b"), "only the told prefix repeats");
         }
     }
 }

@@ -12,6 +12,7 @@ use blindnotary_mpc::equality::{Answered, Committed};
 use blindnotary_mpc::{Error, Link};
 
 use super::packing::{low_bits, pack, unpack};
+use super::party::to_element;
 use super::quicksilver::{MASK, Prover, Verifier, truncate};
 use super::release::{Frozen, Kept};
 use super::transfer::Transfer;
@@ -97,6 +98,12 @@ struct Entry {
     shortcut: Option<Box<dyn Shortcut>>,
 }
 
+/// The seed of some constraints' coefficients, and the hash of their transfers.
+pub(super) struct Challenge {
+    seed: Gf128,
+    transfer: Transfer,
+}
+
 /// Groups that have their seed. Their arithmetic can wait until this party's next flight has left.
 struct Challenged {
     seed: Gf128,
@@ -113,7 +120,7 @@ enum Side {
 impl Demand {
     /// The linear test's transfers for this many wires.
     pub(super) fn tested(wires: usize) -> Self {
-        Self::bulk(WIDTH * wires / 8)
+        Self::late(WIDTH * wires / 8)
     }
 }
 
@@ -133,19 +140,20 @@ impl List {
 }
 
 impl Engine {
-    /// Starts checking the constraints added since the last call, so that the notary's transfers
-    /// travel while the session goes on. Their wires are committed, so their errors are fixed.
-    pub async fn challenge(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        self.challenge_lazily(link).await?;
-        self.test_challenged();
-        Ok(())
-    }
-
-    /// The messages of [`challenge`](Self::challenge), without its arithmetic.
-    pub(super) async fn challenge_lazily(&mut self, link: &mut impl Link) -> Result<(), Error> {
+    /// Starts checking the constraints added since the last call, so that the notary's transfers travel while the
+    /// session goes on. Their wires are committed, so their errors are fixed. The arithmetic is left for later.
+    pub(super) async fn challenge(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.fold_challenged();
-        let seed = self.send_seed();
-        let seed = self.recv_seed(link, seed).await?;
+        let seed = if self.party.role == Role::Borrower {
+            #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
+            let mut seed = random();
+            deviate!(Role::Borrower, Seed, &mut seed);
+            self.party.channel.send(&seed);
+            seed
+        } else {
+            self.party.channel.recv_array(link).await?
+        };
+        let seed = Gf128::from_bytes(seed);
         let channel = &mut self.party.channel;
         let shortcuts = self.list.unchallenged.iter().filter_map(|entry| entry.shortcut.as_ref());
         let messages = if self.party.role == Role::Borrower {
@@ -160,6 +168,39 @@ impl Engine {
         self.start_checks(link).await?;
         let entries = self.list.unchallenged.drain(..).map(|entry| (entry, self.party.transfer(PURPOSE)));
         self.list.unfolded = Some(Challenged { seed, messages, entries: entries.collect() });
+        Ok(())
+    }
+
+    /// A challenge that takes no message. It hashes all that has fixed either party's bits, and the constraints'
+    /// public `constants`. The notary can try many, so only constraints whose coefficients have 128 bits may take it.
+    pub(super) fn hashed_stage(&mut self, constants: &[u8]) -> Challenge {
+        let mut hasher = self.party.hasher("stage");
+        for history in self.history.iter() {
+            hasher.update(history.finalize().as_bytes());
+        }
+        #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
+        let mut seed = to_element(hasher.update(constants)).to_bytes();
+        deviate!(self.party.role, HashedSeed, &mut seed);
+        Challenge { seed: Gf128::from_bytes(seed), transfer: self.party.transfer(PURPOSE) }
+    }
+
+    /// Adds a group whose last part, the `rest`, has this challenge.
+    pub(super) fn push_challenged(
+        &mut self,
+        Challenge { seed, transfer }: Challenge,
+        group: impl Constraints + 'static,
+        rest: impl Shortcut + 'static,
+    ) {
+        self.fold_challenged();
+        let entry = Entry { group: Box::new(group), shortcut: Some(Box::new(rest)) };
+        self.list.unfolded =
+            Some(Challenged { seed, messages: Vec::new(), entries: vec![(entry, transfer)] });
+    }
+
+    /// Sends the queued messages, and behind them does the linear test's arithmetic so far.
+    pub async fn catch_up(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.party.channel.flush(link).await?;
+        self.test_challenged();
         Ok(())
     }
 
@@ -192,43 +233,9 @@ impl Engine {
         }
     }
 
-    /// For the borrower: draws a seed and queues it. Every wire that it will test must be committed.
-    pub(super) fn send_seed(&mut self) -> Option<Gf128> {
-        #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
-        let mut seed = (self.party.role == Role::Borrower).then(random::<16>)?;
-        deviate!(Role::Borrower, Seed, &mut seed);
-        self.party.channel.send(&seed);
-        Some(Gf128::from_bytes(seed))
-    }
-
-    /// The seed that the borrower `sent`.
-    pub(super) async fn recv_seed(
-        &mut self,
-        link: &mut impl Link,
-        sent: Option<Gf128>,
-    ) -> Result<Gf128, Error> {
-        match sent {
-            Some(seed) => Ok(seed),
-            None => self.party.channel.recv_array(link).await.map(Gf128::from_bytes),
-        }
-    }
-
-    /// Tests a part of a group before the whole is on the list, and sends as much bulk as that adds.
-    pub(super) async fn test_early(
-        &mut self,
-        link: &mut impl Link,
-        seed: Gf128,
-        part: &mut impl Tested,
-    ) -> Result<(), Error> {
-        self.test_part(seed, part);
-        let added = if self.party.role == Role::Notary { WIDTH * viewed_len(&part.choices()) } else { 0 };
-        self.party.channel.hasten(link, added).await
-    }
-
-    /// Tests a part of a group before the whole is on the list, and leaves its bulk to the channel's pace.
-    pub(super) fn test_part(&mut self, seed: Gf128, part: &mut impl Tested) {
+    /// Tests a part of a group before the whole is on the list.
+    pub(super) fn test_part(&mut self, Challenge { seed, transfer }: Challenge, part: &mut impl Tested) {
         self.fold_challenged();
-        let transfer = self.party.transfer(PURPOSE);
         let (side, _) = &mut **self.list.checks.as_mut().expect("the checks have started");
         side.reseed(seed);
         side.fold(&mut self.party, transfer, part);
@@ -255,20 +262,22 @@ impl Engine {
     /// holds, and tells the notary nothing. The release will also open `outputs`.
     ///
     /// The borrower's `message` travels with its side of the test, under a key that the notary has
-    /// only if it passes. The notary's `message` is overwritten with it. The notary's last words stay
-    /// queued, for the caller to flush with its own.
+    /// only if it passes. The notary's `message` is overwritten with it. The borrower opens `shown` in the same
+    /// flight, and the notary gets their value. The notary's last words stay queued, for the caller to flush with its own.
     pub async fn check_notary(
         mut self,
         link: &mut impl Link,
-        outputs: Wires,
+        [shown, outputs]: [Wires; 2],
         message: &mut [u8],
-    ) -> Result<Frozen, Error> {
+    ) -> Result<(Secret<u8>, Frozen), Error> {
         assert!(self.list.unchallenged.is_empty(), "every constraint must be challenged");
         self.test_challenged();
         let hasher = self.party.hasher("equality");
         let (side, mut kept) = *self.list.checks.expect("the list has been challenged");
         let mut party = self.party;
         drop(self.supply);
+        let mut opening = party.opening();
+        let mut value = Secret::default();
         match side {
             Side::Notary { prover, pads, parcels } => {
                 let [a0, a1] = prover.answer();
@@ -280,6 +289,7 @@ impl Engine {
                 }
                 party.channel.flush(link).await?;
                 self.list.unkept.into_iter().for_each(|group| kept.add(group));
+                value = party.recv_opening(link, opening, &[&shown]).await?;
                 let header = party.channel.recv_array(link).await?;
                 party.require(committed.matches(&header), "side of the linear test")?;
                 message.copy_from_slice(&party.channel.recv(link, message.len()).await?);
@@ -302,13 +312,15 @@ impl Engine {
                 deviate!(Role::Borrower, Delivered, message);
                 let mut sealed = message.to_vec();
                 let (answered, header) = Answered::new(hasher, commitment, own, &mut sealed)?;
+                opening.add(&shown);
+                party.send_opening(opening);
                 party.channel.send(&header);
                 party.channel.send(&sealed);
                 let opening = party.channel.recv_array(link).await?;
                 party.require(answered.accepts(opening), "part of the computation")?;
             }
         }
-        Ok(Frozen::new(party, kept, outputs, self.deferred))
+        Ok((value, Frozen::new(party, kept, outputs, self.deferred)))
     }
 }
 

@@ -81,7 +81,7 @@ impl Party {
                 #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
                 let mut tables = garbler.finish();
                 deviate!(Role::Notary, Tables, &mut tables);
-                Side::Garbler { tables: self.channel.post(tables), labels, permute_bits }
+                Side::Garbler { tables: self.channel.post_early(tables), labels, permute_bits }
             }
             Role::Borrower => {
                 Side::Evaluator { tables: self.channel.expect(gate::tables_len(circuit.ands())), hash_key }
@@ -143,7 +143,7 @@ impl Engine {
             Role::Notary => Owned { owner: Role::Borrower, wires: opened, value: Secret::default() },
         };
         self.list.push(SharedCircuit { circuit, inputs, results });
-        self.challenge_lazily(link).await?;
+        self.challenge(link).await?;
         Ok((outputs, opened))
     }
 

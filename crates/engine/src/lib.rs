@@ -45,8 +45,8 @@ use std::mem::take;
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
 
-pub use self::aes::{Cipher, KeySize, SboxKind, Stream};
-pub use self::channel::{Channel, Incoming, Outgoing};
+pub use self::aes::{Cipher, KeySize, Stream, Towers};
+pub use self::channel::{Channel, Incoming, Outgoing, Pace};
 pub use self::connect::Connecting;
 use self::extension::Extension;
 pub use self::extension::Start;
@@ -99,19 +99,40 @@ impl Engine {
     /// Passes on a value that nothing vouches for. The other party's `value` gives only the length.
     pub async fn tell(&mut self, link: &mut impl Link, teller: Role, value: &[u8]) -> Result<Vec<u8>, Error> {
         if self.party.role != teller {
-            // The borrower's next steps would do this arithmetic with the notary waiting.
             if teller == Role::Notary {
-                self.party.channel.end_flight(link).await?;
-                self.fold_challenged();
-                self.supply.fill_free();
+                self.look_ahead(link).await?;
             }
-            return self.party.channel.recv(link, value.len()).await;
+            return self.recv_binding(link, value.len()).await;
         }
         #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
         let mut value = value.to_vec();
         deviate!(teller, Told, &mut value);
-        self.party.channel.send(&value);
+        self.send_binding(&value);
         Ok(value)
+    }
+
+    /// For the borrower: ends its flight, and behind it does arithmetic that its next steps would do with the notary
+    /// waiting.
+    pub async fn look_ahead(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        if self.party.role == Role::Borrower {
+            self.party.channel.end_flight(link).await?;
+            self.fold_challenged();
+            self.supply.fill_free();
+        }
+        Ok(())
+    }
+
+    /// Sends a message that every later hashed challenge covers.
+    fn send_binding(&mut self, message: &[u8]) {
+        self.history[self.party.role as usize].update(message);
+        self.party.channel.send(message);
+    }
+
+    /// Receives what the other party's [`send_binding`](Self::send_binding) sent.
+    async fn recv_binding(&mut self, link: &mut impl Link, len: usize) -> Result<Vec<u8>, Error> {
+        let message = self.party.channel.recv(link, len).await?;
+        self.history[self.party.role.other() as usize].update(&message);
+        Ok(message)
     }
 
     /// Opens wires to one party, which checks the other's shares against its commitments at once.
@@ -142,13 +163,12 @@ impl Engine {
     /// Like [`announce`](Self::announce), with `random` bits that were drawn ahead.
     fn announce_with(&mut self, random: Held, bits: &[u8]) -> Held {
         let (held, masked) = self.mask_with(random, bits);
-        self.history[self.party.role as usize].update(&masked);
-        self.party.channel.send(&masked);
+        self.send_binding(&masked);
         held
     }
 
-    /// Like [`announce`](Self::announce), for the caller to send as bulk. That may arrive late, so the history leaves
-    /// it out, and these bits must be no input of a local circuit.
+    /// Like [`announce`](Self::announce), for the caller to send as bulk. That may arrive late, so the caller adds
+    /// it to the history at the step where it is collected.
     async fn mask(&mut self, link: &mut impl Link, bits: &[u8]) -> Result<(Held, Vec<u8>), Error> {
         let random = self.draw_own(link, bits.len()).await?;
         Ok(self.mask_with(random, bits))
@@ -175,9 +195,8 @@ impl Engine {
         link: &mut impl Link,
         mut keys: Secret<Gf128>,
     ) -> Result<Secret<Gf128>, Error> {
-        let masked = self.party.channel.recv(link, keys.len() / 8).await?;
+        let masked = self.recv_binding(link, keys.len() / 8).await?;
         shift_keys(&mut keys, &masked, *self.party.delta);
-        self.history[self.party.role.other() as usize].update(&masked);
         Ok(keys)
     }
 

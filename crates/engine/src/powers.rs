@@ -105,7 +105,7 @@ pub struct PendingPowers {
 
 /// The notary's commitment to its shares, and before that to its factor and the inverse, whose MACs or keys are here.
 enum Last {
-    Notary(Outgoing, Held),
+    Notary(Outgoing, blake3::Hash, Held),
     Borrower(Incoming, Secret<Gf128>),
 }
 
@@ -128,7 +128,9 @@ impl Engine {
             let keys = self.hear(link, shares.len()).await?;
             let (factor, first) = self.mask(link, &inverses).await?;
             let (own, second) = self.mask(link, &shares).await?;
-            (own, keys, Last::Notary(self.party.channel.post_first([first, second].concat()), factor))
+            let masked = [first, second].concat();
+            let hash = blake3::hash(&masked);
+            (own, keys, Last::Notary(self.party.channel.post_first(masked), hash, factor))
         } else {
             let own = self.announce(link, &shares).await?;
             let parcel = self.party.channel.expect(inverses.len() + shares.len());
@@ -143,18 +145,19 @@ impl PendingPowers {
     /// Takes the notary's commitment, and adds the constraints to the list.
     pub async fn finish(self, engine: &mut Engine, link: &mut impl Link) -> Result<Powers, Error> {
         let Self { highest, borrower, own, mut keys, last } = self;
-        let notary = match last {
-            Last::Notary(parcel, mut factor) => {
+        let (hash, notary) = match last {
+            Last::Notary(parcel, hash, mut factor) => {
                 engine.party.channel.deliver(link, parcel).await?;
-                engine.alone(&factor.bits, take(&mut factor.macs))
+                (hash, engine.alone(&factor.bits, take(&mut factor.macs)))
             }
             Last::Borrower(parcel, mut factor) => {
                 let masked = engine.party.channel.collect(link, parcel).await?;
                 shift_keys(&mut factor, &masked[..2 * BYTES], *engine.party.delta);
                 shift_keys(&mut keys, &masked[2 * BYTES..], *engine.party.delta);
-                Engine::unknown(take(&mut factor))
+                (blake3::hash(&masked), Engine::unknown(take(&mut factor)))
             }
         };
+        engine.history[Role::Notary as usize].update(hash.as_bytes());
         let shared = engine.join(own, keys);
 
         let mut powers = Secret::new(vec![Element::default(); highest]);

@@ -19,6 +19,8 @@ pub struct Demand {
     /// The borrower's bits for a deferred circuit, which `borrower` leaves out.
     aside: usize,
     bulk: usize,
+    /// Bulk that the borrower needs only once the keys exist, which `bulk` leaves out.
+    late: usize,
 }
 
 impl Demand {
@@ -45,10 +47,20 @@ impl Demand {
         Self { bulk: bytes, ..Self::default() }
     }
 
+    /// Bytes that the notary sends, and that can wait until the keys exist.
+    pub(super) fn late(bytes: usize) -> Self {
+        Self { late: bytes, ..Self::default() }
+    }
+
+    /// The part of the [download](Self::download) that can wait until the keys exist.
+    pub fn late_download(self) -> usize {
+        self.late
+    }
+
     /// The bytes that the notary sends for all this work: the bulk, the trees from which the borrower's bits grow,
     /// and its commitments to its own. Short messages are left out.
     pub fn download(self) -> usize {
-        self.bulk + silent::trees_len(self.batches(Role::Borrower)) + self.notary / 8
+        self.bulk + self.late + silent::trees_len(self.batches(Role::Borrower)) + self.notary / 8
     }
 
     /// Those that are taken in turn, and those that are set aside.
@@ -70,6 +82,7 @@ impl Add for Demand {
             notary: self.notary + other.notary,
             aside: self.aside + other.aside,
             bulk: self.bulk + other.bulk,
+            late: self.late + other.late,
         }
     }
 }

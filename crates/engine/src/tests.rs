@@ -13,7 +13,7 @@ use crate::circuit::{Hash, LANES, words};
 #[test]
 fn one_key_gives_other_pads_at_every_position_and_in_every_use() {
     let delta = Gf128(9);
-    let mut party = Party::new(Role::Notary, Channel::new(0, 0), delta, [1; 32]);
+    let mut party = Party::new(Role::Notary, Channel::new(0, Pace::default()), delta, [1; 32]);
     let mut pads = HashSet::new();
     for _ in 0..2 {
         let mut transfer = party.transfer("the same purpose");

@@ -2,8 +2,9 @@
 
 use std::mem::replace;
 
+use blindnotary_crypto::Gf128;
 use blindnotary_engine::{
-    Channel, Connecting, Demand, Engine, Frozen, Owned, Powers, Role, SboxKind, Secret, Start,
+    Channel, Connecting, Demand, Engine, Frozen, Pace, Powers, Role, Secret, Start, Wires,
 };
 use blindnotary_mpc::{Error, Link};
 use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block};
@@ -23,27 +24,19 @@ pub(crate) fn demand(plan: Plan) -> Demand {
     let mode = plan.mode();
     let for_schedule = match mode.suite.version() {
         Version::Tls12 => v12::Schedule::demand(mode),
-        Version::Tls13 => v13::Schedule::demand(mode.group),
+        Version::Tls13 => v13::Schedule::demand(plan),
     };
     KeyShare::demand(mode.group) + for_schedule + Records::demand(plan)
 }
 
-/// A party's channel: the most that it accepts in a session, and the size of its flights while it
-/// has bulk to send. Those spread the bulk evenly over the round trips up to the first round of AES.
+/// A party's channel, with the most that it accepts in a session.
 pub(crate) fn channel(role: Role, plan: Plan) -> Channel {
     let bytes = plan.cost().traffic;
-    // The rounds of AES carry what is left, and towers have more flights for that.
-    let flights = if plan.sbox() == SboxKind::Table { 13 } else { 15 };
+    let upload = 6144 + 3 * plan.request_capacity();
     match role {
-        Role::Borrower => Channel::new(bytes * 3 / 2, 6144 + 3 * plan.request_capacity()),
-        Role::Notary => Channel::new(bytes / 6, bytes / flights),
+        Role::Borrower => Channel::new(bytes * 3 / 2, Pace { early: upload, late: upload }),
+        Role::Notary => Channel::new(bytes / 6, plan.pace()),
     }
-}
-
-/// The size of the notary's flights once the set-up's bulk has gone. All that is left is the key
-/// schedule's linear test, which doesn't grow with the request.
-fn settled_pace(plan: Plan) -> usize {
-    Plan::new(plan.mode(), 0).map_or(0, |least| least.cost().traffic / 42)
 }
 
 enum Schedule {
@@ -89,7 +82,7 @@ impl Preparing {
         let party = &mut connecting.party;
         let schedule = match mode.suite.version() {
             Version::Tls12 => Schedule::Tls12(v12::Schedule::prepare(party, mode).into()),
-            Version::Tls13 => Schedule::Tls13(v13::Schedule::prepare(party, mode.group).into()),
+            Version::Tls13 => Schedule::Tls13(v13::Schedule::prepare(party, plan).into()),
         };
         party.channel.end_flight(link).await?;
         Ok(Self { connecting, session, context, plan, schedule })
@@ -132,7 +125,7 @@ impl SetUp {
         *pending = PendingRecords::Finished(records);
         engine.rest();
         if engine.party.role() == Role::Notary {
-            engine.party.channel.set_pace(settled_pace(*plan));
+            engine.party.channel.set_pace(plan.settled_pace());
             engine.party.channel.send(&[0]);
         } else {
             engine.party.channel.recv(link, 1).await?;
@@ -228,7 +221,7 @@ impl Keying {
     ) -> Result<Unchecked, Error> {
         let Self { mut engine, session, plan, random_salt, half, records } = self;
         let most = request_len.unwrap_or(plan.request_capacity());
-        let keyed = records.run(&mut engine, link, &derived, fingerprint_block(&session), most).await?;
+        let keyed = records.run(&mut engine, link, &mut derived, fingerprint_block(&session), most).await?;
         let message = &mut derived.finished;
         deviate!(engine.party.role(), Plaintext, message);
         let finished = match keyed.finished {
@@ -243,12 +236,20 @@ impl Keying {
             client_iv: derived.client_iv,
             server_iv: derived.server_iv,
             finished: derived.finished,
-            fingerprints: keyed.fingerprints.value().to_vec().into(),
+            fingerprints: Secret::default(),
             sent_hash: [0; 32],
         };
-        let Keyed { tagger, request, fingerprints, .. } = keyed;
+        let Keyed { tagger, request, fingerprints, offset, .. } = keyed;
         let unsent = Unsent { plan, tagger, nonce: request, finished: finished.ciphertext };
-        Ok(Unchecked { engine, unsent, request_len, fingerprints, finished: finished.record, witness })
+        Ok(Unchecked {
+            engine,
+            unsent,
+            request_len,
+            fingerprints,
+            offset,
+            finished: finished.record,
+            witness,
+        })
     }
 }
 
@@ -257,7 +258,8 @@ pub(crate) struct Unchecked {
     engine: Box<Engine>,
     unsent: Unsent,
     pub request_len: RequestLen,
-    fingerprints: Owned,
+    fingerprints: Wires,
+    offset: Wires,
     /// The client's Finished record. Empty in TLS 1.3.
     pub finished: Vec<u8>,
     witness: Witness,
@@ -267,22 +269,37 @@ impl Unchecked {
     /// Checks the notary, which gets the request's ciphertext only by passing, and then tags that. The
     /// notary passes no bytes, and only the borrower gets the record.
     pub async fn seal(
-        mut self,
+        self,
         link: &mut impl Link,
         request: &[u8],
     ) -> Result<(Vec<u8>, Frozen, Witness), Error> {
         let mut ciphertext = self.unsent.nonce.encrypt(request);
-        let mut frozen =
-            self.engine.check_notary(link, self.fingerprints.wires().clone(), &mut ciphertext).await?;
-        let record = self.unsent.tag(&mut frozen.party, link, ciphertext, &mut self.witness).await?;
-        Ok((record, frozen, self.witness))
+        let (unsent, mut frozen, mut witness) = self.check(link, &mut ciphertext).await?;
+        let record = unsent.tag(&mut frozen.party, link, ciphertext, &mut witness).await?;
+        Ok((record, frozen, witness))
     }
 
     /// Checks the notary, and leaves the request for later.
     pub async fn pause(self, link: &mut impl Link) -> Result<(Unsent, Frozen, Witness), Error> {
-        let mut frozen = self.engine.check_notary(link, self.fingerprints.wires().clone(), &mut []).await?;
+        let (unsent, mut frozen, witness) = self.check(link, &mut []).await?;
         frozen.party.channel.flush(link).await?;
-        Ok((self.unsent, frozen, self.witness))
+        Ok((unsent, frozen, witness))
+    }
+
+    /// The borrower's check, with which the notary gets H + g and the fingerprints.
+    async fn check(
+        self,
+        link: &mut impl Link,
+        ciphertext: &mut [u8],
+    ) -> Result<(Unsent, Frozen, Witness), Error> {
+        let Self { engine, mut unsent, fingerprints, offset, mut witness, .. } = self;
+        let shown = Wires::concat(&[&offset, &fingerprints]);
+        let (shown, frozen) = engine.check_notary(link, [shown, fingerprints], ciphertext).await?;
+        if let Some((&offset, fingerprints)) = shown.split_first_chunk() {
+            unsent.tagger.offset = Some(Gf128::from_bytes(offset));
+            witness.fingerprints = fingerprints.to_vec().into();
+        }
+        Ok((unsent, frozen, witness))
     }
 }
 

@@ -19,6 +19,7 @@ macro_rules! deviate {
 
 pub mod borrower;
 mod failure;
+mod flights;
 mod hello;
 mod hmac;
 mod joint;
@@ -36,6 +37,7 @@ mod warm;
 
 pub use blindnotary_mpc::{Error, Link, LinkError, MAX_FRAME};
 pub use blindnotary_tls::Mode;
+pub use flights::Path;
 pub use message::VERSION;
 pub use plan::{Cost, MAX_REQUEST, Plan};
 pub use warm::WARM_UPS;

@@ -1,6 +1,6 @@
 //! The session's own messages. Everything else on the link belongs to a step of the engine.
 
-use blindnotary_engine::{Channel, SboxKind};
+use blindnotary_engine::Channel;
 use blindnotary_mpc::{Error, Link, ot};
 use blindnotary_statement::client_random;
 use blindnotary_tls::{Mode, Point, Version, v12};
@@ -12,9 +12,6 @@ use crate::plan::Plan;
 /// The version of the joint computation. Any change to its steps, or to the statement's version, changes this.
 pub const VERSION: u8 = 11;
 
-/// The bit of an offer's capacity that asks for tower S-boxes.
-const TOWER: u16 = 1 << 15;
-
 /// What the borrower's hello proposes.
 #[derive(Clone)]
 pub(crate) struct Offer {
@@ -24,18 +21,19 @@ pub(crate) struct Offer {
 
 impl Offer {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let flag = if self.plan.sbox() == SboxKind::Tower { TOWER } else { 0 };
-        let capacity = (self.plan.request_capacity() as u16 | flag).to_be_bytes();
-        [&[VERSION], &canonical::encode(&self.plan.mode())[..], &capacity, &self.first].concat()
+        let capacity = (self.plan.request_capacity() as u16).to_be_bytes();
+        let methods = [self.plan.tower_rounds(), self.plan.is_chained().into()];
+        [&[VERSION], &canonical::encode(&self.plan.mode())[..], &capacity, &methods, &self.first].concat()
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self, Error> {
         match bytes {
-            [VERSION, suite, group, high, low, first @ ..] if first.len() == ot::FIRST_LEN => {
+            [VERSION, suite, group, high, low, towers, chained @ (0 | 1), first @ ..]
+                if first.len() == ot::FIRST_LEN =>
+            {
                 let mode = canonical::decode(&[*suite, *group]).map_err(|_| Error::Malformed("mode"))?;
-                let capacity = u16::from_be_bytes([*high, *low]);
-                let sbox = if capacity & TOWER == 0 { SboxKind::Table } else { SboxKind::Tower };
-                let plan = Plan::new(mode, (capacity & !TOWER).into())?.with_sbox(sbox);
+                let plan = Plan::new(mode, u16::from_be_bytes([*high, *low]).into())?;
+                let plan = plan.with_methods(*towers, *chained == 1).ok_or(Error::Malformed("plan"))?;
                 Ok(Self { plan, first: first.to_vec() })
             }
             _ => Err(Error::Malformed("offer, or one for another version of the protocol")),

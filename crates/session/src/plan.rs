@@ -2,9 +2,9 @@
 
 use std::sync::OnceLock;
 
-use blindnotary_engine::SboxKind;
+use blindnotary_engine::Towers;
 use blindnotary_mpc::Error;
-use blindnotary_tls::Mode;
+use blindnotary_tls::{Mode, Suite, Version};
 
 use crate::joint::demand;
 
@@ -13,9 +13,11 @@ pub const MAX_REQUEST: usize = blindnotary_tls::record::MAX_PLAINTEXT;
 
 /// A capacity is a multiple of this, so the set-up shows only a rough length.
 const CAPACITY_STEP: usize = 16;
-/// Above this capacity, a session from cold has tower S-boxes. They then spare over 2 MB, for ten more round trips.
-/// That shortens the wait on slow links, where it is longest. See journal/tower-sbox.md.
+/// Above this capacity, a session from cold on an unknown path has tower S-boxes. They then spare over 2 MB, for eight
+/// more round trips. That shortens the wait on slow links, where it is longest. See journal/tower-sbox.md.
 const TOWER_ABOVE: usize = 5120;
+/// The first rounds of AES have few S-boxes, since the blocks share them, so those are always tables.
+const SHARED_ROUNDS: u8 = 2;
 /// What a notary holds for any session besides: a batch of committed bits, and buffers.
 const WORKING_MEMORY: usize = 4 << 20;
 
@@ -24,7 +26,11 @@ const WORKING_MEMORY: usize = 4 << 20;
 pub struct Plan {
     mode: Mode,
     request_capacity: usize,
-    sbox: SboxKind,
+    /// How many rounds of AES have towers. They follow the shared rounds, so that their flights can carry the tables
+    /// of the rest.
+    tower_rounds: u8,
+    /// Whether TLS 1.3's key schedule has three garbled circuits in place of five, and two more compressions.
+    is_chained: bool,
 }
 
 /// What a session takes from its notary.
@@ -40,24 +46,41 @@ pub struct Cost {
 }
 
 impl Plan {
-    /// For a request of up to this many bytes, with the fewest round trips. That suits a session which is set up
+    /// For a request of up to this many bytes, with table S-boxes. That suits a session which is set up
     /// ahead of its request.
     pub fn new(mode: Mode, request_len: usize) -> Result<Self, Error> {
         if request_len > MAX_REQUEST {
             return Err(Error::RequestTooLong { length: request_len, limit: MAX_REQUEST });
         }
         let request_capacity = request_len.max(1).next_multiple_of(CAPACITY_STEP);
-        Ok(Self { mode, request_capacity, sbox: SboxKind::Table })
+        Ok(Self { mode, request_capacity, tower_rounds: 0, is_chained: false })
     }
 
-    /// For a request of up to this many bytes, whose borrower waits for the set-up's download too.
+    /// For a request of up to this many bytes, whose borrower waits for the set-up's download too. If the path is
+    /// known, [`on`](Self::on) does better.
     pub fn cold(mode: Mode, request_len: usize) -> Result<Self, Error> {
         let plan = Self::new(mode, request_len)?;
-        Ok(if plan.request_capacity > TOWER_ABOVE { plan.with_sbox(SboxKind::Tower) } else { plan })
+        let tower_rounds = if plan.request_capacity > TOWER_ABOVE { plan.most_tower_rounds() } else { 0 };
+        Ok(Self { tower_rounds, ..plan })
     }
 
-    pub(crate) fn with_sbox(self, sbox: SboxKind) -> Self {
-        Self { sbox, ..self }
+    /// This mode and capacity by other methods, if the mode has those.
+    pub(crate) fn with_methods(self, tower_rounds: u8, is_chained: bool) -> Option<Self> {
+        let can_chain = self.mode.suite.version() == Version::Tls13;
+        (tower_rounds <= self.most_tower_rounds() && (can_chain || !is_chained)).then_some(Self {
+            tower_rounds,
+            is_chained,
+            ..self
+        })
+    }
+
+    /// The rounds of AES.
+    pub(crate) fn rounds(self) -> u8 {
+        if self.mode.suite == Suite::Tls12Aes256 { 14 } else { 10 }
+    }
+
+    pub(crate) fn most_tower_rounds(self) -> u8 {
+        self.rounds() - SHARED_ROUNDS
     }
 
     /// The version, the suite and the group.
@@ -70,9 +93,16 @@ impl Plan {
         self.request_capacity
     }
 
-    /// How the session computes AES.
-    pub(crate) fn sbox(self) -> SboxKind {
-        self.sbox
+    pub(crate) fn tower_rounds(self) -> u8 {
+        self.tower_rounds
+    }
+
+    pub(crate) fn towers(self) -> Towers {
+        Towers(((1 << self.tower_rounds) - 1) << SHARED_ROUNDS)
+    }
+
+    pub(crate) fn is_chained(self) -> bool {
+        self.is_chained
     }
 
     /// Whether a set-up that is completed ahead also folds the test of AES. For a shorter request the plain
@@ -81,30 +111,38 @@ impl Plan {
         self.request_capacity > 3072
     }
 
-    /// What a session takes from its notary. After the first call for a mode, this is cheap.
-    pub fn cost(self) -> Cost {
-        /// For each mode, the download of the key schedule, and that for [`SPAN`] bytes of capacity: with
-        /// tables, and then with towers.
-        static LINES: [OnceLock<[[usize; 2]; 2]>; Mode::ALL.len()] = [const { OnceLock::new() }; _];
+    /// The download, in the part that the key schedule needs and the part that can wait for AES.
+    pub(crate) fn download(self) -> [usize; 2] {
+        /// Both parts with no capacity, with [`SPAN`] bytes of it, and with those and every tower.
+        type Samples = [[usize; 2]; 3];
+        static SAMPLES: [[OnceLock<Samples>; 2]; Mode::ALL.len()] =
+            [const { [const { OnceLock::new() }; 2] }; _];
         const SPAN: usize = 2048;
         let index = Mode::ALL.iter().position(|&mode| mode == self.mode).expect("every mode is listed");
-        let line = |sbox| {
-            let [none, some] =
-                [0, SPAN].map(|request_capacity| demand(Self { request_capacity, sbox, ..self }).download());
-            [none, some - none]
-        };
-        let lines = LINES[index].get_or_init(|| [SboxKind::Table, SboxKind::Tower].map(line));
-        let [table, tower] = lines.map(|[fixed, for_span]| {
-            [fixed, for_span / CAPACITY_STEP * self.request_capacity / (SPAN / CAPACITY_STEP)]
+        let [none, tables, towers] = SAMPLES[index][usize::from(self.is_chained)].get_or_init(|| {
+            [(0, 0), (SPAN, 0), (SPAN, self.most_tower_rounds())].map(|(request_capacity, tower_rounds)| {
+                let demand = demand(Self { request_capacity, tower_rounds, ..self });
+                [demand.download() - demand.late_download(), demand.late_download()]
+            })
         });
-        let download = if self.sbox == SboxKind::Table { table } else { tower };
-        // Towers have as many wires, so the tables' line gives the memory of both.
-        let [fixed, growing] = table;
+        [0, 1].map(|part| {
+            let spared = (tables[part] - towers[part]) / usize::from(self.most_tower_rounds());
+            let for_span = tables[part] - none[part] - spared * usize::from(self.tower_rounds);
+            none[part] + for_span / CAPACITY_STEP * self.request_capacity / (SPAN / CAPACITY_STEP)
+        })
+    }
+
+    /// What a session takes from its notary. After the first call for a mode, this is cheap.
+    pub fn cost(self) -> Cost {
+        let traffic = |plan: Self| plan.download().iter().sum::<usize>();
+        let fixed = traffic(Self { request_capacity: 0, ..self });
+        // Towers have as many wires as tables, and so take as much memory.
+        let growing = traffic(Self { tower_rounds: 0, ..self }) - fixed;
         // Garbled tables are held about once. Each byte for the request stands for keys and masks of nearly three,
         // and of over half a byte while the session rests. A borrower may ask for a fold, which adds to both.
         let fold = if self.folds() { growing } else { 0 };
         Cost {
-            traffic: download.iter().sum(),
+            traffic: traffic(self),
             memory: WORKING_MEMORY + fixed + (growing * 11 + fold * 7) / 4,
             resting: fixed / 8 + growing * 3 / 5 + fold / 2,
         }

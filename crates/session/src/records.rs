@@ -6,8 +6,8 @@
 
 use blindnotary_crypto::Gf128;
 use blindnotary_engine::{
-    Cipher, Demand, Element, Engine, KeySize, Owned, Party, PendingPowers, Powers, Role, Secret, Stream,
-    Wires, xor_bytes,
+    Cipher, Demand, Element, Engine, KeySize, Party, PendingPowers, Powers, Role, Secret, Stream, Wires,
+    xor_bytes,
 };
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::record::{ContentType, FINISHED_LEN, MASK_COUNTER};
@@ -24,6 +24,7 @@ const SERVER: usize = 1;
 pub(crate) struct Derived {
     /// The client's write key, then the server's. TLS 1.3 has zeros for that.
     pub write_keys: Wires,
+    /// In TLS 1.3 the borrower has zeros, until the notary tells it with the first round of AES.
     pub client_iv: Iv,
     /// None in TLS 1.3, which derives it after the release.
     pub server_iv: Option<Iv>,
@@ -90,7 +91,7 @@ impl PendingRecords {
     pub async fn start(self, engine: &mut Engine, link: &mut impl Link) -> Result<Self, Error> {
         let Self::Planned(plan) = self else { return Ok(self) };
         let (size, streams) = shape(plan);
-        let cipher = Box::pin(Cipher::start(engine, link, plan.sbox(), size, &streams)).await?;
+        let cipher = Box::pin(Cipher::start(engine, link, plan.towers(), size, &streams)).await?;
         Ok(Self::Started(plan, cipher.into()))
     }
 
@@ -113,9 +114,11 @@ pub(crate) struct Keyed {
     /// Only in TLS 1.2.
     pub finished: Option<Nonce>,
     pub request: Nonce,
-    /// The client's fingerprint, then in TLS 1.2 the server's, opened to the notary only: a cheating borrower
-    /// could turn one into the key.
-    pub fingerprints: Owned,
+    /// The client's fingerprint, then in TLS 1.2 the server's. Before the release they are opened to the notary
+    /// only: a cheating borrower could turn one into the key.
+    pub fingerprints: Wires,
+    /// H + g, which the borrower opens with its side of the check.
+    pub offset: Wires,
 }
 
 /// The means to encrypt one record. Using it consumes it.
@@ -133,13 +136,14 @@ pub(crate) struct Nonce {
 /// Shares of the powers of H, as those of g and the public H + g.
 pub(crate) struct Tagger {
     powers: Powers,
-    offset: Gf128,
+    /// In TLS 1.3 the notary has none until the check.
+    pub offset: Option<Gf128>,
 }
 
 impl Records {
     pub fn demand(plan: Plan) -> Demand {
         let (size, streams) = shape(plan);
-        Cipher::demand(plan.sbox(), size, &streams) + Powers::demand(highest_power(plan))
+        Cipher::demand(plan.towers(), size, &streams) + Powers::demand(highest_power(plan))
     }
 
     /// Takes the notary's commitment to the powers, so that they are challenged with the first garbled circuit.
@@ -157,35 +161,48 @@ impl Records<Powers> {
         self,
         engine: &mut Engine,
         link: &mut impl Link,
-        derived: &Derived,
+        derived: &mut Derived,
         fingerprint: [u8; BLOCK],
         request_len: usize,
     ) -> Result<Keyed, Error> {
         let version = derived.client_iv.version();
-        let streams = streams(fingerprint, derived.client_iv, request_len);
+        let mut streams = streams(fingerprint, derived.client_iv, request_len);
         let Self { cipher, powers } = self;
-        let blocks = cipher.encrypt(engine, link, &derived.write_keys, &streams).await?;
+        // In TLS 1.3 the request's nonce is the IV. Nothing vouches for it, and a false one shows at the release.
+        let is_told = version == Version::Tls13;
+        let blocks = cipher.encrypt(engine, link, &derived.write_keys, &mut streams, is_told).await?;
+        if let Some(request) = streams.last().filter(|_| is_told) {
+            derived.client_iv = Iv::new(version, &request.prefix);
+        }
         let bytes = |block: usize, len: usize| blocks.slice(BLOCK * block..BLOCK * block + len);
         let (keys, finished_len, request_block) = match version {
             Version::Tls12 => (2, FINISHED_LEN, 5),
             Version::Tls13 => (1, 0, 2),
         };
 
-        let fingerprints = engine.open(link, Role::Notary, bytes(0, keys * BLOCK)).await?;
+        let fingerprints = bytes(0, keys * BLOCK);
         let offset = bytes(keys, BLOCK).reverse_bits().xor(powers.base());
-        let public = Wires::concat(&[&offset, &bytes(4, finished_len)]);
-        let public = engine.open(link, Role::Notary, public).await?;
-        engine.challenge(link).await?;
-        let public = engine.publish(link, public).await?;
-        let (&offset, keystream) = public.split_first_chunk().expect("both were opened");
-        let offset = Gf128::from_bytes(offset);
+        // The notary needs H + g for its first tag. In TLS 1.2 that is Finished's, which precedes the check.
+        let public = match version {
+            Version::Tls12 => {
+                let public = Wires::concat(&[&offset, &bytes(4, finished_len)]);
+                let public = engine.open(link, Role::Notary, public).await?;
+                engine.catch_up(link).await?;
+                engine.publish(link, public).await?
+            }
+            Version::Tls13 => {
+                engine.catch_up(link).await?;
+                engine.open(link, Role::Borrower, offset.clone()).await?.value().to_vec()
+            }
+        };
+        let tagger = Tagger { powers, offset: public.first_chunk().copied().map(Gf128::from_bytes) };
 
         let nonce = |ty, seq, mask_block, len, keystream: &[u8]| {
             let mask = Element::new(&bytes(mask_block, BLOCK).reverse_bits());
             Nonce { version, ty, seq, len, mask, keystream: keystream.to_vec().into() }
         };
         let finished =
-            (finished_len > 0).then(|| nonce(ContentType::Handshake, 0, 3, finished_len, keystream));
+            (finished_len > 0).then(|| nonce(ContentType::Handshake, 0, 3, finished_len, &public[BLOCK..]));
         let len = text_len(version, request_len);
         let keystream = engine.open(link, Role::Borrower, bytes(request_block + 1, len)).await?;
         let request = nonce(
@@ -195,8 +212,7 @@ impl Records<Powers> {
             len,
             keystream.value(),
         );
-        let tagger = Tagger { powers, offset };
-        Ok(Keyed { tagger, finished, request, fingerprints })
+        Ok(Keyed { tagger, finished, request, fingerprints, offset })
     }
 }
 
@@ -257,7 +273,7 @@ impl Tagger {
     ) -> Result<Encrypted, Error> {
         let mut coefficients =
             ghash_coefficients(&nonce.version.aad(nonce.ty, nonce.seq, nonce.len), &ciphertext);
-        shift_argument(&mut coefficients, self.offset);
+        shift_argument(&mut coefficients, self.offset.expect("H + g has been opened"));
         let tag = self.powers.open_sum(party, link, nonce.mask, &coefficients[1..]).await? ^ coefficients[0];
         let record = match party.role() {
             Role::Borrower => nonce.version.sealed(nonce.ty, nonce.seq, &ciphertext, &tag.to_gcm()),

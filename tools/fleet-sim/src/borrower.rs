@@ -25,8 +25,6 @@ use crate::notary::{Notary, Path, Stretch};
 use crate::report::Visit;
 use crate::world::{self, Agenda, Fleet};
 
-/// The round trips that tower S-boxes add.
-const TOWER_ROUND_TRIPS: u32 = 10;
 /// The bytes a second that a borrower can receive.
 const USUAL_RATE: f64 = 12.5e6;
 /// The same on a slow link, and what that adds to each round trip.
@@ -300,8 +298,8 @@ impl Borrower {
         let waited = self.place.filter(|_| !priority.is_low).map_or(Duration::ZERO, |since| now - since);
         let request = Request { owner, ticket: None, cost: self.plan.cost(), priority, waited };
         let mut path = path(self.visit, id, fleet);
-        if Plan::new(self.plan.mode(), self.plan.request_capacity()).is_ok_and(|tables| tables != self.plan) {
-            path.own_time += TOWER_ROUND_TRIPS * path.round_trip;
+        if let Ok(tables) = Plan::new(self.plan.mode(), self.plan.request_capacity()) {
+            path.own_time += self.plan.round_trips().saturating_sub(tables.round_trips()) * path.round_trip;
         }
         self.connection(contact.link).slot = Some(fleet.notaries[id].ask(request, contact, path, agenda));
         machine::Event::Tick

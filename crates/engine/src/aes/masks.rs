@@ -1,13 +1,17 @@
 //! What the parties make ahead for each S-box: a committed random byte r = rP + rN, and shares of enough functions
 //! of r to get shares of S(x) once x + r is public. Only the notary offers, so nearly all the bytes travel down.
 
+use std::collections::VecDeque;
 use std::mem::take;
+use std::ops::Range;
 
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
 
 use super::table::Table;
 use super::tower::Tower;
+use super::wiring::Wiring;
+use crate::channel::Outgoing;
 use crate::role::Role;
 use crate::supply::{Lot, Voucher};
 use crate::{Demand, Engine, Party, Secret};
@@ -15,24 +19,36 @@ use crate::{Demand, Engine, Party, Secret};
 /// S-boxes that are handled at a time, so that every message is whole bytes.
 pub(super) const GROUP: usize = 8;
 
-/// How the parties compute an S-box. The constraints and both checks are the same for either.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SboxKind {
-    /// One flight for each round of AES, after 66 bytes of set-up for each S-box.
-    Table,
-    /// Three flights for each round of AES, after 15 bytes of set-up for each S-box.
-    Tower,
+/// The rounds of AES whose S-boxes are towers, with a bit for each round. The others' are tables.
+///
+/// A table takes 66 bytes of set-up, and its round one flight. A tower takes 15 bytes, and its round three flights.
+/// The constraints and both checks are the same for either.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Towers(pub u16);
+
+impl Towers {
+    pub(super) fn has(self, round: usize) -> bool {
+        self.0 >> round & 1 == 1
+    }
 }
 
-/// This party's shares of the functions of each r.
-pub(super) enum Sboxes {
+/// This party's shares of the functions of each r in one round.
+pub(super) enum Method {
     Table(Box<Table>),
     Tower(Box<Tower>),
 }
 
+/// One round's S-boxes, whose set-up ends with a parcel from the notary, and for a table one from the borrower.
+pub(super) struct Sboxes {
+    pub method: Method,
+    outgoing: Option<Outgoing>,
+}
+
 pub(super) struct Masks {
     /// This party's share of each r.
-    pub own_bits: Secret<u8>,
+    own_bits: Secret<u8>,
+    /// Each round's masks. A shorter encryption uses the first of each, so that no mask serves another method.
+    places: Vec<Range<usize>>,
     /// The notary's lot, whose MACs and keys are made only when the rounds need them.
     notarys: Option<Lot>,
     /// The MACs or keys of the borrower's shares.
@@ -41,46 +57,68 @@ pub(super) struct Masks {
     voucher: Option<Voucher>,
 }
 
+/// How many masks each round has.
+fn counts(wiring: &Wiring) -> impl Iterator<Item = usize> {
+    wiring.rounds.iter().map(|round| round.sboxes.len().next_multiple_of(GROUP))
+}
+
 impl Masks {
-    pub fn demand(kind: SboxKind, count: usize) -> Demand {
-        let count = count.next_multiple_of(GROUP);
-        let for_shares = match kind {
-            SboxKind::Table => Table::demand(count),
-            SboxKind::Tower => Tower::demand(count),
+    pub fn demand(towers: Towers, wiring: &Wiring) -> Demand {
+        let for_round = |(round, count)| {
+            let for_shares = if towers.has(round) { Tower::demand(count) } else { Table::demand(count) };
+            Demand::each(8 * count) + for_shares
         };
-        Demand::each(8 * count) + for_shares
+        counts(wiring).enumerate().map(for_round).sum()
     }
 
-    /// Draws each r, and starts on the shares. The rest of their set-up travels in parcels.
+    /// Draws each r, and starts on each round's shares. The rest of their set-up travels in parcels.
     pub async fn start(
         engine: &mut Engine,
         link: &mut impl Link,
-        kind: SboxKind,
-        count: usize,
-    ) -> Result<(Self, Sboxes), Error> {
-        let count = count.next_multiple_of(GROUP);
+        towers: Towers,
+        wiring: &Wiring,
+    ) -> Result<(Self, VecDeque<Sboxes>), Error> {
+        let mut count = 0;
+        let place = |len| {
+            count += len;
+            count - len..count
+        };
+        let places: Vec<Range<usize>> = counts(wiring).map(place).collect();
         let Engine { party, supply, .. } = engine;
-        if party.role == Role::Notary {
+        let masks = if party.role == Role::Notary {
             let notarys = supply.own.shelf.take_last(count);
             let own_bits = supply.own.bits(&notarys);
             let lot = supply.theirs.shelf.take(count);
             let voucher = Some(lot.voucher());
-            let borrowers = supply.theirs.keys(lot);
-            let sboxes = match kind {
-                SboxKind::Table => Sboxes::Table(Table::offer(engine, &own_bits, &borrowers).into()),
-                SboxKind::Tower => Sboxes::Tower(Tower::offer(engine, &own_bits, &borrowers).into()),
-            };
-            return Ok((Self { own_bits, notarys: Some(notarys), borrowers, voucher }, sboxes));
-        }
-        let notarys = supply.theirs.shelf.take_last(count);
-        let mut held = supply.own.draw(&mut party.channel, link, count).await?;
-        let sboxes = match kind {
-            SboxKind::Table => Sboxes::Table(Table::choose(engine, link, &held).await?.into()),
-            SboxKind::Tower => Sboxes::Tower(Tower::choose(engine, link, &held).await?.into()),
+            Self { own_bits, places, notarys: Some(notarys), borrowers: supply.theirs.keys(lot), voucher }
+        } else {
+            let notarys = Some(supply.theirs.shelf.take_last(count));
+            let mut held = supply.own.draw(&mut party.channel, link, count).await?;
+            let (own_bits, borrowers) = (take(&mut held.bits).into(), take(&mut held.macs).into());
+            Self { own_bits, places, notarys, borrowers, voucher: None }
         };
-        let own_bits = take(&mut held.bits).into();
-        let borrowers = take(&mut held.macs).into();
-        Ok((Self { own_bits, notarys: Some(notarys), borrowers, voucher: None }, sboxes))
+
+        let mut rounds = VecDeque::new();
+        for (round, place) in masks.places.iter().enumerate() {
+            let bits = &masks.own_bits[place.clone()];
+            let tags = &masks.borrowers[8 * place.start..8 * place.end];
+            rounds.push_back(Sboxes::start(engine, link, towers.has(round), bits, tags).await?);
+        }
+        rounds[0].deliver(&mut engine.party, link).await?;
+        Ok((masks, rounds))
+    }
+
+    /// The masks that each round of this wiring uses.
+    fn used(&self, wiring: &Wiring) -> impl Iterator<Item = Range<usize>> {
+        self.places.iter().zip(&wiring.rounds).map(|(place, round)| {
+            assert!(round.sboxes.len() <= place.len(), "the streams are within those that were prepared");
+            place.start..place.start + round.sboxes.len()
+        })
+    }
+
+    /// This party's share of the r of each of the wiring's S-boxes.
+    pub fn own_bits(&self, wiring: &Wiring) -> Secret<u8> {
+        self.used(wiring).map(|used| &self.own_bits[used]).collect::<Vec<_>>().concat().into()
     }
 
     /// Frees the notary's keys, which are most of what it would hold during a login.
@@ -90,32 +128,71 @@ impl Masks {
         }
     }
 
-    /// The MACs of this party's shares of the random bytes, and the keys of the other's. Call it once.
+    /// The MACs of [those shares](Self::own_bits), and the keys of the other party's. Call it once.
     pub async fn take_tags(
         &mut self,
         engine: &mut Engine,
         link: &mut impl Link,
+        wiring: &Wiring,
     ) -> Result<[Secret<Gf128>; 2], Error> {
         let notarys = self.notarys.take().expect("the tags are still here");
         let borrowers = match self.voucher.take() {
             Some(voucher) if self.borrowers.is_empty() => engine.supply.theirs.redeem(voucher),
-            _ => std::mem::take(&mut self.borrowers),
+            _ => take(&mut self.borrowers),
         };
-        if engine.party.role == Role::Borrower {
-            return Ok([borrowers, engine.supply.theirs.keys(notarys)]);
+        let mut both = if engine.party.role == Role::Borrower {
+            [borrowers, engine.supply.theirs.keys(notarys)]
+        } else {
+            engine.answer(link).await?;
+            let mut held = engine.supply.own.hold(&mut engine.party.channel, link, notarys).await?;
+            [take(&mut held.macs).into(), borrowers]
+        };
+        for tags in &mut both {
+            for (used, round) in self.used(wiring).zip(&wiring.rounds) {
+                tags.copy_within(8 * used.start..8 * used.end, 8 * round.sboxes.start);
+            }
+            tags.truncate(8 * wiring.sboxes.len());
         }
-        engine.answer(link).await?;
-        let mut held = engine.supply.own.hold(&mut engine.party.channel, link, notarys).await?;
-        Ok([std::mem::take(&mut held.macs).into(), borrowers])
+        Ok(both)
     }
 }
 
 impl Sboxes {
+    /// From this party's shares of each r, and the MACs or keys of the borrower's.
+    async fn start(
+        engine: &mut Engine,
+        link: &mut impl Link,
+        is_tower: bool,
+        bits: &[u8],
+        tags: &[Gf128],
+    ) -> Result<Self, Error> {
+        let table = |(table, parcel): (Table, Vec<u8>)| (Method::Table(table.into()), Some(parcel));
+        let (method, parcel) = match (engine.party.role, is_tower) {
+            (Role::Notary, false) => table(Table::offer(engine, bits, tags)),
+            (Role::Borrower, false) => table(Table::choose(engine, link, bits, tags).await?),
+            (Role::Notary, true) => {
+                let (tower, parcel) = Tower::offer(engine, bits, tags);
+                (Method::Tower(tower.into()), Some(parcel))
+            }
+            (Role::Borrower, true) => {
+                (Method::Tower(Tower::choose(engine, link, bits, tags).await?.into()), None)
+            }
+        };
+        Ok(Self { method, outgoing: parcel.map(|parcel| engine.party.channel.post(parcel)) })
+    }
+
+    /// Sends what is left of this party's parcel.
+    pub async fn deliver(&mut self, party: &mut Party, link: &mut impl Link) -> Result<(), Error> {
+        let Some(parcel) = self.outgoing.take() else { return Ok(()) };
+        party.channel.deliver(link, parcel).await
+    }
+
     /// Exchanges what is left of the parcels, and finishes the shares. A second call does nothing.
     pub async fn complete(&mut self, party: &mut Party, link: &mut impl Link) -> Result<(), Error> {
-        match self {
-            Self::Table(table) => table.complete(party, link).await,
-            Self::Tower(tower) => tower.complete(party, link).await,
+        self.deliver(party, link).await?;
+        match &mut self.method {
+            Method::Table(table) => table.complete(party, link).await,
+            Method::Tower(tower) => tower.complete(party, link).await,
         }
     }
 }

@@ -13,15 +13,17 @@ mod tests;
 mod tower;
 mod wiring;
 
+use std::collections::VecDeque;
+
 use blindnotary_mpc::{Error, Link};
 
 use self::fold::Fold;
-pub use self::masks::SboxKind;
+pub use self::masks::Towers;
 use self::masks::{Masks, Sboxes};
 use self::rounds::Rounds;
 use self::wiring::Wiring;
 pub use self::wiring::{KeySize, Stream};
-use crate::{Demand, Engine, Wires};
+use crate::{Demand, Engine, Pace, Wires};
 
 /// A fold is for all the blocks that were prepared, and costs as much as a plain test of this part of them.
 const FOLD_SAVES: usize = 6;
@@ -32,7 +34,8 @@ pub struct Cipher {
     /// The longest streams.
     capacity: Vec<Stream>,
     masks: Masks,
-    sboxes: Sboxes,
+    /// For each round.
+    sboxes: VecDeque<Sboxes>,
     fold: Option<Box<Fold>>,
 }
 
@@ -43,9 +46,9 @@ impl Cipher {
     }
 
     /// What encrypting these streams needs.
-    pub fn demand(kind: SboxKind, size: KeySize, streams: &[Stream]) -> Demand {
+    pub fn demand(towers: Towers, size: KeySize, streams: &[Stream]) -> Demand {
         let wiring = Wiring::new(size, streams);
-        Masks::demand(kind, wiring.sboxes.len())
+        Masks::demand(towers, &wiring)
             + Demand::each(8 * (size.first_columns() + 16 * wiring.blocks))
             + Demand::tested(8 * wiring.sizes().iter().sum::<usize>())
     }
@@ -55,26 +58,31 @@ impl Cipher {
     pub async fn start(
         engine: &mut Engine,
         link: &mut impl Link,
-        kind: SboxKind,
+        towers: Towers,
         size: KeySize,
         streams: &[Stream],
     ) -> Result<Self, Error> {
-        let (masks, sboxes) =
-            Masks::start(engine, link, kind, Wiring::new(size, streams).sboxes.len()).await?;
+        let (masks, sboxes) = Masks::start(engine, link, towers, &Wiring::new(size, streams)).await?;
         Ok(Self { size, capacity: streams.to_vec(), masks, sboxes, fold: None })
     }
 
     /// Moves the rest of that bulk now.
     pub async fn complete(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
         engine.answer(link).await?;
-        self.sboxes.complete(&mut engine.party, link).await
+        for round in &mut self.sboxes {
+            round.deliver(&mut engine.party, link).await?;
+        }
+        for round in &mut self.sboxes {
+            round.complete(&mut engine.party, link).await?;
+        }
+        Ok(())
     }
 
     /// Spends three round trips and 50 bytes for each S-box now, to spare 35 of the 42 bytes that the
     /// borrower's check would download after the last round. Call it before [`Engine::rest`].
     pub async fn fold(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
         let wiring = Wiring::new(self.size, &self.capacity);
-        self.fold = Some(Fold::new(engine, link, &wiring, &self.masks.own_bits).await?.into());
+        self.fold = Some(Fold::new(engine, link, &wiring, &self.masks.own_bits(&wiring)).await?.into());
         Ok(())
     }
 
@@ -83,35 +91,34 @@ impl Cipher {
         self.masks.rest();
     }
 
-    /// The streams' blocks, in order, under the two keys in `keys`.
+    /// The streams' blocks, in order, under the two keys in `keys`. Their constraints have been challenged.
+    ///
+    /// If `is_told`, only the notary need know the last stream's prefix. It tells that with its first round, and the
+    /// borrower's copy is overwritten.
     pub async fn encrypt(
         mut self,
         engine: &mut Engine,
         link: &mut impl Link,
         keys: &Wires,
-        streams: &[Stream],
+        streams: &mut [Stream],
+        is_told: bool,
     ) -> Result<Wires, Error> {
         // The rounds spread what bulk is left over their own flights.
-        engine.party.channel.set_pace(0);
-        self.complete(engine, link).await?;
+        engine.party.channel.set_pace(Pace::default());
+        engine.answer(link).await?;
         let blocks = |streams: &[Stream]| streams.iter().map(|stream| stream.counters.len()).sum::<usize>();
-        let Some(fold) = self.fold.take().filter(|_| FOLD_SAVES * blocks(streams) > blocks(&self.capacity))
-        else {
-            let wiring = Wiring::new(self.size, streams);
-            return Rounds::new(self.size, self.masks, wiring, keys)
-                .run(engine, link, self.sboxes, None)
-                .await;
-        };
-        assert_eq!(streams.len(), self.capacity.len(), "these are the streams that were prepared");
-        let longest = streams.iter().zip(&self.capacity).map(|(stream, most)| {
-            assert!(stream.key == most.key && stream.counters.start == most.counters.start);
-            Stream { counters: most.counters.clone(), ..stream.clone() }
-        });
-        let longest: Vec<Stream> = longest.collect();
-        let wiring = Wiring::new(self.size, &longest);
-        let outputs = Rounds::new(self.size, self.masks, wiring, keys)
-            .run(engine, link, self.sboxes, Some(*fold))
-            .await?;
+        let fold = self.fold.take().filter(|_| FOLD_SAVES * blocks(streams) > blocks(&self.capacity));
+        let mut longest = streams.to_vec();
+        if fold.is_some() {
+            assert_eq!(streams.len(), self.capacity.len(), "these are the streams that were prepared");
+            for (stream, most) in longest.iter_mut().zip(&self.capacity) {
+                assert!(stream.key == most.key && stream.counters.start == most.counters.start);
+                stream.counters = most.counters.clone();
+            }
+        }
+        let rounds = Rounds::new(self.size, self.masks, Wiring::new(self.size, &longest), keys);
+        let told = streams.last_mut().filter(|_| is_told).map(|stream| &mut stream.prefix);
+        let outputs = rounds.run(engine, link, self.sboxes, fold, told).await?;
         let wanted = streams.iter().enumerate().map(|(i, stream)| {
             let start = 16 * blocks(&longest[..i]);
             outputs.slice(start..start + 16 * stream.counters.len())

@@ -3,17 +3,18 @@
 
 mod tower;
 
+use std::collections::VecDeque;
 use std::mem::take;
 use std::ops::Range;
 
-use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
 
 use super::constraints::{SharedBlocks, Stages};
 use super::fold::Fold;
 use super::linear::mix_column;
-use super::masks::{Masks, Sboxes};
+use super::masks::{Masks, Method, Sboxes};
 use super::wiring::{Bytes, KEYS, KeySize, ROUND_KEYS, Sbox, Use, Wiring};
+use crate::check::Challenge;
 use crate::role::Role;
 use crate::wires::{Held, Secret, Wires, shift_keys, xor_bytes};
 use crate::{Demand, Engine};
@@ -22,6 +23,8 @@ use crate::{Demand, Engine};
 pub(super) struct Rounds {
     size: KeySize,
     masks: Masks,
+    /// This party's share of each S-box's mask.
+    own_bits: Secret<u8>,
     /// This party's shares, in the order of [`Bytes`].
     shares: [Secret<u8>; 3],
     /// Its shares of the S-boxes' outputs.
@@ -32,6 +35,12 @@ pub(super) struct Rounds {
     blocks: SharedBlocks,
     /// How many inputs' wires are complete.
     joined: usize,
+    /// The linear test so far, and the challenges of its next stages.
+    stages: Stages,
+    challenges: Vec<Challenge>,
+    /// How many more of this party's flights have a round trip to fill, and the bulk that stages will add to those.
+    flights: usize,
+    coming: VecDeque<usize>,
 }
 
 impl Rounds {
@@ -44,111 +53,139 @@ impl Rounds {
         shares[1][..given.len()].copy_from_slice(&given.shares);
         Self {
             size,
+            own_bits: masks.own_bits(&wiring),
             masks,
             shares,
             results: Secret::new(Vec::with_capacity(wiring.sboxes.len())),
             announced: Vec::with_capacity(wiring.sboxes.len()),
             blocks: SharedBlocks { wiring, wires: [Wires::default(), given, Wires::default()] },
             joined: 0,
+            stages: Stages::default(),
+            challenges: Vec::new(),
+            flights: 0,
+            coming: VecDeque::new(),
         }
     }
 
-    /// Returns the output blocks, and adds the constraints to the list.
+    /// Returns the output blocks, and adds the constraints to the list. `told` is a prefix that the notary tells.
     ///
-    /// A round's constraints have all their wires once the next round has been announced. Without a fold,
-    /// the borrower then challenges them, so that most of the linear test travels during the rounds. Each
-    /// party does a stage's arithmetic behind its next flight.
+    /// A round's constraints have all their wires once the next round has been announced. Without a fold, both
+    /// parties then hash their challenge, so that most of the linear test travels during the rounds. Each party
+    /// does a stage's arithmetic behind its next flight.
     pub async fn run(
         mut self,
         engine: &mut Engine,
         link: &mut impl Link,
-        sboxes: Sboxes,
-        fold: Option<Fold>,
+        mut sboxes: VecDeque<Sboxes>,
+        fold: Option<Box<Fold>>,
+        mut told: Option<&mut [u8; 12]>,
     ) -> Result<Wires, Error> {
         let role = engine.party.role;
         engine.start_checks(link).await?;
-        let mut stages = Stages::default();
-        let mut seeds = Vec::new();
-        let is_table = matches!(sboxes, Sboxes::Table(_));
-        let channel = &engine.party.channel;
-        let for_round = self.bulk_for_round(channel.unsent(), fold.is_none() && role == Role::Notary);
-        let pace = for_round.div_ceil(if is_table { 1 } else { tower::FLIGHTS });
-        let mut queued = 0;
+        self.plan_flights(&sboxes, fold.is_none() && role == Role::Notary);
         for round in 0..self.size.rounds() {
-            let mut offsets = self.offsets(role, round);
-            engine.party.channel.send(&offsets);
-            let key = engine.announce(link, &self.first_columns(round)).await?;
-            let is_staged = is_table && fold.is_none() && round >= 2;
-            let next_seed = if is_staged { engine.send_seed() } else { None };
-            // A party that already has the other's message can send its next round too, so no bulk may come between.
-            queued += 1;
-            if !(is_table && engine.party.channel.has_message()) {
-                engine.party.channel.set_pace(pace * take(&mut queued));
-                self.catch_up(engine, link, &mut stages, &mut seeds).await?;
+            let mut current = sboxes.pop_front().expect("each round has its S-boxes");
+            // The other party may announce the next round before this one does.
+            if let Some(next) = sboxes.front_mut() {
+                next.deliver(&mut engine.party, link).await?;
             }
+            current.complete(&mut engine.party, link).await?;
+            // Constants are in the notary's shares alone, so the borrower announces first, without the prefix.
+            if role == Role::Notary && told.is_some() {
+                engine.party.channel.await_messages(link, self.blocks.wiring.rounds[0].sboxes.len()).await?;
+                self.tell(engine, link, told.take()).await?;
+            }
+            let mut offsets = self.offsets(role, round);
+            engine.send_binding(&offsets);
+            let key = engine.announce(link, &self.first_columns(round)).await?;
+            self.end_flight(engine, link).await?;
 
-            let theirs = engine.party.channel.recv(link, offsets.len()).await?;
+            self.tell(engine, link, told.take()).await?;
+            let theirs = engine.recv_binding(link, offsets.len()).await?;
             self.add_round_key(engine, link, key).await?;
-            if is_staged {
-                seeds.push(engine.recv_seed(link, next_seed).await?);
+            if fold.is_none() && round >= 1 {
+                self.challenges.push(engine.hashed_stage(&self.blocks.wiring.constants()));
             }
             xor_bytes(&mut offsets, &theirs);
             self.announced.extend(theirs);
-            match &sboxes {
-                Sboxes::Table(table) => table.substitute(&offsets, &mut self.results),
-                Sboxes::Tower(tower) => {
-                    let stages = (fold.is_none() && round >= 1).then_some(&mut stages);
-                    Box::pin(self.invert(engine, link, tower, &offsets, stages)).await?;
-                }
+            match &current.method {
+                Method::Table(table) => table.substitute(&offsets, &mut self.results),
+                Method::Tower(tower) => Box::pin(self.invert(engine, link, tower, &offsets)).await?,
             }
             self.advance(role, round);
         }
-        drop(sboxes);
+        Box::pin(self.commit_outputs(engine, link, fold)).await
+    }
 
+    /// The last flight, and the last challenge.
+    async fn commit_outputs(
+        mut self,
+        engine: &mut Engine,
+        link: &mut impl Link,
+        fold: Option<Box<Fold>>,
+    ) -> Result<Wires, Error> {
         let key = engine.announce(link, &self.first_columns(self.size.rounds())).await?;
         let outputs = engine.announce(link, &self.shares[2]).await?;
         #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
         let mut masked =
             fold.as_ref().map(|fold| fold.masked(&self.shares[1], &self.shares[2])).unwrap_or_default();
-        deviate!(role, Offsets, &mut masked);
+        deviate!(engine.party.role, Offsets, &mut masked);
         engine.party.channel.send(&masked);
-        let is_staged = is_table && fold.is_none();
-        let next_seed = if is_staged { engine.send_seed() } else { None };
-        self.catch_up(engine, link, &mut stages, &mut seeds).await?;
+        self.catch_up(engine, link).await?;
         self.add_round_key(engine, link, key).await?;
         let keys = engine.hear(link, outputs.bits.len()).await?;
         let outputs = engine.join(outputs, keys);
         self.blocks.wires[2] = outputs.clone();
-        if is_staged {
-            seeds.push(engine.recv_seed(link, next_seed).await?);
-            self.catch_up(engine, link, &mut stages, &mut seeds).await?;
-        }
 
+        let wiring = self.blocks.wiring.clone();
         if let Some(fold) = fold {
             let mut offsets = self.shares[0].to_vec();
-            xor_bytes(&mut offsets, &self.masks.own_bits);
+            xor_bytes(&mut offsets, &self.own_bits);
             self.announced.extend(engine.party.channel.recv(link, masked.len()).await?);
             offsets.extend(masked);
             xor_bytes(&mut offsets, &self.announced);
-            let folded = fold.with_offsets(self.blocks.wiring.clone(), &offsets, *engine.party.delta);
-            engine.list.push_with(self.blocks, folded);
+            engine.list.push_with(self.blocks, fold.with_offsets(wiring, &offsets, *engine.party.delta));
+            // A fold takes 64 bits from its seed, which a notary could grind if they were hashed.
+            engine.challenge(link).await?;
         } else {
-            let wiring = self.blocks.wiring.clone();
-            engine.list.push_with(self.blocks, stages.rest(wiring));
+            let challenge = engine.hashed_stage(&wiring.constants());
+            engine.push_challenged(challenge, self.blocks, self.stages.rest(wiring));
         }
         Ok(outputs)
     }
 
-    /// An even share of the `unsent` bulk, and of the stages' tests if they are this party's to send. A round's
-    /// messages wait behind any bulk that went before them.
-    fn bulk_for_round(&self, unsent: usize, sends_stages: bool) -> usize {
+    /// Has the notary tell the last stream's prefix, if it is to.
+    async fn tell(
+        &mut self,
+        engine: &mut Engine,
+        link: &mut impl Link,
+        prefix: Option<&mut [u8; 12]>,
+    ) -> Result<(), Error> {
+        if let Some(prefix) = prefix {
+            let told = engine.tell(link, Role::Notary, prefix).await?;
+            prefix.copy_from_slice(&told);
+            self.blocks.wiring.set_last_prefix(*prefix);
+        }
+        Ok(())
+    }
+
+    /// Counts the flights, and the stages' tests if they are this party's to send. The last two stages come too
+    /// late to fill a round trip.
+    fn plan_flights(&mut self, sboxes: &VecDeque<Sboxes>, sends_stages: bool) {
+        let flights = |round: &Sboxes| if let Method::Tower(_) = round.method { tower::FLIGHTS } else { 1 };
+        self.flights = sboxes.iter().map(flights).sum();
         let rounds = &self.blocks.wiring.rounds;
-        let stages = rounds
-            .iter()
-            .filter(|_| sends_stages)
-            .map(|round| Demand::tested(8 * round.sboxes.len()).download());
-        let evenly = (unsent + stages.clone().sum::<usize>()) / rounds.len();
-        stages.fold(evenly, usize::max)
+        let early = rounds[..rounds.len() - 2].iter().filter(|_| sends_stages);
+        self.coming = early.map(|round| Demand::tested(8 * round.sboxes.len()).download()).collect();
+    }
+
+    /// Gives this flight an even share of the bulk that is left, and sends it. A party that already has the other's
+    /// message can send its next flight too, so it puts both the bulk and the arithmetic behind that one.
+    async fn end_flight(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
+        let channel = &mut engine.party.channel;
+        channel.grant((channel.ungranted() + self.coming.iter().sum::<usize>()) / self.flights);
+        self.flights -= 1;
+        if channel.has_message() { Ok(()) } else { self.catch_up(engine, link).await }
     }
 
     /// This party's shares of a round's S-boxes' inputs, under their masks.
@@ -162,7 +199,7 @@ impl Rounds {
         }
         deviate!(role, Announcement, &mut shares.inputs[sboxes.clone()]);
         let mut offsets = shares.inputs[sboxes.clone()].to_vec();
-        xor_bytes(&mut offsets, &self.masks.own_bits[sboxes]);
+        xor_bytes(&mut offsets, &self.own_bits[sboxes]);
         offsets
     }
 
@@ -206,32 +243,26 @@ impl Rounds {
         Ok(())
     }
 
-    /// Sends this party's flight, and behind it tests the next round for each seed.
-    async fn catch_up(
-        &mut self,
-        engine: &mut Engine,
-        link: &mut impl Link,
-        stages: &mut Stages,
-        seeds: &mut Vec<Gf128>,
-    ) -> Result<(), Error> {
+    /// Sends this party's messages, and behind them tests the next round for each challenge.
+    async fn catch_up(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
+        engine.party.channel.spend(link).await?;
+        engine.fold_challenged();
         self.join_inputs(engine, link).await?;
-        for seed in seeds.drain(..) {
-            engine.test_early(link, seed, &mut stages.next(&self.blocks)).await?;
+        for challenge in self.challenges.drain(..) {
+            engine.test_part(challenge, &mut self.stages.next(&self.blocks));
+            self.coming.pop_front();
+            engine.party.channel.spend(link).await?;
         }
         Ok(())
     }
 
-    /// Sends this party's flight. Behind it, completes the wires of the inputs that both parties have announced.
+    /// Completes the wires of the inputs that both parties have announced.
     async fn join_inputs(&mut self, engine: &mut Engine, link: &mut impl Link) -> Result<(), Error> {
-        engine.party.channel.flush(link).await?;
-        engine.fold_challenged();
-        let inputs = &mut self.blocks.wires[0];
+        let SharedBlocks { wiring, wires: [inputs, ..] } = &mut self.blocks;
         if inputs.is_empty() {
-            let len = self.shares[0].len();
-            let [mut macs, mut keys] = self.masks.take_tags(engine, link).await?;
-            macs.truncate(8 * len);
-            keys.truncate(8 * len);
-            *inputs = Wires { shares: vec![0; len], macs: take(&mut macs), keys: take(&mut keys) };
+            let [mut macs, mut keys] = self.masks.take_tags(engine, link, wiring).await?;
+            *inputs =
+                Wires { shares: vec![0; wiring.sboxes.len()], macs: take(&mut macs), keys: take(&mut keys) };
         }
         let new = self.joined..self.announced.len();
         self.joined = new.end;

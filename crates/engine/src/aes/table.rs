@@ -14,11 +14,10 @@ use blindnotary_mpc::{Error, Link};
 
 use super::masks::GROUP;
 use super::monomials::{Monomials, WITHOUT, all, monomials, spread, squeeze};
-use crate::channel::{Incoming, Outgoing};
+use crate::channel::Incoming;
 use crate::packing::{pack, unpack};
 use crate::role::Role;
 use crate::transfer::Transfer;
-use crate::wires::Held;
 use crate::{Demand, Engine, Party, Secret};
 
 /// Shares of a byte's monomials, as a row of the low nibble's monomials for each of the high nibble's.
@@ -54,9 +53,8 @@ pub(super) struct Table {
     pending: Option<Pending>,
 }
 
-/// The last parcel each way.
+/// The other party's parcel.
 struct Pending {
-    outgoing: Outgoing,
     incoming: Incoming,
     /// For each nibble: the notary's monomials, or the borrower's choice for each monomial.
     nibbles: Secret<[Monomials; 2]>,
@@ -64,11 +62,17 @@ struct Pending {
 
 impl Table {
     pub fn demand(count: usize) -> Demand {
-        Demand::of(Role::Borrower, CHOICES * count) + Demand::bulk(count / GROUP * (SHIFTS_LEN + STRINGS_LEN))
+        Demand::of(Role::Borrower, CHOICES * count)
+            + Demand::bulk(count / GROUP * SHIFTS_LEN)
+            + Demand::late(count / GROUP * STRINGS_LEN)
     }
 
-    /// The notary's side, from its shares of each r and the keys of the borrower's.
-    pub fn offer(Engine { party, supply, .. }: &mut Engine, own_bits: &[u8], borrowers: &[Gf128]) -> Self {
+    /// The notary's side, from its shares of each r and the keys of the borrower's. Also returns its parcel.
+    pub fn offer(
+        Engine { party, supply, .. }: &mut Engine,
+        own_bits: &[u8],
+        borrowers: &[Gf128],
+    ) -> (Self, Vec<u8>) {
         let count = own_bits.len();
         let mut random = [(); 2].map(|()| Secret::new(Vec::with_capacity(CHOICES * count)));
         let [mut on_bits, mut on_random] = transfers(party);
@@ -122,17 +126,18 @@ impl Table {
         deviate!(Role::Notary, Offer, &mut shifts);
         deviate!(Role::Notary, Offer, &mut strings);
         party.channel.send(&shifts);
-        let outgoing = party.channel.post(strings);
         let incoming = party.channel.expect(count / GROUP * DIFFERENCES_LEN);
-        Self { vectors, pending: Some(Pending { outgoing, incoming, nibbles }) }
+        (Self { vectors, pending: Some(Pending { incoming, nibbles }) }, strings)
     }
 
-    /// The borrower's side, from its committed shares of each r. It waits for one flight.
+    /// The borrower's side, from its committed shares of each r. It waits for one flight, and also returns
+    /// its parcel.
     pub async fn choose(
         Engine { party, supply, .. }: &mut Engine,
         link: &mut impl Link,
-        Held { bits: own_bits, macs: borrowers }: &Held,
-    ) -> Result<Self, Error> {
+        own_bits: &[u8],
+        borrowers: &[Gf128],
+    ) -> Result<(Self, Vec<u8>), Error> {
         let count = own_bits.len();
         let mut random = Secret::new(Vec::with_capacity(CHOICES * count));
         let [mut on_bits, mut on_random] = transfers(party);
@@ -173,15 +178,13 @@ impl Table {
         let mut packed = Vec::with_capacity(count / GROUP * DIFFERENCES_LEN);
         differences.as_chunks().0.iter().for_each(|&values| pack::<11>(values, &mut packed));
         deviate!(Role::Borrower, Offer, &mut packed);
-        let outgoing = party.channel.post(packed);
         let incoming = party.channel.expect(count / GROUP * STRINGS_LEN);
-        Ok(Self { vectors, pending: Some(Pending { outgoing, incoming, nibbles }) })
+        Ok((Self { vectors, pending: Some(Pending { incoming, nibbles }) }, packed))
     }
 
-    /// Exchanges what is left of the parcels, and finishes the vectors. A second call does nothing.
+    /// Collects the other party's parcel, and finishes the vectors. A second call does nothing.
     pub async fn complete(&mut self, party: &mut Party, link: &mut impl Link) -> Result<(), Error> {
-        let Some(Pending { outgoing, incoming, nibbles }) = self.pending.take() else { return Ok(()) };
-        party.channel.deliver(link, outgoing).await?;
+        let Some(Pending { incoming, nibbles }) = self.pending.take() else { return Ok(()) };
         let parcel = party.channel.collect(link, incoming).await?;
         let sboxes = self.vectors.iter_mut().zip(nibbles.iter());
         if party.role == Role::Notary {
@@ -209,13 +212,13 @@ impl Table {
         Ok(())
     }
 
-    /// Appends this party's share of S(x) for the next S-boxes, where each of `offsets` is x + r.
+    /// Appends this party's share of S(x) for each S-box, where each of `offsets` is x + r.
     pub fn substitute(&self, offsets: &[u8], results: &mut Vec<u8>) {
         let tables = &*TABLES;
         widened(
             #[inline(always)]
             || {
-                for (&[low, high], &offset) in self.vectors[results.len()..].iter().zip(offsets) {
+                for (&[low, high], &offset) in self.vectors.iter().zip(offsets) {
                     let mut byte = 0;
                     for (bit, row) in tables[usize::from(offset)].iter().enumerate() {
                         let both = low & row[0] ^ high & row[1];

@@ -15,9 +15,8 @@ use blindnotary_mpc::{Error, Link};
 
 use self::subfield::{ONES, TABLES, Tables, apply, for_secret, total, widen};
 use super::monomials::{Monomials, WITHOUT, all, monomials, spread, squeeze};
-use crate::channel::{Incoming, Outgoing};
+use crate::channel::Incoming;
 use crate::role::Role;
-use crate::wires::Held;
 use crate::{Demand, Engine, Party, Secret};
 
 /// The notary's bytes for one S-box: eight against the bits of r, four against t's, and three against s's.
@@ -44,25 +43,24 @@ pub(super) struct Shares {
     monomials: Monomials,
 }
 
-enum Pending {
-    Notary(Outgoing),
-    /// With the pads under each hash.
-    Borrower(Incoming, [Secret<u8>; 2]),
-}
-
 pub(super) struct Tower {
     /// For each S-box. The borrower's are unfinished until it has [completed](Self::complete) them.
     pub shares: Secret<Shares>,
-    pending: Option<Pending>,
+    /// For the borrower: the notary's parcel, and the pads under each hash.
+    pending: Option<(Incoming, [Secret<u8>; 2])>,
 }
 
 impl Tower {
     pub fn demand(count: usize) -> Demand {
-        Demand::of(Role::Borrower, 8 * count) + Demand::bulk(size_of::<Strings>() * count)
+        Demand::of(Role::Borrower, 8 * count) + Demand::late(size_of::<Strings>() * count)
     }
 
-    /// The notary's side, from its shares of each r and the keys of the borrower's.
-    pub fn offer(Engine { party, supply, .. }: &mut Engine, own_bits: &[u8], borrowers: &[Gf128]) -> Self {
+    /// The notary's side, from its shares of each r and the keys of the borrower's. Also returns its parcel.
+    pub fn offer(
+        Engine { party, supply, .. }: &mut Engine,
+        own_bits: &[u8],
+        borrowers: &[Gf128],
+    ) -> (Self, Vec<u8>) {
         let count = own_bits.len();
         let mut nibbles = Secret::new(vec![0; count]);
         Prg::from_os().fill_bytes(&mut nibbles);
@@ -86,19 +84,20 @@ impl Tower {
             parcel.extend(strings);
         }
         deviate!(Role::Notary, Offer, &mut parcel);
-        Self { shares, pending: Some(Pending::Notary(party.channel.post(parcel))) }
+        (Self { shares, pending: None }, parcel)
     }
 
     /// The borrower's side, from its committed shares of each r.
     pub async fn choose(
         Engine { party, supply, .. }: &mut Engine,
         link: &mut impl Link,
-        held: &Held,
+        own_bits: &[u8],
+        borrowers: &[Gf128],
     ) -> Result<Self, Error> {
-        let count = held.bits.len();
+        let count = own_bits.len();
         let mut pads = [(); 2].map(|()| Secret::new(Vec::with_capacity(8 * count)));
         let [mut on_bits, mut on_nibbles] = PURPOSES.map(|purpose| party.transfer(purpose));
-        on_bits.choose_runs(&held.macs, |_, run| keep_low_bytes(&mut pads[0], run));
+        on_bits.choose_runs(borrowers, |_, run| keep_low_bytes(&mut pads[0], run));
         let lot = supply.own.shelf.take(count);
         #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
         let mut nibbles = supply.own.bits(&lot);
@@ -107,18 +106,15 @@ impl Tower {
         supply.own.read(&mut party.channel, link, lot, hash).await?;
 
         let unfinished = |(&r, &nibbles)| Shares { r, nibbles, ..Shares::default() };
-        let shares = Secret::new(held.bits.iter().zip(nibbles.iter()).map(unfinished).collect());
+        let shares = Secret::new(own_bits.iter().zip(nibbles.iter()).map(unfinished).collect());
         let parcel = party.channel.expect(size_of::<Strings>() * count);
-        Ok(Self { shares, pending: Some(Pending::Borrower(parcel, pads)) })
+        Ok(Self { shares, pending: Some((parcel, pads)) })
     }
 
-    /// Moves what is left of the parcel, and finishes the shares. A second call does nothing.
+    /// For the borrower: collects the parcel, and finishes the shares. A second call does nothing.
     pub async fn complete(&mut self, party: &mut Party, link: &mut impl Link) -> Result<(), Error> {
-        let (parcel, pads) = match self.pending.take() {
-            None => return Ok(()),
-            Some(Pending::Notary(parcel)) => return party.channel.deliver(link, parcel).await,
-            Some(Pending::Borrower(parcel, pads)) => (party.channel.collect(link, parcel).await?, pads),
-        };
+        let Some((parcel, pads)) = self.pending.take() else { return Ok(()) };
+        let parcel = party.channel.collect(link, parcel).await?;
         let tables = &*TABLES;
         for (sbox, (shares, strings)) in self.shares.iter_mut().zip(parcel.as_chunks().0).enumerate() {
             *shares = Shares::chosen(tables, shares.r, shares.nibbles, pads_of(&pads, sbox), strings);

@@ -92,6 +92,8 @@ pub(super) struct Wiring {
     pub uses: Vec<Use>,
     pub rounds: Vec<Round>,
     pub blocks: usize,
+    /// The first of the twelve S-boxes whose constants are the last stream's prefix.
+    last_prefix: usize,
 }
 
 /// The S-box at each position of a block, with the block's key.
@@ -128,6 +130,16 @@ impl Wiring {
         wiring
     }
 
+    /// Gives the last stream another prefix, which changes only constants.
+    pub fn set_last_prefix(&mut self, prefix: [u8; 12]) {
+        self.sboxes[self.last_prefix..].iter_mut().zip(prefix).for_each(|(sbox, byte)| sbox.1 = byte);
+    }
+
+    /// Every byte of the blocks, as the first round adds it.
+    pub fn constants(&self) -> Vec<u8> {
+        self.sboxes[self.rounds[0].sboxes.clone()].iter().map(|sbox| sbox.1).collect()
+    }
+
     /// The lengths of its [`Bytes`].
     pub fn sizes(&self) -> [usize; 3] {
         [self.sboxes.len(), ROUND_KEYS * (self.rounds.len() + 1), 16 * self.blocks]
@@ -137,6 +149,7 @@ impl Wiring {
     fn first_round(&mut self, streams: &[Stream]) -> Vec<State> {
         let mut states = Vec::new();
         for stream in streams {
+            self.last_prefix = self.sboxes.len();
             let mut known = vec![[None; 256]; 16];
             let mut block = [0; 16];
             block[..12].copy_from_slice(&stream.prefix);

@@ -1,20 +1,38 @@
-//! When the borrower's seeds are drawn, and how groups share one.
+//! When the linear test's seeds come to exist, what they cover, and how groups share one.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
-use super::{Case, LINEAR_TEST, Outcome, PLAIN};
+use super::{Case, FOLDED, LINEAR_TEST, MIXED, PLAIN, TOWER};
 use crate::Role::{self, Borrower, Notary};
 use crate::testing::cheat::{Change, Deviation, Kind, SCRIPT, Script};
-use crate::testing::{both, ends};
-use crate::{Cipher, Demand, Error, KeySize, Powers, Wires};
+use crate::testing::{Tamper, both, ends};
+use crate::{Cipher, Demand, Error, Powers, Wires};
 
 /// How a frame of messages starts.
 const MESSAGES: [u8; 2] = [0, 0];
 /// How a frame starts whose parcel nobody collects.
 const UNREAD: [u8; 2] = [3, 0];
 
-/// Encrypts with a notary whose messages stop after `limit` bytes. Returns how many it sent, and what happened.
-fn encrypt_until(case: Case, limit: usize) -> (usize, Script) {
+/// Only encrypts. Returns how many bytes of messages each party sent, and what happened.
+fn encrypt(case: Case, tamper: Tamper) -> ([usize; 2], Script) {
+    let streams = Case::streams(case.blocks);
+    let demand = Cipher::demand(case.towers, case.size, &streams) + Demand::each(8 * 64);
+    let mut ends = ends(tamper);
+    SCRIPT.take();
+    both(&mut ends, demand, async |mut engine, link| {
+        let mut cipher = Cipher::start(&mut engine, link, case.towers, case.size, &streams).await?;
+        if case.fold {
+            cipher.fold(&mut engine, link).await?;
+        }
+        let keys = engine.input(link, Borrower, &case.share(Borrower)).await?;
+        let mut streams = case.streams_of(engine.party.role);
+        cipher.encrypt(&mut engine, link, keys.wires(), &mut streams, true).await
+    });
+    (ends.map(|end| end.messages().len()), SCRIPT.take())
+}
+
+/// How many seeds the borrower has if the notary's messages stop after `limit` bytes.
+fn seeds_until(case: Case, limit: usize) -> usize {
     let left = Cell::new(limit);
     let tamper = |role, _, frame: &mut Vec<u8>| {
         if role == Notary && frame[..2] == MESSAGES {
@@ -24,111 +42,116 @@ fn encrypt_until(case: Case, limit: usize) -> (usize, Script) {
             }
         }
     };
-    let streams = Case::streams(case.blocks);
-    let demand = Cipher::demand(case.kind, case.size, &streams) + Demand::each(8 * 64);
-    let mut ends = ends(&tamper);
-    SCRIPT.take();
-    both(&mut ends, demand, async |mut engine, link| {
-        let mut cipher = Cipher::start(&mut engine, link, case.kind, case.size, &streams).await?;
-        if case.fold {
-            cipher.fold(&mut engine, link).await?;
-        }
-        let keys = engine.input(link, Borrower, &case.share(Borrower)).await?;
-        cipher.encrypt(&mut engine, link, keys.wires(), &streams).await?;
-        engine.challenge(link).await
-    });
-    (ends[1].messages().len(), SCRIPT.take())
+    encrypt(case, &tamper).1.values(Borrower, if case.fold { Kind::Seed } else { Kind::HashedSeed }).len()
 }
 
-/// For each seed, how many bytes of the notary's messages bind it to all that the seed tests. A stage needs the next
-/// round's inputs and key. The last seed, which is a fold's only one, needs every byte.
-fn bytes_due(case: Case) -> Vec<usize> {
-    let (total, honest) = encrypt_until(case, usize::MAX);
-    let mut due = vec![total];
-    let mut end = total;
-    let mut end_of_key = total;
-    for (_, kind, value) in honest.seen.iter().rev().filter(|seen| seen.0 == Notary) {
+/// A party's messages in AES: each one's kind, where it ends, its length, and how many seeds precede it.
+fn messages(case: Case, role: Role) -> Vec<(Kind, usize, usize, usize)> {
+    let (totals, honest) = encrypt(case, &|_, _, _| ());
+    let mut end = totals[role as usize];
+    let mut seeds = case.size.rounds();
+    let mut messages = Vec::new();
+    for (_, kind, value) in honest.seen.iter().rev().filter(|seen| seen.0 == role) {
         match kind {
-            Kind::Commitment => end_of_key = end,
-            Kind::Announcement => due.push(end_of_key),
-            Kind::Nibbles | Kind::Offsets => {}
-            _ => continue,
+            Kind::HashedSeed => seeds -= 1,
+            Kind::Commitment | Kind::Announcement | Kind::Nibbles | Kind::Offsets | Kind::Told => {
+                messages.push((*kind, end, value.len(), seeds));
+                end -= value.len();
+            }
+            Kind::Offer | Kind::NibbleMasks | Kind::Products => break,
+            _ => {}
         }
-        end -= value.len();
     }
-    due.truncate(if case.fold { 1 } else { case.size.rounds() });
-    due.reverse();
-    assert_eq!(honest.values(Borrower, Kind::Seed).len(), due.len(), "{case:?}");
-    due
+    messages.reverse();
+    messages
 }
 
+/// A stage needs the next round's inputs and key. The last seed, which is a fold's only one, needs every byte. A
+/// notary that knew the coefficients sooner could make its errors cancel.
 #[test]
-fn a_notary_that_keeps_back_the_end_of_a_round_gets_no_seed_for_the_round_before() {
+fn no_seed_exists_until_the_notary_is_bound_to_all_that_it_tests() {
     for case in Case::all() {
-        let seeds = |limit| encrypt_until(case, limit).1.values(Borrower, Kind::Seed).len();
-        for (earlier, due) in bytes_due(case).into_iter().enumerate() {
-            assert_eq!([seeds(due - 1), seeds(due)], [earlier, earlier + 1], "{case:?}");
+        let messages = messages(case, Notary);
+        let rounds = messages.windows(2).filter(|pair| pair[0].0 == Kind::Announcement && !case.fold);
+        let due: Vec<usize> =
+            rounds.skip(1).map(|pair| pair[1].1).chain(messages.last().map(|it| it.1)).collect();
+        assert_eq!(due.len(), if case.fold { 1 } else { case.size.rounds() });
+        for (earlier, due) in due.into_iter().enumerate() {
+            assert_eq!(
+                [due - 1, due].map(|limit| seeds_until(case, limit)),
+                [earlier, earlier + 1],
+                "{case:?}"
+            );
         }
     }
 }
 
-/// Runs with the seed of this turn `altered` on its way. The `late` party's first round arrives with its second,
-/// after which the parties take turns to put off a stage.
-fn run_with_seed(case: Case, late: Option<Role>, altered: Option<usize>) -> Outcome {
-    let held = RefCell::new(Vec::new());
-    let tamper = |role, _, frame: &mut Vec<u8>| {
-        SCRIPT.with_borrow(|script| {
-            if Some(role) == late && frame[..2] == MESSAGES {
-                if script.values(role, Kind::Announcement).len() == 1 {
-                    held.borrow_mut().extend_from_slice(&frame[2..]);
-                    frame[..2].copy_from_slice(&UNREAD);
-                } else {
-                    frame.splice(2..2, held.take());
-                }
+/// A party could choose a byte that the hash left out after it had seen the seed. Each flip here is on the link, so
+/// the parties' seeds differ exactly if they cover it.
+#[test]
+fn each_commitment_announcement_and_told_byte_changes_every_later_seed() {
+    for (case, role) in [(PLAIN, Notary), (MIXED, Notary), (PLAIN, Borrower)] {
+        let messages = messages(case, role);
+        assert_eq!(messages.iter().any(|message| message.0 == Kind::Told), role == Notary);
+        for (kind, end, len, earlier) in messages.into_iter().filter(|it| it.0 != Kind::Nibbles && it.2 > 0) {
+            for position in [end - len, end - 1] {
+                let passed = Cell::new(0);
+                let tamper = |sender, _, frame: &mut Vec<u8>| {
+                    if sender == role && frame[..2] == MESSAGES {
+                        let start = passed.replace(passed.get() + frame.len() - 2);
+                        if (start..passed.get()).contains(&position) {
+                            frame[2 + position - start] ^= 1;
+                        }
+                    }
+                };
+                let (_, script) = encrypt(case, &tamper);
+                let [own, theirs] = [role, role.other()].map(|role| script.values(role, Kind::HashedSeed));
+                let same = own.iter().zip(theirs).map(|(own, theirs)| *own == theirs);
+                assert!(same.eq((0..10).map(|stage| stage < earlier)), "{role:?} {kind:?} at {position}");
             }
-            let seed = altered.and_then(|turn| script.values(Borrower, Kind::Seed).get(turn).copied());
-            if let Some(at) = seed.and_then(|seed| position(frame, seed)) {
-                frame[at] ^= 1;
-            }
-        });
-    };
-    case.run_over(Script { overlooked: vec![(Notary, None)], ..Script::default() }, ends(&tamper))
-}
-
-fn position(frame: &[u8], seed: &[u8]) -> Option<usize> {
-    frame.windows(seed.len()).position(|bytes| bytes == seed)
-}
-
-/// The session must pass with the true seeds, and fail with any one altered. Returns the one that passed.
-fn assert_each_seed_is_used(case: Case, late: Option<Role>) -> Outcome {
-    let honest = run_with_seed(case, late, None);
-    assert!(honest.is_right(case), "{case:?} {late:?}");
-    let seeds = honest.script.values(Borrower, Kind::Seed).len();
-    assert!(seeds > 0);
-    for turn in 0..seeds {
-        assert!(run_with_seed(case, late, Some(turn)).stopped_the_notary(), "{case:?} {late:?}, seed {turn}");
+        }
     }
-    honest
 }
 
 /// A notary that knew a stage's weights without its seed could choose errors that cancel.
 #[test]
 fn a_notary_that_weighs_by_another_seed_than_the_borrowers_fails_the_test() {
-    for case in Case::all() {
-        assert_each_seed_is_used(case, None);
+    for case in [PLAIN, TOWER, MIXED] {
+        for deviation in case.deviations(Notary, Kind::HashedSeed, 1) {
+            assert!(case.run(Some(deviation)).stopped_the_notary(), "{case:?} {deviation:?}");
+        }
     }
+    let tamper = |_, _, frame: &mut Vec<u8>| {
+        SCRIPT.with_borrow(|script| {
+            let seed = script.values(Borrower, Kind::Seed).pop();
+            if let Some(at) = frame.windows(16).position(|bytes| Some(bytes) == seed) {
+                frame[at] ^= 1;
+            }
+        });
+    };
+    let script = Script { overlooked: vec![(Notary, None)], ..Script::default() };
+    assert!(FOLDED.run_over(script, ends(&tamper)).stopped_the_notary());
 }
 
+/// A fold takes only 64 bits from its seed, so a notary could grind a hashed one.
 #[test]
-fn a_stage_that_is_put_off_is_weighed_by_its_own_seed() {
-    for size in [KeySize::Aes128, KeySize::Aes256] {
-        for late in [Borrower, Notary] {
-            let honest = assert_each_seed_is_used(Case { size, ..PLAIN }, Some(late));
-            let seeds = honest.script.values(Borrower, Kind::Seed);
-            let seeds_in = |frame: &[u8]| seeds.iter().filter_map(|seed| position(frame, seed)).count();
-            let put_off = honest.sent[0].iter().filter(|frame| seeds_in(frame) == 2).count();
-            assert_eq!(put_off, size.rounds() / 2 - 1, "two seeds share a frame when a stage is put off");
+fn a_fold_has_a_fresh_seed_and_no_hashed_one() {
+    let [first, second] = [(); 2].map(|()| FOLDED.run(None).script);
+    assert_ne!(first.values(Borrower, Kind::Seed), second.values(Borrower, Kind::Seed));
+    assert!([Borrower, Notary].iter().all(|&role| first.values(role, Kind::HashedSeed).is_empty()));
+}
+
+/// A notary that computes with the true prefix and tells another would have the borrower check other blocks.
+#[test]
+fn the_borrower_checks_the_blocks_of_the_prefix_that_it_was_told() {
+    let tamper = |role, _, frame: &mut Vec<u8>| {
+        if let Some(at) = frame.windows(12).position(|bytes| role == Notary && bytes == b"twelve bytes") {
+            frame[at + 11] ^= 1;
         }
+    };
+    for case in [PLAIN, TOWER, FOLDED] {
+        let script = Script { overlooked: vec![(Notary, None)], ..Script::default() };
+        assert!(case.run_over(script, ends(&tamper)).stopped_the_notary(), "{case:?}");
     }
 }
 
@@ -146,7 +169,7 @@ fn groups_that_share_a_seed_have_coefficients_of_their_own() {
                 engine.powers(link, 4).await?.finish(&mut engine, link).await?;
             }
             engine.challenge(link).await?;
-            let frozen = engine.check_notary(link, Wires::default(), &mut []).await?;
+            let (_, frozen) = engine.check_notary(link, [(); 2].map(|()| Wires::default()), &mut []).await?;
             match frozen.party.role() {
                 Notary => frozen.seal(0).open(link).await?.check_borrower(link).await.map(drop),
                 Borrower => frozen.receive(link).await?.1.prove(link).await,

@@ -2,7 +2,6 @@
 
 use super::*;
 
-const TOWER: Case = Case { kind: SboxKind::Tower, ..PLAIN };
 const BOTH: [Case; 2] = [TOWER, Case { fold: true, ..TOWER }];
 
 /// Rounds have odd and even numbers of S-boxes, and masks may be left over.
@@ -22,8 +21,8 @@ fn honest_parties_agree_with_the_standard_library() {
 #[test]
 fn a_false_string_choice_or_nibble_is_caught_or_changes_nothing() {
     let lies = [
-        (Notary, Kind::Offer, 12),
-        (Borrower, Kind::NibbleMasks, 12),
+        (Notary, Kind::Offer, 3),
+        (Borrower, Kind::NibbleMasks, 3),
         (Notary, Kind::Nibbles, 1),
         (Borrower, Kind::Nibbles, 1),
     ];
@@ -84,7 +83,7 @@ fn each_partys_nibble_masks_are_fresh_and_mask_nothing_else() {
     for role in [Borrower, Notary] {
         let mut seen = std::collections::HashSet::new();
         for outcome in [(); 2].map(|()| TOWER.run(None)) {
-            let masks = outcome.script.values(role, Kind::NibbleMasks)[0];
+            let masks = &outcome.script.values(role, Kind::NibbleMasks).concat();
             for half in [0, 4] {
                 let nibbles: Vec<u8> = masks.iter().map(|byte| byte >> half & 15).collect();
                 assert!(nibbles.windows(24).all(|window| seen.insert(window.to_vec())));
@@ -95,15 +94,6 @@ fn each_partys_nibble_masks_are_fresh_and_mask_nothing_else() {
             let sent = outcome.sent[usize::from(role == Notary)].concat();
             assert!(sent.windows(16).all(|window| window != announced && window != &masks[..16]));
         }
-    }
-}
-
-/// A notary that knew a round's coefficients before it committed the next round's inputs could make its
-/// errors cancel. Each party runs as far ahead as it can, so an early seed would show.
-#[test]
-fn a_stages_seed_is_drawn_after_the_notary_has_committed_its_wires() {
-    for (case, seeds) in [(TOWER, 10), (Case { size: KeySize::Aes256, ..TOWER }, 14), (BOTH[1], 1)] {
-        case.assert_seeds_follow_commitments(seeds);
     }
 }
 

@@ -219,7 +219,12 @@ fn products() -> Circuit {
 
 /// Wires whose share at the borrower is the notary's choice, as false tables make a garbled circuit's outputs.
 async fn steered(engine: &mut Engine, link: &mut End<'_>, value: &[u8]) -> Result<Owned, Error> {
-    let colours = engine.tell(link, Role::Notary, value).await?;
+    let colours = if engine.party.role == Role::Notary {
+        engine.party.channel.send(value);
+        value.to_vec()
+    } else {
+        engine.party.channel.recv(link, value.len()).await?
+    };
     let input = engine.input(link, Role::Borrower, &colours).await?;
     engine.open(link, Role::Notary, input.wires).await
 }
@@ -239,7 +244,12 @@ fn verdict_on_zeros(lies: bool) -> Result<(), Error> {
         let (results, masked) = engine.mask(link, &zeros).await?;
         engine.history[Role::Notary as usize].update(&masked);
         let mask = engine.draw_own(link, MASK).await?;
-        let rehearsal = Party::new(Role::Notary, Channel::new(0, 0), Gf128::ZERO, crate::testing::CONTEXT);
+        let rehearsal = Party::new(
+            Role::Notary,
+            Channel::new(0, crate::Pace::default()),
+            Gf128::ZERO,
+            crate::testing::CONTEXT,
+        );
         let party = std::mem::replace(&mut engine.party, rehearsal);
         engine.party.opening();
         let chi = Prg::new(engine.hashed_challenge(Role::Notary, &ones)).blocks(circuit.results());

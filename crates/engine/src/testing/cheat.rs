@@ -41,6 +41,8 @@ pub enum Kind {
     Delivered,
     /// A seed of the borrower's for the linear test.
     Seed,
+    /// A seed for that test which each party hashes for itself.
+    HashedSeed,
     /// The notary's offer for one product of factors of g.
     Terms,
     /// A party's factor of g.

@@ -7,7 +7,7 @@ use blindnotary_mpc::{Error, Link, LinkError, MAX_FRAME};
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 
-use crate::{Channel, Connecting, Demand, Engine, Role, Start};
+use crate::{Channel, Connecting, Demand, Engine, Pace, Role, Start};
 
 /// Sees a party's frames, by number, on their way out.
 pub type Tamper<'a> = &'a dyn Fn(Role, usize, &mut Vec<u8>);
@@ -76,7 +76,8 @@ pub fn both<'a, T>(
     let run = async |link: &mut End<'a>, start, result: &mut Option<_>| {
         let whole = async {
             let connecting =
-                Connecting::new(link, Channel::new(usize::MAX, 0), CONTEXT, start, demand).await?;
+                Connecting::new(link, Channel::new(usize::MAX, Pace::default()), CONTEXT, start, demand)
+                    .await?;
             program(connecting.finish(link).await?, link).await
         };
         *result = Some(whole.await);

@@ -11,6 +11,9 @@ use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT, Script
 /// The notary's comparison in the borrower's check. A borrower that knows its own error can pass it.
 pub const LINEAR_TEST: &str = "side of the linear test";
 
+/// In TLS 1.2, the opening that comes with that comparison: H + g, both fingerprints, and a hash.
+pub const SHOWN: usize = 16 + 32 + 32;
+
 /// Runs a session in which one party falsifies a value and ignores every check of its own.
 pub fn cheat(deviation: Deviation, also_overlooked: Option<(Role, &'static str)>) -> Outcome<'static> {
     scheme(&Case::default(), &[deviation], also_overlooked)
@@ -153,8 +156,9 @@ fn the_linear_test_compares_42_bits() {
     let mut seen = 0;
     let covered = (0..64).any(|_| {
         let [borrower, _] = run(&Case::default()).ends;
-        // The borrower's side of the test starts the frame before its commitment and its proof.
-        seen |= u64::from_le_bytes(borrower.sent[borrower.sent.len() - 3][2..10].try_into().unwrap());
+        // The borrower's side of the test follows an opening, in the frame before its commitment and its proof.
+        let frame = &borrower.sent[borrower.sent.len() - 3];
+        seen |= u64::from_le_bytes(*frame[2 + SHOWN..].first_chunk().unwrap());
         seen == all
     });
     assert!(covered, "{seen:#x}");

@@ -10,7 +10,6 @@ use blindnotary_trust::testing::Fleet;
 
 use crate::borrower::Failure;
 use crate::{Error, Plan, borrower, notary};
-use blindnotary_engine::SboxKind;
 use blindnotary_engine::testing::cheat::SCRIPT;
 use blindnotary_engine::testing::{End, Tamper, ends, run_until_stalled};
 
@@ -18,7 +17,8 @@ pub struct Case<'a> {
     pub seed: u64,
     pub mode: Mode,
     pub capacity: usize,
-    pub sbox: SboxKind,
+    pub tower_rounds: u8,
+    pub is_chained: bool,
     pub request_len: usize,
     pub extended_master: bool,
     pub complete_first: bool,
@@ -39,7 +39,8 @@ impl Default for Case<'_> {
             seed: 0,
             mode: Mode::default(),
             capacity: 48,
-            sbox: SboxKind::Table,
+            tower_rounds: 0,
+            is_chained: false,
             request_len: 40,
             extended_master: true,
             complete_first: false,
@@ -49,6 +50,12 @@ impl Default for Case<'_> {
             logged: |digest| digest,
             tamper: &|_, _, _| (),
         }
+    }
+}
+
+impl Case<'_> {
+    pub fn plan(&self) -> Plan {
+        Plan::new(self.mode, self.capacity).unwrap().with_methods(self.tower_rounds, self.is_chained).unwrap()
     }
 }
 
@@ -117,7 +124,7 @@ pub fn run<'a>(case: &Case<'a>) -> Outcome<'a> {
     let fleet = Fleet::new();
     let session = fleet.session(1_800_000_000_000);
     let now_ms = session.time_ms();
-    let proposal = borrower::Proposal::new(Plan::new(case.mode, case.capacity).unwrap().with_sbox(case.sbox));
+    let proposal = borrower::Proposal::new(case.plan());
     let offer = notary::Offer::parse(proposal.offer()).unwrap();
     let mut seen = Seen::default();
     let mut borrower = None;

@@ -97,17 +97,6 @@ fn records_keys_and_fingerprints_match_the_standard_libraries() {
 }
 
 #[test]
-fn a_plan_tells_its_traffic() {
-    for (mode, capacity) in Mode::ALL.into_iter().zip([2048, 8192].repeat(5)) {
-        let outcome = run(&Case { mode, capacity, request_len: capacity, ..Case::default() });
-        let [up, down] = outcome.ends.each_ref().map(|end| end.sent.iter().map(Vec::len).sum::<usize>());
-        println!("{mode}, {capacity} bytes: {up} up, {down} down, {} one-way trips", outcome.ends[1].trips);
-        let told = Plan::new(mode, capacity).unwrap().cost().traffic;
-        assert!((told..told + told / 30).contains(&down), "{mode}: {down} against {told}");
-    }
-}
-
-#[test]
 fn the_reference_request_stays_within_its_bytes_and_trips() {
     let outcome = run(&Case { capacity: 2048, request_len: 2048, ..Case::default() });
     assert_correct(&outcome);

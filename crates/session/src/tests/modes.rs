@@ -22,16 +22,21 @@ pub fn case(mode: Mode) -> Case<'static> {
     Case { mode, ..Case::default() }
 }
 
+/// TLS 1.3 with three garbled circuits, and both kinds of S-box.
+pub fn chained() -> Case<'static> {
+    Case { is_chained: true, tower_rounds: 3, ..case(TLS13) }
+}
+
 /// Every value that could be falsified in an honest session.
-pub fn honest(mode: Mode) -> Script {
+pub fn honest(case: &Case) -> Script {
     SCRIPT.take();
-    assert_correct(&run(&case(mode)));
+    assert_correct(&run(case));
     SCRIPT.take()
 }
 
 /// One flipped bit in each of a party's values of this kind, but for the commitments that are its own to choose.
-fn flips(mode: Mode, role: Role, kind: Kind) -> Vec<Deviation> {
-    let script = honest(mode);
+fn flips(case: &Case, role: Role, kind: Kind) -> Vec<Deviation> {
+    let (mode, script) = (case.mode, honest(case));
     let is_chosen = |turn| {
         turn == SHARE_TURN || (mode.suite.version(), role, turn) == (Version::Tls12, Borrower, HIDDEN_TURN)
     };
@@ -44,18 +49,18 @@ fn flips(mode: Mode, role: Role, kind: Kind) -> Vec<Deviation> {
     flips
 }
 
-pub fn borrower_is_caught(mode: Mode) {
+pub fn borrower_is_caught(case: &Case) {
     for kind in [Kind::Commitment, Kind::Announcement, Kind::Opening, Kind::Message] {
-        for deviation in flips(mode, Borrower, kind) {
-            let outcome = scheme(&case(mode), &[deviation], Some((Notary, LINEAR_TEST)));
+        for deviation in flips(case, Borrower, kind) {
+            let outcome = scheme(case, &[deviation], Some((Notary, LINEAR_TEST)));
             assert!(failed_check(&outcome.notary).is_some(), "{deviation:?}");
         }
     }
 }
 
-pub fn notary_is_caught(mode: Mode) {
+pub fn notary_is_caught(case: &Case) {
     for kind in [Kind::Commitment, Kind::Announcement, Kind::Opening, Kind::Tables] {
-        let flips = flips(mode, Notary, kind);
+        let flips = flips(case, Notary, kind);
         // The last opening is the release, which follows the request.
         let release = flips.last().filter(|_| kind == Kind::Opening).map(|deviation| deviation.turn);
         for mut deviation in flips {
@@ -63,7 +68,7 @@ pub fn notary_is_caught(mode: Mode) {
                 // One flipped bit may be in a row that isn't used.
                 deviation.change = Change::Zero;
             }
-            let outcome = scheme(&case(mode), &[deviation], None);
+            let outcome = scheme(case, &[deviation], None);
             assert!(
                 failed_check(&outcome.borrower).is_some() && outcome.seen.released.is_none(),
                 "{deviation:?}"
@@ -86,22 +91,32 @@ pub fn notary_is_caught(mode: Mode) {
 
 #[test]
 fn a_borrower_that_cheats_in_any_step_of_aes256_gets_no_attestation() {
-    borrower_is_caught(AES256);
+    borrower_is_caught(&case(AES256));
 }
 
 #[test]
 fn a_borrower_that_cheats_in_any_step_of_tls13_gets_no_attestation() {
-    borrower_is_caught(TLS13);
+    borrower_is_caught(&case(TLS13));
 }
 
 #[test]
 fn a_notary_that_cheats_in_any_step_of_aes256_gets_no_request() {
-    notary_is_caught(AES256);
+    notary_is_caught(&case(AES256));
 }
 
 #[test]
 fn a_notary_that_cheats_in_any_step_of_tls13_gets_no_request() {
-    notary_is_caught(TLS13);
+    notary_is_caught(&case(TLS13));
+}
+
+#[test]
+fn a_borrower_that_cheats_in_any_step_of_a_chained_schedule_gets_no_attestation() {
+    borrower_is_caught(&chained());
+}
+
+#[test]
+fn a_notary_that_cheats_in_any_step_of_a_chained_schedule_gets_no_request() {
+    notary_is_caught(&chained());
 }
 
 #[test]
@@ -117,18 +132,19 @@ fn another_share_gives_keys_that_no_server_has_and_a_notarys_shows_at_the_releas
     }
 }
 
-/// The borrower's parcel has 22 bits for each S-box, in groups of eight. In TLS 1.3 a request that fills the capacity
-/// needs one more block for its content type, so any shorter one leaves that block's 133 S-boxes spare.
+/// The borrower's parcel for each round has 22 bits for each S-box, in groups of eight. In TLS 1.3 a request that fills
+/// the capacity needs one more block for its content type, so any shorter one leaves that block's 133 S-boxes spare.
 #[test]
 fn false_bits_for_the_spare_sboxes_of_a_session_change_nothing() {
     for (mode, least) in [(Mode::default(), 0), (AES256, 0), (TLS13, 133)] {
-        let script = honest(mode);
-        let used = script.values(Borrower, Kind::Announcement).concat().len();
-        let prepared = 8 * script.values(Borrower, Kind::Offer)[0].len() / 22;
-        assert_eq!(prepared, (used + least).next_multiple_of(8), "{mode}");
-        let forger = move |role, kind, _, parcel: &mut [u8]| {
+        let script = honest(&case(mode));
+        let used: Vec<usize> =
+            script.values(Borrower, Kind::Announcement).iter().map(|it| it.len()).collect();
+        let spare = 8 * script.values(Borrower, Kind::Offer).concat().len() / 22 - used.iter().sum::<usize>();
+        assert!((least..least + 16).contains(&spare), "{mode}");
+        let forger = move |role, kind, round: usize, parcel: &mut [u8]| {
             if (role, kind) == (Borrower, Kind::Offer) {
-                (22 * used..22 * prepared).for_each(|bit| parcel[bit / 8] ^= 1 << (bit % 8));
+                (22 * used[round]..8 * parcel.len()).for_each(|bit| parcel[bit / 8] ^= 1 << (bit % 8));
             }
         };
         SCRIPT.set(Script { forger: Some(Box::new(forger)), ..Script::default() });
@@ -182,27 +198,39 @@ fn a_release_with_another_salt_time_or_challenge_leaves_no_attestation_of_the_bo
 /// No deviation can show that a proof or a garbled step is missing, so the steps are counted.
 #[test]
 fn in_tls13_the_borrower_tells_nothing_unproved_and_each_party_gets_only_its_due() {
-    let script = honest(TLS13);
-    let lens = |role, kind| -> Vec<usize> {
-        script.values(role, kind).into_iter().map(<[u8]>::len).filter(|&len| len > 0).collect()
-    };
-    assert!(lens(Borrower, Kind::Told).is_empty());
-    assert_eq!(lens(Notary, Kind::Told), [12]);
-    // Inner hashes, their addends, and last of all the server's key.
-    assert_eq!(lens(Notary, Kind::Message), [288, 288, 288, 32]);
-    assert_eq!(lens(Borrower, Kind::Message), [288, 32, 288, 32, 288, 32, 288, 288, 80]);
-    // An outer state and two inner hashes under it, three inner states, H + g, and the keystream. The release follows.
-    let opened = lens(Notary, Kind::Opening);
-    assert_eq!(opened[..opened.len() - 1], [32, 32, 32, 32, 32, 32, 16, Case::default().request_len + 1]);
-    // The first inner state, the last outer one, the IV's inner hash, the client's fingerprint, and H + g. The
-    // server's fingerprint and IV follow the release.
-    assert_eq!(lens(Borrower, Kind::Opening), [32, 32, 32, 16, 16, 16 + 12]);
+    for case in [case(TLS13), chained()] {
+        let script = honest(&case);
+        let lens = |role, kind| -> Vec<usize> {
+            script.values(role, kind).into_iter().map(<[u8]>::len).filter(|&len| len > 0).collect()
+        };
+        let either =
+            |plain: &[usize], chained: &[usize]| if case.is_chained { chained } else { plain }.to_vec();
+        assert!(lens(Borrower, Kind::Told).is_empty());
+        assert_eq!(lens(Notary, Kind::Told), [12]);
+        // Inner hashes, their addends, and last of all the server's key.
+        assert_eq!(lens(Notary, Kind::Message), either(&[288, 32, 288, 288], &[288, 288]));
+        let proved = either(&[288, 32, 288, 32, 288, 288, 288, 32, 80], &[288, 32, 288, 32, 288, 288, 80]);
+        assert_eq!(lens(Borrower, Kind::Message), proved);
+        // An outer state and two inner hashes under it, three inner states, H + g, and the keystream. The release
+        // follows.
+        let opened = lens(Notary, Kind::Opening);
+        let keystream = case.request_len + 1;
+        let due = either(&[32, 32, 32, 32, 32, 32, 16, keystream], &[32 + 32, 32, 32, 32, 32, 16, keystream]);
+        assert_eq!(opened[..opened.len() - 1], due);
+        // The first inner state, the last outer one, the IV's inner hash, and H + g with the client's fingerprint.
+        // The server's fingerprint and IV follow the release.
+        assert_eq!(lens(Borrower, Kind::Opening), [32, 32, 32, 16 + 16, 16 + 12]);
+    }
 }
 
 #[test]
 fn no_secret_of_tls13_crosses_the_link() {
+    [case(TLS13), chained()].iter().for_each(assert_no_secret_crosses);
+}
+
+fn assert_no_secret_crosses(case: &Case) {
     SCRIPT.take();
-    let outcome = run(&case(TLS13));
+    let outcome = run(case);
     assert_correct(&outcome);
     let Some(KeyExchange::Tls13(exchange)) = &outcome.seen.exchange else { unreachable!() };
     let holds = |end: &End, secret: &[u8]| {

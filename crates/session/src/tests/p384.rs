@@ -10,12 +10,12 @@ use crate::Error;
 
 #[test]
 fn a_borrower_that_cheats_in_any_step_gets_no_attestation() {
-    borrower_is_caught(P384[0]);
+    borrower_is_caught(&case(P384[0]));
 }
 
 #[test]
 fn a_notary_that_cheats_in_any_step_gets_no_request() {
-    notary_is_caught(P384[0]);
+    notary_is_caught(&case(P384[0]));
 }
 
 /// A circuit that read only 32 bytes of a share would miss one of these.

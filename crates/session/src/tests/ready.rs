@@ -1,7 +1,6 @@
 //! Sessions that check the notary first, and pause for their request.
 
 use blindnotary_engine::Role::{self, Borrower, Notary};
-use blindnotary_engine::SboxKind;
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT};
 use blindnotary_tls::Mode;
 
@@ -107,7 +106,7 @@ fn a_false_share_of_the_tag_keeps_the_request_from_the_server() {
 fn variants() -> [Case<'static>; 3] {
     [
         Case { capacity: 3088, complete_first: true, ..pausing() },
-        Case { mode: AES256, sbox: SboxKind::Tower, ..pausing() },
+        Case { mode: AES256, tower_rounds: 12, ..pausing() },
         Case { mode: P384[2], complete_first: true, ..pausing() },
     ]
 }

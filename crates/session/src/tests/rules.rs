@@ -6,10 +6,10 @@ use blindnotary_tls::{Group, Mode};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256};
 
-use super::cheaters::{cheat, failed_check, kept_its_request};
+use super::cheaters::{SHOWN, cheat, failed_check, kept_its_request};
 use super::harness::{Case, run};
 use super::honest::assert_correct;
-use super::modes::{AES256, TLS13};
+use super::modes::{AES256, TLS13, case, chained};
 use blindnotary_engine::Role::{self, Borrower, Notary};
 use blindnotary_engine::testing::End;
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT};
@@ -53,7 +53,8 @@ fn no_share_is_opened_before_the_other_party_is_bound_to_every_earlier_step() {
 /// answers the start of one. This borrower keeps the end back, as it would to commit after seeing the opening.
 #[test]
 fn a_borrower_that_keeps_back_the_end_of_a_flight_is_shown_nothing_for_its_start() {
-    for mode in [Case::default().mode, AES256, TLS13] {
+    for case in [Case::default(), case(AES256), case(TLS13), chained()] {
+        let mode = case.mode;
         // What the notary shows if the borrower's messages stop in this frame, `kept` bytes before its end.
         let shown = |last: usize, kept: usize| {
             let tamper = |role, number, frame: &mut Vec<u8>| {
@@ -65,7 +66,7 @@ fn a_borrower_that_keeps_back_the_end_of_a_flight_is_shown_nothing_for_its_start
                 }
             };
             SCRIPT.take();
-            let outcome = run(&Case { mode, tamper: &tamper, ..Case::default() });
+            let outcome = run(&Case { tamper: &tamper, ..case });
             let script = SCRIPT.take();
             let bytes = [Kind::Opening, Kind::Told].map(|kind| script.values(Notary, kind).concat().len());
             (bytes, outcome.ends[0].sent.iter().map(|frame| frame[..2] == [0, 0]).collect::<Vec<_>>())
@@ -223,7 +224,7 @@ fn a_receipt_for_another_digest_releases_nothing() {
 fn after_the_request_the_borrower_sends_one_commitment_and_one_masked_proof() {
     let mut outcome = run(&Case::default());
     let sent = lengths(&outcome.ends[0]);
-    assert_eq!(sent[sent.len() - 3..], [2 + 40 + outcome.seen.request.len(), 2 + 64, 2 + 32]);
+    assert_eq!(sent[sent.len() - 3..], [2 + SHOWN + 40 + outcome.seen.request.len(), 2 + 64, 2 + 32]);
     let again = outcome.seen.released.as_mut().unwrap().prove(&mut outcome.ends[0]);
     futures::executor::block_on(again).unwrap();
     assert_eq!(lengths(&outcome.ends[0]), sent);

@@ -237,7 +237,7 @@ fn ivs_within(key: &WriteKey) -> Vec<Iv> {
 #[test]
 fn the_search_has_every_unproved_value() {
     for stages in STAGES.chunks(2) {
-        let script = honest(stages[0].mode);
+        let script = honest(&case(stages[0].mode));
         let slots = stages.iter().flat_map(|stage| stage.slots).filter(|slot| slot.0 == Kind::Told);
         assert_eq!(script.values(Borrower, Kind::Told).len(), slots.count());
         assert_eq!(script.values(Notary, Kind::Told).len(), stages[0].answers + stages[1].answers);
@@ -279,7 +279,7 @@ fn without_each_guard_the_search_finds_an_attack() {
 /// It has no unproved value, so it tries to have each proof be about the inputs of an earlier one.
 #[test]
 fn in_tls13_every_substitution_stops_the_borrower_at_that_proof() {
-    let script = honest(TLS13);
+    let script = honest(&case(TLS13));
     let lens: Vec<usize> = script.values(Borrower, Kind::Message).into_iter().map(<[u8]>::len).collect();
     let pairs = (0..lens.len()).flat_map(|turn| (0..turn).map(move |earlier| (turn, earlier)));
     let pairs: Vec<_> = pairs.filter(|&(turn, earlier)| lens[turn] == lens[earlier]).collect();

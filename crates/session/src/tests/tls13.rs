@@ -7,13 +7,13 @@ use blindnotary_tls::v13::Info;
 
 use super::cheaters::{LINEAR_TEST, failed_check, kept_its_request, scheme};
 use super::harness::{Case, Outcome, run};
-use super::modes::{TLS13, case, honest};
+use super::modes::{AES256, TLS13, case, chained, honest};
 use super::rules::overtaken;
 use crate::Error;
 
 /// The borrower's proofs, by their turns: the inner hashes of both application secrets, and the server's key.
 const CLIENT_HASH: usize = 2;
-const SERVER_HASH: usize = 7;
+const SERVER_HASH: usize = 4;
 const SERVER_KEY: usize = 8;
 
 fn lie(role: Role, kind: Kind, turn: usize, change: Change) -> Outcome<'static> {
@@ -24,7 +24,7 @@ fn lie(role: Role, kind: Kind, turn: usize, change: Change) -> Outcome<'static> 
 /// Unproved, these would let the notary choose which secret keys the handshake, and which the request.
 #[test]
 fn a_notary_that_hashes_another_label_or_state_is_stopped_before_the_handshakes_secrets() {
-    let swaps = [(1, 0), (2, 1)].map(|(turn, other)| (turn, Change::Repeat(Kind::Message, other)));
+    let swaps = [(2, 0), (3, 2)].map(|(turn, other)| (turn, Change::Repeat(Kind::Message, other)));
     for (turn, change) in (0..4).map(|turn| (turn, Change::Flip(9))).chain(swaps) {
         let outcome = lie(Notary, Kind::Message, turn, change);
         assert_eq!(failed_check(&outcome.borrower), Some("own hashing"), "{turn}");
@@ -36,8 +36,11 @@ fn a_notary_that_hashes_another_label_or_state_is_stopped_before_the_handshakes_
 #[test]
 fn a_borrower_cannot_give_both_directions_one_key() {
     for (target, label) in [(CLIENT_HASH, 1), (SERVER_HASH, 0)] {
-        let proved =
-            honest(TLS13).values(Borrower, Kind::Message).iter().map(|it| it.to_vec()).collect::<Vec<_>>();
+        let proved = honest(&case(TLS13))
+            .values(Borrower, Kind::Message)
+            .iter()
+            .map(|it| it.to_vec())
+            .collect::<Vec<_>>();
         let addends = proved[[CLIENT_HASH, SERVER_HASH][label]][32..].to_vec();
         let outcome = with_addends(target, addends);
         assert_eq!(failed_check(&outcome.notary), Some("own hashing"));
@@ -83,7 +86,7 @@ fn after_the_release_a_borrower_can_prove_no_other_key_than_the_committed_wires_
 /// With the IV's last bit flipped, the server's second record would pass for its first.
 #[test]
 fn a_borrower_cannot_open_another_fingerprint_or_iv_than_it_proved() {
-    let last = honest(TLS13).values(Borrower, Kind::Opening).len() - 1;
+    let last = honest(&case(TLS13)).values(Borrower, Kind::Opening).len() - 1;
     for byte in [0, 16 + 11] {
         let outcome = lie(Borrower, Kind::Opening, last, Change::Flip(8 * byte));
         assert!(outcome.seen.released.is_some());
@@ -131,9 +134,56 @@ fn a_borrower_that_proves_the_servers_key_still_needs_its_final_proof() {
 /// shares after seeing the inner state.
 #[test]
 fn only_a_garbled_output_is_opened_before_the_other_party_is_bound() {
-    let seen = honest(TLS13).seen;
+    let seen = honest(&case(TLS13)).seen;
     assert!(overtaken(&seen, Borrower).iter().all(|&late| late == 0));
     assert_eq!(overtaken(&seen, Notary), [1, 0, 0, 1, 1, 1, 1, 0, 0, 0]);
+    let seen = honest(&chained()).seen;
+    assert!(overtaken(&seen, Borrower).iter().all(|&late| late == 0));
+    assert_eq!(overtaken(&seen, Notary), [1, 0, 0, 1, 1, 0, 0, 0]);
+}
+
+/// In a chained schedule the notary proves only the two inner hashes of the handshake's secrets.
+#[test]
+fn a_chained_notary_that_hashes_another_label_or_state_is_stopped_too() {
+    for (turn, change) in [(0, Change::Flip(9)), (1, Change::Flip(9)), (1, Change::Repeat(Kind::Message, 0))]
+    {
+        let outcome =
+            scheme(&chained(), &[Deviation { role: Notary, kind: Kind::Message, turn, change }], None);
+        assert_eq!(failed_check(&outcome.borrower), Some("own hashing"), "{turn}");
+        assert!(outcome.seen.handshake_secrets.is_none() && kept_its_request(&outcome));
+    }
+}
+
+/// The server refuses such a record, and the borrower sends no proof.
+#[test]
+fn a_false_iv_shows_at_the_release() {
+    for case in [case(TLS13), chained()] {
+        let lie = Deviation { role: Notary, kind: Kind::Told, turn: 0, change: Change::Flip(95) };
+        let outcome = scheme(&case, &[lie], None);
+        assert_eq!(failed_check(&outcome.borrower), Some("part of the key schedule"));
+    }
+}
+
+/// With a false H + g, the notary's share of the tag would be another sum of the powers, and so give away g.
+#[test]
+fn a_borrower_that_opens_a_false_offset_or_fingerprint_gets_no_tag() {
+    let pausing = |case| Case { pauses: true, ..case };
+    for case in [Case::default(), case(AES256), case(TLS13), chained(), pausing(chained())] {
+        let openings = honest(&case).values(Borrower, Kind::Opening).len();
+        let is_tls13 = case.mode == TLS13;
+        let lie = |turn, byte: usize| {
+            let lie = Deviation { role: Borrower, kind: Kind::Opening, turn, change: Change::Flip(8 * byte) };
+            let outcome = scheme(&case, &[lie], None);
+            assert_eq!(failed_check(&outcome.notary), Some("opened shares"));
+            assert!(outcome.seen.request_record.is_none() && !outcome.seen.was_ready);
+            outcome
+        };
+        for byte in [0, 15, 16, 31] {
+            lie(openings - 1 - usize::from(is_tls13), byte);
+        }
+        // TLS 1.2 opens H + g earlier too, for Finished's tag.
+        assert!(is_tls13 || lie(openings - 2, 0).seen.finished_record.is_none());
+    }
 }
 
 #[test]
@@ -145,5 +195,5 @@ fn the_reference_request_stays_within_its_bytes_and_trips() {
     let release = outcome.ends[1].sent.last().unwrap().len();
     let trips = outcome.ends[1].trips;
     println!("{up} bytes up, {down} down, {trips} one-way trips, a release of {release}, a proof of {proof}");
-    assert!(up + down < 11_900_000 && trips <= 36 && proof < 24_000);
+    assert!(up + down < 11_900_000 && trips <= 34 && proof < 24_000);
 }

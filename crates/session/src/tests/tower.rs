@@ -1,7 +1,6 @@
 //! Sessions whose S-boxes are towers. The engine's tests have a cheater for each of the tower's own rules.
 
 use blindnotary_engine::Role::{Borrower, Notary};
-use blindnotary_engine::SboxKind;
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind};
 use blindnotary_tls::Mode;
 
@@ -9,26 +8,10 @@ use super::cheaters::{borrower_is_caught_in, failed_check, kept_its_request, sch
 use super::harness::{Case, run};
 use super::honest::assert_correct;
 use super::modes::{AES256, TLS13};
-use crate::borrower::Proposal;
-use crate::message::Offer;
-use crate::{Error, MAX_REQUEST, Plan};
+use crate::{MAX_REQUEST, Plan};
 
 fn case(mode: Mode) -> Case<'static> {
-    Case { mode, sbox: SboxKind::Tower, ..Case::default() }
-}
-
-#[test]
-fn only_a_long_request_from_cold_asks_for_towers() {
-    for (length, cold) in [(5120, SboxKind::Table), (5121, SboxKind::Tower), (MAX_REQUEST, SboxKind::Tower)] {
-        for (plan, sbox) in [(Plan::new(TLS13, length), SboxKind::Table), (Plan::cold(TLS13, length), cold)] {
-            let plan = plan.unwrap();
-            assert_eq!(plan.sbox(), sbox);
-            assert_eq!(Offer::parse(Proposal::new(plan).offer()).unwrap().plan, plan);
-        }
-    }
-    let mut offer = Proposal::new(Plan::cold(TLS13, MAX_REQUEST).unwrap()).offer().to_vec();
-    offer[4] += 1;
-    assert!(matches!(Offer::parse(&offer), Err(Error::RequestTooLong { .. })));
+    Case { mode, tower_rounds: 8, ..Case::default() }
 }
 
 /// The longest folded request has the greatest upload beside its download, and so tries the notary's allowance.
@@ -54,7 +37,7 @@ fn a_plan_with_towers_tells_its_smaller_traffic() {
 #[test]
 fn false_nibbles_get_a_notary_no_request_and_a_borrower_no_attestation() {
     let case = case(Mode::default());
-    let lies = |role| [0, 19].map(|turn| Deviation { role, kind: Kind::Nibbles, turn, change: Change::Zero });
+    let lies = |role| [0, 15].map(|turn| Deviation { role, kind: Kind::Nibbles, turn, change: Change::Zero });
     for lie in lies(Notary) {
         let outcome = scheme(&case, &[lie], None);
         assert!(failed_check(&outcome.borrower).is_some() && kept_its_request(&outcome), "{lie:?}");

@@ -13,15 +13,22 @@ pub(super) const HASH: Hash = Hash::Sha256;
 /// Bytes in a state, a digest or a secret.
 pub(super) const LEN: usize = 32;
 
-/// From the shares of the shared secret: the handshake secret's inner and outer states.
-pub(super) fn handshake_secret(group: Group) -> &'static Circuit {
-    static CIRCUITS: [OnceLock<Circuit>; Group::ALL.len()] = [const { OnceLock::new() }; _];
-    CIRCUITS[group as usize].get_or_init(|| {
+/// From the shares of the shared secret: the handshake secret's inner and outer states. If `is_chained`, those of
+/// the next salt follow.
+pub(super) fn handshake_secret(group: Group, is_chained: bool) -> &'static Circuit {
+    static CIRCUITS: [[OnceLock<Circuit>; 2]; Group::ALL.len()] =
+        [const { [const { OnceLock::new() }; 2] }; _];
+    CIRCUITS[group as usize][usize::from(is_chained)].get_or_init(|| {
         let mut builder = Builder::default();
         let shared = add_shares(&mut builder, group);
         let secret = HASH.mac(&mut builder, &Value::constants(&handshake_salt()), &shared);
         let states = HASH.keyed_states(&mut builder, &secret);
-        builder.finish_big_endian(&states.concat())
+        let mut outputs = states.concat();
+        if is_chained {
+            let salt = HASH.mac_of_known(&mut builder, &states, &Info::derived());
+            outputs.extend(HASH.keyed_states(&mut builder, &salt).concat());
+        }
+        builder.finish_big_endian(&outputs)
     })
 }
 
@@ -40,6 +47,16 @@ pub(super) static CLIENT_KEY: LazyLock<Circuit> = LazyLock::new(|| {
     let outer = builder.big_endian_inputs(LEN);
     let key = HASH.finish_mac(&mut builder, &outer);
     builder.finish_big_endian(&key[..4])
+});
+
+/// From the master secret's outer state and an inner hash: the states of the client's traffic secret, and its key.
+pub(super) static CLIENT_TRAFFIC_AND_KEY: LazyLock<Circuit> = LazyLock::new(|| {
+    let mut builder = Builder::default();
+    let outer = builder.big_endian_inputs(LEN);
+    let secret = HASH.finish_mac(&mut builder, &outer);
+    let states = HASH.keyed_states(&mut builder, &secret);
+    let key = HASH.mac_of_known(&mut builder, &states, &Info::key());
+    builder.finish_big_endian(&[&states.concat(), &key[..4]].concat())
 });
 
 /// From the master secret's outer state, an inner hash and the fingerprint's block: the server's fingerprint and

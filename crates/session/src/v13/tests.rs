@@ -24,7 +24,11 @@ fn the_circuits_follow_the_trace() {
         bytes("2d49890f907262d4ef6375533fd6e6350d9f4bf0f9acfbfd639d5bb54f05d49f"),
         bytes("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffd9"),
     ];
-    let [handshake_secret, second_salt, master_secret, client_traffic, client_key] = circuits(Group::X25519);
+    let [handshake_secret, second_salt, master_secret, client_traffic, client_key] =
+        circuits(Group::X25519, false)[..]
+    else {
+        unreachable!()
+    };
 
     let states = handshake_secret.compute(&shares.concat());
     let [client, server] = Info::handshake_traffic(&hello_hash)
@@ -41,6 +45,11 @@ fn the_circuits_follow_the_trace() {
         "17422dda596ed5d9acd890e3c63f5051"
     );
 
+    let [first, _, last] = circuits(Group::X25519, true)[..] else { unreachable!() };
+    assert_eq!(first.compute(&shares.concat()), [states, salt].concat());
+    let key = client_key.compute(&hidden(&traffic, &Info::key()));
+    assert_eq!(last.compute(&hidden(&master, &client)), [traffic, key].concat());
+
     let block = [7; 16];
     let pinned =
         SERVER_KEY.compute(&[&master[LEN..], &HASH.resume(&master[..LEN], &server), &block].concat());
@@ -54,5 +63,6 @@ fn the_suites_have_their_documented_sizes() {
     use blindnotary_tls::Mode;
     let ands = |circuits: &[&Circuit]| circuits.iter().map(|circuit| circuit.ands()).sum::<usize>();
     let [aes128, aes256] = [0, 2].map(|mode| ands(&crate::v12::circuits(Mode::ALL[mode])));
-    assert_eq!([aes128, ands(&circuits(Group::P256)), aes256], [121_212, 283_412, 351_264]);
+    assert_eq!([aes128, aes256], [121_212, 351_264]);
+    assert_eq!([false, true].map(|is_chained| ands(&circuits(Group::P256, is_chained))), [283_412, 327_130]);
 }

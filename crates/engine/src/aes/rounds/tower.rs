@@ -2,7 +2,7 @@
 
 use blindnotary_mpc::{Error, Link};
 
-use super::{Rounds, Stages, constants};
+use super::{Rounds, constants};
 use crate::Engine;
 use crate::aes::tower::Tower;
 use crate::wires::xor_bytes;
@@ -12,31 +12,23 @@ pub(super) const FLIGHTS: usize = 3;
 
 impl Rounds {
     /// From a round's public offsets to this party's shares of its S-boxes' outputs.
-    ///
-    /// Both parties have committed this round's inputs and key by now, and so every wire of the round before. If
-    /// there are `stages`, that round's seed goes with the second flight, and its arithmetic behind the third.
     pub(super) async fn invert(
         &mut self,
         engine: &mut Engine,
         link: &mut impl Link,
         tower: &Tower,
         offsets: &[u8],
-        stages: Option<&mut Stages>,
     ) -> Result<(), Error> {
         let constants = constants(engine.party.role);
-        let shares = &tower.shares[self.results.len()..][..offsets.len()];
+        let shares = &tower.shares[..offsets.len()];
         let norms = shares.iter().zip(offsets).map(|(shares, &offset)| shares.masked_norm(offset, constants));
         let norms = send_nibbles(engine, norms.collect());
-        let sent = stages.as_ref().and_then(|_| engine.send_seed());
+        self.end_flight(engine, link).await?;
         let norms = open_nibbles(engine, link, norms).await?;
-        let seed = if stages.is_some() { Some(engine.recv_seed(link, sent).await?) } else { None };
 
         let inverses = shares.iter().zip(norms).map(|(shares, norm)| shares.masked_inverse(norm));
         let inverses = send_nibbles(engine, inverses.collect());
-        self.join_inputs(engine, link).await?;
-        if let Some((seed, stages)) = seed.zip(stages) {
-            engine.test_part(seed, &mut stages.next(&self.blocks));
-        }
+        self.end_flight(engine, link).await?;
         let inverses = open_nibbles(engine, link, inverses).await?;
 
         for ((shares, &offset), inverse) in shares.iter().zip(offsets).zip(inverses) {
