@@ -8,21 +8,22 @@
 use std::hint::select_unpredictable;
 
 use blindnotary_crypto::{Gf128, Lanes, Vectorized, random, vectorized};
-use blindnotary_mpc::equality::{Answered, Committed};
+use blindnotary_mpc::equality::{Answered, Committed, Number};
 use blindnotary_mpc::{Error, Link};
 
+use super::gates::{Colours, Gates};
 use super::packing::{low_bits, pack, unpack};
 use super::party::to_element;
 use super::quicksilver::{MASK, Prover, Verifier, truncate};
 use super::release::{Frozen, Kept};
 use super::transfer::Transfer;
-use super::wires::{Secret, View, Wires, viewed_len};
+use super::wires::{Secret, View, Wires, xor_bytes};
 use super::{Demand, Engine, Party};
 use crate::channel::{Incoming, Outgoing};
 use crate::role::Role;
 
 /// Bits compared. At most two values of Δ give each result, so a cheater passes with chance 2⁻⁴¹.
-const WIDTH: usize = 42;
+pub(super) const WIDTH: usize = 42;
 /// Names the hash of the test's transfers.
 const PURPOSE: &str = "linear test";
 
@@ -42,6 +43,11 @@ pub(super) trait Constraints: Send + Sync {
 pub(super) trait Tested {
     /// The wires whose shares the borrower chooses by.
     fn choices(&self) -> Vec<View<'_>>;
+
+    /// The garbled gates whose colours are its further choices.
+    fn colours(&self) -> Option<&Colours> {
+        None
+    }
 
     fn fold_keys(&self, verifier: &mut Verifier);
 
@@ -93,9 +99,17 @@ pub(super) struct List {
     checks: Option<Box<(Side, Kept)>>,
 }
 
-struct Entry {
-    group: Box<dyn Constraints>,
-    shortcut: Option<Box<dyn Shortcut>>,
+enum Entry {
+    Group(Box<dyn Constraints>),
+    Shortened(Box<dyn Constraints>, Box<dyn Shortcut>),
+    /// These are in the linear test only.
+    Gates(Box<Gates>),
+}
+
+impl Entry {
+    fn shortcut(&self) -> Option<&dyn Shortcut> {
+        if let Self::Shortened(_, shortcut) = self { Some(&**shortcut) } else { None }
+    }
 }
 
 /// The seed of some constraints' coefficients, and the hash of their transfers.
@@ -131,11 +145,15 @@ impl List {
     }
 
     pub fn push(&mut self, group: impl Constraints + 'static) {
-        self.unchallenged.push(Entry { group: Box::new(group), shortcut: None });
+        self.unchallenged.push(Entry::Group(Box::new(group)));
+    }
+
+    pub fn push_gates(&mut self, gates: Gates) {
+        self.unchallenged.push(Entry::Gates(gates.into()));
     }
 
     pub fn push_with(&mut self, group: impl Constraints + 'static, shortcut: impl Shortcut + 'static) {
-        self.unchallenged.push(Entry { group: Box::new(group), shortcut: Some(Box::new(shortcut)) });
+        self.unchallenged.push(Entry::Shortened(Box::new(group), Box::new(shortcut)));
     }
 }
 
@@ -155,7 +173,7 @@ impl Engine {
         };
         let seed = Gf128::from_bytes(seed);
         let channel = &mut self.party.channel;
-        let shortcuts = self.list.unchallenged.iter().filter_map(|entry| entry.shortcut.as_ref());
+        let shortcuts = self.list.unchallenged.iter().filter_map(Entry::shortcut);
         let messages = if self.party.role == Role::Borrower {
             let messages: Vec<u8> = shortcuts.flat_map(|shortcut| shortcut.message(seed)).collect();
             channel.send(&messages);
@@ -192,7 +210,7 @@ impl Engine {
         rest: impl Shortcut + 'static,
     ) {
         self.fold_challenged();
-        let entry = Entry { group: Box::new(group), shortcut: Some(Box::new(rest)) };
+        let entry = Entry::Shortened(Box::new(group), Box::new(rest));
         self.list.unfolded =
             Some(Challenged { seed, messages: Vec::new(), entries: vec![(entry, transfer)] });
     }
@@ -218,18 +236,23 @@ impl Engine {
         let (side, _) = &mut **self.list.checks.as_mut().expect("the checks have started");
         side.reseed(seed);
         let mut messages = &messages[..];
-        for (Entry { group, shortcut }, transfer) in entries {
-            if let Some(mut shortcut) = shortcut {
-                let message = messages.split_off(..shortcut.message_len()).expect("each has its message");
-                side.fold(
-                    &mut self.party,
-                    transfer,
-                    &mut *shortcut.tested(&group.variables(), seed, message),
-                );
-            } else {
-                side.fold(&mut self.party, transfer, &mut &*group);
+        for (entry, transfer) in entries {
+            match entry {
+                Entry::Group(group) => {
+                    side.fold(&mut self.party, transfer, &mut &*group);
+                    self.list.unkept.push(group);
+                }
+                Entry::Shortened(group, mut shortcut) => {
+                    let message = messages.split_off(..shortcut.message_len()).expect("each has its message");
+                    side.fold(
+                        &mut self.party,
+                        transfer,
+                        &mut *shortcut.tested(&group.variables(), seed, message),
+                    );
+                    self.list.unkept.push(group);
+                }
+                Entry::Gates(mut gates) => side.fold(&mut self.party, transfer, &mut *gates),
             }
-            self.list.unkept.push(group);
         }
     }
 
@@ -259,7 +282,7 @@ impl Engine {
     }
 
     /// Freezes the list and runs the test, once. Passing tells the borrower that every constraint
-    /// holds, and tells the notary nothing. The release will also open `outputs`.
+    /// holds. It tells the notary only that the borrower committed the true outputs of garbled circuits. The release will also open `outputs`.
     ///
     /// The borrower's `message` travels with its side of the test, under a key that the notary has
     /// only if it passes. The notary's `message` is overwritten with it. The borrower opens `shown` in the same
@@ -278,10 +301,16 @@ impl Engine {
         drop(self.supply);
         let mut opening = party.opening();
         let mut value = Secret::default();
+        // The number that the parties compare is their side of the test, and then their hash of the outputs' blocks.
+        let blocks = to_element(&self.output_blocks).to_bytes();
+        let number = |side: u64| -> Number {
+            let side = (side & low_bits(WIDTH)).to_le_bytes();
+            std::array::from_fn(|i| if i < 8 { side[i] } else { blocks[i - 8] })
+        };
         match side {
             Side::Notary { prover, pads, parcels } => {
                 let [a0, a1] = prover.answer();
-                let (committed, commitment) = Committed::new((truncate(a1) ^ pads) & low_bits(WIDTH));
+                let (committed, commitment) = Committed::new(number(truncate(a1) ^ pads));
                 party.channel.send(&a0.to_bytes());
                 party.channel.send(&commitment);
                 for parcel in parcels {
@@ -291,7 +320,11 @@ impl Engine {
                 self.list.unkept.into_iter().for_each(|group| kept.add(group));
                 value = party.recv_opening(link, opening, &[&shown]).await?;
                 let header = party.channel.recv_array(link).await?;
-                party.require(committed.matches(&header), "side of the linear test")?;
+                party.require(committed.matches(&header, 0..8), "side of the linear test")?;
+                party.require(
+                    committed.matches(&header, 8..size_of::<Number>()),
+                    "outputs of garbled circuits",
+                )?;
                 message.copy_from_slice(&party.channel.recv(link, message.len()).await?);
                 party.channel.send(&committed.open(hasher, &header, message)?);
                 deviate!(Role::Notary, Delivered, message);
@@ -308,7 +341,7 @@ impl Engine {
                 }
                 let a0 = Gf128::from_bytes(party.channel.recv_array(link).await?);
                 let commitment = party.channel.recv_array(link).await?;
-                let own = (truncate(verifier.finish().linear_term(a0)) ^ pads) & low_bits(WIDTH);
+                let own = number(truncate(verifier.finish().linear_term(a0)) ^ pads);
                 deviate!(Role::Borrower, Delivered, message);
                 let mut sealed = message.to_vec();
                 let (answered, header) = Answered::new(hasher, commitment, own, &mut sealed)?;
@@ -339,32 +372,53 @@ impl Side {
                 let mut rest = &mut weights[..];
                 for wires in group.choices() {
                     let weights = rest.split_off_mut(..wires.keys.len()).expect("every wire has a weight");
-                    transfer.offer_runs(wires.keys, *party.delta, |first, hashes| {
-                        *pads ^= vectorized(Seal {
-                            hashes,
-                            shares: &wires.shares[first / 8..],
-                            weights: &mut weights[first..],
-                        });
-                    });
+                    *pads ^= seal(&mut transfer, wires.keys, *party.delta, wires.shares, weights);
                 }
                 let mut packed = Vec::with_capacity(WIDTH * weights.len() / 8);
                 weights.as_chunks().0.iter().for_each(|&weights| pack::<WIDTH>(weights, &mut packed));
+                if let Some(colours) = group.colours() {
+                    let first = packed.len() - WIDTH * colours.bits.len();
+                    assert_eq!(colours.pads.len(), packed.len() - first, "each weight has its pads");
+                    xor_bytes(&mut packed[first..], &colours.pads);
+                    *pads ^= colours.sum;
+                }
                 parcels.push(party.channel.post(packed));
             }
             Self::Borrower { verifier, pads, parcels } => {
                 group.fold_keys(verifier);
                 let choices = group.choices();
-                let shares: Vec<&[u8]> = choices.iter().map(|wires| wires.shares).collect();
+                let mut shares: Vec<&[u8]> = choices.iter().map(|wires| wires.shares).collect();
                 for wires in &choices {
                     transfer.choose(wires.macs, |_, pad| *pads ^= truncate(pad));
                 }
-                parcels.push((shares.concat().into(), party.channel.expect(WIDTH * viewed_len(&choices))));
+                if let Some(colours) = group.colours() {
+                    shares.push(&colours.bits);
+                    *pads ^= colours.sum;
+                }
+                let shares = Secret::new(shares.concat());
+                let parcel = party.channel.expect(WIDTH * shares.len());
+                parcels.push((shares, parcel));
             }
         }
     }
 }
 
-/// Adds both pads of each wire to its weight, and gives the sum of the pads for 0.
+/// Adds both pads of each wire to its weight, and gives the sum of the pads for 0. Each key is that of the wire's value,
+/// under this `offset`.
+pub(super) fn seal(
+    transfer: &mut Transfer,
+    keys: &[Gf128],
+    offset: Gf128,
+    shares: &[u8],
+    weights: &mut [u64],
+) -> u64 {
+    let mut zeros = 0;
+    transfer.offer_runs(keys, offset, |first, hashes| {
+        zeros ^= vectorized(Seal { hashes, shares: &shares[first / 8..], weights: &mut weights[first..] });
+    });
+    zeros
+}
+
 struct Seal<'a> {
     /// Of each wire's key, and of that plus Δ. Where this party's share is 1, the second is the pad for 0.
     hashes: [&'a [Gf128]; 2],

@@ -40,6 +40,7 @@ impl Connecting {
         let (extension, supply, hashes) = starting.finish(&mut party.channel, link, demand).await?;
         let history = hashes.each_ref().map(blake3::Hasher::new_keyed).into();
         Ok(Engine {
+            output_blocks: Box::new(party.hasher("outputs").into()),
             party,
             extension: Some(extension.into()),
             supply,

@@ -23,6 +23,7 @@ mod connect;
 mod deferred;
 mod extension;
 mod garbled;
+mod gates;
 mod local;
 mod packing;
 mod party;
@@ -44,6 +45,7 @@ use std::mem::take;
 
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::{Error, Link};
+use zeroize::Zeroizing;
 
 pub use self::aes::{Cipher, KeySize, Stream, Towers};
 pub use self::channel::{Channel, Incoming, Outgoing, Pace};
@@ -70,6 +72,8 @@ pub struct Engine {
     /// announcements. A hashed challenge must cover both. An announcement alone binds nothing, because a
     /// cheater could choose the "random" bits under it afterwards.
     history: Box<[blake3::Hasher; 2]>,
+    /// Of the blocks that show that the borrower committed the outputs whose labels it has.
+    output_blocks: Box<Zeroizing<blake3::Hasher>>,
     list: check::List,
     deferred: Option<Box<deferred::Deferred>>,
 }

@@ -1,11 +1,10 @@
 //! Runs of a circuit over committed wires. With every gate's result committed, all that is left
 //! is linear, so the same run serves shares, MACs and keys.
 
-use blindnotary_crypto::{Gf128, prefetch_after, wipe};
+use blindnotary_crypto::{Gf128, prefetch_after};
 
-use super::check::Constraints;
-use super::quicksilver::{Prover, Verifier, truncate};
-use super::wires::{Secret, Wires};
+use super::quicksilver::{Prover, Verifier};
+use super::wires::Secret;
 use crate::circuit::{Circuit, Gate, LANES, OnLine, Word, bytes, words};
 
 /// A circuit's inputs and its gates' results.
@@ -78,36 +77,4 @@ pub(super) fn fold_macs(
         gate.constraint(result, words);
         weigh(prover.words(words, operands[number]));
     })
-}
-
-/// A circuit that both parties have shares in.
-pub(super) struct SharedCircuit {
-    pub circuit: &'static Circuit,
-    pub inputs: Wires,
-    pub results: Wires,
-}
-
-impl Constraints for SharedCircuit {
-    fn variables(&self) -> Vec<&Wires> {
-        vec![&self.inputs, &self.results]
-    }
-
-    fn fold_keys(&self, verifier: &mut Verifier) {
-        wipe(&mut fold_keys(self.circuit, [&self.inputs.keys, &self.results.keys], verifier));
-    }
-
-    fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) -> Secret<u64> {
-        let (mut outputs, operands) = run_bits(self.circuit, [values[0], values[1]], true);
-        wipe(&mut outputs);
-        let macs = [&self.inputs.macs[..], &self.results.macs];
-        if !prover.weighs() {
-            wipe(&mut fold_macs(self.circuit, macs, &operands, prover, |_| ()));
-            return Secret::default();
-        }
-        let mut weights = Secret::new(Vec::with_capacity(2 * LANES * operands.len()));
-        wipe(&mut fold_macs(self.circuit, macs, &operands, prover, |[a, b]| {
-            weights.extend(a.iter().chain(b).map(|&weight| truncate(weight)))
-        }));
-        self.circuit.pull_back(weights.as_chunks().0.as_chunks().0).into()
-    }
 }

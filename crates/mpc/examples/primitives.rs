@@ -120,7 +120,7 @@ fn gates<const N: usize>(prg: &mut Prg) {
     let mut results = [gate::Word::default(); N];
     let chains = [gate::Chain { inputs: [&words[0], &words[1]], carry: Some(&wires[0]), len: 32 }; N];
     let mut garble = || {
-        let mut garbler = gate::Garbler::new(hash.clone(), offset, 8192 * N);
+        let mut garbler = gate::Garbler::new(hash.clone(), offset, Prg::from_os(), 8192 * N);
         (0..256).for_each(|_| garbler.run(&chains, &mut results));
         garbler.finish()
     };

@@ -4,7 +4,7 @@ use std::mem::replace;
 
 use blindnotary_crypto::Gf128;
 use blindnotary_engine::{
-    Channel, Connecting, Demand, Engine, Frozen, Pace, Powers, Role, Secret, Start, Wires,
+    Channel, Connecting, Demand, Engine, Frozen, Garbled, Pace, Powers, Role, Secret, Start, Wires,
 };
 use blindnotary_mpc::{Error, Link};
 use blindnotary_statement::{Facts, Statement, Timed, fingerprint_block};
@@ -114,7 +114,7 @@ impl SetUp {
 
     /// Moves all the set-up's bulk now, which would otherwise share the handshake's flights.
     pub async fn settle(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        let Self { engine, records: pending, plan, .. } = self;
+        let Self { engine, records: pending, plan, schedule, .. } = self;
         let mut records = replace(pending, PendingRecords::Planned(*plan)).finish(engine, link).await?;
         if plan.folds() {
             Box::pin(records.cipher.fold(engine, link)).await?;
@@ -122,6 +122,11 @@ impl SetUp {
         engine.party.channel.settle(link).await?;
         records.cipher.complete(engine, link).await?;
         records.cipher.rest();
+        let garbled = match schedule {
+            Schedule::Tls12(schedule) => &mut schedule.garbled,
+            Schedule::Tls13(schedule) => schedule.garbled.as_mut_slice(),
+        };
+        garbled.iter_mut().for_each(Garbled::rest);
         *pending = PendingRecords::Finished(records);
         engine.rest();
         if engine.party.role() == Role::Notary {

@@ -251,7 +251,12 @@ impl Circuit {
         self.inputs * LANES
     }
 
-    /// The number of wires that gates yield, each of which is committed.
+    /// The number of output wires.
+    pub fn output_bits(&self) -> usize {
+        self.outputs.len() * LANES
+    }
+
+    /// The number of wires that gates yield.
     pub fn results(&self) -> usize {
         self.gates * LANES
     }

@@ -9,7 +9,7 @@ use crate::role::Role;
 /// A kind of value that can be falsified.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
-    /// Bits that a party commits: an input, a local gate, a garbled gate, a product, an AES output.
+    /// Bits that a party commits: an input, a local gate, a garbled gate or output, a product, an AES output.
     Commitment,
     /// A party's shares of one round's S-box inputs.
     Announcement,
@@ -29,6 +29,8 @@ pub enum Kind {
     Reading,
     /// A circuit's garbled tables.
     Tables,
+    /// The notary's transfers of a circuit's offset, against the borrower's shares of the outputs.
+    OffsetTransfer,
     /// A party's trees for silent OT.
     Trees,
     /// The notary's strings for the S-boxes' masks, or the borrower's differences from its random choices.

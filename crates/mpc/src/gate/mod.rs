@@ -140,13 +140,8 @@ pub struct Garbler {
 
 impl Garbler {
     /// Starts a circuit, with room for `gates` gates. `hash` must have a key of its own. Panics unless
-    /// `offset` has colour 1.
-    pub fn new(hash: Tccr, offset: Gf128, gates: usize) -> Self {
-        let tables = Vec::with_capacity(tables_len(gates.next_multiple_of(8)));
-        Self { tables, ..Self::with_prg(hash, offset, Prg::from_os()) }
-    }
-
-    fn with_prg(hash: Tccr, offset: Gf128, prg: Prg) -> Self {
+    /// `offset` has colour 1. `prg` gives the control bits, and must be secret and serve no other circuit.
+    pub fn new(hash: Tccr, offset: Gf128, prg: Prg, gates: usize) -> Self {
         assert!(offset.bit(0));
         Self {
             hash,
@@ -155,7 +150,7 @@ impl Garbler {
             controls: Zeroizing::new(vec![Gf128::ZERO; MAX_BATCH * MAX_LEN + WIDEST]),
             gates: 0,
             unpacked: Unpacked::new(),
-            tables: Vec::new(),
+            tables: Vec::with_capacity(tables_len(gates.next_multiple_of(8))),
         }
     }
 

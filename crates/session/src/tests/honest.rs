@@ -38,8 +38,9 @@ fn record(key: &WriteKey, iv: Iv, ty: u8, seq: u64, content: &[u8]) -> [Vec<u8>;
 
 /// Whether everything that the session produced is what a client with the whole key would produce.
 pub fn assert_correct(outcome: &Outcome) {
-    outcome.borrower.as_ref().unwrap().as_ref().unwrap();
-    let passed = outcome.notary.as_ref().unwrap().as_ref().unwrap();
+    let (Some(Ok(())), Some(Ok(passed))) = (&outcome.borrower, &outcome.notary) else {
+        panic!("{:?} {:?}", outcome.borrower, outcome.notary.as_ref().map(|it| it.as_ref().err()))
+    };
     let seen = &outcome.seen;
     let keys = seen.server_keys.as_ref().unwrap();
     let released = seen.released.as_ref().unwrap();

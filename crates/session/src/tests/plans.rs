@@ -59,6 +59,6 @@ fn a_plan_tells_its_round_trips_and_its_traffic() {
         assert_eq!(plan.round_trips() as usize, 3 + outcome.ends[1].trips / 2 + 1, "{plan:?}");
         let down: usize = outcome.ends[1].sent.iter().map(Vec::len).sum();
         let told = plan.cost().traffic;
-        assert!((told..told + told / 30).contains(&down), "{plan:?}: {down} against {told}");
+        assert!(down.abs_diff(told) < told / 50, "{plan:?}: {down} against {told}");
     }
 }

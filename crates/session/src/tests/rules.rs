@@ -95,7 +95,7 @@ fn nothing_random_is_used_twice() {
     assert_ne!(a.seen.shared_secret, b.seen.shared_secret);
     // The borrower repeats the server's hello and the binding. The release repeats the public
     // wires: the field's 1, and the end of each master secret. And the test's clock stands still.
-    for (end, least, allowed) in [(0, 15_000, 10 + 3), (1, 500_000, 3 + 1)] {
+    for (end, least, allowed) in [(0, 13_000, 10 + 3), (1, 500_000, 3 + 1)] {
         let frames = a.ends[end].sent.iter().chain(&b.ends[end].sent);
         let blocks =
             frames.flat_map(|frame| frame[2..].as_chunks::<16>().0).filter(|&&block| block != [0; 16]);
@@ -224,7 +224,7 @@ fn a_receipt_for_another_digest_releases_nothing() {
 fn after_the_request_the_borrower_sends_one_commitment_and_one_masked_proof() {
     let mut outcome = run(&Case::default());
     let sent = lengths(&outcome.ends[0]);
-    assert_eq!(sent[sent.len() - 3..], [2 + SHOWN + 40 + outcome.seen.request.len(), 2 + 64, 2 + 32]);
+    assert_eq!(sent[sent.len() - 3..], [2 + SHOWN + 56 + outcome.seen.request.len(), 2 + 64, 2 + 32]);
     let again = outcome.seen.released.as_mut().unwrap().prove(&mut outcome.ends[0]);
     futures::executor::block_on(again).unwrap();
     assert_eq!(lengths(&outcome.ends[0]), sent);

@@ -30,7 +30,7 @@ fn a_plan_with_towers_tells_its_smaller_traffic() {
     assert_correct(&outcome);
     let down: usize = outcome.ends[1].sent.iter().map(Vec::len).sum();
     let [table, tower] = [Plan::new, Plan::cold].map(|plan| plan(TLS13, 8192).unwrap().cost().traffic);
-    assert!((tower..tower + tower / 30).contains(&down), "{down} against {tower}");
+    assert!(down.abs_diff(tower) < tower / 50, "{down} against {tower}");
     assert!(down + 3_000_000 < table);
 }
 

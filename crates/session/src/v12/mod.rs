@@ -31,7 +31,7 @@ const FINISHED_LABEL_LEN: usize = 15;
 /// The garbled circuits, made ahead of the handshake.
 pub(crate) struct Schedule {
     hash: Hash,
-    garbled: [Garbled; 3],
+    pub garbled: [Garbled; 3],
 }
 
 pub(crate) fn circuits(mode: Mode) -> [&'static Circuit; 3] {

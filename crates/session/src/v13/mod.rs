@@ -30,7 +30,7 @@ const KEY_LEN: usize = 16;
 pub(crate) struct Schedule {
     is_chained: bool,
     /// Those that have yet to be evaluated.
-    garbled: std::vec::IntoIter<Garbled>,
+    pub garbled: std::vec::IntoIter<Garbled>,
 }
 
 /// The schedule while the borrower reads the server's flight.
