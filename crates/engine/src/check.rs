@@ -32,6 +32,12 @@ pub(super) trait Constraints: Send + Sync {
     /// The wires of which every a, b and c is an affine function.
     fn variables(&self) -> Vec<&Wires>;
 
+    /// The wires that the release opens. If the constraints hold, these fix every variable that they use.
+    fn sources(&self) -> View<'_>;
+
+    /// The variables' values, from those of the sources.
+    fn solve(&self, sources: &[u8]) -> Vec<Secret<u8>>;
+
     fn fold_keys(&self, verifier: &mut Verifier);
 
     /// Folds with these bits for the variables, constants included. If the prover weighs, returns the
@@ -318,7 +324,7 @@ impl Engine {
                 }
                 party.channel.flush(link).await?;
                 self.list.unkept.into_iter().for_each(|group| kept.add(group));
-                value = party.recv_opening(link, opening, &[&shown]).await?;
+                value = party.recv_opening(link, opening, &[shown.view()]).await?;
                 let header = party.channel.recv_array(link).await?;
                 party.require(committed.matches(&header, 0..8), "side of the linear test")?;
                 party.require(
@@ -345,7 +351,7 @@ impl Engine {
                 deviate!(Role::Borrower, Delivered, message);
                 let mut sealed = message.to_vec();
                 let (answered, header) = Answered::new(hasher, commitment, own, &mut sealed)?;
-                opening.add(&shown);
+                opening.add(shown.view());
                 party.send_opening(opening);
                 party.channel.send(&header);
                 party.channel.send(&sealed);

@@ -104,7 +104,7 @@ impl Deferred {
         let outputs = party.check_proof(link, self.circuit, [&self.inputs.keys, results], verifier).await?;
         drop(keys);
         let opening = party.opening();
-        party.recv_opening(link, opening, &[&Engine::unknown(outputs)]).await
+        party.recv_opening(link, opening, &[Engine::unknown(outputs).view()]).await
     }
 }
 
@@ -115,6 +115,6 @@ fn challenge(party: &mut Party, history: blake3::Hash, masked: &[u8]) -> Gf128 {
 
 fn open(party: &mut Party, outputs: &Wires) {
     let mut opening = party.opening();
-    opening.add(outputs);
+    opening.add(outputs.view());
     party.send_opening(opening);
 }

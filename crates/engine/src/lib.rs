@@ -143,9 +143,9 @@ impl Engine {
     pub async fn open(&mut self, link: &mut impl Link, to: Role, wires: Wires) -> Result<Owned, Error> {
         let mut opening = self.party.opening();
         let value = if self.party.role == to {
-            self.party.recv_opening(link, opening, &[&wires]).await?
+            self.party.recv_opening(link, opening, &[wires.view()]).await?
         } else {
-            opening.add(&wires);
+            opening.add(wires.view());
             self.party.send_opening(opening);
             Secret::default()
         };

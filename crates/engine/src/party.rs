@@ -5,7 +5,7 @@ use blindnotary_mpc::{Error, Link};
 use zeroize::Zeroizing;
 
 use super::transfer::Transfer;
-use super::wires::{Secret, Wires, shift_keys, xor_bytes};
+use super::wires::{Secret, View, shift_keys, viewed_len, xor_bytes};
 use crate::channel::Channel;
 use crate::role::Role;
 
@@ -27,9 +27,9 @@ pub(super) struct Opening {
 }
 
 impl Opening {
-    pub fn add(&mut self, wires: &Wires) {
-        self.shares.push(wires.shares.clone().into());
-        self.hasher.update(bytemuck::cast_slice(&wires.macs));
+    pub fn add(&mut self, wires: View) {
+        self.shares.push(wires.shares.to_vec().into());
+        self.hasher.update(bytemuck::cast_slice(wires.macs));
     }
 }
 
@@ -75,18 +75,18 @@ impl Party {
         &mut self,
         link: &mut impl Link,
         Opening { mut hasher, .. }: Opening,
-        parts: &[&Wires],
+        parts: &[View<'_>],
     ) -> Result<Secret<u8>, Error> {
         // The hash is slow at both ends of each part that it is given.
         const CHUNK: usize = 1024;
         deviate!(self.role, Reading, &mut []);
-        let mut values = Secret::new(self.channel.recv(link, total_len(parts)).await?);
+        let mut values = Secret::new(self.channel.recv(link, viewed_len(parts)).await?);
         let claimed = blake3::Hash::from(self.channel.recv_array::<32>(link).await?);
         let mut macs = Secret::new(Vec::with_capacity(8 * CHUNK));
         let mut rest = &mut values[..];
         for wires in parts {
-            let values = rest.split_off_mut(..wires.len()).expect("the opening covers every part");
-            xor_bytes(values, &wires.shares);
+            let values = rest.split_off_mut(..wires.shares.len()).expect("the opening covers every part");
+            xor_bytes(values, wires.shares);
             for (keys, values) in wires.keys.chunks(8 * CHUNK).zip(values.chunks(CHUNK)) {
                 keys.clone_into(&mut macs);
                 shift_keys(&mut macs, values, *self.delta);
@@ -103,10 +103,6 @@ impl Party {
         let passed = passed || crate::testing::cheat::overlooks(self.role, what);
         if passed { Ok(()) } else { Err(Error::CheckFailed(what)) }
     }
-}
-
-fn total_len(parts: &[&Wires]) -> usize {
-    parts.iter().map(|wires| wires.len()).sum()
 }
 
 pub(super) fn to_element(hasher: &blake3::Hasher) -> Gf128 {

@@ -14,7 +14,7 @@ use zeroize::{DefaultIsZeroes, Zeroizing};
 use super::check::Constraints;
 use super::party::to_element;
 use super::quicksilver::{Prover, Verifier, lift_slice, truncate};
-use super::wires::{Held, elements, shift_keys};
+use super::wires::{Held, View, elements, shift_keys};
 use super::{Demand, Engine, Party, Secret, Wires};
 use crate::channel::{Incoming, Outgoing};
 use crate::role::Role;
@@ -204,6 +204,14 @@ impl PowerChain {
 impl Constraints for PowerChain {
     fn variables(&self) -> Vec<&Wires> {
         vec![&self.0]
+    }
+
+    fn sources(&self) -> View<'_> {
+        self.0.view()
+    }
+
+    fn solve(&self, sources: &[u8]) -> Vec<Secret<u8>> {
+        vec![sources.to_vec().into()]
     }
 
     fn fold_keys(&self, verifier: &mut Verifier) {

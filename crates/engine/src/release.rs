@@ -1,5 +1,5 @@
-//! The notary's check of the borrower. The notary opens its shares, so that the borrower knows
-//! every value and can prove every constraint with plain QuickSilver.
+//! The notary's check of the borrower. The notary opens its shares of the keys and the powers, from which the
+//! borrower works out every value. It can then prove every constraint with plain QuickSilver.
 
 use blindnotary_crypto::{Gf128, random};
 use blindnotary_mpc::{Error, Link};
@@ -9,7 +9,7 @@ use super::check::{Constraints, Groups};
 use super::deferred::Deferred;
 use super::party::Opening;
 use super::quicksilver::{Expected, MASK, Prover, Verifier};
-use super::wires::{Held, Secret, Wires};
+use super::wires::{Held, Secret, View, Wires};
 use super::{Engine, Party};
 use crate::role::Role;
 
@@ -55,7 +55,7 @@ impl Kept {
         match &mut self.side {
             Side::Notary { verifier, .. } => {
                 group.fold_keys(verifier);
-                group.variables().into_iter().for_each(|wires| self.opening.add(wires));
+                self.opening.add(group.sources());
             }
             Side::Borrower { groups, .. } => groups.push(group),
         }
@@ -72,7 +72,7 @@ pub struct Frozen {
 }
 
 impl Frozen {
-    /// The release opens every variable, then `outputs`, and then the deferred circuit's inputs.
+    /// The release opens each group's sources, then `outputs`, and then the deferred circuit's inputs.
     pub(super) fn new(party: Party, kept: Kept, outputs: Wires, deferred: Option<Box<Deferred>>) -> Self {
         let inputs = deferred.as_ref().map(|deferred| &deferred.inputs);
         let outputs = Wires::concat(&Vec::from_iter([&outputs].into_iter().chain(inputs)));
@@ -85,7 +85,7 @@ impl Frozen {
         let Kept { mut opening, side: Side::Notary { seed, verifier } } = self.kept else {
             unreachable!("only the notary seals")
         };
-        opening.add(&self.outputs);
+        opening.add(self.outputs.view());
         if let Some(deferred) = &mut self.deferred {
             drop(Secret::new(std::mem::take(&mut deferred.inputs.macs)));
         }
@@ -112,8 +112,7 @@ impl Frozen {
         else {
             unreachable!("only the borrower receives")
         };
-        let wires: Vec<&Wires> =
-            groups.iter().flat_map(|group| group.variables()).chain([&outputs]).collect();
+        let wires: Vec<View> = groups.iter().map(|group| group.sources()).chain([outputs.view()]).collect();
         let values = party.recv_opening(link, opening, &wires).await?;
         let prover = Prover::new(mask, Gf128::from_bytes(party.channel.recv_array(link).await?));
         let opened = &values[values.len() - outputs.len()..];
@@ -189,8 +188,11 @@ impl Revealed {
         }
         let mut rest = &values[..];
         for group in groups {
-            let take = |wires: &Wires| rest.split_off(..wires.len()).expect("every variable was opened");
-            let values: Vec<&[u8]> = group.variables().into_iter().map(take).collect();
+            // The notary passed the check, and its shares had their MACs. So these are the wires' true values, and
+            // the proof shows it nothing. With other values it would.
+            let sources = rest.split_off(..group.sources().shares.len()).expect("every source was opened");
+            let values = group.solve(sources);
+            let values: Vec<&[u8]> = values.iter().map(|values| &values[..]).collect();
             group.fold_macs(&mut prover, &values);
         }
         party.channel.send(&prover.proof());

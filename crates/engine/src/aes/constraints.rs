@@ -271,6 +271,14 @@ impl Constraints for SharedBlocks {
         self.wires.iter().collect()
     }
 
+    fn sources(&self) -> View<'_> {
+        self.wires[1].view_of(0..self.wiring.given)
+    }
+
+    fn solve(&self, sources: &[u8]) -> Vec<Secret<u8>> {
+        self.wiring.compute(sources).into()
+    }
+
     fn fold_keys(&self, verifier: &mut Verifier) {
         fold_keys(&self.wiring, &self.wiring.uses, self.wires.each_ref(), verifier);
     }

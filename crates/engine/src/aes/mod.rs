@@ -7,6 +7,7 @@ mod linear;
 mod masks;
 mod monomials;
 mod rounds;
+mod steps;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -5,15 +5,14 @@ mod tower;
 
 use std::collections::VecDeque;
 use std::mem::take;
-use std::ops::Range;
 
 use blindnotary_mpc::{Error, Link};
 
 use super::constraints::{SharedBlocks, Stages};
 use super::fold::Fold;
-use super::linear::mix_column;
 use super::masks::{Masks, Method, Sboxes};
-use super::wiring::{Bytes, KEYS, KeySize, ROUND_KEYS, Sbox, Use, Wiring};
+use super::steps::State;
+use super::wiring::{KEYS, KeySize, Wiring};
 use crate::check::Challenge;
 use crate::role::Role;
 use crate::wires::{Held, Secret, Wires, shift_keys, xor_bytes};
@@ -25,8 +24,8 @@ pub(super) struct Rounds {
     masks: Masks,
     /// This party's share of each S-box's mask.
     own_bits: Secret<u8>,
-    /// This party's shares, in the order of [`Bytes`].
-    shares: [Secret<u8>; 3],
+    /// This party's shares.
+    shares: State,
     /// Its shares of the S-boxes' outputs.
     results: Secret<u8>,
     /// The other party's announcements.
@@ -49,13 +48,11 @@ impl Rounds {
             (0..size.span()).flat_map(|round| (0..KEYS).map(move |key| 16 * (key * size.span() + round)));
         let given: Vec<Wires> = starts.map(|start| keys.slice(start..start + 16)).collect();
         let given = Wires::concat(&given.iter().collect::<Vec<_>>());
-        let mut shares = wiring.sizes().map(|len| Secret::new(vec![0; len]));
-        shares[1][..given.len()].copy_from_slice(&given.shares);
         Self {
             size,
             own_bits: masks.own_bits(&wiring),
             masks,
-            shares,
+            shares: wiring.start(&given.shares),
             results: Secret::new(Vec::with_capacity(wiring.sboxes.len())),
             announced: Vec::with_capacity(wiring.sboxes.len()),
             blocks: SharedBlocks { wiring, wires: [Wires::default(), given, Wires::default()] },
@@ -112,7 +109,7 @@ impl Rounds {
                 Method::Table(table) => table.substitute(&offsets, &mut self.results),
                 Method::Tower(tower) => Box::pin(self.invert(engine, link, tower, &offsets)).await?,
             }
-            self.advance(role, round);
+            self.blocks.wiring.advance(round, &self.results, constants(role), &mut self.shares);
         }
         Box::pin(self.commit_outputs(engine, link, fold)).await
     }
@@ -191,33 +188,16 @@ impl Rounds {
     /// This party's shares of a round's S-boxes' inputs, under their masks.
     fn offsets(&mut self, role: Role, round: usize) -> Vec<u8> {
         let wiring = &self.blocks.wiring;
-        let sboxes = wiring.rounds[round].sboxes.clone();
-        let shares: Bytes<&mut [u8]> = self.shares.each_mut().map(|shares| &mut shares[..]).into();
-        for sbox in sboxes.clone() {
-            let Sbox(input, constant) = wiring.sboxes[sbox];
-            shares.inputs[sbox] = shares[input] ^ constant & constants(role);
-        }
-        deviate!(role, Announcement, &mut shares.inputs[sboxes.clone()]);
-        let mut offsets = shares.inputs[sboxes.clone()].to_vec();
-        xor_bytes(&mut offsets, &self.own_bits[sboxes]);
+        let shares = wiring.inputs(round, constants(role), &mut self.shares);
+        deviate!(role, Announcement, shares);
+        let mut offsets = shares.to_vec();
+        xor_bytes(&mut offsets, &self.own_bits[wiring.rounds[round].sboxes.clone()]);
         offsets
-    }
-
-    /// From this party's shares of a round's S-boxes' outputs to those of the next round key and state.
-    fn advance(&mut self, role: Role, round: usize) {
-        let Wiring { uses, rounds, .. } = &self.blocks.wiring;
-        let mut shares = self.shares.each_mut().map(|shares| &mut shares[..]).into();
-        apply(&uses[rounds[round].key_uses.clone()], &self.results, constants(role), &mut shares);
-        let given = ROUND_KEYS * self.size.span();
-        for byte in derived_bytes(self.size, round + 1).filter(|byte| byte % 16 >= 4) {
-            shares.round_keys[byte] = shares.round_keys[byte - 4] ^ shares.round_keys[byte - given];
-        }
-        apply(&uses[rounds[round].state_uses.clone()], &self.results, constants(role), &mut shares);
     }
 
     /// This party's shares of the bytes of a round's keys that take an S-box's output, if there are any.
     fn first_columns(&self, round: usize) -> Secret<u8> {
-        let bytes = derived_bytes(self.size, round).filter(|byte| byte % 16 < 4);
+        let bytes = self.blocks.wiring.derived_bytes(round).filter(|byte| byte % 16 < 4);
         Secret::new(bytes.map(|byte| self.shares[1][byte]).collect())
     }
 
@@ -231,7 +211,7 @@ impl Rounds {
         let keys = engine.hear(link, own.bits.len()).await?;
         let firsts = engine.join(own, keys);
         let so_far = &self.blocks.wires[1];
-        let earlier = so_far.len() - ROUND_KEYS * self.size.span();
+        let earlier = so_far.len() - self.blocks.wiring.given;
         let mut columns: Vec<Wires> = Vec::new();
         for i in 0..firsts.len() {
             columns.push(match i % 4 {
@@ -277,25 +257,4 @@ impl Rounds {
 /// A mask that keeps constants in the notary's shares alone.
 fn constants(role: Role) -> u8 {
     if role == Role::Notary { u8::MAX } else { 0 }
-}
-
-/// The bytes of a round's keys, unless they are the given keys themselves.
-fn derived_bytes(size: KeySize, round: usize) -> Range<usize> {
-    ROUND_KEYS * round.max(size.span())..ROUND_KEYS * (round + 1)
-}
-
-/// Computes the shares that follow from shares of S-boxes' outputs.
-fn apply(uses: &[Use], results: &[u8], constants: u8, shares: &mut Bytes<&mut [u8]>) {
-    for used in uses {
-        match *used {
-            Use::Column { sources, key, next } => {
-                let column = &mut shares.inputs[next..next + 4];
-                column.copy_from_slice(&mix_column(sources.map(|source| results[source])));
-                xor_bytes(column, &shares.round_keys[key..]);
-            }
-            Use::Single { source, key, constant, result } => {
-                shares[result] = results[source] ^ shares.round_keys[key] ^ constant & constants;
-            }
-        }
-    }
 }

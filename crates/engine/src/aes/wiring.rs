@@ -92,6 +92,8 @@ pub(super) struct Wiring {
     pub uses: Vec<Use>,
     pub rounds: Vec<Round>,
     pub blocks: usize,
+    /// The bytes of round key that are the keys themselves.
+    pub given: usize,
     /// The first of the twelve S-boxes whose constants are the last stream's prefix.
     last_prefix: usize,
 }
@@ -102,7 +104,7 @@ type State = (usize, [usize; 16]);
 impl Wiring {
     pub fn new(size: KeySize, streams: &[Stream]) -> Self {
         let rounds = size.rounds();
-        let mut wiring = Self::default();
+        let mut wiring = Self { given: ROUND_KEYS * size.span(), ..Self::default() };
         let mut states = wiring.first_round(streams);
         wiring.blocks = states.len();
         wiring.sboxes.reserve(rounds * (16 * wiring.blocks + 4 * KEYS));

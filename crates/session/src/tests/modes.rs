@@ -170,6 +170,33 @@ fn a_release_with_another_scalar_or_impossible_times_is_refused() {
     }
 }
 
+/// A proof from false values would give the notary 128 linear equations in the borrower's shares.
+#[test]
+fn a_release_with_any_false_share_gets_no_proof() {
+    for (i, case) in [Case::default(), case(AES256), chained()].into_iter().enumerate() {
+        let script = honest(&case);
+        let openings = script.values(Notary, Kind::Opening);
+        let turn = openings.len() - 1;
+        // The powers, the keys, the fingerprints, and in TLS 1.3 the inputs of the server's key.
+        assert_eq!(openings[turn].len(), [9 * 16 + 32 + 32, 9 * 16 + 64 + 32, 9 * 16 + 32 + 16 + 80][i]);
+        for byte in (i..openings[turn].len()).step_by(15) {
+            let lie = Deviation {
+                role: Notary,
+                kind: Kind::Opening,
+                turn,
+                change: Change::Flip(9 * byte - byte / 8 * 8),
+            };
+            let outcome = scheme(&case, &[lie], None);
+            assert_eq!(failed_check(&outcome.borrower), Some("opened shares"), "{}, byte {byte}", case.mode);
+            assert_eq!(
+                outcome.ends[0].sent.last().unwrap().len(),
+                2 + 64,
+                "the commitment is the last message"
+            );
+        }
+    }
+}
+
 /// The borrower can't tell these lies at the release. Its statement is then not the one that the notary logged, or
 /// its proof is not the one that the notary expects.
 #[test]

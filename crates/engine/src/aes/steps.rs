@@ -1,0 +1,94 @@
+//! The steps of AES between its S-boxes, on a party's shares or on whole values.
+
+use std::ops::Range;
+
+use blindnotary_crypto::{Secret, gf8, widened};
+
+use super::linear::mix_column;
+use super::wiring::{Bytes, ROUND_KEYS, Sbox, Use, Wiring};
+use crate::wires::xor_bytes;
+
+/// Each of a wiring's [`Bytes`].
+pub(super) type State = [Secret<u8>; 3];
+
+impl Wiring {
+    /// The state that has only the given round keys.
+    pub fn start(&self, given: &[u8]) -> State {
+        let mut state = self.sizes().map(|len| Secret::new(vec![0; len]));
+        state[1][..given.len()].copy_from_slice(given);
+        state
+    }
+
+    /// Sets the inputs of a round's S-boxes, and returns them. `constants` masks what is public.
+    pub fn inputs<'a>(&self, round: usize, constants: u8, state: &'a mut State) -> &'a mut [u8] {
+        let sboxes = self.rounds[round].sboxes.clone();
+        let bytes: Bytes<&mut [u8]> = state.each_mut().map(|bytes| &mut bytes[..]).into();
+        for sbox in sboxes.clone() {
+            let Sbox(input, constant) = self.sboxes[sbox];
+            bytes.inputs[sbox] = bytes[input] ^ constant & constants;
+        }
+        &mut bytes.inputs[sboxes]
+    }
+
+    /// From the S-boxes' outputs up to this round, sets the next round key and state.
+    pub fn advance(&self, round: usize, results: &[u8], constants: u8, state: &mut State) {
+        let mut bytes = state.each_mut().map(|bytes| &mut bytes[..]).into();
+        apply(&self.uses[self.rounds[round].key_uses.clone()], results, constants, &mut bytes);
+        for byte in self.derived_bytes(round + 1).filter(|byte| byte % 16 >= 4) {
+            bytes.round_keys[byte] = bytes.round_keys[byte - 4] ^ bytes.round_keys[byte - self.given];
+        }
+        apply(&self.uses[self.rounds[round].state_uses.clone()], results, constants, &mut bytes);
+    }
+
+    /// The bytes of a round's keys, unless they are the given keys themselves.
+    pub fn derived_bytes(&self, round: usize) -> Range<usize> {
+        self.given.max(ROUND_KEYS * round)..ROUND_KEYS * (round + 1)
+    }
+
+    /// Every byte's value under the given round keys, in constant time.
+    pub fn compute(&self, given: &[u8]) -> State {
+        let mut state = self.start(given);
+        let mut results = Secret::new(Vec::with_capacity(self.sboxes.len()));
+        for round in 0..self.rounds.len() {
+            results.extend_from_slice(self.inputs(round, u8::MAX, &mut state));
+            results[self.rounds[round].sboxes.clone()].chunks_mut(LANES).for_each(substitute);
+            self.advance(round, &results, u8::MAX, &mut state);
+        }
+        state
+    }
+}
+
+/// S-boxes that are computed side by side.
+const LANES: usize = 256;
+
+/// Applies the S-box to each of up to [`LANES`] bytes. The inverse is the 254th power.
+fn substitute(bytes: &mut [u8]) {
+    let mut powers = Secret::new(vec![[0; LANES]; 12]);
+    powers[0][..bytes.len()].copy_from_slice(bytes);
+    // The exponents are 1, 2, 3, 6, 12, 15, 30, 60, 120, 240, 252 and 254.
+    let chain = [[0, 0], [1, 0], [2, 2], [3, 3], [4, 2], [5, 5], [6, 6], [7, 7], [8, 8], [9, 4], [10, 1]];
+    for (next, [a, b]) in (1..).zip(chain) {
+        let (known, rest) = powers.split_at_mut(next);
+        widened(
+            #[inline(always)]
+            || (0..LANES).for_each(|lane| rest[0][lane] = gf8::mul(known[a][lane], known[b][lane])),
+        );
+    }
+    bytes.iter_mut().zip(&powers[11]).for_each(|(byte, &inverse)| *byte = gf8::affine(inverse));
+}
+
+/// Computes the bytes that follow from S-boxes' outputs.
+fn apply(uses: &[Use], results: &[u8], constants: u8, bytes: &mut Bytes<&mut [u8]>) {
+    for used in uses {
+        match *used {
+            Use::Column { sources, key, next } => {
+                let column = &mut bytes.inputs[next..next + 4];
+                column.copy_from_slice(&mix_column(sources.map(|source| results[source])));
+                xor_bytes(column, &bytes.round_keys[key..]);
+            }
+            Use::Single { source, key, constant, result } => {
+                bytes[result] = results[source] ^ bytes.round_keys[key] ^ constant & constants;
+            }
+        }
+    }
+}
