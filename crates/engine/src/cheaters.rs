@@ -231,8 +231,10 @@ fn false_trees_are_caught_before_anything_that_depends_on_a_mac_is_sent() {
             assert_eq!(outcome.failed_check(liar.other()), Some("silent OT"), "{deviation:?}");
             let seen = |kind| outcome.script.values(liar.other(), kind).len();
             assert_eq!([Kind::Opening, Kind::Commitment, Kind::Announcement].map(seen), [0; 3]);
+            // A borrower's first parcels are its trees and its response. Differences would have a later number.
+            let sent_differences = outcome.sent[0].iter().any(|frame| frame[..2] > [0, 2][..]);
             assert!(
-                liar == Borrower || seen(Kind::Offer) == 10 * deviation.turn && seen(Kind::Products) == 0
+                liar == Borrower || sent_differences == (deviation.turn == 1) && seen(Kind::Products) == 0
             );
         }
     }

@@ -8,7 +8,8 @@ use crate::channel::Channel;
 use crate::check::List;
 use crate::extension::{Start, Starting};
 use crate::party::Party;
-use crate::supply::Demand;
+use crate::supply::{Demand, Lot};
+use crate::transfer::Transfer;
 use crate::wires::Secret;
 
 /// An engine that has no committed bits yet.
@@ -34,7 +35,7 @@ impl Connecting {
         Ok(Self { party: Party::new(role, channel, delta, context), starting, demand })
     }
 
-    /// Makes the committed bits, which takes the borrower two round trips.
+    /// Makes the committed bits, which takes the borrower one round trip, and a second to [confirm](Engine::confirm).
     pub async fn finish(self, link: &mut impl Link) -> Result<Engine, Error> {
         let Self { mut party, starting, demand } = self;
         let (extension, supply, hashes) = starting.finish(&mut party.channel, link, demand).await?;
@@ -51,6 +52,14 @@ impl Connecting {
     }
 }
 
+/// The borrower's side of some random OTs.
+pub struct Choices {
+    /// Packed, with the lowest bit first.
+    pub bits: Secret<u8>,
+    lot: Lot,
+    transfer: Transfer,
+}
+
 impl Engine {
     /// For the notary: the two pads of each of `count` random OTs.
     pub fn offer_random(&mut self, count: usize) -> Secret<[Gf128; 2]> {
@@ -60,16 +69,28 @@ impl Engine {
         pads
     }
 
-    /// For the borrower: the choices, packed, and the chosen pads of those OTs.
-    pub async fn choose_random(
+    /// For the borrower: its choices in those OTs, which the notary's trees can't affect.
+    pub fn choose_random(&mut self, count: usize) -> Choices {
+        let lot = self.supply.own.shelf.take(count / 8);
+        Choices { bits: self.supply.own.bits(&lot), lot, transfer: self.party.transfer("random") }
+    }
+
+    /// For the borrower: the choices, packed, and the pads that they chose. It first confirms the notary's trees.
+    pub async fn chosen(
         &mut self,
         link: &mut impl Link,
-        count: usize,
+        Choices { bits, lot, mut transfer }: Choices,
     ) -> Result<(Secret<u8>, Secret<Gf128>), Error> {
-        let held = self.supply.own.draw(&mut self.party.channel, link, count / 8).await?;
-        let mut pads = Secret::new(Vec::with_capacity(count));
-        self.party.transfer("random").choose(&held.macs, |_, pad| pads.push(pad));
-        Ok((held.bits.clone().into(), pads))
+        let held = self.supply.own.hold(&mut self.party.channel, link, lot).await?;
+        let mut pads = Secret::new(Vec::with_capacity(held.macs.len()));
+        transfer.choose(&held.macs, |_, pad| pads.push(pad));
+        Ok((bits, pads))
+    }
+
+    /// For the borrower: waits for the notary's response, and checks its trees. Every step that sends something which
+    /// depends on a MAC does that first.
+    pub async fn confirm(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.supply.own.confirm(&mut self.party.channel, link).await
     }
 
     /// Frees the means to make more committed bits, which only a fold needs.

@@ -120,7 +120,7 @@ impl Extension {
         Ok(supply)
     }
 
-    /// The borrower ends with its bits checked, and the notary once it has sent its trees. Both have yet to
+    /// The borrower ends once it has sent its challenge and its trees, and the notary once it has sent its trees. Both have yet to
     /// [answer](Supply::answer).
     async fn stretch(
         &mut self,
@@ -172,9 +172,8 @@ impl Extension {
         channel.deliver(link, trees).await?;
         let mut macs = vec![Secret::default(); own_batches.min(KEPT_BATCHES)];
         let expected = holder.expect(&mut macs);
-        let response = channel.expect(silent::RESPONSE_LEN);
-        expected.check(&channel.collect(link, response).await?)?;
-        let own = OwnBits::checked(Shelf::new(own_len, macs), bits, holder);
+        let response = (channel.expect(silent::RESPONSE_LEN), expected);
+        let own = OwnBits::challenged(Shelf::new(own_len, macs), bits, holder, response);
         let challenge = channel.expect(silent::CHALLENGE_LEN);
         let unanswered = Unanswered::Borrower { responder, challenge, response: channel.reserve() };
         Ok((Supply { own, theirs, unanswered: Some(unanswered.into()) }, [base.hash, their_hash]))

@@ -49,7 +49,7 @@ use zeroize::Zeroizing;
 
 pub use self::aes::{Cipher, KeySize, Stream, Towers};
 pub use self::channel::{Channel, Incoming, Outgoing, Pace};
-pub use self::connect::Connecting;
+pub use self::connect::{Choices, Connecting};
 use self::extension::Extension;
 pub use self::extension::Start;
 pub use self::garbled::Garbled;

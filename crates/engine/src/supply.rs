@@ -303,14 +303,20 @@ pub(super) struct OwnBits {
     bits: Secret<u8>,
     /// A notary has none until it has [answered](Supply::answer).
     holder: Option<silent::Holder>,
-    /// The other party's response in the check of its trees, and the right one. No MAC is handed out until they match.
+    /// The other party's response in the check of its trees, and the right one. Nothing that depends on a MAC
+    /// may be sent until they match.
     unchecked: Option<(Incoming, silent::Expected)>,
 }
 
 impl OwnBits {
-    /// For a holder whose check has passed.
-    pub fn checked(shelf: Shelf, bits: Secret<u8>, holder: silent::Holder) -> Self {
-        Self { shelf, bits, holder: Some(holder), unchecked: None }
+    /// For a holder that has sent its challenge, and expects this `response`.
+    pub fn challenged(
+        shelf: Shelf,
+        bits: Secret<u8>,
+        holder: silent::Holder,
+        response: (Incoming, silent::Expected),
+    ) -> Self {
+        Self { shelf, bits, holder: Some(holder), unchecked: Some(response) }
     }
 
     /// For a party that has yet to get the other's trees.
@@ -323,6 +329,19 @@ impl OwnBits {
         self.bits[positions.start / 8..positions.end / 8].to_vec().into()
     }
 
+    /// Ends the check of the other party's trees, unless that has been done.
+    pub async fn confirm(&mut self, channel: &mut Channel, link: &mut impl Link) -> Result<(), Error> {
+        let Some((response, expected)) = self.unchecked.take() else { return Ok(()) };
+        expected.check(&channel.collect(link, response).await?)
+    }
+
+    /// Passes on a lot's MACs, which may be unchecked. The caller must [confirm](Self::confirm) them before it sends
+    /// or decides anything that depends on them.
+    pub fn read_ahead(&mut self, lot: Lot, each: impl FnMut(&[Gf128])) {
+        let holder = self.holder.as_ref().expect("the notary has answered");
+        self.shelf.read(lot, |batch, count, each| holder.macs(batch, count, each), each);
+    }
+
     /// Passes on a lot's MACs, in runs of whole bytes.
     pub async fn read(
         &mut self,
@@ -331,11 +350,8 @@ impl OwnBits {
         lot: Lot,
         each: impl FnMut(&[Gf128]),
     ) -> Result<(), Error> {
-        let holder = self.holder.as_ref().expect("the notary has answered");
-        if let Some((response, expected)) = self.unchecked.take() {
-            expected.check(&channel.collect(link, response).await?)?;
-        }
-        self.shelf.read(lot, |batch, count, each| holder.macs(batch, count, each), each);
+        self.confirm(channel, link).await?;
+        self.read_ahead(lot, each);
         Ok(())
     }
 
@@ -482,6 +498,7 @@ impl Supply {
                 Ok(())
             }
             Unanswered::Borrower { responder, challenge, response } => {
+                self.own.confirm(channel, link).await?;
                 let challenge = channel.collect(link, challenge).await?;
                 let challenge = challenge.first_chunk().expect("the parcel has its length");
                 channel.send_parcel(link, response, &self.theirs.keeper.respond(responder, challenge)).await

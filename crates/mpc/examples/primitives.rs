@@ -152,7 +152,8 @@ fn conversion(prg: &mut Prg) -> Result<(), Error> {
         notary.answer(&secret, &point, &[1; 64])?.0.finish(&[1; 32])
     });
     time("conversion online, borrower", 1, borrower, |borrower| {
-        borrower?.start(&secret, &point)?.0.finish(&[1; 64])
+        let question = convert::Question::new(&CONTEXT, &[0; convert::ots::<convert::P256>() / 8]);
+        borrower?.finish(question.ask(&secret, &point)?.0, &[1; 64])
     });
     Ok(())
 }

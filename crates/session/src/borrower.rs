@@ -68,7 +68,7 @@ impl Preparing {
         &self.1
     }
 
-    /// Does the rest of the set-up's steps, in two round trips that move about a sixth of the session's bytes.
+    /// Does the rest of the set-up's steps, in one round trip that moves about a tenth of the session's bytes.
     pub async fn finish(self, link: &mut impl Link) -> Result<Prepared, Failure> {
         let joint = self.0.finish(link).await.map_err(Failure::before_guess)?;
         Ok(Prepared { joint, notary_point: self.1, settled: false })
@@ -79,6 +79,18 @@ impl Preparing {
 ///
 /// From its handshake on, a cheating notary can test guesses at the cost of the session, so a caller must
 /// bound how often it retries a session that got so far.
+///
+/// The handshake uses it up, because a second question would give the notary every key. So a borrower can't dial
+/// again once it has asked:
+///
+/// ```compile_fail,E0382
+/// use blindnotary_session::{Link, borrower::Prepared};
+/// async fn redial(prepared: Prepared, link: &mut impl Link, point: &blindnotary_tls::Point) {
+///     for client in [(); 2].map(|()| prepared.notary_point().client_values()) {
+///         let _ = prepared.handshake_secrets(link, client, point, [0; 32]).await;
+///     }
+/// }
+/// ```
 pub struct Prepared {
     joint: joint::SetUp,
     notary_point: NotaryPoint,
@@ -86,12 +98,19 @@ pub struct Prepared {
 }
 
 impl Prepared {
+    /// Waits for the round trip in which the notary's trees are checked. Otherwise that is also the handshake's first,
+    /// which is quicker, but a failure in it then counts against the login.
+    pub async fn confirm(mut self, link: &mut impl Link) -> Result<Self, Failure> {
+        self.joint.confirm(link).await.map_err(Failure::before_guess)?;
+        Ok(self)
+    }
+
     /// Moves the rest of the set-up's bulk now. Otherwise it travels during the handshake's round
     /// trips, which is quicker in all, but on a slow link keeps the server waiting.
     pub async fn complete(mut self, link: &mut impl Link) -> Result<Self, Failure> {
         if !std::mem::replace(&mut self.settled, true) {
             Next::Settle.send(self.joint.channel());
-            self.joint.settle(link).await.map_err(Failure::before_guess)?;
+            self.joint = self.joint.settle(link).await.map_err(Failure::before_guess)?;
         }
         Ok(self)
     }

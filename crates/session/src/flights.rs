@@ -51,7 +51,7 @@ impl Plan {
         let [early, late] = self.download();
         Flights {
             admission: 3,
-            keys: Leg { trips: 3 + schedule, bytes: early },
+            keys: Leg { trips: 2 + schedule, bytes: early },
             cipher: Leg { trips: rounds + 1, bytes: late },
             ending: 4,
         }

@@ -1,7 +1,5 @@
 //! The session up to the request, written once for both parties.
 
-use std::mem::replace;
-
 use blindnotary_crypto::Gf128;
 use blindnotary_engine::{
     Channel, Connecting, Demand, Engine, Frozen, Garbled, Pace, Powers, Role, Secret, Start, Wires,
@@ -94,7 +92,7 @@ impl Preparing {
         if !plan.folds() {
             engine.close_supply();
         }
-        let key_share = KeyShare::new(&mut engine, link, &context, plan.mode().group).await?;
+        let key_share = KeyShare::new(&mut engine, &context, plan.mode().group);
         let mut records = PendingRecords::Planned(plan);
         // The notary is idle until the borrower's trees come, while the borrower first asks for the key exchange.
         if engine.party.role() == Role::Notary {
@@ -112,22 +110,27 @@ impl SetUp {
         &mut self.engine.party.channel
     }
 
+    /// For the borrower: waits until the notary's trees have passed their check.
+    pub async fn confirm(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.engine.confirm(link).await
+    }
+
     /// Moves all the set-up's bulk now, which would otherwise share the handshake's flights.
-    pub async fn settle(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        let Self { engine, records: pending, plan, schedule, .. } = self;
-        let mut records = replace(pending, PendingRecords::Planned(*plan)).finish(engine, link).await?;
+    pub async fn settle(self, link: &mut impl Link) -> Result<Self, Error> {
+        let Self { mut engine, session, plan, key_share, mut schedule, records } = self;
+        let (key_share, records) = key_share.settle(&mut engine, link, records).await?;
+        let mut records = records.finish(&mut engine, link).await?;
         if plan.folds() {
-            Box::pin(records.cipher.fold(engine, link)).await?;
+            Box::pin(records.cipher.fold(&mut engine, link)).await?;
         }
         engine.party.channel.settle(link).await?;
-        records.cipher.complete(engine, link).await?;
+        records.cipher.complete(&mut engine, link).await?;
         records.cipher.rest();
-        let garbled = match schedule {
+        let garbled = match &mut schedule {
             Schedule::Tls12(schedule) => &mut schedule.garbled,
             Schedule::Tls13(schedule) => schedule.garbled.as_mut_slice(),
         };
         garbled.iter_mut().for_each(Garbled::rest);
-        *pending = PendingRecords::Finished(records);
         engine.rest();
         if engine.party.role() == Role::Notary {
             engine.party.channel.set_pace(plan.settled_pace());
@@ -135,7 +138,7 @@ impl SetUp {
         } else {
             engine.party.channel.recv(link, 1).await?;
         }
-        Ok(())
+        Ok(Self { engine, session, plan, key_share, schedule, records: PendingRecords::Finished(records) })
     }
 
     /// Runs the key schedule as far as `greeting` allows.

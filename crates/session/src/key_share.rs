@@ -1,7 +1,7 @@
 //! Each party's half of the client's ECDHE key, and the shared secret that comes of it.
 
 use blindnotary_engine::circuit::{Builder, Value};
-use blindnotary_engine::{Demand, Engine, Role, Wires};
+use blindnotary_engine::{Choices, Demand, Engine, Role, Wires};
 use blindnotary_mpc::convert::{self, Curve, P256, P384, X25519};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::{Group, Point};
@@ -25,8 +25,14 @@ pub(crate) enum KeyShare {
 }
 
 pub(crate) enum Side<C: Curve> {
-    Borrower(Box<convert::Borrower<C>>),
+    Borrower(Box<(convert::Question<C>, Products<C>)>),
     Notary(Box<convert::Notary<C>>),
+}
+
+/// The borrower's side of the products, which it needs only for the notary's answer.
+pub(crate) enum Products<C: Curve> {
+    Unread { context: [u8; 32], choices: Choices },
+    Checked(convert::Borrower<C>),
 }
 
 impl KeyShare {
@@ -39,16 +45,31 @@ impl KeyShare {
         products + Demand::each(8 * group.secret_len())
     }
 
-    pub async fn new(
+    pub fn new(engine: &mut Engine, context: &[u8; 32], group: Group) -> Self {
+        match group {
+            Group::P256 => Self::P256(Side::new(engine, context)),
+            Group::X25519 => Self::X25519(Side::new(engine, context)),
+            Group::P384 => Self::P384(Side::new(engine, context)),
+        }
+    }
+
+    /// Does the rest of its own set-up and starts the records', ahead of the server's point.
+    pub async fn settle(
+        self,
         engine: &mut Engine,
         link: &mut impl Link,
-        context: &[u8; 32],
-        group: Group,
-    ) -> Result<Self, Error> {
-        Ok(match group {
-            Group::P256 => Self::P256(Side::new(engine, link, context).await?),
-            Group::X25519 => Self::X25519(Side::new(engine, link, context).await?),
-            Group::P384 => Self::P384(Side::new(engine, link, context).await?),
+        records: PendingRecords,
+    ) -> Result<(Self, PendingRecords), Error> {
+        Ok(match self {
+            Self::P256(side) => {
+                side.settle(engine, link, records).await.map(|it| (Self::P256(it.0), it.1))?
+            }
+            Self::P384(side) => {
+                side.settle(engine, link, records).await.map(|it| (Self::P384(it.0), it.1))?
+            }
+            Self::X25519(side) => {
+                side.settle(engine, link, records).await.map(|it| (Self::X25519(it.0), it.1))?
+            }
         })
     }
 
@@ -152,15 +173,27 @@ impl<C: Curve> Side<C> {
         Demand::of(Role::Borrower, convert::ots::<C>()) + Demand::bulk(convert::setup_len::<C>())
     }
 
-    async fn new(engine: &mut Engine, link: &mut impl Link, context: &[u8; 32]) -> Result<Self, Error> {
+    fn new(engine: &mut Engine, context: &[u8; 32]) -> Self {
         if engine.party.role() == Role::Notary {
             let (share, message) = convert::Notary::new(context, &engine.offer_random(convert::ots::<C>()));
             engine.party.channel.send(&message);
-            return Ok(Self::Notary(share.into()));
+            return Self::Notary(share.into());
         }
-        let (choices, pads) = engine.choose_random(link, convert::ots::<C>()).await?;
-        let message = engine.party.channel.recv(link, convert::setup_len::<C>()).await?;
-        Ok(Self::Borrower(convert::Borrower::new(context, &choices, &pads, &message)?.into()))
+        let choices = engine.choose_random(convert::ots::<C>());
+        let question = convert::Question::new(context, &choices.bits);
+        Self::Borrower((question, Products::Unread { context: *context, choices }).into())
+    }
+
+    async fn settle(
+        self,
+        engine: &mut Engine,
+        link: &mut impl Link,
+        records: PendingRecords,
+    ) -> Result<(Self, PendingRecords), Error> {
+        let Self::Borrower(side) = self else { return Ok((self, records)) };
+        let (question, products) = *side;
+        let (products, records) = products.read(engine, link, records).await?;
+        Ok((Self::Borrower((question, Products::Checked(products)).into()), records))
     }
 
     /// This party's additive share, big-endian.
@@ -173,14 +206,15 @@ impl<C: Curve> Side<C> {
     ) -> Result<(SecretBytes, Box<Records>), Error> {
         let len = convert::secret_len::<C>();
         match self {
-            Self::Borrower(share) => {
-                let (waiting, question) = share.start(scalar, server_point)?;
+            Self::Borrower(side) => {
+                let (question, products) = *side;
+                let (asked, question) = question.ask(scalar, server_point)?;
                 engine.party.channel.send(&question);
                 engine.party.channel.flush(link).await?;
-                let records = records.start(engine, link).await?;
+                let (products, records) = products.read(engine, link, records).await?;
                 let answer = engine.party.channel.recv(link, 2 * len).await?;
                 let records = records.finish(engine, link).await?;
-                let (share, last) = waiting.finish(&answer)?;
+                let (share, last) = products.finish(asked, &answer)?;
                 engine.party.channel.send(&last);
                 Ok((share, records))
             }
@@ -192,5 +226,25 @@ impl<C: Curve> Side<C> {
                 Ok((waiting.finish(&engine.party.channel.recv(link, len).await?)?, records))
             }
         }
+    }
+}
+
+impl<C: Curve> Products<C> {
+    /// Receives the notary's offers for the products and the records, unless that has been done. The products' check
+    /// waits for that of the notary's trees, since its verdict depends on MACs.
+    async fn read(
+        self,
+        engine: &mut Engine,
+        link: &mut impl Link,
+        records: PendingRecords,
+    ) -> Result<(convert::Borrower<C>, PendingRecords), Error> {
+        let (context, choices) = match self {
+            Self::Unread { context, choices } => (context, choices),
+            Self::Checked(products) => return Ok((products, records)),
+        };
+        let message = engine.party.channel.recv(link, convert::setup_len::<C>()).await?;
+        let records = records.start(engine, link).await?;
+        let (choices, pads) = engine.chosen(link, choices).await?;
+        Ok((convert::Borrower::new(&context, &choices, &pads, &message)?, records))
     }
 }

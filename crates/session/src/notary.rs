@@ -81,7 +81,7 @@ impl Standing {
         let joint::SetUp { session, plan, .. } = self.0;
         let mut next = Next::recv(self.0.channel(), link, session, plan).await?;
         if let Next::Settle = next {
-            self.0.settle(link).await?;
+            self.0 = self.0.settle(link).await?;
             rest();
             next = Next::recv(self.0.channel(), link, session, plan).await?;
         }

@@ -101,6 +101,12 @@ impl<P: Platform> Admitted<P> {
         let started = context.platform.now();
         let before = notary.link.traffic().received;
         let prepared = notary.step(Phase::SETUP, begun.preparing.finish(&mut notary.link.clone())).await?;
+        // A slow link shows itself better in one more round trip, which costs it little.
+        let prepared = if context.platform.now() - started > SLOW_SETUP / 3 + notary.dial_time {
+            notary.step(Phase::SETUP, prepared.confirm(&mut notary.link.clone())).await?
+        } else {
+            prepared
+        };
         let now = context.platform.now();
         let gauge = Gauge {
             steps: now - started,

@@ -93,17 +93,28 @@ impl Masks {
             Self { own_bits, places, notarys: Some(notarys), borrowers: supply.theirs.keys(lot), voucher }
         } else {
             let notarys = Some(supply.theirs.shelf.take_last(count));
-            let mut held = supply.own.draw(&mut party.channel, link, count).await?;
-            let (own_bits, borrowers) = (take(&mut held.bits).into(), take(&mut held.macs).into());
+            let lot = supply.own.shelf.take(count);
+            let own_bits = supply.own.bits(&lot);
+            let mut borrowers = Secret::new(Vec::with_capacity(8 * count));
+            supply.own.read_ahead(lot, |macs| borrowers.extend_from_slice(macs));
             Self { own_bits, places, notarys, borrowers, voucher: None }
         };
 
-        let mut rounds = VecDeque::new();
+        let mut started = Vec::new();
         for (round, place) in masks.places.iter().enumerate() {
             let bits = &masks.own_bits[place.clone()];
             let tags = &masks.borrowers[8 * place.start..8 * place.end];
-            rounds.push_back(Sboxes::start(engine, link, towers.has(round), bits, tags).await?);
+            started.push(Method::start(engine, link, towers.has(round), bits, tags).await?);
         }
+        // The borrower's parcels depend on its MACs, and may leave as soon as they are posted.
+        if engine.party.role == Role::Borrower {
+            engine.confirm(link).await?;
+        }
+        let post = |(method, parcel): (Method, Option<Vec<u8>>)| Sboxes {
+            method,
+            outgoing: parcel.map(|parcel| engine.party.channel.post(parcel)),
+        };
+        let mut rounds: VecDeque<Sboxes> = started.into_iter().map(post).collect();
         rounds[0].deliver(&mut engine.party, link).await?;
         Ok((masks, rounds))
     }
@@ -157,30 +168,30 @@ impl Masks {
     }
 }
 
-impl Sboxes {
-    /// From this party's shares of each r, and the MACs or keys of the borrower's.
+impl Method {
+    /// From this party's shares of each r, and the MACs or keys of the borrower's. Also returns this party's parcel.
+    /// The borrower sends nothing here, and accepts any bytes.
     async fn start(
         engine: &mut Engine,
         link: &mut impl Link,
         is_tower: bool,
         bits: &[u8],
         tags: &[Gf128],
-    ) -> Result<Self, Error> {
-        let table = |(table, parcel): (Table, Vec<u8>)| (Method::Table(table.into()), Some(parcel));
-        let (method, parcel) = match (engine.party.role, is_tower) {
+    ) -> Result<(Self, Option<Vec<u8>>), Error> {
+        let table = |(table, parcel): (Table, Vec<u8>)| (Self::Table(table.into()), Some(parcel));
+        Ok(match (engine.party.role, is_tower) {
             (Role::Notary, false) => table(Table::offer(engine, bits, tags)),
             (Role::Borrower, false) => table(Table::choose(engine, link, bits, tags).await?),
             (Role::Notary, true) => {
                 let (tower, parcel) = Tower::offer(engine, bits, tags);
-                (Method::Tower(tower.into()), Some(parcel))
+                (Self::Tower(tower.into()), Some(parcel))
             }
-            (Role::Borrower, true) => {
-                (Method::Tower(Tower::choose(engine, link, bits, tags).await?.into()), None)
-            }
-        };
-        Ok(Self { method, outgoing: parcel.map(|parcel| engine.party.channel.post(parcel)) })
+            (Role::Borrower, true) => (Self::Tower(Tower::choose(engine, bits, tags).into()), None),
+        })
     }
+}
 
+impl Sboxes {
     /// Sends what is left of this party's parcel.
     pub async fn deliver(&mut self, party: &mut Party, link: &mut impl Link) -> Result<(), Error> {
         let Some(parcel) = self.outgoing.take() else { return Ok(()) };

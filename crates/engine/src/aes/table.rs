@@ -146,7 +146,7 @@ impl Table {
         let hash = |macs: &[Gf128]| {
             on_random.choose_runs(macs, |_, pads| random.extend(pads.iter().map(|pad| pad.0 as u16)))
         };
-        supply.own.read(&mut party.channel, link, lot, hash).await?;
+        supply.own.read_ahead(lot, hash);
         let choices = Secret::new(choices.as_chunks().0.iter().flat_map(unpack_products).collect::<Vec<_>>());
 
         let shifts = party.channel.recv(link, count / GROUP * SHIFTS_LEN).await?;

@@ -88,12 +88,7 @@ impl Tower {
     }
 
     /// The borrower's side, from its committed shares of each r.
-    pub async fn choose(
-        Engine { party, supply, .. }: &mut Engine,
-        link: &mut impl Link,
-        own_bits: &[u8],
-        borrowers: &[Gf128],
-    ) -> Result<Self, Error> {
+    pub fn choose(Engine { party, supply, .. }: &mut Engine, own_bits: &[u8], borrowers: &[Gf128]) -> Self {
         let count = own_bits.len();
         let mut pads = [(); 2].map(|()| Secret::new(Vec::with_capacity(8 * count)));
         let [mut on_bits, mut on_nibbles] = PURPOSES.map(|purpose| party.transfer(purpose));
@@ -103,12 +98,12 @@ impl Tower {
         let mut nibbles = supply.own.bits(&lot);
         deviate!(Role::Borrower, NibbleMasks, &mut nibbles);
         let hash = |macs: &[Gf128]| on_nibbles.choose_runs(macs, |_, run| keep_low_bytes(&mut pads[1], run));
-        supply.own.read(&mut party.channel, link, lot, hash).await?;
+        supply.own.read_ahead(lot, hash);
 
         let unfinished = |(&r, &nibbles)| Shares { r, nibbles, ..Shares::default() };
         let shares = Secret::new(own_bits.iter().zip(nibbles.iter()).map(unfinished).collect());
         let parcel = party.channel.expect(size_of::<Strings>() * count);
-        Ok(Self { shares, pending: Some((parcel, pads)) })
+        Self { shares, pending: Some((parcel, pads)) }
     }
 
     /// For the borrower: collects the parcel, and finishes the shares. A second call does nothing.

@@ -89,7 +89,7 @@ impl<C: Curve> Notary<C> {
         (Self { products }, message)
     }
 
-    /// Answers the message of [`Borrower::start`]. `secret` is the scalar from [`notary_key`].
+    /// Answers the message of [`Question::ask`]. `secret` is the scalar from [`notary_key`].
     pub fn answer(
         self,
         secret: &[u8],
@@ -115,7 +115,28 @@ impl<C: Curve> NotaryWaiting<C> {
     }
 }
 
-/// The borrower, before it knows the server's point.
+/// The borrower's one question. It depends on the borrower's choices and on no pad, so it can precede their checks.
+pub struct Question<C: Curve>(Zeroizing<[C::Element; 2]>);
+
+impl<C: Curve> Question<C> {
+    /// From the `choices` of [`Borrower::new`].
+    pub fn new(context: &[u8; 32], choices: &[u8]) -> Self {
+        let each = ole::ots::<C::Element>() / 8;
+        Self([0, 1].map(|i| ole::factor(&Oracle::new(context, i), &choices[i * each..])).into())
+    }
+
+    /// Multiplies the server's point by the scalar from [`joint_key`], and returns the message for [`Notary::answer`].
+    /// Two questions under the same factors would give the notary both points.
+    pub fn ask(self, secret: &[u8], server_point: &[u8]) -> Result<(Asked<C>, Bytes), Error> {
+        let own = curve::multiply::<C>(secret, server_point)?;
+        Ok((Asked(own[0].into()), field::encode(&[0, 1].map(|i| own[i] - self.0[i]))))
+    }
+}
+
+/// The x of the point that the borrower has asked about.
+pub struct Asked<C: Curve>(Zeroizing<C::Element>);
+
+/// The borrower's side of the products.
 pub struct Borrower<C: Curve> {
     products: [Half<C::Element>; 3],
 }
@@ -142,28 +163,14 @@ impl<C: Curve> Borrower<C> {
         Ok(Self { products: [product(0)?, product(1)?, product(2)?] })
     }
 
-    /// Multiplies the server's point by the scalar from [`joint_key`], and returns the message for [`Notary::answer`].
-    pub fn start(self, secret: &[u8], server_point: &[u8]) -> Result<(BorrowerWaiting<C>, Bytes), Error> {
-        let own = curve::multiply::<C>(secret, server_point)?;
-        let message = field::encode(&[0, 1].map(|i| own[i] - self.products[i].factor));
-        let mut products = self.products;
-        products[2].share -= own[0];
-        Ok((BorrowerWaiting(products), message))
-    }
-}
-
-/// The borrower, awaiting the notary's answer.
-pub struct BorrowerWaiting<C: Curve>([Half<C::Element>; 3]);
-
-impl<C: Curve> BorrowerWaiting<C> {
     /// The borrower's share of x, big-endian and below the prime, and the message for [`NotaryWaiting::finish`].
-    pub fn finish(self, answer: &[u8]) -> Result<(Bytes, Bytes), Error> {
+    pub fn finish(self, asked: Asked<C>, answer: &[u8]) -> Result<(Bytes, Bytes), Error> {
         let answer = field::decode_pair::<C::Element>(answer)?;
-        let [run, rise] = [0, 1].map(|i| answer[i] - self.0[i].share);
+        let [run, rise] = [0, 1].map(|i| answer[i] - self.products[i].share);
         let inverse = run.invert().into_option().ok_or(Error::CheckFailed("key share"))?;
         Ok((
-            field::encode(&[self.0[2].share]),
-            field::encode(&[(rise * inverse).square() - self.0[2].factor]),
+            field::encode(&[self.products[2].share - *asked.0]),
+            field::encode(&[(rise * inverse).square() - self.products[2].factor]),
         ))
     }
 }

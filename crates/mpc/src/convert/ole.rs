@@ -133,6 +133,16 @@ impl<F: Element> Sender<F> {
     }
 }
 
+/// The receiver's factor, which takes its packed choices and nothing that the sender has touched.
+pub(super) fn factor<F: Element>(oracle: &Oracle, choices: &[u8]) -> F {
+    let mut weights = oracle.weights::<F>();
+    (0..ots::<F>()).map(|j| F::conditional_select(&F::ZERO, &weights(), choice(choices, j))).sum()
+}
+
+fn choice(choices: &[u8], j: usize) -> Choice {
+    Choice::from((choices[j / 8] >> (j % 8)) & 1)
+}
+
 /// Checks the sender's message of [`message_len`] bytes, given the receiver's packed choices and the pads that they chose.
 pub(super) fn receive<F: Element>(
     oracle: &Oracle,
@@ -148,8 +158,7 @@ pub(super) fn receive<F: Element>(
     let mut checked = Secret::new(Vec::with_capacity(corrections_len::<F>() / 2));
     let mut half = Half { factor: F::ZERO, share: F::ZERO };
     for (j, (&pad, correction)) in pads.iter().zip(corrections.chunks(2 * field::len::<F>())).enumerate() {
-        let choice = Choice::from((choices[j / 8] >> (j % 8)) & 1);
-        let if_chosen = |element| F::conditional_select(&F::ZERO, &element, choice);
+        let if_chosen = |element| F::conditional_select(&F::ZERO, &element, choice(choices, j));
         let own = oracle.stretch::<F>(j, pad);
         let correction = field::decode_pair::<F>(correction)?;
         let [value, mask] = [0, 1].map(|i| own[i] + if_chosen(correction[i]));

@@ -65,6 +65,11 @@ fn parties<C: Curve>(seed: u128) -> (Borrower<C>, Notary<C>) {
     (ots.borrower(&message).unwrap(), notary)
 }
 
+/// The question of the borrower of [`parties`].
+fn question<C: Curve>(seed: u128) -> Question<C> {
+    Question::new(&CONTEXT, &Ots::of(ots::<C>(), seed).choices)
+}
+
 fn server(secret: u64) -> [u8; 65] {
     P256::encode(ProjectivePoint::GENERATOR * Scalar::from(secret)).try_into().unwrap()
 }
@@ -74,9 +79,9 @@ fn convert<C: Curve>(seed: u128, server: &[u8]) -> (Vec<u8>, Vec<u8>) {
     let (borrower, notary) = parties::<C>(seed);
     let (theirs, point) = notary_key::<C>();
     let (ours, client) = joint_key::<C>(&point).unwrap();
-    let (borrower, first) = borrower.start(&ours, server).unwrap();
+    let (asked, first) = question::<C>(seed).ask(&ours, server).unwrap();
     let (notary, answer) = notary.answer(&theirs, server, &first).unwrap();
-    let (share, last) = borrower.finish(&answer).unwrap();
+    let (share, last) = borrower.finish(asked, &answer).unwrap();
     let shares =
         [share, notary.finish(&last).unwrap()].map(|share| field::decode::<C::Element>(&share).unwrap());
     let sum = field::encode::<C::Element>(&[shares.into_iter().sum()]).to_vec();
@@ -102,7 +107,7 @@ fn the_shares_sum_to_what_a_server_on_p384_derives() {
         assert_eq!(sum, (P384::decode(&client).unwrap() * secret).to_affine().x()[..]);
     }
     assert_eq!(ole::ots::<<P384 as Curve>::Element>(), 384 + 160);
-    assert!(matches!(parties::<P384>(3).0.start(&[1; 48], &server(3)), Err(Error::Malformed(_))));
+    assert!(matches!(question::<P384>(3).ask(&[1; 48], &server(3)), Err(Error::Malformed(_))));
 }
 
 /// A wrong sign rule would fail half of these. RFC 7748 ignores the top bit, and clears a point's small part.
@@ -123,8 +128,8 @@ fn the_shares_sum_to_what_a_server_on_x25519_derives() {
 fn points_of_the_twist_and_of_low_order_are_refused() {
     let twist = std::array::from_fn(|i| if i == 0 { 2 } else { 0 });
     for point in EIGHT_TORSION.map(|point| point.to_montgomery().0).into_iter().chain([twist]) {
-        let (borrower, notary) = parties::<X25519>(3);
-        assert!(matches!(borrower.start(&SCALARS[0], &point), Err(Error::Malformed(_))));
+        let (_, notary) = parties::<X25519>(3);
+        assert!(matches!(question::<X25519>(3).ask(&SCALARS[0], &point), Err(Error::Malformed(_))));
         assert!(matches!(notary.answer(&SCALARS[1], &point, &[0; 64]), Err(Error::Malformed(_))));
     }
 }
@@ -185,9 +190,9 @@ fn points_off_p256_and_p384_are_refused() {
         };
         let zeros = vec![0; server.len()];
         for point in [zeros, altered(server.len() - 1, 1), altered(0, 2), altered(0, 3), altered(0, 6)] {
-            let (borrower, notary) = parties::<C>(3);
+            let (_, notary) = parties::<C>(3);
             assert!(is_malformed(joint_key::<C>(&point)));
-            assert!(is_malformed(borrower.start(&scalar, &point)));
+            assert!(is_malformed(question::<C>(3).ask(&scalar, &point)));
             assert!(is_malformed(notary.answer(&scalar, &point, &vec![0; 2 * secret_len::<C>()])));
         }
     }
@@ -200,15 +205,15 @@ fn numbers_above_the_prime_are_refused<C: Curve>() {
     let large = vec![0xff; secret_len::<C>()];
     assert!(is_malformed(parties::<C>(3).1.answer(&scalar, &server, &large.repeat(2))));
     let (borrower, notary) = parties::<C>(3);
-    let (borrower, first) = borrower.start(&scalar, &server).unwrap();
-    assert!(is_malformed(borrower.finish(&large.repeat(2))));
+    let (asked, first) = question::<C>(3).ask(&scalar, &server).unwrap();
+    assert!(is_malformed(borrower.finish(asked, &large.repeat(2))));
     assert!(is_malformed(notary.answer(&scalar, &server, &first).unwrap().0.finish(&large)));
 }
 
 fn a_notary_that_forces_a_division_by_zero_is_caught<C: Curve>() {
     let (scalar, server) = scalar_and_server::<C>();
     let (borrower, notary) = parties::<C>(4);
-    let (borrower, first) = borrower.start(&scalar, &server).unwrap();
+    let (asked, first) = question::<C>(4).ask(&scalar, &server).unwrap();
     let (_, answer) = notary.answer(&scalar, &server, &first).unwrap();
-    assert!(matches!(borrower.finish(&answer), Err(Error::CheckFailed(_))));
+    assert!(matches!(borrower.finish(asked, &answer), Err(Error::CheckFailed(_))));
 }

@@ -21,6 +21,8 @@ pub struct Case<'a> {
     pub is_chained: bool,
     pub request_len: usize,
     pub extended_master: bool,
+    /// Whether the borrower checks the notary's trees before it starts the handshake.
+    pub confirms: bool,
     pub complete_first: bool,
     /// How many connections to the server are given up before the one that is used.
     pub redials: usize,
@@ -43,6 +45,7 @@ impl Default for Case<'_> {
             is_chained: false,
             request_len: 40,
             extended_master: true,
+            confirms: false,
             complete_first: false,
             redials: 0,
             pauses: false,
@@ -197,6 +200,9 @@ async fn borrow(
     });
 
     let mut prepared = preparing.finish(link).await?;
+    if case.confirms {
+        prepared = prepared.confirm(link).await?;
+    }
     if case.complete_first {
         prepared = prepared.complete(link).await?;
     }

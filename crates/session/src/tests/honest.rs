@@ -103,7 +103,7 @@ fn the_reference_request_stays_within_its_bytes_and_trips() {
     assert_correct(&outcome);
     let [up, down] = outcome.ends.each_ref().map(|end| end.sent.iter().map(Vec::len).sum::<usize>());
     println!("{up} bytes up, {down} down, {} one-way trips", outcome.ends[1].trips);
-    assert!(up < 280_000 && down < 6_340_000 && outcome.ends[1].trips <= 42);
+    assert!(up < 280_000 && down < 6_340_000 && outcome.ends[1].trips <= 36);
 }
 
 #[test]

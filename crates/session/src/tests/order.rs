@@ -2,13 +2,14 @@
 
 use blindnotary_engine::Role::{self, Borrower, Notary};
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT};
-use blindnotary_tls::Mode;
+use blindnotary_tls::{Mode, Version};
 
 use super::cheaters::{failed_check, scheme};
 use super::harness::{Case, run};
 use super::honest::assert_correct;
 use super::modes::TLS13;
 use super::rules::UNUSED_LANE;
+use crate::hmac::hash_of;
 
 /// How many values of these kinds a party handled in the last session.
 fn counts<const N: usize>(role: Role, kinds: [Kind; N]) -> [usize; N] {
@@ -62,6 +63,52 @@ fn a_borrowers_false_trees_are_caught_before_the_notary_uses_a_mac() {
             assert_eq!(failed_check(&outcome.notary), Some("silent OT"));
             assert_eq!(counts(Notary, [Kind::Commitment, Kind::Opening, Kind::Told]), [0; 3]);
         }
+    }
+}
+
+/// The question uses no MAC, so it may precede the check of the notary's trees. Nothing else does, and from the question
+/// on a failure counts against the login.
+#[test]
+fn a_notarys_false_trees_get_the_question_and_nothing_more() {
+    for mode in Mode::ALL {
+        let case = Case { mode, capacity: 2048, ..Case::default() };
+        let lie = Deviation { role: Notary, kind: Kind::Trees, turn: 0, change: Change::Flip(128) };
+        let [confirmed, settled, asked] =
+            [Case { confirms: true, ..case }, Case { complete_first: true, ..case }, case].map(|case| {
+                let outcome = scheme(&case, &[lie], None);
+                assert_eq!(failed_check(&outcome.borrower), Some("silent OT"), "{mode}");
+                assert_eq!(outcome.guess_possible, !case.confirms && !case.complete_first);
+                let [up, _] = outcome.ends;
+                // Its trees are its first parcel. The tables' differences would be another.
+                assert!(up.sent.iter().all(|frame| frame[..2] <= [0, 1][..]));
+                up.messages().len()
+            });
+        // A salt and the server's point, then the handshake's values, and two field elements.
+        let hello =
+            if mode.suite.version() == Version::Tls13 { 32 } else { 35 + hash_of(mode.suite).digest_len() };
+        let question = 1 + 32 + mode.group.point_len() + hello + 2 * mode.group.secret_len();
+        assert_eq!([settled, asked], [confirmed + 1, confirmed + question], "{mode}");
+    }
+}
+
+/// Two answers under the notary's factors would give the borrower the server's key. It takes a second question for
+/// whatever is due next.
+#[test]
+fn a_borrower_that_asks_twice_gets_one_answer() {
+    for mode in [Mode::default(), TLS13] {
+        let [up, down] = frames(mode, None);
+        let asks = up.iter().rposition(|frame| frame[..2] == [0, 1]).unwrap() + 1;
+        assert_eq!(up[asks][..3], [0, 0, 1], "this frame starts the handshake");
+        let tamper = |role, number, frame: &mut Vec<u8>| {
+            if (role, number) == (Borrower, asks) {
+                frame.extend(frame[2..].to_vec());
+            }
+        };
+        let outcome = run(&Case { mode, tamper: &tamper, ..Case::default() });
+        assert!(!matches!(outcome.notary, Some(Ok(_))) && outcome.seen.request_record.is_none());
+        let lengths =
+            |sent: &[Vec<u8>]| sent.iter().filter(|it| !is_bulk(it)).map(Vec::len).collect::<Vec<_>>();
+        assert!(lengths(&down).starts_with(&lengths(&outcome.ends[1].sent)));
     }
 }
 

@@ -36,7 +36,7 @@ fn an_offer_names_only_methods_that_its_mode_has() {
 fn a_far_fast_path_gets_the_fewest_trips_and_a_narrow_one_the_fewest_bytes() {
     let path = |mbit: u64, ms| Path { round_trip: Duration::from_millis(ms), download: mbit * 125_000 };
     let long = Plan::new(TLS13, 6144).unwrap();
-    assert_eq!((methods(long.on(path(100, 240))), long.on(path(100, 240)).round_trips()), ((0, true), 19));
+    assert_eq!((methods(long.on(path(100, 240))), long.on(path(100, 240)).round_trips()), ((0, true), 18));
     assert_eq!(methods(long.on(path(10, 150))), (8, false));
     assert!(matches!(methods(long.on(path(100, 40))), (1..8, false)));
     assert_eq!(methods(Plan::new(AES256, 6144).unwrap().on(path(1000, 240))), (0, false));

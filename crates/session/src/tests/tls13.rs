@@ -195,5 +195,5 @@ fn the_reference_request_stays_within_its_bytes_and_trips() {
     let release = outcome.ends[1].sent.last().unwrap().len();
     let trips = outcome.ends[1].trips;
     println!("{up} bytes up, {down} down, {trips} one-way trips, a release of {release}, a proof of {proof}");
-    assert!(up + down < 11_900_000 && trips <= 34 && proof < 24_000);
+    assert!(up + down < 11_900_000 && trips <= 32 && proof < 24_000);
 }
