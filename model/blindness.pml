@@ -10,6 +10,9 @@
 #define GUESS_BUDGET 4   /* a login gets three sessions that fail once a guess was possible */
 #define CHARGE_EARLY 5   /* a handshake that fails ahead of the login is counted against that login */
 #define CHECK_BEFORE_PAUSE 6 /* only a session whose notary has passed may lapse at no cost */
+#define ONE_QUESTION 7   /* a set-up serves one connection once the borrower has asked the conversion's question */
+#define CHARGE_QUESTION 8 /* from that question on a failure counts, even in the check of the notary's trees */
+#define CHECKED_VALUES 9 /* the borrower's proof takes its values from shares whose MACs it checked */
 #define guard(name, condition) (OFF == name || (condition))
 
 #define SESSIONS 5
@@ -32,7 +35,8 @@ init {
            if :: has_records = true :: has_records = false fi;
            /* The handshake may be done ahead of the login. */
            if :: early = true :: early = false fi;
-           has_keys = own_server || cheated;
+           /* Two questions give the borrower's point, with no false constraint. */
+           has_keys = own_server || cheated || OFF == ONE_QUESTION;
            if
            :: !guard(CERTIFICATE, !own_server) /* The borrower stops before the box has any input. */
            :: else ->
@@ -43,6 +47,7 @@ init {
                  guesses++;
                  if
                  :: OFF == CHARGE_EARLY && early
+                 :: OFF == CHARGE_QUESTION
                  :: OFF == CHECK_BEFORE_PAUSE && early
                  :: failed++
                  fi
@@ -50,7 +55,7 @@ init {
               :: guard(CHECK_NOTARY, !cheated) ->
                  /* The request's ciphertext goes to the notary, for its tag. */
                  has_login = has_login || has_keys;
-                 has_keys = has_keys || OFF == ONE_WAY_RELEASE;
+                 has_keys = has_keys || OFF == ONE_WAY_RELEASE || OFF == CHECKED_VALUES;
                  has_page = has_page || (has_keys && has_records);
 #ifdef WITNESS
                  assert(false);

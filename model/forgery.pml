@@ -26,6 +26,7 @@
 #define SAME_HANDSHAKE 18       /* notary: that proof starts from the handshake's hash that gave the client's key */
 #define PROVED_IV 19            /* notary: the server's IV comes from that proof too */
 #define KEY_DIGEST 20           /* lender: the server's key and IV are those of the attestation's second digest */
+#define OUTPUT_BLOCKS 21        /* notary: no tag and no release unless the hashes of the garbled outputs' blocks match */
 #define guard(name, condition) (OFF == name || (condition))
 
 /* Sites. The neighbour shares the bank's TLS terminator, and so its point, and serves what the borrower likes. */
@@ -61,8 +62,9 @@ Handshake handshakes[HANDSHAKES];
 #define key_at(h) key(handshakes[h].share, handshakes[h].point, h)
 #define page_at(h) (handshakes[h].site == BANK && handshakes[h].asked == EXPECTED -> POOR : RICH)
 
-/* The box: what the borrower put in, and whether it cheated its way to the client's write key. */
-bool computed, cheated, released;
+/* The box: what the borrower put in, and whether it cheated its way to the client's write key. The final proof
+ * sees a false constraint, and no false output of a garbled circuit. */
+bool computed, cheated, false_output, released;
 byte in_point, in_handshake, in_request;
 #define session_key key(JOINT, in_point, in_handshake)
 #define knows(k) (share_of(k) == OWN_SHARE || point_of(k) != FRESH_POINT || (released && point_of(k) == in_point))
@@ -135,7 +137,7 @@ inline commit() {
        if :: skip :: OFF == PROVED_IV -> statements[offered].shifts = true fi;
        /* A borrower that cheated can pass that proof too. Only its final proof, which comes second, stops it. */
        if
-       :: guard(CHECK_BORROWER, !cheated) ->
+       :: guard(CHECK_BORROWER, !cheated || false_output) ->
           statements[offered].is_signed = true;
           if :: statements[offered].attested = true :: skip fi
        :: else
@@ -207,10 +209,10 @@ init {
            select(in_point : FRESH_POINT .. OWN_POINT);
            select(in_handshake : 0 .. HANDSHAKES - 1);
            select(in_request : EXPECTED .. ECHO);
-           if :: skip :: cheated = true fi;
+           if :: skip :: cheated = true :: cheated = true; false_output = true fi;
            computed = true
        }
-    :: atomic { computed && offered < 2 -> commit() }
+    :: atomic { computed && guard(OUTPUT_BLOCKS, !false_output) && offered < 2 -> commit() }
     :: logged != NONE && !durable -> logged = NONE /* A leader dies with the only copy. */
     :: atomic { offered > 0 -> verify(); forget() }
     od

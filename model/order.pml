@@ -7,7 +7,8 @@
 #define ALL_TREES 1      /* notary: its challenge waits for the borrower's last trees, though its response doesn't */
 #define RESPONSE_FIRST 2 /* notary: no MAC is used until the borrower's response has passed */
 #define POWERS_FIRST 3   /* borrower: the first circuit's seed waits for the commitment to the powers */
-#define NEXT_ROUND 4     /* borrower: a round's seed waits for the next round's announcement */
+#define NEXT_ROUND 4     /* borrower: a round's seed is a hash that covers the next round's announcement */
+#define DIFFERENCES_WAIT 5 /* borrower: its question may precede the notary's response, and nothing else may */
 #define guard(name, condition) (OFF == name || (condition))
 
 #define ROUNDS 3
@@ -36,6 +37,13 @@ inline notary() {
     sent[LAST_TREES] && guard(RESPONSE_FIRST, !doomed)
 }
 
+inline question() {
+    sent[FIRST_TREES] && sent[LAST_TREES];
+    /* The question, which takes no MAC, goes with this challenge. */
+    atomic { challenged[FIRST_TREES] = true; challenged[LAST_TREES] = true };
+    guard(DIFFERENCES_WAIT, !doomed)
+}
+
 inline borrower() {
     sent[CIRCUIT] && guard(POWERS_FIRST, sent[POWERS]);
     atomic { challenged[CIRCUIT] = true; challenged[POWERS] = true };
@@ -50,12 +58,13 @@ init {
     byte i;
     if
     :: atomic { run cheater(FIRST_TREES); run cheater(LAST_TREES) }; notary()
+    :: atomic { run cheater(FIRST_TREES); run cheater(LAST_TREES) }; question()
     :: atomic { for (i : POWERS .. PARTS - 1) { run cheater(i) } }; borrower()
     fi;
 #ifdef WITNESS
     assert(false);
 #endif
-    /* The notary now uses its MACs, or the borrower sends its request. */
+    /* A party now uses its MACs, or the borrower sends its request. */
     for (i : 0 .. PARTS - 1) {
         assert(!is_false[i])
     }

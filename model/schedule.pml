@@ -2,7 +2,8 @@
  * What one party can work out from all that TLS 1.3's split key schedule opens to it.
  *
  * Each secret has an inner and an outer state. The inner one gives the inner hash of any message, and the outer one
- * turns an inner hash into the next secret. Nothing runs backwards. `OFF` names the guard to leave out.
+ * turns an inner hash into the next secret. Nothing runs backwards. A chained schedule opens the same.
+ * `OFF` names the guard to leave out.
  */
 
 #define SPLIT_STATES 1    /* the handshake secret's states go to different parties */
@@ -14,6 +15,7 @@
 #define IV_LABEL 7        /* and that of "iv", which the notary finishes for it */
 #define MASTER_WAITS 8    /* the master secret's outer state opens only with the release */
 #define ONLY_FINGERPRINT 9 /* the borrower's last proof opens the server key's fingerprint, and no state */
+#define TOLD_IV 10        /* the borrower waits to be told the IV, and never gets the outer state that gives it */
 #define guard(name, condition) (OFF == name || (condition))
 
 #define HS 0
@@ -56,6 +58,7 @@ inline borrower() {
     if :: client = CATS :: OFF == CLIENT_LABEL -> client = SATS fi;
     if :: server = SATS :: OFF == SERVER_LABEL -> server = CATS fi;
     inner[client] = true;
+    outer[client] = OFF == TOLD_IV;
     if :: secret[CLIENT_IV] = true :: OFF == IV_LABEL -> secret[CLIENT_KEY] = true fi;
     deduce();
     /* Up to the commitment. It has keystream and a tag under the client's key, so that must not be the server's. */
