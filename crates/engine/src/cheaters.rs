@@ -314,12 +314,12 @@ fn nothing_on_the_link_repeats_and_its_shape_depends_on_lengths_alone() {
         sent[1].pop().expect("the release has the notary's share of the keys");
         sent
     });
-    for (first, second) in first.iter().zip(&second) {
+    // The borrower's hash of no garbled outputs repeats, and the notary's told prefix.
+    for ((first, second), repeats) in first.iter().zip(&second).zip([2, 1]) {
         assert!(first.iter().map(Vec::len).eq(second.iter().map(Vec::len)));
-        for (a, b) in first.iter().zip(second) {
-            let mut pieces = a[2..].chunks_exact(8).zip(b[2..].chunks_exact(8));
-            assert!(pieces.all(|(a, b)| a != b || a == b"twelve b"), "only the told prefix repeats");
-        }
+        let pieces =
+            first.iter().zip(second).flat_map(|(a, b)| a[2..].chunks_exact(8).zip(b[2..].chunks_exact(8)));
+        assert_eq!(pieces.filter(|(a, b)| a == b).count(), repeats);
     }
 }
 

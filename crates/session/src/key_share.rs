@@ -31,7 +31,7 @@ pub(crate) enum Side<C: Curve> {
 
 /// The borrower's side of the products, which it needs only for the notary's answer.
 pub(crate) enum Products<C: Curve> {
-    Unread { context: [u8; 32], choices: Choices },
+    Unread { context: [u8; 32], choices: Box<Choices> },
     Checked(convert::Borrower<C>),
 }
 
@@ -181,7 +181,7 @@ impl<C: Curve> Side<C> {
         }
         let choices = engine.choose_random(convert::ots::<C>());
         let question = convert::Question::new(context, &choices.bits);
-        Self::Borrower((question, Products::Unread { context: *context, choices }).into())
+        Self::Borrower((question, Products::Unread { context: *context, choices: choices.into() }).into())
     }
 
     async fn settle(
@@ -244,7 +244,7 @@ impl<C: Curve> Products<C> {
         };
         let message = engine.party.channel.recv(link, convert::setup_len::<C>()).await?;
         let records = records.start(engine, link).await?;
-        let (choices, pads) = engine.chosen(link, choices).await?;
+        let (choices, pads) = engine.chosen(link, *choices).await?;
         Ok((convert::Borrower::new(&context, &choices, &pads, &message)?, records))
     }
 }

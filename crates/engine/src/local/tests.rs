@@ -172,7 +172,7 @@ fn the_challenge_depends_on_the_base_ots_and_every_earlier_commitment() {
         blake3::keyed_hash(&derive("ot setup", &[&transcript, trees]), &[corrections, &[0; 8]].concat());
     let base = derive("ot batch", &[check.as_bytes(), &response[..64]]);
     let history = blake3::keyed_hash(&base, &sent[sent.len() - 2..]);
-    let hashed = [&1_u64.to_be_bytes()[..], b"local proof", history.as_bytes(), b"public"].concat();
+    let hashed = [&2_u64.to_be_bytes()[..], b"local proof", history.as_bytes(), b"public"].concat();
     let expected = blake3::keyed_hash(&crate::testing::CONTEXT, &hashed);
     for challenge in challenges {
         assert_eq!(challenge.unwrap().unwrap().to_bytes(), expected.as_bytes()[..16]);
@@ -199,7 +199,7 @@ fn the_challenge_to_a_notary_depends_on_its_base_ots_and_every_earlier_commitmen
     let sent = ends[1].messages();
     let history = blake3::keyed_hash(&notary.0.unwrap(), &sent[sent.len() - 2..]);
     let histories = [*history.as_bytes(), *borrower.1.as_bytes()];
-    let hashed = [&1_u64.to_be_bytes()[..], b"local proof", histories.as_flattened(), b"public"].concat();
+    let hashed = [&2_u64.to_be_bytes()[..], b"local proof", histories.as_flattened(), b"public"].concat();
     let expected = blake3::keyed_hash(&crate::testing::CONTEXT, &hashed);
     for (.., challenge) in [borrower, notary] {
         assert_eq!(challenge.to_bytes(), expected.as_bytes()[..16]);
