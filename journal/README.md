@@ -118,6 +118,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Dates after the session](dates-after-the-session.md) | Current |
 | [Closed JSON](closed-json.md) | Current |
 | [Closed CSV](closed-csv.md) | Current |
+| [Making `changed` cost a lender seconds](amendments.md) | Current |
 | [One class for each value, and failing closed](one-class-of-secrets.md) | Current |
 | [Outlines: accounting for a whole page of HTML or XML](outlines.md) | Current, though no template uses them yet |
 

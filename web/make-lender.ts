@@ -9,8 +9,8 @@ import { checkMarketplace, readTemplate, readTrust } from "blindnotary";
 import type { BuiltIn } from "./lender/fleets.js";
 
 const USAGE =
-  "usage: npm run lender -- --fleet NAME=TRUST.json [--template FILE] [--template-key KEY] " +
-  "[--allow-open-template] [--test-authority CA.pem] -o PAGE.html. Repeat the first three as needed";
+  "usage: npm run lender -- --fleet NAME=TRUST.json [--template FILE] [--template-key KEY] [--amend-key KEY] " +
+  "[--allow-open-template] [--test-authority CA.pem] -o PAGE.html. Repeat the first four as needed";
 /** What lender/index.html has in place of the fleets. */
 const PLACE = /(?<=<script type="application\/json" id="built-in">)\s*null\s*/;
 
@@ -24,6 +24,7 @@ async function make(): Promise<void> {
       fleet: { type: "string", multiple: true },
       template: { type: "string", multiple: true, default: [] },
       "template-key": { type: "string", multiple: true, default: [] },
+      "amend-key": { type: "string", multiple: true, default: [] },
       "allow-open-template": { type: "boolean" },
       "test-authority": { type: "string" },
       output: { type: "string", short: "o" },
@@ -34,6 +35,7 @@ async function make(): Promise<void> {
     fleets: [],
     templates: {},
     templateKeys: values["template-key"],
+    amendKeys: values["amend-key"],
     testAuthority: values["test-authority"] && read(values["test-authority"]),
   };
   for (const text of values.template.map(read)) builtIn.templates[(await readTemplate(text)).hash] = text;
@@ -43,7 +45,10 @@ async function make(): Promise<void> {
     const trust = read(file);
     builtIn.fleets.push({ name, trust, ...(await readTrust(trust)) });
   }
-  await checkMarketplace({ trust: [], templateKeys: builtIn.templateKeys }, builtIn.testAuthority);
+  await checkMarketplace(
+    { trust: [], templateKeys: [...builtIn.templateKeys, ...builtIn.amendKeys] },
+    builtIn.testAuthority,
+  );
   // Inside a script element, only "<" can end the data.
   const json = JSON.stringify(builtIn).replaceAll("<", "\\u003c");
   const blank = readFileSync(join(import.meta.dirname, "dist/lender/index.html"), "utf8");

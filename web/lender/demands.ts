@@ -5,7 +5,10 @@ import type { VerifyOptions } from "blindnotary";
 export type Form = "template" | "url" | "inspect";
 
 /** All but the files. */
-export type Demands = Omit<VerifyOptions, "trust" | "template" | "templateKeys" | "amendments" | "cacert" | "crl">;
+export type Demands = Omit<
+  VerifyOptions,
+  "trust" | "template" | "templateKeys" | "amendments" | "amendKeys" | "cacert" | "crl"
+>;
 
 /** What is pasted often has spaces or unseen marks around it. */
 function typed(id: string): string | undefined {
@@ -26,8 +29,10 @@ export function demands(): Demands {
 function typedDemands(): Demands {
   const bind = typed("bind");
   switch (chosenForm()) {
-    case "template":
-      return { bind };
+    case "template": {
+      const arrived = typed("arrived");
+      return { bind, arrived: arrived && new Date(arrived).toISOString() };
+    }
     case "inspect":
       return { bind, maxAge: typed("age"), inspect: true, server: hostOf(typed("server")) };
     case "url": {

@@ -98,10 +98,10 @@ export function watchFiles(
     take({ [slot]: files[slot].filter((file) => !leaving.includes(file)) });
   }
 
-  /** Lists add up, since any of them may revoke something that the others don't. Amendments go with their template. */
+  /** Lists and amendments add up. Amendments go with their template. */
   function put(slot: Slot, chosen: File[]): void {
     const amendments = slot === "template" && files.template.length > 0 ? [] : files.amendments;
-    take({ amendments, [slot]: slot === "crl" ? [...files.crl, ...chosen] : chosen });
+    take({ amendments, [slot]: slot === "crl" || slot === "amendments" ? [...files[slot], ...chosen] : chosen });
   }
 
   /** An unused file stays in the way until the lender leaves it out, or puts it in its own box. A namesake won't do. */
@@ -171,6 +171,8 @@ export function watchFiles(
     event.preventDefault();
     // Web mail gives a link in place of its attachment. The last proof's verdict must not pass for that one's.
     if (dropped.length === 0) return take({ proof: [] });
+    const key = target.closest("label")?.querySelector<HTMLInputElement>("#key");
+    if (key) return void Object.assign(key, { files: event.dataTransfer!.files }).dispatchEvent(new Event("change"));
     const aimed = slots.find(({ label }) => label.contains(target))?.slot;
     const named = dropped.find(({ name }) => /\.proof$/i.test(name));
     // Whoever picks the template can make any proof pass, and a borrower may send their own.

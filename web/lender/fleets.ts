@@ -19,6 +19,8 @@ export interface BuiltIn {
   templates: Record<string, string>;
   /** The keys that sign the lender's other templates. */
   templateKeys: string[];
+  /** The online keys, with which officers accept changes of a bank's page. */
+  amendKeys: string[];
   /** PEM certificates to trust in place of the public authorities. */
   testAuthority?: string;
 }

@@ -44,8 +44,9 @@ export class Shelf {
   async add(file: File): Promise<void> {
     if (this.#keys.has(file)) return;
     const [copy] = await copiesOf([file]);
-    // The name of a file that couldn't be read is enough to hold back a verdict.
-    const bytes = copy === file ? new ArrayBuffer(0) : await copy!.arrayBuffer();
+    // The name of a file that couldn't be read is enough to hold back a verdict. So is that of a key that went astray.
+    const isKey = copy !== file && (await copy!.slice(0, 100).text()).includes("PRIVATE KEY");
+    const bytes = copy === file || isKey ? new ArrayBuffer(0) : await copy!.arrayBuffer();
     const key = `${Date.now()} ${crypto.randomUUID()}`;
     this.#seen.add(key);
     await set(key, { shelf: this.name, name: file.name, bytes } satisfies Kept, store);

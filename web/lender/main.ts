@@ -1,14 +1,17 @@
 // The lender's page: takes the files and the officer's settings, and shows the verdict.
 
+import type { Change } from "blindnotary";
 import { wrap } from "comlink";
 
 import { busy, byId, fill, h, notice } from "../ui/dom.js";
-import { foreign } from "../ui/text.js";
+import { foreign, sentence } from "../ui/text.js";
+import { accepted, changed } from "./changes.js";
 import { copiesOf } from "./copies.js";
 import { chosenForm, type Demands, demands } from "./demands.js";
 import { asGiven, type Files, watchFiles } from "./files.js";
 import { type BuiltIn, describeAdded, describeFleets } from "./fleets.js";
 import { otherTabs, Shelf } from "./kept.js";
+import { forget, keep, signedHere } from "./signed.js";
 import { refusal, verdict } from "./verdict.js";
 import type { Verifier } from "./worker.js";
 
@@ -25,6 +28,7 @@ const TICK_MS = 500;
 
 const form = byId("form", "inputs");
 const result = byId("main", "result");
+const arrival = byId("input", "arrived");
 const builtIn = JSON.parse(byId("script", "built-in").text) as BuiltIn | null;
 const verifier = startVerifier();
 const fleets = builtIn?.fleets ?? [];
@@ -37,6 +41,8 @@ let unread: File[];
 /** No verdict comes before the files of other visits and tabs are here, or before this one's are stored. */
 let stored: Promise<unknown> = Promise.resolve();
 let latest = 0;
+/** The officer's key for amendments. */
+let key: File | undefined;
 
 function startVerifier() {
   const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
@@ -70,7 +76,8 @@ function aboutUnused(): HTMLElement {
 }
 
 /** What a verdict is about, since a printed page has no form. */
-function subject({ proof, template }: Files, { url, bind }: Demands): HTMLElement {
+function subject({ proof, template }: Files, { url, bind, arrived }: Demands): HTMLElement {
+  const when = (date: Date) => date.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
   const against = template[0]?.name ?? url;
   return h(
     "p",
@@ -79,8 +86,32 @@ function subject({ proof, template }: Files, { url, bind }: Demands): HTMLElemen
     foreign(proof[0]!.name),
     against && h("span", {}, " against ", foreign(against)),
     bind ? h("span", {}, " for the reference ", foreign(bind)) : " for no reference",
-    `, ${new Date().toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })}.`,
+    `, ${when(new Date())}.`,
+    arrived && ` Its age is judged as of ${when(new Date(arrived))}.`,
   );
+}
+
+function chooseKey(file: File): void {
+  key = file;
+  void check();
+}
+
+async function accept(change: Change): Promise<void> {
+  const signed = await verifier.accept(change, key!);
+  if (signed.failure) key = undefined;
+  else await keep(signed.value);
+  await check();
+  if (signed.failure) result.prepend(notice("bad", "Nothing was accepted", sentence(signed.failure.message)));
+}
+
+function withdraw(amendment: string): void {
+  void forget(amendment).then(() => check(), warnOfStorage);
+}
+
+/** Notes the present time as the proof's arrival, so that it doesn't expire while it waits. */
+function noteArrival(): void {
+  const now = new Date();
+  arrival.value ||= new Date(+now - now.getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
 }
 
 /** No verdict outlives a change to what it was about. */
@@ -106,11 +137,20 @@ async function check(pauseMs = 0): Promise<void> {
   await inTurn(recall);
   const given = await asGiven(files);
   if (turn !== latest) return;
-  const outcome = await verifier.verify(builtIn, given, asked);
+  const outcome = await verifier.verify(builtIn, given, asked, await signedHere());
   if (turn !== latest) return;
+  if (outcome.failure?.changes) noteArrival();
+  const presses = {
+    accept: key && ((change: Change) => void accept(change)),
+    chooseKey: builtIn.amendKeys.length > 0 ? chooseKey : undefined,
+  };
   const draw = (it: Judged) => {
-    const [first, ...rest] = it.failure ? refusal(it.failure) : verdict(it.value.view, asked, builtIn, it.value.inputs);
-    return fill(h("div"), first, subject(given, asked), ...rest);
+    const [first, ...rest] = it.failure?.changes
+      ? changed(it.failure.changes, presses)
+      : it.failure
+        ? refusal(it.failure)
+        : verdict(it.value.view, asked, builtIn, it.value.inputs);
+    return fill(h("div"), first, subject(given, asked), ...rest, accepted(it.own, withdraw));
   };
   result.replaceChildren(...draw(outcome).childNodes);
   if (outcome.failure === undefined) void keepTrue(turn, draw);
@@ -126,7 +166,7 @@ async function keepTrue(turn: number, draw: (judged: Judged) => HTMLElement): Pr
     // The computer has slept, so the verdict may be long out of date.
     if (passedMs > 10 * RECHECK_MS) fill(result, busy("Checking the proof"));
     await inTurn(recall);
-    const judged = await verifier.verifyAgain();
+    const judged = await verifier.verifyAgain(await signedHere());
     if (turn !== latest) return;
     checkedAt = Date.now();
     const drawn = draw(judged);
@@ -167,8 +207,10 @@ async function recall(): Promise<void> {
   take({ crl: [...crl, ...files.crl], unused: [...stray, ...files.unused] });
 }
 
-const take = watchFiles((...changed) => {
-  [files, unread] = changed;
+const take = watchFiles((...given) => {
+  // The last proof's arrival must not make an old one pass.
+  if (files?.proof.length && given[0].proof[0] !== files.proof[0]) arrival.value = "";
+  [files, unread] = given;
   void inTurn(() => Promise.all([lists.hold(files.crl), unused.hold(unread)]));
   void check();
 }, heeds);

@@ -96,8 +96,8 @@ export function verdict(
 
 /** What to do about a refusal that a new proof of the same kind wouldn't mend. */
 const INSTEAD: Record<string, string> = {
-  v1_template: "Get a template of version 3 from whoever wrote yours, and ask for a new proof that is made with it.",
-  v2_template: "Ask for a new proof with a template of version 3, or accept the risk under “More settings”.",
+  v1_template: "Get a template of version 4 from whoever wrote yours, and ask for a new proof that is made with it.",
+  v2_template: "Ask for a new proof with a template of version 4, or accept the risk under “More settings”.",
   open_template: "A new proof won't help. Accept the risk under “More settings”, or get a template that reads it all.",
   holder: "Get a template that takes the holder from elsewhere, and ask for a new proof that is made with it.",
   format_5: "Ask for a new proof. First mend any mistake that `template check` names.",
@@ -110,12 +110,6 @@ const INSTEAD: Record<string, string> = {
 export function refusal({ kind, party, reason = "", message }: Failure): Child[] {
   const why = sentence(message);
   if (party !== "borrower") return [notice("plain", "It couldn't be checked", why)];
-  if (kind === "policy" && reason === "changed") {
-    const advice =
-      "All else is as you asked, but what is new could change what the details mean. Ask whoever wrote the template " +
-      "to look at the bank's page. If they sign an amendment, add it here: the borrower needn't start again.";
-    return [notice("warn", "The bank has changed its page", why, advice)];
-  }
   if (kind === "policy") {
     const title = UNMET[reason] ? `Not met: ${UNMET[reason]}` : "Not met";
     const advice = INSTEAD[reason] ?? "The proof is genuine, but isn't the one that you need. Ask for a new one.";

@@ -1,9 +1,20 @@
 // Verifies off the page's thread, since a large proof takes seconds.
 
-import { init, mergeTrust, namedServer, readTemplate, readTrust, verify } from "blindnotary";
+import {
+  amend,
+  type Change,
+  init,
+  mergeTrust,
+  namedServer,
+  readAmendment,
+  readTemplate,
+  readTrust,
+  verify,
+} from "blindnotary";
 import { expose } from "comlink";
 
 import { attempt } from "../ui/outcome.js";
+import type { Own } from "./changes.js";
 import { MAX_FILE } from "./copies.js";
 import type { Demands } from "./demands.js";
 import type { Files } from "./files.js";
@@ -70,17 +81,34 @@ async function read(builtIn: BuiltIn, files: Files, demands: Demands) {
   const template = files.template[0] && (await ownTemplate(files.template[0], builtIn));
   const server = demands.inspect ? (demands.server ?? (await namedServer(proof, trust))) : undefined;
   const cacert = builtIn.testAuthority;
-  const all = Object.entries({ ...demands, ...template?.options, server, crl, amendments, cacert });
+  const all = Object.entries({ ...demands, ...template?.options, server, crl, cacert });
   const options = { ...Object.fromEntries(all.filter(([, value]) => value !== undefined)), trust };
-  return { proof, options, inputs: template?.inputs ?? [] };
+  const amending = template && { template: template.options.template, amendKeys: builtIn.amendKeys };
+  return { proof, options, inputs: template?.inputs ?? [], amending, amendments };
 }
 
 /** What the last verification was about. */
 let last: ReturnType<typeof read>;
 
-async function judge() {
-  const { proof, options, inputs } = await last;
-  return { view: await verify(proof, options), inputs };
+/** Those of this page's own amendments that count for the template. */
+async function ownAmendments(signed: string[]): Promise<Own[]> {
+  const { amending } = await last;
+  if (!amending) return [];
+  const read = async (amendment: string) => ({
+    amendment,
+    changes: await readAmendment(amending.template, amendment, amending.amendKeys).catch(() => []),
+  });
+  return (await Promise.all(signed.map(read))).filter(({ changes }) => changes.length > 0);
+}
+
+async function judge(signed: string[]) {
+  const own = await ownAmendments(signed).catch(() => []);
+  const outcome = await attempt(async () => {
+    const { proof, options, inputs, amending, amendments: chosen = [] } = await last;
+    const amendments = [...chosen, ...own.map(({ amendment }) => amendment)];
+    return { view: await verify(proof, { ...options, ...amending, amendments }), inputs };
+  });
+  return { ...outcome, own };
 }
 
 const verifier = {
@@ -98,13 +126,25 @@ const verifier = {
   },
 
   /** `inputs` are those that nothing vouches for. */
-  verify: (builtIn: BuiltIn, files: Files, demands: Demands) => {
+  verify: (builtIn: BuiltIn, files: Files, demands: Demands, signed: string[]) => {
     last = adding.then(() => read(builtIn, files, demands));
-    return attempt(judge);
+    return judge(signed);
   },
 
   /** Repeats the last verification, at the present time. */
-  verifyAgain: () => attempt(judge),
+  verifyAgain: judge,
+
+  /** The amendment that accepts a change of the last verification's template. */
+  accept: (change: Change, key: File) =>
+    attempt(async () => {
+      checkSize(key);
+      const { template, amendKeys } = (await last).amending!;
+      const amendment = await amend(template, change, await key.text());
+      await readAmendment(template, amendment, amendKeys).catch(() => {
+        throw new Error(`this page wasn't built to take amendments from the key ${key.name}`);
+      });
+      return amendment;
+    }),
 };
 
 export type Verifier = typeof verifier;

@@ -267,11 +267,36 @@ test("an applicant whose proof waits for an amendment can start again", async (t
   assert.doesNotMatch(await see(page, "Confirm with my bank"), /We have your details/);
 });
 
+test("a borrower sees each edit before sharing, and an officer's one press decides the loan", async (t) => {
+  const earlier = demo.read("harbor-classic.json").replace("&#9875; Harbor Savings", "Harbor Bank");
+  writeFileSync(demo.file("earlier.json"), earlier);
+  demo.run("template", "sign", "earlier.json", "--key", "template.key");
+  const { site, browser, review } = await scene(t, { templates: ["earlier.json"] });
+  const page = await browser.open(site.origin);
+  const share = await review(page);
+  const flow = await browser.tab(FLOW);
+  const edit = /has "⚓ Harbor Savings" in place of "Harbor Bank"/i;
+  assert.match(await see(flow, "isn't quite as Ledgerlight expects"), edit);
+  await look(flow, "review-with-edit", 520);
+  await share();
+  await see(page, "We have your details.");
+
+  const office = await browser.openApart("about:blank");
+  await office.authenticate({ username: "officer", password: demo.officer_password });
+  await office.goto(`${site.origin}/officer`);
+  await see(office, edit);
+  await look(office, "office-with-edit");
+  await press(office, "Accept in every proof");
+  await see(office, "Decided: 1.");
+  await look(office, "office-after-edit");
+  await inFront(page, /is approved/);
+});
+
 test("an amendment decides a waiting proof after its template has been replaced", async () => {
   const before = await Ledgerlight.start(demo, { templates: ["old.json"] });
   assert.equal((await new Customer(before).apply("Ann Archer", "ann")).outcome, "changed");
   mkdirSync(demo.file("renewed"));
-  const ignore = "--ignore=/requests/0/json=visit";
+  const ignore = "--ignore=/requests/0/json=visit:{value}";
   demo.run("template", "amend", "old.json", ignore, "--key=template.key", "-orenewed/visit.json");
   writeFileSync(demo.file("renewed.json"), demo.read("harbor-app.json"));
   const site = await Ledgerlight.start(demo, { templates: ["renewed.json"], data: before.site.settings.data });
@@ -292,7 +317,7 @@ test("an amendment decides a waiting proof after the spare key has signed its te
       "template",
       "amend",
       file,
-      "--ignore=/requests/0/json=visit",
+      "--ignore=/requests/0/json=visit:{value}",
       `--key=${key}.key`,
       `-oresigned/${key}.json`,
     );

@@ -44,9 +44,9 @@ const large = {
   content_type: "application/json",
   json: {
     name: "{holder}",
-    branch: "{any}",
-    transactions: "{any}",
-    accounts: [{ number: "{any}", type: "checking", currency: "USD", balance: "{balance}" }],
+    branch: "{value}",
+    transactions: "{skip}",
+    accounts: [{ number: "{value}", type: "checking", currency: "USD", balance: "{balance}" }],
   },
   lists: { "/accounts": { take: "one" } },
 };
@@ -55,7 +55,11 @@ const inHtml = {
   url: new URL(`/account?size=${flags.page}`, demo.bank).href,
   headers: large.headers,
   content_type: "text/html",
-  markup: [{ row: "<h1 id='name'>{holder}</h1>" }, { row: "<b id='balance'>{balance}</b>" }],
+  outline: [
+    '<!doctype html><html lang="en"><head>{skip}</head><body><header>{text}</header><main>',
+    '<h1 id="name">{holder}</h1><p>{skip}</p><p>Checking, USD<br><b id="balance">{balance}</b></p><p>{skip}</p>',
+    "<h2>Recent activity</h2><table>{skip}</table></main></body></html>",
+  ],
 };
 const cases = {
   "single-page site, two requests": demo.read("harbor-app.json"),

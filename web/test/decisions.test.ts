@@ -112,9 +112,12 @@ test("a proof of a changed page gets no loan until the author's amendment, and t
   const { reference, outcome } = await customer.apply("Ann Archer", "ann");
   site.restart();
   assert.deepEqual([outcome, await customer.card()], ["changed", "changed"]);
-  assert.match(await site.officersCard("old.json"), /needs an amendment[^]*\/requests\/0\/json=visit<\/bdi>: 1/);
+  assert.match(await site.officersCard("old.json"), /changes wait for you[^]*Proofs that wait: 1/);
   assert.match(await site.officersCard("harbor-classic.json"), /no news/);
-  assert.match(await site.officersCard(reference), /Its proof waits for an amendment/);
+  assert.match(
+    await site.officersCard(reference),
+    /page has changed[^]*has a new entry at its top: &quot;visit&quot;, which is a text/,
+  );
   assert.equal((await site.asOfficer(`/${reference}/approved`, "POST")).status, 404);
 
   const checkAgain = async () => (await site.asOfficer("/amended", "POST")).text();
@@ -123,7 +126,7 @@ test("a proof of a changed page gets no loan until the author's amendment, and t
       "template",
       "amend",
       "old.json",
-      `--ignore=/requests/0/json=${name}`,
+      `--ignore=/requests/0/json=${name}:{value}`,
       "--key=template.key",
       `-oold/${name}.json`,
     );
@@ -140,6 +143,32 @@ test("a proof of a changed page gets no loan until the author's amendment, and t
   assert.equal((await new Customer(site).apply("Bob Barnes", "carla")).outcome, "declined");
   const card = await site.officersCard("old.json");
   for (const words of [/working/, /Approved: 1/, /Declined: 1/]) assert.match(card, words);
+});
+
+test("one press decides each proof whose changes are then all accepted, however long it has waited", async () => {
+  const old = demo.read("harbor-app.json").replace('"visit":', '"phone":').replace('"limit":', '"credit":');
+  writeFileSync(demo.file("brief.json"), JSON.stringify({ ...JSON.parse(old), max_age: "1s" }));
+  demo.run("template", "sign", "brief.json", "--key", "template.key");
+  site = await Ledgerlight.start(demo, { templates: ["brief.json"] });
+  const [ann, carla] = [new Customer(site), new Customer(site)];
+  const { reference } = await ann.apply("Ann Archer", "ann");
+  await carla.apply("Carla Nunez", "carla");
+  await new Promise((resolve) => setTimeout(resolve, 1100));
+  site.nowMs += 48 * 3600_000;
+  site.restart();
+  const presses = (text: string) => [...text.matchAll(/action="\/officer([^"]*(?:accept|withdraw)[^"]*)"/g)];
+  const press = async (found: RegExpMatchArray | undefined) => (await site.asOfficer(found![1]!, "POST")).text();
+
+  const card = await site.officersCard(reference);
+  assert.match(card, /Waiting proofs that have it: 2/);
+  const [first, second] = presses(card);
+  assert.equal((await site.asOfficer(first![1]!, "POST", "guess")).status, 401);
+  assert.match(await press(first), /Decided: 0\. Still waiting: 2[^]*This is accepted/);
+  assert.doesNotMatch(await press(presses(await site.officersCard("brief.json"))[0]), /This is accepted/);
+  assert.match(await press(second), /Decided: 0\. Still waiting: 2/);
+  assert.match(await press(first), /Decided: 2\. Still waiting: 0/);
+  assert.deepEqual([await ann.card(), await carla.card()], ["approved", "approved"]);
+  assert.match(await site.officersCard(reference), /Accepted: Page 1 has a new entry/);
 });
 
 test("reports show which template has broken and where, until a proof of it comes", async () => {
@@ -321,8 +350,11 @@ test("a bank's text stays text on the officer's page", async () => {
   const text = "<img src=x>";
   const said = { reason: "", holder: text, facts: [text], server: text, sessions: [] };
   store.decide(store.open("customer", text, "{}"), { outcome: "referred", ...said });
-  const page = String(await officerPage(store, []));
-  assert.deepEqual([page.includes("<img"), page.split("&lt;img").length - 1], [false, 4]);
+  const told = { sentence: text, before: text, old: text, new: text, after: text, markup: text, cautions: [] };
+  const changes = [{ id: "1", place: text, name: text, standing: "open" as const, ...told }];
+  store.awaitAmendment(store.open("other", "Bob", "{}"), { changes });
+  const page = String(await officerPage(store, [], true));
+  assert.deepEqual([page.includes("<img"), page.split("&lt;img").length - 1], [false, 10]);
 });
 
 test("each new folder and each rename is synced in its parent before the store returns", (t) => {
@@ -349,7 +381,12 @@ test("Ledgerlight doesn't start with a template that no borrower could use, or w
   const template = demo.read("harbor-classic.json");
   writeFileSync(demo.file("renamed.json"), template.replaceAll("holder", "name"));
   writeFileSync(demo.file("hidden.json"), template.replace('"show": true', '"show": false'));
-  writeFileSync(demo.file("several.json"), template.replace('"row": "<h1>', '"take": "some", "most": 2, $&'));
+  writeFileSync(
+    demo.file("several.json"),
+    template
+      .replace("<h1>{holder}</h1>", "{rows names}$&{end}")
+      .replace('"lists": {', '$&"names": {"take": "some", "most": 2},'),
+  );
   writeFileSync(demo.file("unsigned.json"), JSON.stringify({ ...JSON.parse(template), signature: undefined }));
   writeFileSync(demo.file("edited.json"), template.replace('"5000"', '"6000"'));
   const fields = { holder: { select: "/name" }, balance: { select: "/balance", at_least: "5000" } };
@@ -357,8 +394,8 @@ test("Ledgerlight doesn't start with a template that no borrower could use, or w
   writeFileSync(demo.file("typeless.json"), template.replace('"type": "name"', '"longest": 99'));
   for (const [change, words] of [
     [{ templates: ["typeless.json"] }, /the template is invalid: .*holder.*type/],
-    [{ templates: ["open.json"] }, /open\.json must be of version 3/],
-    [{ templates: [join(web, "../crates/cli/tests/fixtures/v4-neighbours/list.json")] }, /must be of version 3/],
+    [{ templates: ["open.json"] }, /open\.json must be of version 4/],
+    [{ templates: [join(web, "../crates/cli/tests/fixtures/v4-neighbours/list.json")] }, /must be of version 4/],
     [{ templates: ["unsigned.json"] }, /unsigned\.json: an extension runs only signed templates/],
     [{ templates: ["edited.json"] }, /edited\.json: .*changed since it was signed/],
     [{ officerPassword: "" }, /officerPassword must be/],

@@ -29,7 +29,9 @@ import { Harbor } from "./harbor.js";
 import { type Demo, startDemo, stopAll, until, web } from "./stage.js";
 
 const LOAN = "loan-1042";
-const SAVINGS = "<b id='savings'>{sum}</b>";
+const SAVINGS = `<!doctype html><html lang="en"><head>{skip}</head><body><header>{text}</header><main>
+  <h1 id="name">{text}</h1><p>{skip}</p><p>{skip}</p><p>Savings, USD<br><b id="savings">{sum}</b></p>
+  <h2>Recent activity</h2><table>{skip}</table></main></body></html>`.split(/\n */);
 const OPEN = "your template doesn't say what the page must look like";
 /** What release 0.1.0 made. */
 const SAMPLES = join(web, "../crates/cli/tests/fixtures/v1");
@@ -87,9 +89,9 @@ before(async () => {
   prove("slow", url("/account?size=200000"), ...bob, "--reveal", "css:#name", "--reveal-query", "size");
   const cookie = { Cookie: "session={{session}}" };
   const write = (name: string, template: object) =>
-    writeFileSync(demo.file(`${name}.json`), JSON.stringify({ version: JSON.stringify(template).includes("markup") ? 3 : 4, ...template }));
+    writeFileSync(demo.file(`${name}.json`), JSON.stringify({ version: 4, ...template }));
   const amount = { type: "amount", like: "1234.56" };
-  const savings = { url: account, headers: cookie, content_type: "text/html", markup: [{ row: SAVINGS }] };
+  const savings = { url: account, headers: cookie, content_type: "text/html", outline: SAVINGS };
   write("bobs", {
     requests: [{ ...savings, url: `${account}?Income={{Income}}`, no_uploads: true }],
     holes: { Income: { shown: true } },
@@ -159,11 +161,21 @@ before(async () => {
       `-o${name}.json`,
     );
   }
+  const lacking = SAVINGS.map((line) =>
+    line.replace("<h2>Recent activity</h2>", "").replace("Savings, USD", "Savings"),
+  );
+  write("edited", {
+    max_age: "1h",
+    requests: [{ ...savings, outline: lacking }],
+    fields: { sum: { ...amount, at_least: "1" } },
+  });
+  demo.run("template", "sign", "edited.json", "--key", "key.pem");
+  prove("edited", "--template", "edited.json", ...bob);
   const own = ["harbor-app", "total", "shown", "stricter", "other-bank", "each", "first", "bobs"].flatMap((it) => [
     "--template",
     `${it}.json`,
   ]);
-  makePage("own", "Ledgerlight=trust.json", "ca.pem", ...own, "--template-key", key);
+  makePage("own", "Ledgerlight=trust.json", "ca.pem", ...own, "--template-key", key, "--amend-key", demo.amend_key);
   demo.run("revoke", "--dir", ".", "--name", notary!, "--compromised-since", "always");
 });
 
@@ -297,8 +309,7 @@ for (const brand of BRANDS) {
     });
 
     test("a template that leaves part of the page unread is met only while that is accepted", async () => {
-      const page = await open("template", "template");
-      await choose(page, "#template", demo.file("harbor-app.json"));
+      const page = await openStored(join(SAMPLES, "../v6-release"), "drafted.proof", "drafted.json", "loan-1");
       assert.match(await verdict(page, "Met"), /Weaker than usual[^]*could stand there unseen/);
       await pressByKeyboard(page, "More settings");
       await press(page, "Accept a template that leaves");
@@ -350,17 +361,50 @@ for (const brand of BRANDS) {
       const page = await open("template", "changed");
       await choose(page, "#template", demo.file("changed.json"));
       const text = await verdict(page, "The bank has changed its page");
-      assert.match(text, /"visit" at \/requests\/0\/json[^]*needn't start again/);
+      assert.match(text, /Page 1 has a new entry at its top: "visit", which is a text or a number/);
       assert.doesNotMatch(text, /--\w|Ann Archer/);
       await look(page, `${brand}-lender-changed`);
       writeFileSync(demo.file("unsigned.json"), demo.read("tier.json").replace("tier", "visit"));
       await choose(page, "#amendments", demo.file("unsigned.json"));
       assert.match(await verdict(page, "It couldn't be checked"), /changed since it was signed/);
-      await choose(page, "#amendments", demo.file("tier.json"));
-      await verdict(page, "The bank has changed its page");
-      await drop(page, "#amendments", "tier.json", "visit.json");
-      assert.match(await verdict(page, "Met"), /Ann Archer[^]*New, and ignored\s+“visit”/);
+      await press(page, "Take out these amendments");
+      await choose(page, "#amendments", demo.file("visit.json"));
+      await verdict(page, "Met");
+      await drop(page, "#amendments", "tier.json");
+      await see(page, "visit.json, tier.json");
+      assert.match(await verdict(page, "Met"), /Ann Archer[^]*Changes of the page\s+Page 1 has a new entry/);
       await look(page, `${brand}-lender-amended`);
+    });
+
+    test("an officer accepts edits in turn with the online key, and the proof doesn't expire meanwhile", async () => {
+      const page = await browser.openApart("about:blank");
+      await page.evaluateOnNewDocument(MOVABLE_CLOCK);
+      const give = async () => {
+        await page.goto(pageAt("own"));
+        await choose(page, "#proof", demo.file("edited.proof"));
+        await choose(page, "#template", demo.file("edited.json"));
+        await type(page, "#bind", LOAN);
+      };
+      await give();
+      await verdict(page, "The bank has changed its page");
+      assert.deepEqual(await textsOf(page, ".change :is(del, ins)"), ["Savings", "Savings, USD", "Recent activity"]);
+      await choose(page, "#key", demo.file("template.key"));
+      await press(page, "Accept");
+      await see(page, "wasn't built to take amendments from the key template.key");
+      await choose(page, "#key", demo.file("amend.key"));
+      await press(page, "Accept");
+      await see(page, "Changes that you have accepted: 1");
+      await look(page, `${brand}-lender-edits`);
+      await page.evaluate("moveClock(2 * 3600_000)");
+      await press(page, "Accept");
+      assert.match(await verdict(page, "Met"), /Its age is judged as of/);
+
+      await give();
+      await verdict(page, "Met");
+      await press(page, "Changes that you have accepted: 2");
+      await look(page, `${brand}-lender-accepted`);
+      await press(page, "Withdraw");
+      assert.match(await verdict(page, "The bank has changed its page"), /Your key for amendments/);
     });
 
     test("a built-in template can be amended by its own signer, and not by whoever signs a copy", async () => {
@@ -371,7 +415,7 @@ for (const brand of BRANDS) {
         "template",
         "amend",
         "copy.json",
-        "--ignore=/requests/0/json=visit",
+        "--ignore=/requests/0/json=visit:{value}",
         "--key=borrower.pem",
         "-oself.json",
       );
@@ -379,7 +423,7 @@ for (const brand of BRANDS) {
       const page = await open("template", "changed", address);
       await choose(page, "#template", demo.file("copy.json"));
       await choose(page, "#amendments", demo.file("self.json"));
-      assert.match(await verdict(page, "It couldn't be checked"), /must be signed by one key/);
+      assert.match(await verdict(page, "It couldn't be checked"), /didn't sign the template/);
 
       const honest = await open("template", "changed", address);
       await choose(honest, "#template", demo.file("changed.json"));
@@ -822,7 +866,7 @@ for (const brand of BRANDS) {
       await see(page, "250000");
       const bound = "Is at least 90,000.00, in one row (picked by the borrower)";
       const income = "IncomeFrom the request, not from the bank250000";
-      assert.deepEqual(await fields(), [income, `${SAVINGS}, if 1234.56 is spelled 1234.56${bound}`]);
+      assert.deepEqual(await fields(), [income, `${SAVINGS[1]}, if 1234.56 is spelled 1234.56${bound}`]);
       await type(page, "#form", "template");
       await choose(page, "#template", demo.file("bobs.json"));
       await verdict(page, "Met");

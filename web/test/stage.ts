@@ -42,6 +42,8 @@ interface Printed {
   dir: string;
   marketplace: string;
   officer_password: string;
+  /** The public half of `amend.key`. */
+  amend_key: string;
   bank: string;
   relay: string;
   relays: string[];

@@ -14,7 +14,7 @@ export function report(view: Verified, { isOpen = false } = {}): HTMLElement {
   const servers = [...new Set(sessions.map(({ server }) => server))];
   const versions = [...new Set(sessions.flatMap(({ tls }) => tls?.version ?? []))];
   const chosen = Object.entries(view.chosen).map(([name, place]) => `${name}: ${place}`);
-  const ignored = (view.ignored ?? []).map(({ name, place }) => `“${name}” at ${place}`);
+  const changes = (view.changes ?? []).map(({ sentence }) => sentence);
   return h(
     "div",
     "report",
@@ -29,7 +29,7 @@ export function report(view: Verified, { isOpen = false } = {}): HTMLElement {
       fact("Reference", view.bind === null ? h("span", "quiet", "None: anyone could present it") : foreign(view.bind)),
       !!view.template?.title && fact("Template", foreign(view.template.title)),
       view.also_shown.length > 0 && fact("Also shown", alsoShown(view.also_shown)),
-      ignored.length > 0 && fact("New, and ignored", foreign(ignored.join("\n"))),
+      changes.length > 0 && fact("Changes of the page", foreign(changes.join("\n"))),
       chosen.length > 0 && fact("Chosen by the borrower", foreign(chosen.join("\n"))),
       versions.length > 0 && fact("Connection", versions.join(", ")),
     ),

@@ -44,13 +44,14 @@ pub use contents::Contents;
 pub use headers::is_usual_accept;
 #[doc(inline)]
 pub use policy::{
-    ExpectedBody, ExpectedPage, Form, HandshakeRules, Policy, VerifyOptions, WINDOW_MS, roughly,
+    ExpectedBody, ExpectedPage, Form, HandshakeRules, Policy, VerifyOptions, WINDOW_MS, parse_arrival,
+    roughly,
 };
 pub use redirect::Redirected;
 #[doc(inline)]
 pub use selection::disclosure::{DiscloseOptions, Disclosure};
 #[doc(inline)]
-pub use shaped::{DocumentReport, EditReport, IgnoredName, Pages, Trial};
+pub use shaped::{DocumentReport, IgnoredName, Pages, Trial, amend, describe_change};
 pub use shell::shell_word;
 pub use unattested::{Checked, Draft};
 pub use verified::Verified;

@@ -7,7 +7,7 @@ use blindnotary_trust::Attested;
 
 use crate::{
     Contents, Finding, FindingKind, Report, Selector, Template, Threshold, View,
-    error::Result,
+    error::{Change, Result},
     escape,
     evidence::Vouched,
     view::{TrustReport, rfc3339},
@@ -26,6 +26,7 @@ pub(crate) struct Verdict {
     pub valid: bool,
     /// A sentence for each fault that the policy excused.
     pub cautions: Vec<String>,
+    pub changes: Vec<Change>,
     pub now_ms: u64,
     pub get: Vec<Selector>,
     pub at_least: Vec<Threshold>,
@@ -130,6 +131,7 @@ impl Verified {
             genuine: true,
             trust: self.trust(),
             cautions: self.cautions(),
+            changes: verdict.map_or_else(|| report.changes.clone(), |it| it.changes.clone()),
             ..report
         })
     }

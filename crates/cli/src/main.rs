@@ -1,5 +1,6 @@
 //! The `blindnotary` command.
 
+mod amendments;
 mod budget_file;
 mod commands;
 mod curl;

@@ -52,7 +52,7 @@ mod upgrade;
 mod wording;
 
 pub use self::{
-    amend::check_amendment,
+    amend::{check_amendment, fold_change},
     draft::{Draft, Reading, Shaped, Step},
     file::{add_requests, is_unfinished, without_bounds},
     interview::{Answers, Beside, Question, REST},

@@ -1,6 +1,10 @@
 //! Why a proof can't be made, or isn't accepted.
 
+mod change;
+
 use std::fmt::Display;
+
+pub use change::{Change, Standing};
 
 /// The check that failed. No retry helps with any of them, except a new session after
 /// [`Kind::Incomplete`] or [`Kind::Tag`].
@@ -46,6 +50,7 @@ impl Kind {
             reason: None,
             field: None,
             mismatch: None,
+            changes: Box::default(),
         }
     }
 
@@ -70,6 +75,8 @@ pub struct Error {
     pub field: Option<String>,
     /// What a template's author may be told of it, if the borrower agrees.
     pub mismatch: Option<Box<Mismatch>>,
+    /// With the reason `changed`, each of the proof's changes. Those that are accepted are here too, since changes combine.
+    pub changes: Box<[Change]>,
 }
 
 /// Where and how a page departs from its template. It has no text of the page, and no outcome of a field's test.
@@ -123,6 +130,11 @@ impl Error {
     /// Adds the report for the template's author.
     pub fn reporting(self, mismatch: Mismatch) -> Self {
         Self { mismatch: Some(mismatch.into()), ..self }
+    }
+
+    /// Adds the changes for which a proof is refused.
+    pub fn listing(self, changes: Vec<Change>) -> Self {
+        Self { changes: changes.into(), ..self }
     }
 
     /// Says which of a template's fields was being read.

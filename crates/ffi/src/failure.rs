@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use blindnotary_client::{ConfigError, Error, Kept, Party, RequestError};
-use blindnotary_proof::Mismatch;
+use blindnotary_proof::{Change, Mismatch};
 use serde::{Deserialize, Serialize};
 
 /// A refusal of a proof, or a failure to make one. Its parts are those of the command's `--json`.
@@ -21,6 +21,8 @@ struct Parts {
     retry_after_ms: Option<u64>,
     message: String,
     mismatch: Option<Mismatch>,
+    #[serde(default)]
+    changes: Vec<Change>,
     #[serde(skip)]
     source: Option<Error>,
 }
@@ -54,6 +56,11 @@ impl Failure {
         self.0.mismatch.as_ref().map(|mismatch| serde_json::json!(mismatch).to_string())
     }
 
+    /// With the reason `changed`, each of the proof's changes, as a list in JSON.
+    pub fn changes(&self) -> String {
+        serde_json::json!(self.0.changes).to_string()
+    }
+
     /// What had been fetched and attested, for [`disclose`](crate::disclose). It holds the login, so keep it secret.
     pub fn capture(&self) -> Option<Vec<u8>> {
         Some(match self.0.source.as_ref()?.kept()? {
@@ -83,6 +90,7 @@ impl From<blindnotary_proof::Error> for Failure {
         let party = if error.kind() == "usage" { Party::Local } else { Party::Borrower };
         let mut failure = Self::from(Error::new(error.kind(), party, &error));
         failure.0.reason = error.reason.map(Into::into);
+        failure.0.changes = error.changes.into();
         failure
     }
 }
@@ -97,6 +105,7 @@ impl From<Error> for Failure {
             retry_after_ms: error.retry_after().map(|wait| wait.as_millis() as u64),
             message: error.to_string(),
             mismatch: error.mismatch().cloned(),
+            changes: Vec::new(),
             source: Some(error),
         }))
     }

@@ -40,13 +40,13 @@ mod verify;
 
 pub use blindnotary_claims::{
     AlsoShown, CODE_LEN, CertificateReport, Checked, Choices, Class, ConsentItem, ConsentKind, Contents,
-    DiscloseOptions, Disclosure, DocumentReport, Draft, EditReport, ExpectedBody, ExpectedPage, Finding,
-    FindingKind, Form, HandshakeRules, HeaderReport, IgnoredName, MAX_SELECTORS, Pages, Piece, Policy,
-    Redirected, Report, RequestReport, ResponseReport, SessionReport, Summary, TemplateReport, TlsReport,
-    Trial, TrustReport, Verified, VerifyOptions, View, WINDOW_MS, decoded, escape, is_usual_accept, learn,
-    roughly, shell_word, with_verify_options,
+    DiscloseOptions, Disclosure, DocumentReport, Draft, ExpectedBody, ExpectedPage, Finding, FindingKind,
+    Form, HandshakeRules, HeaderReport, IgnoredName, MAX_SELECTORS, Pages, Piece, Policy, Redirected, Report,
+    RequestReport, ResponseReport, SessionReport, Summary, TemplateReport, TlsReport, Trial, TrustReport,
+    Verified, VerifyOptions, View, WINDOW_MS, amend, decoded, describe_change, escape, is_usual_accept,
+    learn, parse_arrival, roughly, shell_word, with_verify_options,
 };
-pub use blindnotary_error::{Error, Kind, Mismatch};
+pub use blindnotary_error::{Change, Error, Kind, Mismatch, Standing};
 pub use blindnotary_evidence::{Binding, Recording, WriteKeys, check_reference, file::MAX_FILE};
 pub use blindnotary_http::{
     MAX_BODY, Pipeline,

@@ -26,7 +26,9 @@ impl Shape {
         });
         for new in names {
             let is_ignored = shape.fields.iter_mut().any(|field| field.ignore(new))
-                || shape.requests.iter_mut().any(|it| it.head.ignore(new) || it.body.ignore(self, new));
+                || shape.requests.iter_mut().any(|it| {
+                    it.head.ignore(new) || self.is_closed && it.head.free(new) || it.body.ignore(self, new)
+                });
             if !is_ignored {
                 let lacks_sort = self.is_closed && Sort::split(new).is_none();
                 let hint = if lacks_sort {

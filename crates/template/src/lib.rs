@@ -20,7 +20,7 @@
 
 mod age;
 mod alphabet;
-mod amendment;
+pub mod amendment;
 mod chosen;
 mod faults;
 mod field;

@@ -81,11 +81,16 @@ impl Pins {
         )
     }
 
+    /// Whether `key` is a pinned one, or none is pinned.
+    pub fn allows_key(&self, key: &[u8; 32]) -> bool {
+        self.keys.is_empty() || self.keys.contains(key)
+    }
+
     /// Fails unless a leaf with these names and this key meets every pin.
     pub fn check(&self, names: &[String], key: &[u8; 32]) -> Result<()> {
         self.check_names(names)?;
         Kind::Policy.unless(
-            self.keys.is_empty() || self.keys.contains(key),
+            self.allows_key(key),
             format_args!("the server's key, {}, isn't a pinned one", hex::encode(key)),
         )
     }

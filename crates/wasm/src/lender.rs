@@ -1,7 +1,7 @@
 //! Verifying proofs.
 
-use blindnotary_proof::Policy;
-use blindnotary_trust::Trust;
+use blindnotary_proof::{Amendment, Change, Policy, Standing, describe_change, template::shape::NewName};
+use blindnotary_trust::{SecretKey, Trust};
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 
@@ -9,7 +9,7 @@ use crate::{
     outcome::{Failure, Outcome, usage},
     platform::now_ms,
     settings::{self, parse},
-    shapes,
+    shapes, templates,
 };
 
 /// Checks a proof. The outcome's fields are those of `verify --json`.
@@ -19,6 +19,26 @@ pub fn verify(proof: &[u8], settings: &str) -> Result<Outcome, Failure> {
     let verified = blindnotary_proof::verify(proof, &policy, now_ms()).map_err(Failure::refusal)?;
     let report = verified.report().map_err(Failure::refusal)?;
     Ok(Outcome::new(json!(report), Vec::new(), Vec::new()).with_body(verified.body()))
+}
+
+/// The file of an amendment that accepts one change. `key` is in PEM.
+#[wasm_bindgen]
+pub fn amend(template: &str, place: String, name: String, key: &str) -> Result<String, Failure> {
+    let key = SecretKey::from_pem(key).map_err(usage)?;
+    let amendment = blindnotary_proof::amend(&templates::parse(template)?, &[NewName { place, name }], &key);
+    Ok(amendment.map_err(usage)?.to_json())
+}
+
+/// The changes that an amendment accepts, as JSON. It fails on one that `verify` would refuse.
+#[wasm_bindgen]
+pub fn read_amendment(template: &str, amendment: &str, amend_keys: Vec<String>) -> Result<String, Failure> {
+    let (template, amendment) = (templates::parse(template)?, Amendment::parse(amendment).map_err(usage)?);
+    let keys = amend_keys.iter().map(|key| key.parse().map_err(usage)).collect::<Result<Vec<_>, _>>()?;
+    amendment.check(&template, &keys).map_err(usage)?;
+    let accepted =
+        |name| describe_change(&template, name).map(|it| Change { standing: Standing::Accepted, ..it });
+    let changes = amendment.names().iter().map(accepted).collect::<Result<Vec<_>, _>>();
+    Ok(json!(changes.map_err(usage)?).to_string())
 }
 
 /// The host that a proof names, which is yet to be verified.

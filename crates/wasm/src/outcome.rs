@@ -96,7 +96,8 @@ impl Outcome {
     /// A verifier's refusal.
     pub(crate) fn refusal(cause: blindnotary_proof::Error) -> Failure {
         let error = Error::new(cause.kind(), Party::Borrower, &cause);
-        Self::failure(&error, FailureFacts { reason: cause.reason, ..facts_of(&error) })
+        let changes = (!cause.changes.is_empty()).then(|| cause.changes.into());
+        Self::failure(&error, FailureFacts { reason: cause.reason, changes, ..facts_of(&error) })
     }
 }
 
@@ -110,6 +111,7 @@ pub fn facts_of(error: &Error) -> FailureFacts<'_> {
         field: error.field(),
         mismatch: error.mismatch().map(Into::into),
         tells: error.mismatch().map(|it| it.tells.as_str()),
+        changes: None,
         mistakes: None,
         sessions_lost: None,
     }

@@ -198,6 +198,9 @@ pub struct FailureFacts<'a> {
     /// What `mismatch` could confirm, in English. Show it to the borrower before they agree.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tells: Option<&'a str>,
+    /// With the reason `changed`, each of the proof's changes, accepted or not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changes: Option<Vec<blindnotary_proof::Change>>,
     /// Each mistake of an invalid template, and where it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mistakes: Option<Vec<Mistake<'a>>>,

@@ -5,12 +5,13 @@ import type { RequestListener } from "node:http";
 
 import { getRequestListener } from "@hono/node-server";
 import { BlindnotaryError, FAILURES } from "blindnotary";
-import { Hono } from "hono";
+import { type Context, Hono } from "hono";
 import { basicAuth } from "hono/basic-auth";
 import { bodyLimit } from "hono/body-limit";
 import { csrf } from "hono/csrf";
 import { secureHeaders } from "hono/secure-headers";
 
+import { accept, acceptedOf } from "./amendments.js";
 import { healthOf } from "./health.js";
 import { linkRoutes, outcomeOf, progressOf } from "./links.js";
 import { officerPage } from "./office.js";
@@ -88,16 +89,33 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     basicAuth({ username: "officer", password: settings.officerPassword }),
     csrf({ origin: settings.origin }),
   );
-  const health = () => banks.map((bank) => healthOf(bank, store));
-  app.get("/officer", (c) => c.html(officerPage(store, health())));
-  app.post("/officer/amended", async (c) => {
+  async function office(c: Context, notice?: string, status: 200 | 409 | 500 = 200): Promise<Response> {
+    const health = banks.map(async (bank) => healthOf(bank, store, await acceptedOf(site, store, bank.template)));
+    return c.html(officerPage(store, await Promise.all(health), !!settings.amendKey, notice), status);
+  }
+
+  /** Whatever changes the amendments has every waiting proof verified again. */
+  async function retake(c: Context): Promise<Response> {
     try {
-      const notice = await retakeProofs(site, store);
-      return c.html(officerPage(store, health(), notice));
+      return await office(c, await retakeProofs(site, store));
     } catch (error) {
       if (!(error instanceof BlindnotaryError)) throw error;
-      return c.html(officerPage(store, health(), `The proofs couldn't be checked: ${error.message}.`), 500);
+      return office(c, `The proofs couldn't be checked: ${error.message}.`, 500);
     }
+  }
+
+  app.get("/officer", (c) => office(c));
+  app.post("/officer/amended", retake);
+  app.post("/officer/:reference/accept/:id", async (c) => {
+    const application = store.find(c.req.param("reference"));
+    const change = application?.change?.changes?.find(({ id }) => id === c.req.param("id"));
+    if (!application || !settings.amendKey || !change?.standing.match(/^(open|accepted)$/)) return c.notFound();
+    await accept(site, store, application.template, change);
+    return retake(c);
+  });
+  app.post("/officer/withdraw/:file", (c) => {
+    store.withdrawAmendment(c.req.param("file"));
+    return retake(c);
   });
   app.post("/officer/:reference/:outcome", (c) => {
     const { reference, outcome } = c.req.param();
@@ -106,7 +124,7 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     const { applicant, decision } = application;
     if (decision.outcome !== "referred") {
       const notice = `Nothing was changed: the application of ${applicant} was ${decision.outcome} already.`;
-      return c.html(officerPage(store, health(), notice), 409);
+      return office(c, notice, 409);
     }
     store.decide(application, { ...decision, outcome, reason: BY_OFFICER, referral: decision.reason });
     return c.redirect("/officer", 303);

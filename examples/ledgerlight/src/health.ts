@@ -2,6 +2,7 @@
 
 import type { FailureReport } from "blindnotary";
 
+import type { Accepted } from "./amendments.js";
 import type { Bank } from "./settings.js";
 import type { Outcome, Store } from "./store.js";
 
@@ -21,21 +22,22 @@ export interface Health {
   failures: Map<FailureReport["failure"], number>;
   /** Where the reported pages depart from the template. */
   mismatches: Map<string, number>;
-  /** The new names in the proofs that wait, however old those are. */
-  newNames: Map<string, number>;
+  /** How many proofs wait for an amendment, however old they are. */
+  waiting: number;
+  accepted: Accepted[];
 }
 
 /** Of the last day. An application counts for one report at most, however often it was sent. */
-export function healthOf({ title, file, template }: Bank, store: Store): Health {
+export function healthOf({ title, file, template }: Bank, store: Store, accepted: Accepted[]): Health {
   const since = new Date(store.now() - DAY_MS).toISOString();
   const own = store.all().filter((application) => application.template === template);
   const proofs = own.flatMap(({ decision }) => (decision && decision.at > since ? [decision] : []));
   const reports = own.flatMap(({ report }) => (report && report.at > since ? [report] : []));
-  const names = own.flatMap((it) => (store.awaitsAmendment(it) ? it.change!.names : []));
+  const waiting = own.filter((it) => store.awaitsAmendment(it)).length;
   const latest = reports.filter((report) => proofs.every((proof) => proof.at < report.at));
   const states = [
     ["broken", latest.some(({ failure }) => failure === "page_changed")],
-    ["changed", names.length > 0],
+    ["changed", waiting > 0],
     ["failing", latest.length > 0],
     ["working", proofs.length > 0],
   ] as const;
@@ -46,7 +48,8 @@ export function healthOf({ title, file, template }: Bank, store: Store): Health 
     outcomes: counted(proofs.map(({ outcome }) => outcome)),
     failures: counted(reports.map(({ failure }) => failure)),
     mismatches: counted(reports.flatMap(({ mismatch }) => (mismatch ? `${mismatch.place} (${mismatch.kind})` : []))),
-    newNames: counted(names.map(({ place, name }) => `${place}=${name}`)),
+    waiting,
+    accepted,
   };
 }
 

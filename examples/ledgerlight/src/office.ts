@@ -1,6 +1,6 @@
 // The loan officer's page. `html` escapes every value, and a bank's text may be anything.
 
-import type { FailureReport } from "blindnotary";
+import type { Change, FailureReport } from "blindnotary";
 import { html } from "hono/html";
 
 import type { Health } from "./health.js";
@@ -12,7 +12,7 @@ const OUTCOMES = {
   declined: { tone: "bad", title: "Declined" },
   referred: { tone: "", title: "For you to decide" },
   open: { tone: "", title: "Waiting for the bank's details" },
-  changed: { tone: "", title: "Its proof waits for an amendment" },
+  changed: { tone: "", title: "The bank's page has changed" },
   closed: { tone: "", title: "Closed: the applicant finished another application" },
   withdrawn: { tone: "", title: "Withdrawn by the applicant" },
 };
@@ -27,29 +27,63 @@ const FAILURES: Record<FailureReport["failure"], string> = {
 
 const STATES: Record<Health["state"], { tone: string; words: string }> = {
   broken: { tone: "bad", words: "the template has broken" },
-  changed: { tone: "bad", words: "the template needs an amendment" },
+  changed: { tone: "bad", words: "changes wait for you" },
   failing: { tone: "bad", words: "failing" },
   working: { tone: "good", words: "working" },
   quiet: { tone: "", words: "no news" },
 };
 
-function healthCard({ title, file, state, outcomes, failures, mismatches, newNames }: Health): Html {
+/** A change where the page has it, and what can be done about it. */
+function inPlace({ sentence, before, old, new: added, after, markup }: Change, rest: Html): Html {
+  return html`<section class="change">
+    <b><bdi>${sentence}</bdi></b>
+    <p class="place">
+      ${before && html`<bdi>${before}</bdi>`} ${old && html`<del><bdi>${old}</bdi></del>`}
+      ${added && html`<ins><bdi>${added}</bdi></ins>`} ${after && html`<bdi>${after}</bdi>`}
+    </p>
+    ${markup && html`<code><bdi>${markup}</bdi></code>`} ${rest}
+  </section>`;
+}
+
+function press(action: string, words: string): Html {
+  return html`<form method="post" action="/officer/${action}" class="choices"><button>${words}</button></form>`;
+}
+
+/** Changes combine, so those that are accepted stand beside the open ones. */
+function changesOf({ reference, template, change }: Application, store: Store, mayAccept: boolean): Html[] {
+  const waiting = store.all().filter((it) => it.template === template && store.awaitsAmendment(it));
+  return (change?.changes ?? []).map((one) => {
+    if (one.standing === "accepted") return inPlace(one, html`<p>This is accepted.</p>`);
+    const count = waiting.filter((it) => it.change?.changes?.some(({ id }) => id === one.id)).length;
+    return inPlace(
+      one,
+      html`${one.cautions.map((caution) => html`<p>${caution}</p>`)}
+        <p>Waiting proofs that have it: ${count}. Borrowers supply changes, so doubt one that only one has.</p>
+        ${mayAccept && one.standing === "open" && press(`${reference}/accept/${one.id}`, "Accept in every proof")}`,
+    );
+  });
+}
+
+function healthCard({ title, file, state, outcomes, failures, mismatches, waiting, accepted }: Health): Html {
   const { tone, words } = STATES[state];
   return html`<article class="card health ${tone}">
     <b>${title}: ${words}</b>
     ${[...outcomes].map(([outcome, count]) => html`<p>${OUTCOMES[outcome].title}: ${count}</p>`)}
     ${[...failures].map(([failure, count]) => html`<p>${FAILURES[failure]}: ${count}</p>`)}
     ${[...mismatches].map(([place, count]) => html`<p>The page differs at <bdi>${place}</bdi>: ${count}</p>`)}
-    ${[...newNames].map(([name, count]) => html`<p>Waiting for <bdi>${name}</bdi>: ${count}</p>`)}
+    ${waiting > 0 && html`<p>Proofs that wait: ${waiting}</p>`}
     ${
-      newNames.size > 0 &&
-      html`<p>Borrowers supply these names, so look at a real page before you sign an amendment.</p>`
+      accepted.length > 0 &&
+      html`<details>
+        <summary>Accepted changes: ${accepted.length}</summary>
+        ${accepted.map((it) => inPlace(it, it.file ? press(`withdraw/${it.file}`, "Withdraw") : html``))}
+      </details>`
     }
     <small>${file}</small>
   </article>`;
 }
 
-function applicationCard(application: Application, store: Store): Html {
+function applicationCard(application: Application, store: Store, mayAccept: boolean): Html {
   const { reference, applicant, opened, decision } = application;
   // The other loan may have come after this application was referred.
   const hasLaterLoan =
@@ -69,6 +103,7 @@ function applicationCard(application: Application, store: Store): Html {
         <p>${decision.reason}.</p>
         ${decision.referral && html`<p>Why it was referred: ${decision.referral}.</p>`}`
     }
+    ${store.awaitsAmendment(application) && changesOf(application, store, mayAccept)}
     ${hasLaterLoan && html`<p>${OTHER_LOAN}.</p>`}
     <small>${reference}, opened ${opened.slice(0, 16).replace("T", " ")} UTC</small>
     ${
@@ -81,8 +116,8 @@ function applicationCard(application: Application, store: Store): Html {
   </article>`;
 }
 
-export function officerPage(store: Store, health: Health[], notice?: string): Html {
-  const cards = store.all().map((application) => applicationCard(application, store));
+export function officerPage(store: Store, health: Health[], mayAccept: boolean, notice?: string): Html {
+  const cards = store.all().map((application) => applicationCard(application, store, mayAccept));
   return page(
     "Applications",
     html`${notice && html`<p class="card" role="alert"><b>${notice}</b></p>`}
@@ -90,7 +125,9 @@ export function officerPage(store: Store, health: Health[], notice?: string): Ht
       ${health.map(healthCard)}
       ${
         store.all().some((application) => store.awaitsAmendment(application)) &&
-        html`<form method="post" action="/officer/amended"><button>Check the waiting proofs again</button></form>`
+        html`<form method="post" action="/officer/amended" class="again">
+          <button>Check the waiting proofs again</button>
+        </form>`
       }
       <h1>Applications</h1>
       ${cards.length > 0 ? cards : html`<p>There are none yet.</p>`}`,

@@ -2,6 +2,7 @@
 
 import { BlindnotaryError, verify } from "blindnotary";
 
+import { amended } from "./amendments.js";
 import { compareNames } from "./names.js";
 import type { Told } from "./replies.js";
 import type { Site } from "./settings.js";
@@ -11,9 +12,18 @@ const OTHER_NAME = "The account is in another name";
 
 export type Taken = { outcome: Told } | { refusal: string; status: 409 | 422 };
 
-/** Verifies a proof, keeps it and decides. If the bank has changed its page, the decision waits for an amendment. */
-export async function takeProof(site: Site, store: Store, asked: Application, proof: Uint8Array): Promise<Taken> {
-  const verified = await check(site, asked, proof).catch((error: unknown) => {
+/**
+ * Verifies a proof, keeps it and decides. If the bank has changed its page, the decision waits for an amendment. The
+ * proof's age is judged as of when it `arrived`, so it doesn't expire meanwhile.
+ */
+export async function takeProof(
+  site: Site,
+  store: Store,
+  asked: Application,
+  proof: Uint8Array,
+  arrived = new Date(store.now()).toISOString(),
+): Promise<Taken> {
+  const verified = await check(site, store, asked, proof, arrived).catch((error: unknown) => {
     if (error instanceof BlindnotaryError && error.party === "borrower") return error;
     throw error;
   });
@@ -31,12 +41,13 @@ export async function takeProof(site: Site, store: Store, asked: Application, pr
   if (typeof holder !== "string") return { refusal: "The proof names no holder.", status: 422 };
   store.keepProof(application, proof);
   if (!verified.valid) {
-    store.awaitAmendment(application, verified.ignored);
+    store.awaitAmendment(application, { changes: verified.changes, arrived });
     return { outcome: "changed" };
   }
   // The library's sentences say exactly what was proved.
   const findings = verified.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
-  const facts = [...findings.map(({ text }) => text), ...verified.cautions];
+  const accepted = (verified.changes ?? []).map(({ sentence }) => `Accepted: ${sentence}`);
+  const facts = [...findings.map(({ text }) => text), ...accepted, ...verified.cautions];
   const decision = { ...judge(store, application, holder), holder, facts, server: verified.server, sessions };
   store.decide(application, decision);
   return { outcome: decision.outcome };
@@ -45,25 +56,28 @@ export async function takeProof(site: Site, store: Store, asked: Application, pr
 /** Takes each proof that waits for an amendment again, and says how that went. */
 export async function retakeProofs(site: Site, store: Store): Promise<string> {
   const counts = { decided: 0, waiting: 0, refused: 0 };
-  for (const application of store.all().filter((it) => store.awaitsAmendment(it))) {
-    const taken = await takeProof(site, store, application, store.proofOf(application));
+  // The oldest comes first, as it would have without the change.
+  for (const { reference } of store.all().reverse()) {
+    const application = store.find(reference)!;
+    if (!store.awaitsAmendment(application)) continue;
+    const taken = await takeProof(site, store, application, store.proofOf(application), application.change?.arrived);
     counts["refusal" in taken ? "refused" : taken.outcome === "changed" ? "waiting" : "decided"]++;
-    // It may have grown too old. Its applicant can then start again, unless they have done so meanwhile.
+    // Its notary may have been revoked. Its applicant can then start again, unless they have done so meanwhile.
     const latest = store.find(application.reference)!;
     if ("refusal" in taken && latest.change === application.change) store.awaitAmendment(latest, undefined);
   }
   return `Decided: ${counts.decided}. Still waiting: ${counts.waiting}. No longer accepted: ${counts.refused}.`;
 }
 
-/** Resolves with a report that isn't valid only if an amendment would make it so. */
-async function check({ settings, amended, read }: Site, { template, reference }: Application, proof: Uint8Array) {
+/** Resolves with a report that isn't valid only if the bank has changed its page. */
+async function check(site: Site, store: Store, asked: Application, proof: Uint8Array, arrived: string) {
+  const { settings, read } = site;
   // The template and the reference are our own record's. trust.json is read anew, for its revocations.
   const options = {
     trust: read(settings.trust),
-    bind: reference,
-    // The test bank's templates leave parts of its pages unread. The officer sees that among the cautions.
-    allowOpenTemplate: true,
-    ...(await amended(template)),
+    bind: asked.reference,
+    arrived,
+    ...(await amended(site, store, asked.template)),
     ...(settings.testAuthority && { cacert: read(settings.testAuthority) }),
   };
   return verify(proof, options).catch((error: unknown) => {

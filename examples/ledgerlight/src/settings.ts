@@ -1,8 +1,8 @@
 // The settings file, and the files that it names. A mistake in them stops the site from starting.
 
 import { randomInt } from "node:crypto";
-import { existsSync, readdirSync, readFileSync } from "node:fs";
-import { basename, dirname, resolve } from "node:path";
+import { readFileSync } from "node:fs";
+import { dirname, resolve } from "node:path";
 
 import { readAsk, readTemplate, signAsk, type SignedAsk } from "blindnotary";
 
@@ -28,6 +28,8 @@ interface Settings {
   /** A folder for the applications. */
   data: string;
   officerPassword: string;
+  /** The online key with which officers accept changes of banks' pages: Ed25519, in PEM. It must sign no template. */
+  amendKey?: string;
   testAuthority?: string;
 }
 
@@ -57,26 +59,14 @@ export interface Site {
   /** Its text as it is now. */
   read: (...names: string[]) => string;
   askFor: (template: string, bind: string) => Promise<SignedAsk>;
-  /** A template under its present signature, and its amendments as they are now, even if another has replaced it. */
-  amended: (template: string) => Promise<{ template: string; amendments: string[] }>;
 }
 
 function refuse(problem: string): never {
   throw new Error(problem);
 }
 
-function signerOf(text: string): string | undefined {
+export function signerOf(text: string): string | undefined {
   return (JSON.parse(text) as { signature?: { key?: string } }).signature?.key;
-}
-
-/** Whether this amends another template, or has another signer. Any other mistake is left for `verify` to complain of. */
-function amendsAnother(text: string, hash: string, key: string | undefined): boolean {
-  try {
-    const { amends } = JSON.parse(text) as { amends?: unknown };
-    return typeof amends === "string" && (amends !== hash || (signerOf(text) ?? key) !== key);
-  } catch {
-    return false;
-  }
 }
 
 /** As many as fit in an ask. Each ask has others, so that all get borrowers. */
@@ -116,22 +106,6 @@ export async function loadSite(file: string): Promise<Site> {
     await readAsk(signed, { trust: [read(settings.trust)], templateKeys: [signerOf(template)!], origin });
   }
 
-  function amendmentsBeside(file: string): string[] {
-    const folder = path(dirname(file), basename(file, ".json"));
-    const names = folder !== path(file) && existsSync(folder) ? readdirSync(folder) : [];
-    return names.filter((name) => /^[^.].*\.json$/.test(name)).map((name) => read(folder, name));
-  }
-
-  const amended: Site["amended"] = async (asked) => {
-    const same = banks.find((bank) => bank.template === asked);
-    const { hash } = same ?? (await readTemplate(asked));
-    // A template keeps its hash when the spare key signs it.
-    const own = same ?? banks.find((bank) => bank.hash === hash);
-    const template = own?.template ?? asked;
-    const texts = (own ? [own] : banks).flatMap(({ file }) => amendmentsBeside(file));
-    return { template, amendments: texts.filter((text) => !amendsAnother(text, hash, signerOf(template))) };
-  };
-
   const banks = await Promise.all(
     settings.templates.map(async (file) => ({ ...(await readBank(file, read(file), tryAsk)), file })),
   );
@@ -141,18 +115,17 @@ export async function loadSite(file: string): Promise<Site> {
     if (place.startsWith("https://")) return { browser, label, store: place };
     return { browser, label, zip: new Uint8Array(readFileSync(path(place))) };
   });
-  return { settings, banks, installers, path, read, askFor, amended };
+  return { settings, banks, installers, path, read, askFor };
 }
 
 async function readBank(name: string, template: string, tryAsk: (template: string) => Promise<void>) {
-  const { title, hash, fields, openQuestions, unread } = await readTemplate(template);
-  if (fields.length === 0) refuse(`${name} must be of version 3: run blindnotary template upgrade`);
+  const { title, hash, fields, openQuestions } = await readTemplate(template);
+  if (fields.length === 0) refuse(`${name} must be of version 4: run blindnotary template upgrade`);
   const holder = fields.find((field) => field.name === "holder");
   if (!holder?.show || holder.inList) {
     refuse(`${name} must show one text in a field named holder, or anyone's account would get the loan`);
   }
-  const faults = openQuestions.filter((it) => it !== unread);
-  if (faults.length > 0) refuse(`no proof of ${name} would be valid, since ${faults.join("; ")}`);
+  if (openQuestions.length > 0) refuse(`no proof of ${name} would be valid, since ${openQuestions.join("; ")}`);
   await tryAsk(template).catch((error: Error) => refuse(`no borrower could use ${name}: ${error.message}`));
   return { title: title ?? "A bank", template, hash };
 }

@@ -9,17 +9,20 @@ import {
   readdirSync,
   readFileSync,
   renameSync,
+  rmSync,
   writeFileSync,
 } from "node:fs";
 import { dirname, join } from "node:path";
 
-import type { FailureReport, IgnoredName } from "blindnotary";
+import type { Change, FailureReport } from "blindnotary";
 
 import type { Handover } from "./handover.js";
 import { compareNames, mayBeOnePerson } from "./names.js";
 
 /** `referred` waits for a loan officer. */
 export type Outcome = "approved" | "declined" | "referred";
+
+const AMENDMENT = ".amendment";
 
 /** The reason of each decision that a person made. */
 export const BY_OFFICER = "By a loan officer";
@@ -49,8 +52,8 @@ export interface Application {
   opened: string;
   /** The last failure that the borrower chose to report. */
   report?: Omit<FailureReport, "template"> & { at: string };
-  /** The names that its kept proof has and the template lacks. The borrower supplied them. */
-  change?: { names: IgnoredName[] };
+  /** How its kept proof's pages depart from the template, by the borrower's word, and when that proof came. */
+  change?: { changes?: Change[]; arrived?: string };
   /** The link for finishing on a computer. A customer has one at most that is undecided. */
   handover?: Handover;
   /** Whether any link has let another browser log in for it. */
@@ -151,19 +154,33 @@ export class Store {
 
   /** Anyone can check it again later. */
   keepProof({ reference }: Application, proof: Uint8Array): void {
-    const file = join(this.folder, `${reference}.proof`);
-    // A crash must not tear an earlier proof that waits for an amendment.
-    writeFileSync(`${file}.new`, proof, { flush: true });
-    renameSync(`${file}.new`, file);
+    this.#replace(`${reference}.proof`, proof);
   }
 
   proofOf({ reference }: Application): Uint8Array {
     return readFileSync(join(this.folder, `${reference}.proof`));
   }
 
-  /** Notes the names for which its kept proof needs an amendment, or that it waits no longer. */
-  awaitAmendment(application: Application, names: IgnoredName[] | undefined): void {
-    this.#save({ ...application, change: names && { names } });
+  /** Notes the changes for which its kept proof needs an amendment, or that it waits no longer. */
+  awaitAmendment(application: Application, change: Application["change"]): void {
+    this.#save({ ...application, change });
+  }
+
+  /** The text of each amendment that an officer has signed, by its name. */
+  amendments(): Map<string, string> {
+    const files = readdirSync(this.folder).filter((file) => file.endsWith(AMENDMENT));
+    return new Map(files.map((it) => [it.slice(0, -AMENDMENT.length), readFileSync(join(this.folder, it), "utf8")]));
+  }
+
+  keepAmendment(name: string, text: string): void {
+    this.#replace(name + AMENDMENT, text);
+    syncFolder(this.folder);
+  }
+
+  /** Loans that it has decided stay as they are. */
+  withdrawAmendment(name: string): void {
+    if (this.amendments().has(name)) rmSync(join(this.folder, name + AMENDMENT));
+    syncFolder(this.folder);
   }
 
   awaitsAmendment(application: Application): boolean {
@@ -197,10 +214,15 @@ export class Store {
     return new Date(this.now()).toISOString();
   }
 
-  #save(application: Application): Application {
-    const file = join(this.folder, `${application.reference}.json`);
-    writeFileSync(`${file}.new`, JSON.stringify(application), { flush: true });
+  /** A crash leaves the old file or the new one, and never a torn one. */
+  #replace(name: string, content: string | Uint8Array): void {
+    const file = join(this.folder, name);
+    writeFileSync(`${file}.new`, content, { flush: true });
     renameSync(`${file}.new`, file);
+  }
+
+  #save(application: Application): Application {
+    this.#replace(`${application.reference}.json`, JSON.stringify(application));
     // A restart would find it even if the sync fails, so from here on it counts.
     this.#applications.set(application.reference, application);
     syncFolder(this.folder);

@@ -73,11 +73,13 @@ impl Drop for Verifier {
 impl VerifierConnection {
     /// Posts a proof, and returns the answer's status and body.
     pub fn verify(&mut self, query: &str, proof: &[u8]) -> io::Result<(u16, Vec<u8>)> {
-        let head = format!(
-            "POST /v1/verify?{query} HTTP/1.1\r\nHost: lender\r\nContent-Length: {}\r\n\r\n",
-            proof.len()
-        );
-        self.0.get_mut().write_all(&[head.as_bytes(), proof].concat())?;
+        self.send(&format!("POST /v1/verify?{query} HTTP/1.1\r\n"), proof)
+    }
+
+    /// Sends any request, whose head starts with these lines.
+    pub fn send(&mut self, start: &str, body: &[u8]) -> io::Result<(u16, Vec<u8>)> {
+        let head = format!("{start}Host: lender\r\nContent-Length: {}\r\n\r\n", body.len());
+        self.0.get_mut().write_all(&[head.as_bytes(), body].concat())?;
         let lines = (&mut self.0).lines().take_while(|line| !line.as_ref().is_ok_and(String::is_empty));
         let head: Vec<String> = lines.collect::<Result<_, _>>()?;
         let number = |prefix: &str| {

@@ -5,6 +5,7 @@ import { keep, split, take, withFleet } from "./fleet.js";
 import { bytes, call, encode, encodeDemands, rust, text, unpack } from "./module.js";
 import { inTurn } from "./turns.js";
 import type {
+  Change,
   Choices,
   Disclosed,
   Disclosure,
@@ -49,6 +50,20 @@ export function verify(proof: Uint8Array, options: VerifyOptions): Promise<Verif
     const body = outcome.body() as Verified["body"];
     return { ...unpack<Verified>(outcome).fields, ...(body && { body }) };
   });
+}
+
+/**
+ * Accepts one of the `changes` for which `verify` refused a proof, in every proof of this template. `key` is your online
+ * key, in PEM. Keep the result, and give it to `verify` among `amendments`, with that key's public half in `amendKeys`.
+ */
+export function amend(template: string, { place, name }: Pick<Change, "place" | "name">, key: string): Promise<string> {
+  return call(() => rust.amend(text(template, "the template"), place, name, text(key, "the key")));
+}
+
+/** The changes that an amendment accepts. It rejects one that `verify` would. */
+export function readAmendment(template: string, amendment: string, amendKeys: string[] = []): Promise<Change[]> {
+  const read = () => rust.read_amendment(text(template, "the template"), text(amendment, "the amendment"), amendKeys);
+  return call(() => JSON.parse(read()) as Change[]);
 }
 
 /**

@@ -11,11 +11,11 @@ import type { VerifyOptions as AllVerifyOptions } from "./generated/VerifyOption
 
 export type { Advice } from "./generated/Advice.js";
 export type { AlsoShown } from "./generated/AlsoShown.js";
+export type { Change } from "./generated/Change.js";
 export type { ConsentItem } from "./generated/ConsentItem.js";
 export type { FailureFacts } from "./generated/FailureFacts.js";
 export type { Finding } from "./generated/Finding.js";
 export type { HeaderReport as Header } from "./generated/HeaderReport.js";
-export type { EditReport } from "./generated/EditReport.js";
 export type { IgnoredName } from "./generated/IgnoredName.js";
 export type { Party } from "./generated/Party.js";
 export type { Piece } from "./generated/Piece.js";
@@ -153,6 +153,7 @@ export class BlindnotaryError extends Error implements FailureFacts {
   declare readonly field?: string;
   declare readonly mismatch?: FailureFacts["mismatch"];
   declare readonly tells?: string;
+  declare readonly changes?: FailureFacts["changes"];
   declare readonly mistakes?: FailureFacts["mistakes"];
   declare readonly sessionsLost?: number;
 

@@ -10,7 +10,7 @@ use super::{Form, Policy};
 use crate::{
     Piece, Verified, View,
     completeness::MAY_GO_ON,
-    error::Result,
+    error::{Change, Result},
     http::{is_understood, may_be_kept_for_ever},
 };
 
@@ -19,11 +19,13 @@ pub struct Doubt {
     /// Names it for programs.
     pub reason: &'static str,
     pub problem: String,
+    /// With the reason `changed`, each of the proof's changes.
+    pub changes: Vec<Change>,
 }
 
 impl Doubt {
     pub fn new(reason: &'static str, problem: impl Into<String>) -> Self {
-        Self { reason, problem: problem.into() }
+        Self { reason, problem: problem.into(), changes: Vec::new() }
     }
 
     /// The doubt about every proof of a template that leaves part of a page unread.

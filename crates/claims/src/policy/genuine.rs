@@ -35,10 +35,12 @@ impl Genuine {
         contents.reporter = View::report_of;
         let mut verified = Verified::new(contents, witnesses);
         let cautions = policy.check(&verified, &*rules, now_ms)?;
+        let changes = policy.changes(&verified)?;
         let valid = policy.gives_valid();
         verified.verdict = Some(Verdict {
             valid,
             cautions,
+            changes,
             now_ms,
             get: policy.get.clone(),
             at_least: policy.at_least.clone(),

@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use blindnotary_template::{Amendment, MaxAge, Pins, Template};
 use blindnotary_tls::{Roots, ServerName};
-use blindnotary_trust::Trust;
+use blindnotary_trust::{PublicKey, Trust};
 pub(crate) use caching::lifetime_ms;
 pub use genuine::{FormatRules, Genuine};
-pub use options::VerifyOptions;
+pub use options::{VerifyOptions, parse_arrival};
 pub use page::{ExpectedBody, ExpectedPage};
 pub use server::HandshakeRules;
 use server::check_certificate;
@@ -63,9 +63,13 @@ pub struct Policy {
     /// Whether to accept a template that [leaves part of a page unread](Template::unread). A true page can then mislead,
     /// as one does whose footer names another currency.
     pub allow_open_template: bool,
-    /// The author's amendments of the template. Without them, a proof that ignores a new name is refused with the reason
-    /// `changed`.
+    /// The template's amendments. A proof with a change that none covers is refused with the reason `changed`.
     pub amendments: Vec<Amendment>,
+    /// The online keys that may sign amendments, as the template's own key may.
+    pub amend_keys: Vec<PublicKey>,
+    /// When the lender received the proof, in milliseconds since 1970. Its age is judged as of then, so that it doesn't
+    /// expire while it waits for an amendment.
+    pub arrived_ms: Option<u64>,
     /// Whether it is enough that the proof is genuine and of the expected pages. It is then never valid, and its cautions
     /// say what else would have refused it.
     pub inspect: bool,
@@ -111,6 +115,8 @@ impl Policy {
             allow_v2_template: false,
             allow_open_template: false,
             amendments: Vec::new(),
+            amend_keys: Vec::new(),
+            arrived_ms: None,
             inspect: false,
             certificate: Pins::default(),
             handshake: HandshakeRules::default(),
@@ -187,6 +193,7 @@ impl Policy {
         let has_several_pages = proof.views().iter().any(|view| view.fetch.request > 0);
         let has_time_limit =
             matches!(self.max_age, MaxAge::Limit(_)) || (has_several_pages && !self.is_inspection());
+        let arrived_ms = self.arrived_ms.map_or(now_ms, |arrived_ms| arrived_ms.min(now_ms));
         for view in proof.views() {
             let is_allowed = requests.get(view.origin).is_some_and(|it| it.allows_unreadable_date());
             if has_time_limit {
@@ -195,7 +202,7 @@ impl Policy {
                 cautions.extend(stamps.has_unreadable_date.then(|| UNREADABLE_DATE.to_owned()));
             }
             match self.max_age {
-                MaxAge::Limit(limit) => time::check_age(view, limit, now_ms)?,
+                MaxAge::Limit(limit) => time::check_age(view, limit, arrived_ms)?,
                 MaxAge::Any if self.is_inspection() => {}
                 MaxAge::Any => _ = Stamps::of(view)?,
             }
@@ -215,7 +222,7 @@ impl Policy {
                     "the proof is genuine, but not valid: {}. --inspect shows it all the same{remedy}",
                     doubt.problem
                 );
-                return Err(unmet(doubt.reason, problem));
+                return Err(unmet(doubt.reason, problem).listing(doubt.changes));
             }
             // The proof's own contents give a caution for these.
             let is_told = doubt.reason == "bound" || proof.findings.iter().any(|it| it.caution().is_some());

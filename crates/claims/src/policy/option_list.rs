@@ -70,8 +70,8 @@ macro_rules! with_verify_options {
             /// Accept a sum, a whole list, an absence, an index or JSON in a script, which a template of version 2 can't
             /// check. The verdict then has a caution.
             allow_v2_template: bool = false, (long);
-            /// Accept a proof that ignores the new names in this amendment, which the template's author signed. Such a
-            /// proof is otherwise refused with the reason "changed".
+            /// Accept the changes in this amendment. A proof with any other is refused with the reason "changed". The
+            /// command also takes a folder of amendments.
             amendments: Vec<File> = [], (long = "amendment", value_name = "FILE");
             /// Take a disclosed text with accents, such as CSV, for whole by its Content-Length. Only for a bank that
             /// counts bytes there, and not characters.
@@ -79,6 +79,10 @@ macro_rules! with_verify_options {
             /// Accept a template that leaves part of a page unread: one that reads HTML, XML or CSV, has an {any} in
             /// JSON, or is of version 1 or 2. That part may change what a field means, so the verdict has a caution.
             allow_open_template: bool = false, (long);
+            /// Accept amendments that were signed with this public key, besides those of the template's own key.
+            amend_keys: Vec<String> = [], (long = "amend-key", value_name = "KEY");
+            /// Judge the proof's age as of this time, when you received it, such as 2027-01-31T09:30:00Z. By default now.
+            arrived: Option<String> = None, (long, value_name = "TIME");
         }
     };
 }

@@ -92,12 +92,15 @@ impl Policy {
             _ => return Err(usage(FORMS)),
         };
         options.adjust(&mut policy.form)?;
+        let amend_keys = options.amend_keys.iter().map(|key| key.parse().map_err(usage));
+        policy.amend_keys = amend_keys.collect::<Result<_>>()?;
+        policy.arrived_ms = options.arrived.as_deref().map(parse_arrival).transpose()?;
         for text in &options.amendments {
             let Form::Template(template) = &policy.form else {
                 return Err(usage("an amendment goes with a template"));
             };
             let amendment = Amendment::parse(text)?;
-            amendment.check(template)?;
+            amendment.check(template, &policy.amend_keys)?;
             policy.amendments.push(amendment);
         }
         policy.trust = trust;
@@ -177,6 +180,12 @@ impl VerifyOptions {
             (Some(_), Some(_)) => Err(usage("give maxAge or maxAgeSeconds, not both")),
         }
     }
+}
+
+/// Reads the time of a proof's arrival, in RFC 3339, as milliseconds since 1970.
+pub fn parse_arrival(text: &str) -> Result<u64> {
+    let time = text.parse::<jiff::Timestamp>().ok().and_then(|it| it.as_millisecond().try_into().ok());
+    time.ok_or_else(|| usage(format!("{text:?} is no time such as 2027-01-31T09:30:00Z")))
 }
 
 fn usage(cause: impl std::fmt::Display) -> crate::Error {

@@ -2,14 +2,19 @@
 
 use std::collections::{HashMap, HashSet};
 
-use blindnotary_template::{Template, shape::NewName};
+use blindnotary_template::{Template, amendment::new_key, shape::NewName};
 
 use super::{
     Policy,
     doubts::{Doubt, check_key_pin},
     expect,
 };
-use crate::{Verified, completeness::MAY_GO_ON, error::Result, view::in_quotes};
+use crate::{
+    Verified,
+    completeness::MAY_GO_ON,
+    error::{Change, Result, Standing},
+    shaped::changes,
+};
 
 /// Fails unless each whole set of pages came through notaries, and fleets, of its own. Sets are proved apart, so one
 /// must be wholly the work of honest notaries.
@@ -63,29 +68,45 @@ impl Policy {
             }));
         }
         doubts.extend(Doubt::if_open(template));
-        self.amendments.iter().try_for_each(|amendment| amendment.check(template))?;
-        let Some(established) = &proof.established else { return Ok(doubts) };
-        let is_accepted = |name: &NewName| self.amendments.iter().any(|it| it.names().contains(name));
-        let is_amendable = |name: &NewName| established.edits.get(name).is_none_or(|it| it.is_amendable);
-        let is_covered = |name: &NewName| {
-            is_amendable(name) && (is_accepted(name) || name.in_taken_row().as_ref().is_some_and(is_accepted))
+        doubts.extend(self.doubt_of_changes(template, proof)?);
+        Ok(doubts)
+    }
+
+    /// Each change of a proof that meets this policy otherwise, and whether it is accepted.
+    pub(super) fn changes(&self, proof: &Verified) -> Result<Vec<Change>> {
+        let (Some(template), Some(established)) = (proof.template(), &proof.established) else {
+            return Ok(Vec::new());
         };
-        let unknown = Vec::from_iter(established.ignored.iter().filter(|name| !is_covered(name)));
-        let told = unknown.iter().map(|&new| match established.edits.get(new) {
-            Some(edit) => format!("that it {}", edit.sentence),
-            None => format!("{} at {}", in_quotes(&new.name), new.place),
-        });
-        let remedy = match unknown.iter().all(|name| is_amendable(name)) {
-            true => "With its author's amendment of the template, --amendment makes this same proof valid",
-            false => {
-                "That could hide a row of a list that must be whole, so it needs a new template and a new proof"
+        let mut names = established.ignored.clone();
+        for view in proof.views() {
+            let (request, key) = (template.request(view.fetch.request), &view.checked_peer()?.key_sha256);
+            names.extend((!request.certificate().allows_key(key)).then(|| new_key(request.origin(), key)));
+        }
+        let judge = |name: &NewName| {
+            let change = changes::change(template, name, established.edits.get(name));
+            let is_covered = self.amendments.iter().any(|it| it.covers(name));
+            match is_covered && change.standing != Standing::NeedsTemplate {
+                true => Change { standing: Standing::Accepted, ..change },
+                false => change,
             }
         };
-        let problem = format!(
-            "the bank's page has changed, and the proof ignores {}. {remedy}",
-            Vec::from_iter(told).join(", ")
-        );
-        doubts.extend((!unknown.is_empty()).then(|| Doubt::new("changed", problem)));
-        Ok(doubts)
+        Ok(names.iter().map(judge).collect())
+    }
+
+    /// The doubt about a proof with a change that no amendment covers.
+    fn doubt_of_changes(&self, template: &Template, proof: &Verified) -> Result<Option<Doubt>> {
+        self.amendments.iter().try_for_each(|amendment| amendment.check(template, &self.amend_keys))?;
+        let changes = self.changes(proof)?;
+        let waiting = Vec::from_iter(changes.iter().filter(|it| it.standing != Standing::Accepted));
+        let remedy = match waiting.iter().map(|it| it.standing).max() {
+            None => return Ok(None),
+            Some(Standing::NeedsTemplate) => {
+                "No amendment can cover that, so it needs a new template and a new proof"
+            }
+            Some(_) => "Once that is accepted, --amendment makes this same proof valid",
+        };
+        let told = Vec::from_iter(waiting.iter().map(|it| it.sentence.as_str())).join(" ");
+        let doubt = Doubt::new("changed", format!("the bank has changed its page. {told} {remedy}"));
+        Ok(Some(Doubt { changes, ..doubt }))
     }
 }

@@ -39,7 +39,14 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: Hands
         };
         for view in views {
             rules.check(view)?;
-            check_certificate(view, request.certificate())?;
+            match template.shape() {
+                // A key that isn't pinned may be a renewed one, so it makes the proof `changed`.
+                Some(_) => request
+                    .certificate()
+                    .check_names(&view.checked_peer()?.names)
+                    .map_err(|error| error.because("certificate"))?,
+                None => check_certificate(view, request.certificate())?,
+            }
             template
                 .check_wildcard(request, &view.checked_peer()?.names)
                 .map_err(|it| unmet("certificate", it))?;

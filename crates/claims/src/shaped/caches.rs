@@ -1,17 +1,19 @@
 //! Caches' own reports, such as `X-Cache: HIT`. They stay hidden, and count as they do in format 4.
 
-use std::{ops::Range, sync::LazyLock};
+use std::{collections::BTreeSet, ops::Range, sync::LazyLock};
 
 use blindnotary_template::{
     Request,
-    shape::{self, Edition},
+    shape::{self, Edition, NewName},
 };
 use blindnotary_zk::relation::{Automaton, Shape, reading::Reader};
 
 use super::framing::{Head, Response};
 use crate::{
     headers::is_order_to_cdn,
-    http::{allows_storing, may_be_kept_for_ever, only_understood, reader_of_misses},
+    http::{
+        allows_storing, is_token, is_understood, may_be_kept_for_ever, only_understood, reader_of_misses,
+    },
     policy::{lifetime_ms, states_an_age},
 };
 
@@ -78,12 +80,40 @@ impl Response {
         })
     }
 
-    /// Makes the head admit a cache's report, if the `stream` has one.
-    pub(super) fn admit_reports(&mut self, stream: &[u8], shape: &shape::Shape, request: &Request) {
-        self.stated.may_be_cached =
-            self.misses(stream, shape, request).is_some_and(|Misses { reader, lines, runs }| {
-                reader.read(&lines, |_| false).is_err()
-                    || runs.into_iter().any(|(shape, run)| !shape.admits(&stream[run]))
-            });
+    /// Makes the head admit a cache's report, if the `stream` has one. Under a closed shape, headers that only may be one
+    /// are changes instead, which this gives.
+    pub(super) fn admit_reports(
+        &mut self,
+        stream: &[u8],
+        shape: &shape::Shape,
+        request: &Request,
+    ) -> BTreeSet<NewName> {
+        if !self.has_report(stream, shape, request) {
+            return BTreeSet::new();
+        }
+        let unknown = self.unknown_headers(stream, shape, request.origin());
+        let changed = shape.ignoring(&unknown).ok().filter(|_| shape.is_closed());
+        self.stated.may_be_cached = changed.is_none_or(|shape| self.has_report(stream, &shape, request));
+        if self.stated.may_be_cached { BTreeSet::new() } else { unknown }
+    }
+
+    fn has_report(&self, stream: &[u8], shape: &shape::Shape, request: &Request) -> bool {
+        self.misses(stream, shape, request).is_some_and(|Misses { reader, lines, runs }| {
+            reader.read(&lines, |_| false).is_err()
+                || runs.into_iter().any(|(shape, run)| !shape.admits(&stream[run]))
+        })
+    }
+
+    /// The headers and trailers that no standard defines, and that the shape's request with this index doesn't name.
+    fn unknown_headers(&self, stream: &[u8], shape: &shape::Shape, request: usize) -> BTreeSet<NewName> {
+        let runs = [&self.head, &self.trailers].map(|run| &stream[run.clone()]);
+        let lines = runs.into_iter().flat_map(|run| run.split(|&byte| byte == b'\n'));
+        let names = lines.filter_map(|line| Some(&line[..memchr::memchr(b':', line)?]));
+        names
+            .filter(|name| is_token(name))
+            .map(|name| String::from_utf8_lossy(name).to_ascii_lowercase())
+            .filter(|name| !is_understood(name) && !shape.named_headers(request).contains(name))
+            .map(|name| NewName { place: format!("/requests/{request}/head"), name })
+            .collect()
     }
 }

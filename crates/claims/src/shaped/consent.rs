@@ -5,12 +5,12 @@ use std::collections::HashSet;
 
 use blindnotary_template::{
     Template,
-    shape::{self, Confirmed, Document, Fields, NewName, Shape, Unmet},
+    shape::{self, Confirmed, Document, Fields, NewName, Shape, Unmet, outline::Placed},
 };
 
-use super::{documents::summary, plan::Plan};
+use super::{changes, documents::summary, plan::Plan};
 use crate::{
-    ConsentItem, ConsentKind, Contents, EditReport,
+    ConsentItem, ConsentKind, Contents,
     consent::{Given, SentValues, digest, files},
     error::Result,
 };
@@ -69,10 +69,15 @@ pub(super) fn of_outlines(
     shape: &Shape,
     pages: &shape::Pages,
 ) -> std::result::Result<Vec<ConsentItem>, Unmet> {
-    let edit = |it: EditReport| {
-        ConsentItem::new(ConsentKind::Edit, format!("that your page {}", it.sentence), it.markup())
+    let edit = |it: &Placed| {
+        let markup = Some(it.edit.change.markup()).filter(|own| !own.is_empty()).unwrap_or(&it.old);
+        ConsentItem::new(
+            ConsentKind::Edit,
+            format!("that your page {}", changes::of_edit(it).sentence),
+            markup,
+        )
     };
-    let mut items = Vec::from_iter(shape.edits().map(EditReport::of).map(edit));
+    let mut items = Vec::from_iter(shape.edits().map(edit));
     let mut confirmed = Vec::new();
     for (request, page) in
         pages.iter().enumerate().flat_map(|(request, all)| all.iter().map(move |it| (request, it)))
@@ -145,16 +150,12 @@ pub(super) fn items(
     items.extend_from_slice(told.of_outlines);
     shown.extend(told.of_outlines.iter().filter(|it| it.kind == ConsentKind::Edit).map(|it| it.text.clone()));
     for new in told.ignored.iter().filter(|it| it.edit().is_none()) {
-        let about = match new.change().filter(|_| shape.is_closed()) {
-            Some((Some(_), _)) => {
-                "a key that the template doesn't know, and its sort of value, without any text or number"
-            }
-            Some((None, _)) => {
-                &format!("the sort of value that your page has at {}, without any text or number", new.place)
-            }
-            None => "a name that your page has and the template doesn't know, without its value",
-        };
-        items.push(ConsentItem::new(ConsentKind::Extra, about, &new.name));
+        let change = changes::of_name(shape, new);
+        items.push(ConsentItem::new(
+            ConsentKind::Extra,
+            format!("that your page {}", change.sentence),
+            &new.name,
+        ));
         shown.push(new.name.clone());
     }
     // Each text may be one piece of a login.

@@ -7,14 +7,14 @@ use std::{
 
 use blindnotary_template::{
     Template,
-    shape::{Declared, Fields, NewName, Shape},
+    shape::{Declared, Fields, NewName, Shape, outline::Placed},
 };
 use serde::Serialize;
 
+use super::changes::change;
 use crate::{
-    EditReport, Finding, FindingKind, Report,
-    error::{Kind, Result},
-    escape,
+    Finding, FindingKind, Report,
+    error::{Change, Kind, Result},
     view::{Scope, in_quotes},
 };
 
@@ -24,7 +24,7 @@ pub struct Established {
     fields: BTreeMap<String, Vec<String>>,
     pub ignored: BTreeSet<NewName>,
     /// Those of `ignored` that are edits of an outline.
-    pub edits: BTreeMap<NewName, EditReport>,
+    pub edits: BTreeMap<NewName, Placed>,
     /// A shown field that format 5 [may have misread](Shape::may_misread).
     pub misread: Option<String>,
     /// A date that [may lie after the session](Shape::maybe_future).
@@ -41,9 +41,6 @@ pub struct IgnoredName {
     pub place: String,
     /// The name. It isn't escaped.
     pub name: String,
-    /// If it is an edit of an outline, that edit in its place.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub edit: Option<EditReport>,
 }
 
 /// Each field's values as people read them.
@@ -60,7 +57,7 @@ impl Established {
             values.iter().find_map(|it| Some(format!("in `{name}`, {}", shape.in_browser(name, it).err()?)))
         });
         let maybe_future = shape.maybe_future(shown, time_ms);
-        let edits = shape.edits().map(|it| (it.edit.name(), EditReport::of(it))).collect();
+        let edits = shape.edits().map(|it| (it.edit.name(), it.clone())).collect();
         Self {
             fields: texts_of(shape, shown),
             ignored,
@@ -148,12 +145,9 @@ impl Established {
             report.at_least.extend(bound(["sum_at_least", "at_least"]).filter(|_| is_reached));
             report.at_most.extend(bound(["sum_at_most", "at_most"]));
         }
-        let named = |new: &NewName| IgnoredName {
-            place: new.place.clone(),
-            name: new.name.clone(),
-            edit: self.edits.get(new).cloned(),
-        };
-        report.ignored = self.ignored.iter().map(named).collect();
+        let ignored = self.ignored.iter().cloned();
+        report.ignored = ignored.map(|NewName { place, name }| IgnoredName { place, name }).collect();
+        report.changes = self.ignored.iter().map(|new| change(template, new, self.edits.get(new))).collect();
     }
 
     /// Writes a line for each finding, each after a line break.
@@ -161,15 +155,11 @@ impl Established {
         for field in template.shape().iter().flat_map(|shape| shape.fields()) {
             self.about(template, &field).iter().try_for_each(|finding| write!(f, "\n{finding}"))?;
         }
-        for new @ NewName { place, name } in &self.ignored {
-            match self.edits.get(new) {
-                Some(edit) => write!(
-                    f,
-                    "\nEdit      The page {}\n            {} at {place}",
-                    edit.sentence,
-                    in_quotes(edit.markup())
-                )?,
-                None => write!(f, "\nIgnored   {}, which is new at {}", in_quotes(name), escape(place))?,
+        for new in &self.ignored {
+            let Change { sentence, markup, .. } = change(template, new, self.edits.get(new));
+            write!(f, "\nChanged   {sentence}")?;
+            if !markup.is_empty() {
+                write!(f, "\n            {}", in_quotes(&markup))?;
             }
         }
         Ok(())

@@ -12,10 +12,10 @@
 //! uses a selector or a tape's questions. `docs/spec/shaped-proofs.md` is the specification.
 
 mod caches;
+pub(crate) mod changes;
 pub mod claim;
 mod consent;
 pub(crate) mod documents;
-mod edits;
 mod explain;
 mod findings;
 pub mod framing;
@@ -27,8 +27,8 @@ mod sharing;
 mod trial;
 mod unmet;
 
+pub use changes::{amend, describe_change};
 pub use documents::DocumentReport;
-pub use edits::EditReport;
 pub(crate) use findings::Established;
 pub use findings::IgnoredName;
 pub use pages::Pages;

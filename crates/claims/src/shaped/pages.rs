@@ -63,6 +63,8 @@ pub struct Pages<'t> {
     pub(super) documents: BTreeMap<usize, Arc<Text>>,
     /// The requests for unattested pages that a cache says it held.
     pub(super) cached: BTreeSet<usize>,
+    /// The headers that could be a cache's report, and so are changes.
+    pub(super) new_headers: BTreeSet<NewName>,
     /// Why an unattested page isn't known to be whole.
     pub(super) unsure_end: Option<Error>,
     /// The requests for pages that their servers have said not to exist.
@@ -102,6 +104,7 @@ impl<'t> Pages<'t> {
             filled: BTreeMap::new(),
             documents: BTreeMap::new(),
             cached: BTreeSet::new(),
+            new_headers: BTreeSet::new(),
             unsure_end: None,
             ended: BTreeSet::new(),
             stopped: BTreeMap::new(),
@@ -456,6 +459,7 @@ impl<'t> Pages<'t> {
         ids: &BTreeMap<String, String>,
     ) -> std::result::Result<Met, Unmet> {
         let pages = self.in_order();
+        ignored.extend(self.new_headers.iter().cloned());
         loop {
             let shape = self.shape.ignoring(&ignored).map_err(|error| {
                 match ignored.iter().any(|it| it.edit().is_some()) {

@@ -123,7 +123,9 @@ pub fn sessions<'t>(
         let (located, mut layout) = pages[fetch].add(group, &texts.request, (texts.data(), texts.closed))?;
         layout.check_stop(texts.data())?;
         for (response, &request) in layout.responses.iter_mut().zip(group) {
-            response.admit_reports(texts.data(), &pages[fetch].shape, template.request(request));
+            let headers =
+                response.admit_reports(texts.data(), &pages[fetch].shape, template.request(request));
+            pages[fetch].new_headers.extend(headers);
         }
         let fillings = located.fillings.concat();
         secrets.add_session(template, (&located, &texts.request), layout.heads(texts.data()));

@@ -80,7 +80,7 @@ impl Pages<'_> {
     pub(super) fn note_doubts(&mut self, index: usize, layout: &mut Layout, stream: &[u8]) {
         self.unsure_end = self.unsure_end.take().or(layout.check_stop(stream).err());
         let response = &mut layout.responses[0];
-        response.admit_reports(stream, &self.shape, self.template.request(index));
+        self.new_headers.extend(response.admit_reports(stream, &self.shape, self.template.request(index)));
         self.cached.extend(response.stated.may_be_cached.then_some(index));
     }
 

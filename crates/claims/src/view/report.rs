@@ -7,7 +7,11 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{AlsoShown, Finding, Reported, TlsReport, View};
-use crate::{ConsentItem, DocumentReport, IgnoredName, Selector, Threshold, error::Result, selector::Part};
+use crate::{
+    ConsentItem, DocumentReport, IgnoredName, Selector, Threshold,
+    error::{Change, Result},
+    selector::Part,
+};
 
 /// A stretch of text, or a gap: `{"text": "…"}` or `{"hidden": 12}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -58,6 +62,9 @@ pub struct Report {
     /// The names that the pages may have besides the template's. In a valid proof, amendments cover them all.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignored: Vec<IgnoredName>,
+    /// Those names in plain words, and in a verdict also any server's key that the template lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<Change>,
     /// The files that a template of version 3 shows whole. Their responses have no `body` here.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub documents: Vec<DocumentReport>,
@@ -229,6 +236,7 @@ impl View {
             chosen: BTreeMap::new(),
             template: None,
             ignored: Vec::new(),
+            changes: Vec::new(),
             documents: Vec::new(),
             sessions: Vec::new(),
             trust: None,

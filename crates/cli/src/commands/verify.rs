@@ -5,9 +5,13 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_proof::{Error, Kind, MAX_FILE, Policy, Verified, View, roughly, verify};
+use blindnotary_proof::{
+    Error, Form, Kind, MAX_FILE, Policy, Standing, Verified, View, roughly, template::shape::NewName, verify,
+};
+use blindnotary_trust::SecretKey;
 
 use crate::{
+    amendments::{self, Folder},
     expected::Expected,
     failure::{Failure, Party},
     files,
@@ -31,6 +35,10 @@ pub struct Args {
     /// Write the response's body here. All of it must be disclosed
     #[arg(long, value_name = "FILE")]
     body_out: Option<PathBuf>,
+    /// Ask about each change of the bank's page, and sign those that you accept with this online key. They go into the
+    /// folder that --amendment names
+    #[arg(long, value_name = "KEY", requires_all = ["template", "amendments"], conflicts_with_all = ["serve", "inspect"])]
+    amend_with: Option<PathBuf>,
     /// Also print each request and response, and who attested them
     #[arg(short = 'v', long)]
     verbose: bool,
@@ -58,15 +66,60 @@ pub fn refused(error: Error) -> Failure {
     }
     let failure = Failure::new(error.kind(), Party::Borrower, &error);
     let failure = if error.kind == Kind::Policy { failure.with("genuine", true) } else { failure };
+    let failure = if error.changes.is_empty() {
+        failure
+    } else {
+        failure.with("changes", serde_json::json!(error.changes))
+    };
     error.reason.into_iter().fold(failure, |failure, reason| failure.with("reason", reason))
+}
+
+/// Verifies a proof, and shows its changes if it is refused for them. If the officer accepts any, it is verified again.
+fn judge_amending(proof: &Path, args: &Args, output: &Output) -> Result<(Policy, Verified), Failure> {
+    let key =
+        args.amend_with.as_ref().map(|path| files::parse(path, "key", SecretKey::from_pem)).transpose()?;
+    let mut expected = args.expected.clone();
+    let folder = expected.amendments.iter().find(|path| !path.is_file()).filter(|_| key.is_some()).cloned();
+    if key.is_some() && (folder.is_none() || proof == Path::new("-")) {
+        return Err(Failure::usage("--amend-with needs a folder as --amendment, and the proof in a file"));
+    }
+    expected.amend_keys.extend(key.iter().map(|key| key.public().to_string()));
+    let load = || {
+        let mut expected = expected.clone();
+        expected.amendments.retain(|path| path.exists() || Some(path) != folder.as_ref());
+        expected.amendments = amendments::files_in(&expected.amendments)?;
+        Policy::from_options(&expected.load()?).map_err(Failure::usage)
+    };
+    let (policy, proof) = (load()?, files::read(proof, MAX_FILE)?);
+    let error = match verify(&proof, &policy, crate::now().as_millis() as u64) {
+        Ok(verified) => return Ok((policy, verified)),
+        Err(error) => error,
+    };
+    if key.is_some() || !output.is_json() {
+        error.changes.iter().for_each(|change| output.note(amendments::draw(change)));
+    }
+    let open = Vec::from_iter(error.changes.iter().filter(|it| it.standing == Standing::Open));
+    let (Some(key), Some(path), Form::Template(template), false) =
+        (&key, &folder, &policy.form, open.is_empty())
+    else {
+        return Err(refused(error));
+    };
+    let folder = Folder { path: path.clone(), template };
+    for change in open {
+        if amendments::ask(&format!("{} Accept that in every proof? [y/N]", change.sentence), output)? == "y"
+        {
+            folder.accept(&NewName { place: change.place.clone(), name: change.name.clone() }, key)?;
+        }
+    }
+    let policy = load()?;
+    judge(&proof, &policy).map(|verified| (policy, verified))
 }
 
 fn check(proof: &Path, args: &Args, output: &Output) -> Result<(), Failure> {
     if let Some(path) = &args.body_out {
         files::check_outputs(args.expected.paths().into_iter().chain([proof]), [path])?;
     }
-    let policy = Policy::from_options(&args.expected.load()?).map_err(Failure::usage)?;
-    let verified = judge(&files::read(proof, MAX_FILE)?, &policy)?;
+    let (policy, verified) = judge_amending(proof, args, output)?;
     let mut page = &verified.views()[0];
     if let Some(path) = &args.body_out {
         page = verified.page_of_body().map_err(|error| Failure::usage(error.about("--body-out")))?;

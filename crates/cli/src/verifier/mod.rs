@@ -1,5 +1,6 @@
 //! `verify --serve`: the command's checks as an HTTP service. It opens no connection of its own.
 
+mod amending;
 mod authorities;
 mod metrics;
 mod policies;
@@ -40,7 +41,7 @@ pub struct Args {
     /// Verify proofs that are posted over HTTP, until stopped. A port alone is on loopback. Without ADDR, on a free
     /// loopback port
     #[arg(long, value_name = "ADDR", num_args = 0..=1, default_missing_value = "0", value_parser = address)]
-    #[arg(conflicts_with_all = ["proof", "bind", "body_out"])]
+    #[arg(conflicts_with_all = ["proof", "bind", "arrived", "body_out"])]
     pub serve: Option<SocketAddr>,
     /// Hold each NAME.json in this folder as a template, for requests to name. Its amendments are NAME/*.json
     #[arg(long, value_name = "FOLDER", conflicts_with_all = ["proof", "template", "amendments", "url", "server"])]

@@ -25,6 +25,10 @@ paths:
           in: query
           description: NAME=TEXT, for each input that the template leaves to the application.
           schema: { type: array, items: { type: string, pattern: "=" } }
+        - name: arrived
+          in: query
+          description: When you received the proof, from your own records. Its age is judged as of then.
+          schema: { type: string, format: date-time }
       requestBody:
         description: The proof's file.
         required: true
@@ -58,6 +62,41 @@ paths:
           headers:
             Retry-After: { description: Seconds to wait., required: true, schema: { type: integer } }
           content: { application/json: { schema: { $ref: "#/components/schemas/Refusal" } } }
+  /v1/amendments:
+    parameters:
+      - { name: template, in: query, required: true, description: As for a proof., schema: { type: string } }
+    get:
+      operationId: accepted
+      summary: List the accepted changes of a template in `--templates`
+      security: [{ onlineKey: [] }]
+      responses: &amended
+        "200":
+          description: Every change that is accepted now.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes]
+                properties: { changes: { type: array, items: { $ref: "#/components/schemas/Change" } } }
+        default:
+          description: As for a proof, or 401 with the kind `unauthorized`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Refusal" } } }
+    post:
+      operationId: accept
+      summary: Accept a change
+      security: [{ onlineKey: [] }]
+      requestBody:
+        description: One of a refusal's `changes`.
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
+      responses: *amended
+    delete:
+      operationId: withdraw
+      summary: Withdraw a change
+      security: [{ onlineKey: [] }]
+      parameters:
+        - { name: id, in: query, required: true, description: The change's., schema: { type: string } }
+      responses: *amended
   /healthz:
     get:
       operationId: health
@@ -78,7 +117,28 @@ paths:
       responses:
         "200": { description: The metrics., content: { text/plain: { schema: { type: string } }, application/openmetrics-text: { schema: { type: string } } } }
 components:
+  securitySchemes:
+    onlineKey:
+      type: http
+      scheme: bearer
+      description: The middle line of the PEM file of a key that `--amend-key` names.
   schemas:
+    Change:
+      description: One way in which a proof's pages may depart from their template. The borrower supplies it, so escape it.
+      type: object
+      required: [place, name]
+      properties:
+        id: { type: string, description: The same for this change in every proof. }
+        place: { type: string }
+        name: { type: string }
+        sentence: { type: string, description: The change in plain words. }
+        before: { type: string, description: What the page has before it. }
+        old: { type: string, description: What the template expects there. }
+        new: { type: string, description: What the page has instead. }
+        after: { type: string, description: What the page has after it. }
+        markup: { type: string, description: "For an edit, its tags and texts." }
+        cautions: { type: array, items: { type: string }, description: What accepting it would take on trust. }
+        standing: { type: string, enum: [accepted, open, needs_probe, needs_template] }
     Refusal:
       type: object
       required: [valid, error]
@@ -90,6 +150,10 @@ components:
           description: >-
             The unmet expectation, such as `bind`, `age`, `changed`, `link`, `holder` or `revoked`. It is `open_template`
             if the template leaves part of a page unread, and the service wasn't started with `--allow-open-template`.
+        changes:
+          type: array
+          description: With the reason `changed`, each of the proof's changes, accepted or not.
+          items: { $ref: "#/components/schemas/Change" }
         error: { $ref: "#/components/schemas/Problem" }
     Problem:
       type: object
@@ -133,6 +197,7 @@ components:
               items:
                 type: object
                 properties: { place: { type: string }, name: { type: string } }
+            changes: { type: array, items: { $ref: "#/components/schemas/Change" }, description: Those in plain words. }
             documents:
               type: array
               description: The files that the template shows whole.

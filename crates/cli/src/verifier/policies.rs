@@ -2,18 +2,23 @@
 
 use std::{
     collections::HashMap,
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use blindnotary_proof::{Form, Policy, VerifyOptions, check_reference};
+use blindnotary_proof::{Form, Policy, VerifyOptions, check_reference, parse_arrival};
 use blindnotary_tls::Roots;
-use blindnotary_trust::Trust;
+use blindnotary_trust::{PublicKey, Trust};
 use parking_lot::Mutex;
 
 use super::{authorities::Authorities, watched::Watched};
-use crate::{deploy::authority::load_trust, expected::Expected, failure::Failure, files};
+use crate::{
+    amendments::{files_in, json_files},
+    deploy::authority::load_trust,
+    expected::Expected,
+    failure::Failure,
+    files,
+};
 
 /// What a request says about its application.
 #[derive(Default)]
@@ -22,6 +27,8 @@ pub struct Application {
     pub bind: Option<String>,
     /// A template's name in the folder.
     pub template: Option<String>,
+    /// When the lender received the proof.
+    pub arrived: Option<String>,
     /// The name and value of each of that template's inputs.
     pub values: Vec<(String, String)>,
 }
@@ -100,8 +107,15 @@ impl Policies {
         let roots = Roots::clone(&*self.authorities.roots().map_err(own_fault)?);
         let held = self.hold(template, &trust).map_err(own_fault)?;
         application.bind.as_deref().map_or(Ok(()), check_reference).map_err(Failure::usage)?;
-        let mut policy =
-            Policy { trust: trust.to_vec(), roots, bind: application.bind, ..Policy::clone(&held) };
+        let arrived_ms =
+            application.arrived.as_deref().map(parse_arrival).transpose().map_err(Failure::usage)?;
+        let mut policy = Policy {
+            trust: trust.to_vec(),
+            roots,
+            bind: application.bind,
+            arrived_ms,
+            ..Policy::clone(&held)
+        };
         match &mut policy.form {
             Form::Template(_) if policy.bind.is_none() => {
                 return Err(Failure::usage(
@@ -120,6 +134,18 @@ impl Policies {
             return Err(Failure::usage(format!("give the template's input as value={}=TEXT", input.name)));
         }
         Ok(policy)
+    }
+
+    /// Whether `key` is one of `--amend-key`.
+    pub fn is_amend_key(&self, key: &PublicKey) -> bool {
+        self.expected.amend_keys.iter().any(|text| text.parse().is_ok_and(|own: PublicKey| own == *key))
+    }
+
+    /// The file of the template with this name in the folder, and its policy.
+    pub fn named(&self, name: &str) -> Result<(PathBuf, Arc<Policy>), Failure> {
+        let file = self.template_file(Some(name))?.expect("a name gives a file");
+        let held = self.trust().and_then(|trust| self.hold(Some(file.clone()), &trust));
+        Ok((file, held.map_err(|failure| Failure::local("file", failure.message))?))
     }
 
     /// The lender always names the template. If the proof chose, a borrower could pick the easiest.
@@ -144,9 +170,8 @@ impl Policies {
         let watched = self.held.lock().entry(template.clone()).or_default().clone();
         let mut expected = Expected { template, ..self.expected.clone() };
         let beside = self.folder.as_ref().and(expected.template.as_ref()).map(|path| path.with_extension(""));
-        if let Some(folder) = beside.filter(|path| path.is_dir()) {
-            expected.amendments = json_files(&folder)?;
-        }
+        expected.amendments.extend(beside.filter(|path| path.is_dir()));
+        expected.amendments = files_in(&expected.amendments)?;
         watched.get(&expected.paths(), || {
             let options = VerifyOptions {
                 trust: trust.iter().map(|fleet| Trust::new(fleet.root()).to_json()).collect(),
@@ -160,12 +185,4 @@ impl Policies {
             Ok(Policy { trust: Vec::new(), bind: None, ..policy })
         })
     }
-}
-
-/// Each `NAME.json` in the folder that isn't hidden.
-fn json_files(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
-    let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let is_wanted = |name: &str| name.ends_with(".json") && !name.starts_with('.');
-    let entries = entries.map_err(|error| files::failure("read", folder, error))?.into_iter();
-    Ok(entries.filter(|it| it.file_name().to_str().is_some_and(is_wanted)).map(|it| it.path()).collect())
 }

@@ -20,6 +20,7 @@ use tokio::{
 };
 
 use super::{
+    amending,
     metrics::Metrics,
     policies::{Application, Policies},
 };
@@ -66,11 +67,14 @@ pub fn routes(policies: Policies, limits: Limits) -> Router {
     let free = places.clone();
     let registry = metrics.registry(policies.clone(), move || limits.requests - free.available_permits());
     let service = Service { policies: policies.clone(), metrics, limits, jobs, places, memory };
+    let amendments =
+        get(amending::answer).post(amending::answer).delete(amending::answer).with_state(policies.clone());
     let ready = move || block_in_place(|| policies.check_shared_files()).map_err(|failure| failure.message);
     let description = ([(header::CONTENT_TYPE, "application/yaml")], include_str!("openapi.yaml"));
     Router::new()
         .route("/v1/verify", post(answer))
         .with_state(Arc::new(service))
+        .route("/v1/amendments", amendments)
         .route("/openapi.yaml", get(description))
         .merge(probes(Arc::new(registry), ready))
         .fallback(async || {
@@ -141,20 +145,26 @@ impl Service {
     }
 }
 
-/// Reads a query. An unknown or repeated name is an error, since the caller may have meant it as a check.
-fn application(query: &str) -> Result<Application, Failure> {
+/// Each name of a query, and its value.
+pub fn query_pairs(query: &str) -> Result<Vec<(String, String)>, Failure> {
     // A lossy decoder would make two references one.
     let decode = |text: &str| {
         let decoded = percent_decode_str(&text.replace('+', " ")).decode_utf8().map(String::from);
         decoded.map_err(|_| Failure::usage("the query isn't UTF-8"))
     };
+    let pairs =
+        query.split('&').filter(|pair| !pair.is_empty()).map(|it| it.split_once('=').unwrap_or((it, "")));
+    pairs.map(|(name, text)| Ok((decode(name)?, decode(text)?))).collect()
+}
+
+/// Reads a query. An unknown or repeated name is an error, since the caller may have meant it as a check.
+fn application(query: &str) -> Result<Application, Failure> {
     let mut application = Application::default();
-    for pair in query.split('&').filter(|pair| !pair.is_empty()) {
-        let (name, text) = pair.split_once('=').unwrap_or((pair, ""));
-        let (name, text) = (decode(name)?, decode(text)?);
+    for (name, text) in query_pairs(query)? {
         let earlier = match &*name {
             "bind" => application.bind.replace(text),
             "template" => application.template.replace(text),
+            "arrived" => application.arrived.replace(text),
             "value" => {
                 let (input, value) =
                     text.split_once('=').ok_or_else(|| Failure::usage("a value is NAME=TEXT"))?;
@@ -163,7 +173,7 @@ fn application(query: &str) -> Result<Application, Failure> {
             }
             _ => {
                 return Err(Failure::usage(format!(
-                    "the query takes bind, template and value, and not {name:?}"
+                    "the query takes bind, template, value and arrived, and not {name:?}"
                 )));
             }
         };
@@ -178,9 +188,10 @@ fn busy(cause: &str) -> Failure {
     Failure::local("busy", format!("the service is busy: {cause}"))
 }
 
-fn refusal(mut failure: Failure) -> Response {
+pub fn refusal(mut failure: Failure) -> Response {
     let status = match failure.kind {
         "usage" => StatusCode::BAD_REQUEST,
+        "unauthorized" => StatusCode::UNAUTHORIZED,
         "not_found" => StatusCode::NOT_FOUND,
         "timeout" => StatusCode::REQUEST_TIMEOUT,
         "too_long" => StatusCode::PAYLOAD_TOO_LARGE,
@@ -199,6 +210,6 @@ fn refusal(mut failure: Failure) -> Response {
     (retry_after, json(status, failure.with("valid", false).to_json().to_string().into())).into_response()
 }
 
-fn json(status: StatusCode, body: Vec<u8>) -> Response {
+pub fn json(status: StatusCode, body: Vec<u8>) -> Response {
     (status, [(header::CONTENT_TYPE, "application/json")], body).into_response()
 }

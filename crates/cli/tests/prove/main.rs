@@ -4,6 +4,7 @@
 #![recursion_limit = "256"]
 
 mod advice;
+mod amendments;
 mod applications;
 mod authoring;
 mod bound;

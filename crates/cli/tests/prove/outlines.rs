@@ -72,13 +72,10 @@ fn a_page_with_more_is_proved_with_consent_and_is_changed_until_it_is_amended() 
     assert!(!stage.proof_holds(&stage.login.savings));
 
     assert_eq!(stage.verify_plainly(&[]).json(1)["reason"], "changed");
-    let Value::Array(ignored) = stage.verify_plainly(&["--inspect"]).ok()["ignored"].take() else {
+    let Value::Array(ignored) = stage.verify_plainly(&["--inspect"]).ok()["changes"].take() else {
         panic!("no edit")
     };
-    assert_eq!(
-        [&ignored[0]["edit"]["before"], &ignored[0]["edit"]["after"]],
-        ["Checking, USD", "Recent activity"]
-    );
+    assert_eq!([&ignored[0]["before"], &ignored[0]["after"]], ["Checking, USD {funds}", "Recent activity"]);
     let [place, name] = ["place", "name"].map(|key| ignored[0][key].as_str().unwrap().to_owned());
     stage.write("amendment.json", &Amendment::sign(&template, [NewName { place, name }], &author).to_json());
     assert_eq!(stage.verify_plainly(&["--amendment", "amendment.json"]).ok()["valid"], true);

@@ -230,12 +230,11 @@ fn no_command_overwrites_one_of_its_inputs() {
 }
 
 #[test]
-fn an_amendment_needs_the_templates_key_and_a_name_that_is_new() {
+fn an_amendment_needs_a_name_that_is_new() {
     let desk = Desk::drafted();
     let amend = |ignore: &str| {
         desk.run(&format!("amend t.json --ignore /requests/0/json{ignore} --key key -o a.json"))
     };
-    amend("=tier:null").refused(1, "signed by one key");
     desk.run("sign t.json --key key").ok();
     amend("/accounts/0=kind:null").refused(1, "can't be a new name");
     amend("/nowhere=tier:null").refused(1, "can't be a new name");
@@ -243,7 +242,7 @@ fn an_amendment_needs_the_templates_key_and_a_name_that_is_new() {
     assert_eq!(desk.read("a.json"), None);
     amend("=tier:null").ok();
     let amendment = Amendment::parse(&desk.read("a.json").unwrap()).unwrap();
-    amendment.check(&Template::parse(&desk.read("t.json").unwrap()).unwrap()).unwrap();
+    amendment.check(&Template::parse(&desk.read("t.json").unwrap()).unwrap(), &[]).unwrap();
     assert_eq!(json!(amendment.names()), json!([{"place": "/requests/0/json", "name": "tier:null"}]));
 }
 

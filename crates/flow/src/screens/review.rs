@@ -78,12 +78,23 @@ impl Disclosure {
         blocks
     }
 
-    /// The items that need consent: those that could be a login, and the others.
-    fn codes_and_extras(&self) -> [Vec<Row>; 2] {
-        let may_be_login = |item: &&ConsentItem| matches!(item.kind, ConsentKind::Code | ConsentKind::Sent);
-        let row = |item: &ConsentItem| Row::new(Foreign.of(capitalized(&item.about)), Foreign.of(&item.text));
-        let (codes, extras) = self.needs_consent.iter().partition::<Vec<_>, _>(may_be_login);
-        [codes, extras].map(|items| items.into_iter().map(row).collect())
+    /// The items that need consent: those that could be a login, the page's changes, and the others.
+    fn consent_rows(&self) -> [Vec<Row>; 3] {
+        let mut rows = [const { Vec::new() }; 3];
+        for item in &self.needs_consent {
+            let row = |about: &str, text: &str| Row::new(Foreign.of(capitalized(about)), Foreign.of(text));
+            match (item.kind, item.about.strip_prefix("that your page ")) {
+                (ConsentKind::Code | ConsentKind::Sent, _) => rows[0].push(row(&item.about, &item.text)),
+                (ConsentKind::Edit | ConsentKind::Extra, Some(change)) => {
+                    rows[1].push(row("your page", &capitalized(change)));
+                    // The sentence has every word, but no attribute.
+                    let has_more = item.kind == ConsentKind::Edit && item.text.contains('=');
+                    rows[1].extend(has_more.then(|| row("in the page's own code", &item.text)));
+                }
+                _ => rows[2].push(row(&item.about, &item.text)),
+            }
+        }
+        rows
     }
 }
 
@@ -98,7 +109,7 @@ fn said_elsewhere(template: &Template) -> Vec<String> {
 impl Names {
     pub fn review(&self, disclosure: &Disclosure, is_repeated: bool) -> Screen {
         let Self { market, bank, .. } = self;
-        let [codes, mut extras] = disclosure.codes_and_extras();
+        let [codes, changes, mut extras] = disclosure.consent_rows();
         extras.splice(..0, disclosure.constants.clone());
         let has_codes = !codes.is_empty();
         let mut blocks = Vec::new();
@@ -114,6 +125,14 @@ impl Names {
             extension: it.extension.clone(),
             base64: it.base64.clone(),
         }));
+        if !changes.is_empty() {
+            let why = Block::text(format!(
+                "You can still share it. {market} will also see each difference below, and may take a little longer \
+                 to decide."
+            ));
+            let title = format!("Your bank's page isn't quite as {market} expects");
+            blocks.push(Block::notice(Tone::Plain, title, vec![why, Block::rows(RowsKind::Extras, changes)]));
+        }
         if !extras.is_empty() {
             let title = format!("By sharing, you agree that {market} also learns");
             blocks.push(Block::notice(Tone::Plain, title, vec![Block::rows(RowsKind::Extras, extras)]));

@@ -49,6 +49,16 @@ fn a_press_on_a_preview_whose_proof_fails_doesnt_count_for_the_next() {
 }
 
 #[test]
+fn each_change_of_the_page_is_told_apart_from_what_the_template_asks() {
+    let mut finished = proof_of("Ann");
+    let (about, text) = (r#"that your page adds "Frozen""#.into(), "<b title=Eve>Frozen</b>".into());
+    finished.disclosure.needs_consent.push(ConsentItem { kind: ConsentKind::Edit, about, text });
+    let mut sim = Sim::proving();
+    sim.hear(News::Ended(Ok(finished))).says("isn't quite as").says("Adds").says("title=Eve");
+    assert_eq!(sim.press("Share").deliveries().len(), 1);
+}
+
+#[test]
 fn a_code_that_may_be_a_login_is_shared_only_with_its_box_ticked() {
     for (kind, needs_tick) in
         [(ConsentKind::Code, true), (ConsentKind::Sent, true), (ConsentKind::Extra, false)]

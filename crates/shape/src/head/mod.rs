@@ -145,6 +145,16 @@ impl Head {
         true
     }
 
+    /// Frees the header `new`, if this is its place. It then can't be taken for a cache's report.
+    pub fn free(&mut self, new: &NewName) -> bool {
+        let is_name = |byte: u8| is_in_name(byte) && !byte.is_ascii_uppercase();
+        let is_freed = new.place == pointer(&self.place, "head")
+            && !new.name.is_empty()
+            && new.name.bytes().all(is_name);
+        self.named.extend(is_freed.then(|| new.name.clone()));
+        is_freed
+    }
+
     /// The headers that the author holds to a text, by their places.
     pub fn constants(&self) -> impl Iterator<Item = (String, String)> {
         self.rules.iter().filter_map(|rule| match &rule.expects {

@@ -55,13 +55,11 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
     write_json(dir, "extension.json", &extension)?;
     make(&checkout, dir, "extension", &["extension.json", "extension"])?;
     let fleet_and_bank = ["--fleet", "Ledgerlight=trust.json", "--test-authority", "ca.pem"];
-    let key_and_page = ["--template-key", &key.public().to_string(), "-o", "lender.html"];
-    make(
-        &checkout,
-        dir,
-        "lender",
-        &[&fleet_and_bank[..], &["--allow-open-template"], &key_and_page].concat(),
-    )?;
+    let online_key = SecretKey::generate();
+    files::write_secret(&dir.join("amend.key"), online_key.to_pem().as_bytes())?;
+    let [offline, online] = [&key, &online_key].map(|key| key.public().to_string());
+    let key_and_page = ["--template-key", &offline, "--amend-key", &online, "-o", "lender.html"];
+    make(&checkout, dir, "lender", &[&fleet_and_bank[..], &key_and_page].concat())?;
     let site = json!({
         "origin": origin,
         "port": port,
@@ -73,6 +71,7 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
         "install": { "chromium": "extension/chromium-1.0.zip", "firefox": "extension/firefox-1.0.zip" },
         "data": "applications",
         "officerPassword": PASSWORD,
+        "amendKey": "amend.key",
         "testAuthority": "ca.pem",
     });
     let _site = Site::start(&checkout, &write_json(dir, "ledgerlight.json", &site)?)?;
@@ -84,6 +83,7 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
         "officer_password": PASSWORD,
         "bank": bank.url("/login"),
         "template_key": key.public(),
+        "amend_key": online_key.public(),
         "notaries": fleet.notaries,
         "relays": fleet.relays,
         "relay": fleet.relays.first(),

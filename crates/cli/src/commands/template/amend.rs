@@ -5,62 +5,130 @@ use std::{
     path::PathBuf,
 };
 
+use blindnotary_client::{Error, Target};
 use blindnotary_draft::{check_amendment, without_bounds};
 use blindnotary_proof::{
-    Amendment, Pages, Template,
-    template::shape::{NewName, Offer},
+    Amendment, Pages, Template, amend,
+    template::{
+        amendment::new_key,
+        shape::{NewName, Offer},
+    },
 };
+use blindnotary_tls::ServerName;
 use blindnotary_trust::SecretKey;
 use serde_json::json;
 
 use crate::{
+    amendments::{Folder, describe_all, draw},
     failure::Failure,
     files,
-    output::{Output, escape},
+    output::Output,
+    resolve::ServerArgs,
 };
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The signed template
+    /// The template. Its amendments are in the folder of the same name, without .json
     file: PathBuf,
-    /// A new key, class or word, after its place, as `verify` and `template try` give them. Check on a real page that it changes no field's meaning
-    #[arg(long, value_name = "PLACE=NAME", required = true, value_parser = super::name_and_value)]
+    /// Accept this change, as `verify --json` gives it. In an edit, {text} and {digits} stand for what differs between customers
+    #[arg(long, value_name = "PLACE=NAME", requires = "key", value_parser = super::name_and_value)]
     ignore: Vec<(String, String)>,
+    /// Connect to the bank, and accept the key of its renewed certificate. That takes the key which signed the template
+    #[arg(long, requires = "key")]
+    probe: bool,
+    /// Withdraw the change with this id
+    #[arg(long, value_name = "ID", requires = "key", conflicts_with = "amendment")]
+    withdraw: Vec<String>,
     /// Check the amendment against a customer's saved page. Give one for each request, and then any later pages
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "ignore")]
     response: Vec<PathBuf>,
     /// Names that change nothing, though only some of that page's rows have them
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "response")]
     free: Vec<String>,
-    /// The key that signed the template
+    /// Your online key for amendments, or the key that signed the template
     #[arg(long, value_name = "KEY")]
-    key: PathBuf,
-    /// Where to write the amendment
-    #[arg(short = 'o', long = "output", value_name = "FILE")]
-    amendment: PathBuf,
+    key: Option<PathBuf>,
+    /// Write one amendment here, and nothing to the folder
+    #[arg(short = 'o', long = "output", value_name = "FILE", requires = "key")]
+    amendment: Option<PathBuf>,
+    #[command(flatten)]
+    server: ServerArgs,
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
-    files::check_outputs([&args.file, &args.key].into_iter().chain(&args.response), [&args.amendment])?;
-    let key = files::parse(&args.key, "key", SecretKey::from_pem)?;
+    files::check_outputs([&args.file].into_iter().chain(&args.key).chain(&args.response), &args.amendment)?;
     let template = super::read_shaped(&args.file)?;
-    let names = BTreeSet::from_iter(args.ignore.into_iter().map(|(place, name)| NewName { place, name }));
-    let shape = template.shape().expect("the template has a shape");
-    shape.ignoring(&names).map_err(|error| Failure::local("template", error))?;
-    if !args.response.is_empty() {
-        check_on_pages(&template, &names, &args.response, &args.free)?;
+    let folder = Folder::beside(&args.file, &template);
+    let mut written = None;
+    if let Some(path) = &args.key {
+        let key = files::parse(path, "key", SecretKey::from_pem)?;
+        let amendment = sign(&args, &template, &key)?;
+        if template.check_signature(&[key.public()]).is_err() {
+            output.note(format_args!(
+                "This key didn't sign the template, so `verify` needs --amend-key {}",
+                key.public()
+            ));
+        }
+        args.withdraw.iter().try_for_each(|id| folder.withdraw(id, &key))?;
+        match &args.amendment {
+            Some(path) => files::write(path, written.insert(amendment).to_json().as_bytes())?,
+            None => {
+                let add =
+                    |name: &NewName| folder.add(name, &Amendment::sign(&template, [name.clone()], &key));
+                amendment.names().iter().try_for_each(add)?;
+            }
+        }
     }
-    let amendment = Amendment::sign(&template, names.clone(), &key);
-    amendment.check(&template).map_err(|error| Failure::local("template", error))?;
-    files::write(&args.amendment, amendment.to_json().as_bytes())?;
-    let lines =
-        names.iter().map(|new| format!("\n  {}", escape(&format!("{:?} at {}", new.name, new.place))));
-    let text = format!(
-        "Wrote {}. With `verify --amendment`, a proof is valid though its page has:{}",
-        args.amendment.display(),
-        String::from_iter(lines)
-    );
-    output.result(&json!({ "wrote": args.amendment, "ignore": names }), text)
+    let changes =
+        written.as_ref().map_or_else(|| folder.accepted(), |it| describe_all(&template, [it].into_iter()))?;
+    let path = args.amendment.as_ref().unwrap_or(&folder.path);
+    let drawn = String::from_iter(changes.iter().map(|it| draw(it) + "\n"));
+    let text =
+        format!("{drawn}Changes that `verify --amendment {}` accepts: {}.", path.display(), changes.len());
+    let names = Vec::from_iter(changes.iter().map(|it| json!({ "place": it.place, "name": it.name })));
+    output.result(&json!({ "wrote": path, "ignore": names, "changes": changes }), text)
+}
+
+/// One amendment of all that the flags accept.
+fn sign(args: &Args, template: &Template, key: &SecretKey) -> Result<Amendment, Failure> {
+    let refused = |error| Failure::local("template", error);
+    let names = Vec::from_iter(args.ignore.iter().cloned().map(|(place, name)| NewName { place, name }));
+    let mut names = amend(template, &names, key).map_err(refused)?.names().clone();
+    if !args.response.is_empty() {
+        check_on_pages(template, &names, &args.response, &args.free)?;
+    }
+    if args.probe {
+        names.extend(renewed_keys(template, &args.server)?);
+    }
+    let amendment = Amendment::sign(template, names, key);
+    amendment.check(template, &[key.public()]).map_err(refused)?;
+    Ok(amendment)
+}
+
+/// The keys that the bank's servers have now, and that the template lacks. A proof's word won't do: it may be a sandbox's.
+fn renewed_keys(template: &Template, server: &ServerArgs) -> Result<Vec<NewName>, Failure> {
+    let (roots, platform) = (server.roots()?, server.platform());
+    let mut names = Vec::new();
+    for (index, request) in template.requests().iter().enumerate() {
+        let name: ServerName = request.host().parse().map_err(Error::from)?;
+        let (pins, port, only_tls13) = (request.certificate(), request.port(), request.requires_tls13());
+        let target = Target {
+            name: &name,
+            port,
+            roots: &roots,
+            intermediates: pins.intermediates(),
+            only_tls13,
+            named_mode: None,
+        };
+        let probing = async { Ok(target.probe(&platform, crate::now().as_millis() as u64).await?) };
+        let details = crate::block_on(probing)?;
+        pins.check_names(&details.names).map_err(|error| Failure::local("template", error))?;
+        names.extend((!pins.allows_key(&details.key_sha256)).then(|| new_key(index, &details.key_sha256)));
+    }
+    match names.is_empty() {
+        true => Err(Failure::local("template", "the bank's servers have no key that the template lacks")),
+        false => Ok(names),
+    }
 }
 
 /// Fails unless the saved pages have each of `names`, need no other, and set no rows apart by one that isn't `accepted`.

@@ -5,6 +5,7 @@ mod customers;
 mod draft;
 mod new;
 mod questions;
+mod revise;
 mod trial;
 mod upgrade;
 
@@ -75,8 +76,14 @@ enum Command {
         #[arg(short = 'o', long = "output", value_name = "FILE")]
         filled: PathBuf,
     },
-    /// Sign that some keys, classes or words which a bank has added change nothing, so that proofs with them are valid
+    /// List, add or withdraw the changes of a bank's pages that are accepted
+    ///
+    /// To accept those of one proof, use `verify --amend-with`.
     Amend(amend::Args),
+    /// Write a template's amendments into a new template, so that its borrowers' proofs are no longer changed
+    ///
+    /// It asks about each change, since every borrower gets the new template's text.
+    Revise(revise::Args),
     /// Turn a template of version 1 or 2 into a draft of version 3
     Upgrade(upgrade::Args),
     /// Print the JSON Schema of templates
@@ -88,6 +95,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         Command::New(args) => new::run(&args, output),
         Command::Draft(args) => draft::run(&args, output),
         Command::Amend(args) => amend::run(args, output),
+        Command::Revise(args) => revise::run(args, output),
         Command::Upgrade(args) => upgrade::run(&args, output),
         Command::Try(args) => trial::run(&args, output),
         Command::Check { file } => {

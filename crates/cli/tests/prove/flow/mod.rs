@@ -396,7 +396,7 @@ async fn a_shape_is_asked_recognised_reviewed_and_reported() {
         assert!(host.consent.contains(words), "{}", host.consent);
     }
     assert_eq!(host.reach(Review).await.values(), ["Ann Archer", "Is at least 5,000.00"]);
-    host.says("A name that your page has and the template doesn't know").share(&scene.stage).await;
+    host.says("isn't quite as").share(&scene.stage).await;
     assert_eq!(scene.inspect()["ignored"][0]["name"], "offer");
 
     let mut host = apply(r#"{"name":"Bob Barnes","currency":"USD","balance":10.25}"#).await;

@@ -1,5 +1,6 @@
 //! Proofs of format 5: honest borrowers, and those who state what they like and prove as much of it as is true.
 
+mod amendments;
 mod bounds;
 mod caches;
 mod changes;

@@ -67,9 +67,9 @@ pub struct Placed {
     pub words: String,
     /// Likewise the texts of `old`.
     pub old_words: String,
-    /// The outline's last text before it that has a word, with its holes in braces.
+    /// The outline's texts before it, back to one that has a word. Holes are in braces, so a field beside it shows.
     pub before: String,
-    /// Likewise the first after it.
+    /// Likewise those after it.
     pub after: String,
     /// Whether it is in a kind of row that has fields.
     pub is_in_counted_row: bool,
@@ -194,12 +194,14 @@ impl Outline {
         let (start, end) = (spot.offset(), spot.offset() + old.len());
         let own = Vec::from_iter(tokens(&self.written.root).filter(|token| token.reads == Reads::Text));
         let [first, last] = [start, end].map(|offset| own.partition_point(|token| token.offset < offset));
-        let said =
-            |token: &&Token| token.pieces().any(|it| it.hole().is_none()).then(|| words(&token.parts[0]));
+        let is_said = |token: &&Token| token.pieces().any(|it| it.hole().is_none());
+        let from = own[..first].iter().rposition(is_said).unwrap_or(0);
+        let to = own[last..].iter().position(is_said).map_or(own.len(), |at| last + at + 1);
+        let said = |tokens: &[&Token]| Vec::from_iter(tokens.iter().map(|it| words(&it.parts[0]))).join(" ");
         let placed = Placed {
-            old_words: Vec::from_iter(own[first..last].iter().map(|token| words(&token.parts[0]))).join(" "),
-            before: own[..first].iter().rev().find_map(said).unwrap_or_default(),
-            after: own[last..].iter().find_map(said).unwrap_or_default(),
+            old_words: said(&own[first..last]),
+            before: said(&own[from..first]),
+            after: said(&own[last..to]),
             edit: edit.clone(),
             line: self.line(spot.offset()),
             old: old.to_owned(),

@@ -1,0 +1,117 @@
+//! A folder of a template's amendments, to which an officer adds one change at a time.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use blindnotary_proof::{
+    Amendment, Change, Standing, Template, amend, describe_change,
+    template::{amendment::id_of, shape::NewName},
+};
+use blindnotary_trust::SecretKey;
+
+use crate::{failure::Failure, files, output::escape};
+
+pub struct Folder<'a> {
+    pub path: PathBuf,
+    pub template: &'a Template,
+}
+
+impl<'a> Folder<'a> {
+    /// `NAME/`, for the template in the `file` `NAME.json`.
+    pub fn beside(file: &Path, template: &'a Template) -> Self {
+        Self { path: file.with_extension(""), template }
+    }
+
+    /// Signs that the pages may have this change.
+    pub fn accept(&self, name: &NewName, key: &SecretKey) -> Result<(), Failure> {
+        self.add(name, &amend(self.template, std::slice::from_ref(name), key).map_err(Failure::usage)?)
+    }
+
+    /// Stores the `amendment` of this one change. Each has a file of its own, so two officers can't undo each other.
+    pub fn add(&self, name: &NewName, amendment: &Amendment) -> Result<(), Failure> {
+        fs::create_dir_all(&self.path).map_err(|error| files::failure("create", &self.path, error))?;
+        files::write(&self.path.join(format!("{}.json", id_of(name))), amendment.to_json().as_bytes())
+    }
+
+    fn amendments(&self) -> Result<Vec<(PathBuf, Amendment)>, Failure> {
+        let paths = if self.path.exists() { json_files(&self.path)? } else { Vec::new() };
+        paths
+            .into_iter()
+            .map(|path| Ok((path.clone(), files::parse(&path, "amendment", Amendment::parse)?)))
+            .collect()
+    }
+
+    /// Every change that its files list.
+    pub fn accepted(&self) -> Result<Vec<Change>, Failure> {
+        describe_all(self.template, self.amendments()?.iter().map(|it| &it.1))
+    }
+
+    /// Withdraws the change with this `id`. Each file that had it gets the ending `.withdrawn`, and `key` signs that
+    /// file's other changes anew.
+    pub fn withdraw(&self, id: &str, key: &SecretKey) -> Result<(), Failure> {
+        let mut listing = self.amendments()?;
+        listing.retain(|(_, it)| it.names().iter().any(|name| id_of(name) == id));
+        if listing.is_empty() {
+            return Err(Failure::local("not_found", format!("no amendment has the change {id:?}")));
+        }
+        for (path, amendment) in listing {
+            // A crash before the rename leaves the change accepted, and loses no other.
+            let mut others = amendment.names().iter().filter(|name| id_of(name) != id);
+            others.try_for_each(|name| self.accept(name, key))?;
+            let renamed = fs::rename(&path, path.with_extension("withdrawn"));
+            renamed
+                .and_then(|()| sync(&self.path))
+                .map_err(|error| files::failure("rename", &path, error))?;
+        }
+        Ok(())
+    }
+}
+
+/// Windows can't sync a folder.
+fn sync(folder: &Path) -> io::Result<()> {
+    if cfg!(unix) { fs::File::open(folder)?.sync_all() } else { Ok(()) }
+}
+
+/// The changes that these amendments accept, each once.
+pub fn describe_all<'a>(
+    template: &Template,
+    amendments: impl Iterator<Item = &'a Amendment>,
+) -> Result<Vec<Change>, Failure> {
+    let names = std::collections::BTreeSet::from_iter(amendments.flat_map(Amendment::names));
+    let describe = |name| describe_change(template, name).map_err(|error| Failure::local("template", error));
+    names.into_iter().map(|name| Ok(Change { standing: Standing::Accepted, ..describe(name)? })).collect()
+}
+
+/// A change in its place, for a terminal.
+pub fn draw(change: &Change) -> String {
+    let Change { id, sentence, before, old, new, after, markup, cautions, standing, .. } = change;
+    let lines = [("    ", before), ("  - ", old), ("  + ", new), ("    ", after), ("  Markup: ", markup)];
+    let lines =
+        lines.into_iter().filter(|(_, text)| !text.is_empty()).chain(cautions.iter().map(|it| ("  ", it)));
+    let lines = String::from_iter(lines.map(|(mark, text)| format!("\n{mark}{}", escape(text))));
+    let state = if *standing == Standing::Accepted { "Accepted" } else { "Change" };
+    format!("{state} {id}\n  {sentence}{lines}\n")
+}
+
+/// `paths`, with each folder's amendments in its place.
+pub fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>, Failure> {
+    let inside = |path: &PathBuf| if path.is_dir() { json_files(path) } else { Ok(vec![path.clone()]) };
+    Ok(paths.iter().map(inside).collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+/// Each `NAME.json` in the folder that isn't hidden.
+pub fn json_files(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
+    let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let is_wanted = |name: &str| name.ends_with(".json") && !name.starts_with('.');
+    let entries = entries.map_err(|error| files::failure("read", folder, error))?.into_iter();
+    Ok(entries.filter(|it| it.file_name().to_str().is_some_and(is_wanted)).map(|it| it.path()).collect())
+}
+
+/// Asks a `question` on standard error, and gives the line that answers it.
+pub fn ask(question: &str, output: &crate::output::Output) -> Result<String, Failure> {
+    output.note(question);
+    let line = io::stdin().lines().next().and_then(Result::ok);
+    line.map(|line| line.trim().to_lowercase()).ok_or_else(|| Failure::usage("a question got no answer"))
+}
