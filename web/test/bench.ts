@@ -1,142 +1,175 @@
-// Times the borrower's flow through the shaped link of the native benchmark. Each run has a new browser.
+// Times what borrowers run, with templates, through the shaped link of the native benchmark, and prints one table.
+// Each run has a new browser, so nothing is compiled beforehand. Every proof is verified.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { loadavg } from "node:os";
 import { join } from "node:path";
-import { pathToFileURL } from "node:url";
-import { parseArgs } from "node:util";
 import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
+import { gzipSync } from "node:zlib";
 
-import { type Brand, Browser, byName, choose, delayLogin, logIn, press, see, type } from "./browser.js";
-import { begin, LOAN, Market } from "./market.js";
-import { start, startDemo, stopAll, until } from "./stage.js";
+import * as blindnotary from "blindnotary";
+
+import { BenchBank, LOGIN, type Page } from "./bench-bank.js";
+import { BRANDS, Browser, byName, control, press, see } from "./browser.js";
+import { begin, FLOW, LOAN, Market, request, startRelay } from "./market.js";
+import { ENTRY, servePackage } from "./package-site.js";
+import { peaks } from "./peaks.js";
+import { start, startDemo, stopAll, until, web } from "./stage.js";
+import { throttled } from "./throttle.js";
 
 const { values: flags } = parseArgs({
   options: {
-    runs: { type: "string", default: "5" },
+    runs: { type: "string", default: "3" },
     /** Mbit/s up and down, and the round trip in milliseconds. */
     link: { type: "string", default: "20/100/40" },
-    browser: { type: "string", default: "chromium" },
-    /** How long the borrower takes to log in. */
-    "login-seconds": { type: "string", default: "8" },
-    /** How long the bank takes to check the login, which is the handshakes' lead. Only Chromium can be given one. */
-    lead: { type: "string", default: "1.5" },
-    /** Runs only the cases whose names have this. */
+    /** How long the borrower takes over the password. */
+    "login-seconds": { type: "string", default: "4" },
+    /** Runs only the rows whose names match this. */
     only: { type: "string", default: "" },
-    /** Bytes in the account page of the last two cases. */
-    page: { type: "string", default: "32768" },
+    /** The templates' version. Release 0.5.0 needs 3. */
+    version: { type: "string", default: "4" },
   },
 });
-const brand = flags.browser as Brand;
+
+const version = Number(flags.version);
 
 const demo = await startDemo();
 const market = await Market.start(demo);
-const extension = join(market.makeExtension("bench"), brand);
+const extensions = market.makeExtension("bench");
+const packageSite = await servePackage();
+const [anyTls, onlyTls13] = [await BenchBank.start(demo, "TLSv1.2"), await BenchBank.start(demo, "TLSv1.3")];
 
 // The notaries and the relay share the one link.
-const shaper = start("examples/shape", flags.link, new URL(demo.relay).host, ...demo.notaries);
+const unshaped = new URL(await startRelay(demo, [anyTls.site, onlyTls13.site])).host;
+const shaper = start("examples/shape", flags.link, unshaped, ...demo.notaries);
 const [relay, ...notaries] = await shaper.next<string[]>();
+const fleet = { notaries: notaries.map(byName), relays: [`ws://${relay}`] };
 
-const large = {
-  url: new URL(`/api/accounts?size=${flags.page}`, demo.bank).href,
-  headers: { Cookie: "session={{session}}" },
-  content_type: "application/json",
-  json: {
-    name: "{holder}",
-    branch: "{value}",
-    transactions: "{skip}",
-    accounts: [{ number: "{value}", type: "checking", currency: "USD", balance: "{balance}" }],
-  },
-  lists: { "/accounts": { take: "one" } },
-};
-const fields = { holder: { type: "name", show: true }, balance: { type: "amount", like: "1234.56", at_least: "5000" } };
-const inHtml = {
-  url: new URL(`/account?size=${flags.page}`, demo.bank).href,
-  headers: large.headers,
-  content_type: "text/html",
-  outline: [
-    '<!doctype html><html lang="en"><head>{skip}</head><body><header>{text}</header><main>',
-    '<h1 id="name">{holder}</h1><p>{skip}</p><p>Checking, USD<br><b id="balance">{balance}</b></p><p>{skip}</p>',
-    "<h2>Recent activity</h2><table>{skip}</table></main></body></html>",
-  ],
-};
-const cases = {
-  "single-page site, two requests": demo.read("harbor-app.json"),
-  "plain HTML, one request": demo.read("harbor-classic.json"),
-  [`${flags.page} bytes of JSON`]: market.sign({ login: demo.bank, requests: [large], fields }),
-  [`${flags.page} bytes of HTML`]: market.sign({ login: demo.bank, requests: [inHtml], fields }),
-};
-
-const results = new Map<string, number[]>();
-
-function record(name: string, value: number): void {
-  results.set(name, [...(results.get(name) ?? []), value]);
+interface Case {
+  time: (browser: Browser, template: string, it: Case) => Promise<{ seconds: number; proof: Uint8Array }>;
+  bank: BenchBank;
+  page: Page;
+  /** Runs the whole browser this many times slower, as on a weak device. */
+  slowdown?: number;
 }
 
-function traffic(): Promise<{ up: number; down: number }> {
-  shaper.child.stdin.write("\n");
-  return shaper.next();
+function slowed<T>({ driver }: Browser, { slowdown = 1 }: Case, work: () => Promise<T>): Promise<T> {
+  return throttled(driver.process()!.pid!, slowdown, work);
 }
 
-/** Notes when a page first says these words, by the page's own clock. */
-const stopwatch = (words: string) => `new MutationObserver(() => {
-  if (document.querySelector("main").textContent.includes(${JSON.stringify(words)})) window.shownAt ??= Date.now();
-}).observe(document.body, { childList: true, subtree: true })`;
+/** The package on an ordinary page, which has no threads: from its import to the proof. */
+const onPage: Case["time"] = async (browser, template, it) => {
+  const page = await browser.open(packageSite);
+  const options = {
+    config: demo.read("client.toml"),
+    notaries: fleet.notaries,
+    relay: fleet.relays,
+    cacert: demo.read("ca.pem"),
+    bind: LOAN,
+    login: { vars: { id: LOGIN } },
+    allow: ["harbor.test", "reads"],
+    willReview: true,
+  };
+  const prove = async (entry: string, template: string, options: blindnotary.TemplateOptions) => {
+    const started = performance.now();
+    const { proof, attempts } = await ((await import(entry)) as typeof blindnotary).proveTemplate(template, options);
+    if (attempts > 1) throw new Error(`it took ${attempts} attempts`);
+    return { seconds: (performance.now() - started) / 1000, proof: [...proof] };
+  };
+  const { seconds, proof } = await slowed(browser, it, () => page.evaluate(prove, ENTRY, template, options));
+  return { seconds, proof: Uint8Array.from(proof) };
+};
 
-async function run(name: string, template: string, browser: Browser): Promise<void> {
-  const before = await traffic();
-  const signed = await market.ask(template, { notaries: notaries.map(byName), relays: [`ws://${relay}`] });
-  const { flow, bank, answer } = await begin(browser, market.origin, signed);
-  await flow.evaluate(stopwatch("has confirmed these details"));
+/** When the extension's tab had the finished proof, by its own clock. */
+function provedAt(flow: Awaited<ReturnType<Browser["tab"]>>): Promise<number> {
+  const look = () => performance.timeOrigin + performance.getEntriesByName("proved")[0]!.startTime;
+  return until("the proof", () => sleep(200).then(() => flow.evaluate(look)));
+}
+
+/** The extension, for a borrower who is logged in already and agrees at once: from that click to the proof. */
+const fromConsent: Case["time"] = async (browser, template, it) => {
+  const bank = await browser.open(it.bank.url);
+  await press(bank, "Log in");
+  await see(bank, "Welcome");
+  const { answer } = await request(browser, market.origin, await market.ask(template, fleet));
+  const flow = await browser.tab(FLOW);
+  await control(flow, "Agree and log in");
+  await flow.evaluate(`addEventListener("click", () => (window.agreedAt ??= Date.now()), true)`);
+  const endedAt = await slowed(browser, it, () => press(flow, "Agree and log in").then(() => provedAt(flow)));
+  const seconds = (endedAt - Number(await flow.evaluate("agreedAt"))) / 1000;
+  return { seconds, proof: await share(browser, flow, answer) };
+};
+
+/** The extension, from the bank's answer to the password to the proof. */
+const fromLogin: Case["time"] = async (browser, template, it) => {
+  const { flow, bank, answer } = await begin(browser, market.origin, await market.ask(template, fleet));
   await sleep(Number(flags["login-seconds"]) * 1000);
-  if (Number(flags.lead) > 0) await delayLogin(bank, Number(flags.lead) * 1000);
-  await logIn(bank, "ann");
-  const provedAt = await until("the proof", () =>
-    flow.evaluate(() => performance.timeOrigin + performance.getEntriesByName("proved")[0]!.startTime),
-  );
-  const dataAt = await bank.evaluate(() => {
-    const loads = [...performance.getEntriesByType("navigation"), ...performance.getEntriesByType("resource")];
-    const data = (loads as PerformanceResourceTiming[]).find(({ name }) => name.includes("/account"))!;
-    return performance.timeOrigin + data.responseEnd;
-  });
-  record(`${name}: bank's data to review, s`, (Number(await flow.evaluate("shownAt")) - dataAt) / 1000);
-  record("  to the proof, s", (provedAt - dataAt) / 1000);
-  await press(flow, "Share");
-  const { proof } = await answer();
-  assert.ok(proof);
-  const after = await traffic();
-  assert.ok(after.down - before.down > 1e6, "the session went round the shaped link");
-  record("  up the link, MB", (after.up - before.up) / 1e6);
-  record("  down the link, MB", (after.down - before.down) / 1e6);
-  record("  proof, kB", proof.length / 1000);
+  await press(bank, "Log in");
+  const seconds = ((await provedAt(flow)) - it.bank.loggedInAt) / 1000;
+  return { seconds, proof: await share(browser, flow, answer) };
+};
 
-  writeFileSync(demo.file("bench.proof"), proof);
-  writeFileSync(demo.file("bench-template.json"), template);
-  const lender = await browser.open(pathToFileURL(demo.file("lender.html")).href);
-  await choose(lender, "#template", demo.file("bench-template.json"));
-  await type(lender, "#bind", LOAN);
-  await lender.evaluate(stopwatch("It has all that you asked for"));
-  const chosenAt = Date.now();
-  await choose(lender, "#proof", demo.file("bench.proof"));
-  await see(lender, "It has all that you asked for");
-  record("  lender's page, first check, s", (Number(await lender.evaluate("shownAt")) - chosenAt) / 1000);
-  record("  load average", loadavg()[0]!);
+/** The most that a process of Chromium has had resident, in this row. */
+let mebibytes = 0;
+
+async function share(
+  browser: Browser,
+  ...[flow, answer]: [Parameters<typeof press>[0], () => Promise<{ proof?: Uint8Array }>]
+) {
+  // A tab's process ends with it.
+  mebibytes = Math.max(mebibytes, (await peaks(browser).catch(() => []))[0]?.mebibytes ?? 0);
+  await press(flow, "Share");
+  return (await answer()).proof!;
 }
 
-console.log("".padEnd(58), ...["best", "median", "worst"].map((title) => title.padStart(8)));
-try {
-  for (const [name, template] of Object.entries(cases).filter(([name]) => name.includes(flags.only))) {
-    for (let turn = 0; turn < Number(flags.runs); turn++) {
-      const browser = await Browser.launch(brand, demo, extension);
-      await run(name, template, browser).finally(() => browser.driver.close());
-    }
-    for (const [name, values] of results) {
-      values.sort((a, b) => a - b);
-      console.log(name.padEnd(58), ...[0, values.length >> 1, -1].map((at) => values.at(at)!.toFixed(2).padStart(8)));
-    }
-    results.clear();
+const cases: Record<string, Case> = {
+  "Cold, the package on a page": { time: onPage, bank: onlyTls13, page: "json" },
+  "Cold, the package, slowed four times": { time: onPage, bank: onlyTls13, page: "json", slowdown: 4 },
+  "Cold, the extension": { time: fromConsent, bank: onlyTls13, page: "json" },
+  "Cold, the extension, slowed four times": { time: fromConsent, bank: onlyTls13, page: "json", slowdown: 4 },
+  "From the login's end: 32 KB of JSON": { time: fromLogin, bank: anyTls, page: "json" },
+  "From the login's end: 200 KB of HTML": { time: fromLogin, bank: anyTls, page: "html" },
+  "From the login's end: a document of 3 MB": { time: fromLogin, bank: anyTls, page: "pdf" },
+};
+
+async function downloaded(): Promise<number> {
+  shaper.child.stdin.write("\n");
+  return (await shaper.next<{ down: number }>()).down;
+}
+
+async function row(brand: (typeof BRANDS)[number], it: Case): Promise<string[]> {
+  const template = market.sign(it.bank.template(it.page, version));
+  const lender = { template, bind: LOAN, trust: demo.read("trust.json"), cacert: demo.read("ca.pem") };
+  const [waits, before] = [[] as number[], await downloaded()];
+  mebibytes = 0;
+  while (waits.length < Number(flags.runs)) {
+    const browser = await Browser.launch(brand, demo, it.time === onPage ? undefined : join(extensions, brand));
+    const { seconds, proof } = await it.time(browser, template, it).finally(() => browser.driver.close());
+    assert.ok((await blindnotary.verify(proof, { ...lender, ...(version > 3 && { allowOpenTemplate: true }) })).valid);
+    waits.push(seconds);
   }
+  const megabytes = ((await downloaded()) - before) / waits.length / 1e6;
+  assert.ok(megabytes > 1, "the sessions went round the shaped link");
+  waits.sort((a, b) => a - b);
+  const spread = [0, waits.length >> 1, -1].map((at) => waits.at(at)!.toFixed(2));
+  return [...spread, megabytes.toFixed(1), String(mebibytes || ""), loadavg()[0]!.toFixed(0)];
+}
+
+function print(name: string, cells: string[]): void {
+  console.log(name.padEnd(52), ...cells.map((cell) => cell.padStart(8)));
+}
+
+try {
+  print("Wait, s", ["best", "median", "worst", "MB down", "MiB", "load"]);
+  for (const brand of BRANDS) {
+    for (const [name, it] of Object.entries(cases).filter(([name]) => new RegExp(flags.only).test(name))) {
+      print(`${brand}: ${name}`, await row(brand, it));
+    }
+  }
+  const module = gzipSync(readFileSync(join(web, "package/wasm/flow/blindnotary_bg.wasm")), { level: 9 });
+  console.log(`The app's module has ${(module.length / 1e6).toFixed(2)} MB with gzip`);
 } finally {
   await stopAll();
 }

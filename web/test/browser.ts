@@ -316,17 +316,3 @@ export async function logIn(bank: Page, user: string): Promise<void> {
   await type(bank, "[name=user]", user);
   await press(bank, "Log in");
 }
-
-/** Makes Harbor seem to take this long over each login, in Chromium. */
-export async function delayLogin(bank: Page, ms: number): Promise<void> {
-  const devtools = await bank.createCDPSession();
-  devtools.on("Fetch.requestPaused", ({ requestId, request }) => {
-    const resume = () => void devtools.send("Fetch.continueRequest", { requestId }).catch(() => {});
-    setTimeout(resume, request.method === "POST" ? ms : 0);
-  });
-  const patterns = ["*/login", "*/v2/sessions"].map((urlPattern) => ({
-    urlPattern,
-    requestStage: "Response" as const,
-  }));
-  await devtools.send("Fetch.enable", { patterns });
-}

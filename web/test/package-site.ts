@@ -3,7 +3,6 @@
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
-import { gzipSync } from "node:zlib";
 
 import type { Browser } from "./browser.js";
 import { type Demo, listen, web } from "./stage.js";
@@ -16,20 +15,16 @@ export interface Site {
   policy?: string;
   /** Texts to serve in place of files, by path. */
   replaced?: Record<string, string>;
-  /** Sends the module with gzip, as a real site would. */
-  compressed?: boolean;
 }
 
 /** Resolves with the address of an empty page. */
-export async function servePackage({ policy, replaced = {}, compressed }: Site = {}): Promise<string> {
-  const module = compressed && gzipSync(readFileSync(join(web, "package/wasm/blindnotary_bg.wasm")), { level: 9 });
+export async function servePackage({ policy, replaced = {} }: Site = {}): Promise<string> {
   const server = createServer(({ url = "" }, response) => {
     const path = new URL(url, "http://localhost").pathname;
     const type = path.endsWith(".js") ? "text/javascript" : path.endsWith(".wasm") ? "application/wasm" : undefined;
     response.setHeader("Content-Type", type ?? "text/html");
     if (policy) response.setHeader("Content-Security-Policy", policy);
-    if (module && type === "application/wasm") response.setHeader("Content-Encoding", "gzip").end(module);
-    else response.end(type && (replaced[path] ?? readFileSync(join(web, "package", path))));
+    response.end(type && (replaced[path] ?? readFileSync(join(web, "package", path))));
   });
   return `http://127.0.0.1:${await listen(server)}/`;
 }
