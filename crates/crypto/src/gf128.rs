@@ -54,8 +54,7 @@ impl Gf128 {
     #[inline]
     pub fn mask(self, bit: bool) -> Self {
         // A plain `&` lets the optimiser recover the condition and compile a jump.
-        let mask = u128::from(select_unpredictable(bit, u64::MAX, 0));
-        Self(self.0 & (mask << 64 | mask))
+        Self(self.0 & i128::from(select_unpredictable(bit, -1_i64, 0)) as u128)
     }
 
     /// The product with X.

@@ -43,6 +43,12 @@ impl Prg {
         block
     }
 
+    /// Passes over `count` blocks.
+    pub fn skip(mut self, count: usize) -> Self {
+        self.counter += count as u128;
+        self
+    }
+
     /// Overwrites `out` with the next blocks.
     pub fn fill(&mut self, out: &mut [Gf128]) {
         self.cipher.keystream(self.counter, out);

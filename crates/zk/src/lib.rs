@@ -1,5 +1,5 @@
 //! Small-field VOLE, and zero-knowledge proofs about TLS records built on it.
 
-mod parallel;
+pub mod parallel;
 pub mod relation;
 pub mod vole;

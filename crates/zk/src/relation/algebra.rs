@@ -7,7 +7,9 @@
 use std::ops::{BitXor, Mul};
 
 use blindnotary_crypto::Gf128;
-use zeroize::{DefaultIsZeroes, Zeroize};
+use zeroize::{DefaultIsZeroes, Zeroize, Zeroizing};
+
+use crate::parallel;
 
 /// The highest degree of any constraint: a slot's content times the bits of its position. End symbols can
 /// take the longest text past a power of two.
@@ -55,6 +57,12 @@ pub trait Algebra: Ring + Mul<Gf128, Output = Self> + Zeroize + Send + Sync {
 
 pub fn sum<R: Ring>(terms: impl IntoIterator<Item = R>) -> R {
     terms.into_iter().fold(R::zero(), BitXor::bitxor)
+}
+
+/// The [`sum`] of `term` for each of `items`, on all threads. A term costs about this many `products`.
+pub fn shared_sum<T: Sync, V: Algebra>(items: &[T], products: usize, term: impl Fn(&T) -> V + Sync) -> V {
+    let parts = Zeroizing::new(parallel::chunks(items, products, |_, items| sum(items.iter().map(&term))));
+    sum(parts.iter().copied())
 }
 
 /// A byte's bits, least significant first.

@@ -14,7 +14,7 @@ use super::commitments::Commitments;
 use super::layout::Layout;
 use super::shape::{Checker, Shape};
 use super::transcript::Challenge;
-use super::{Automaton, Plain, Relation, Version, reading, rounds, scan};
+use super::{Automaton, Plain, Relation, Version, rounds, scan};
 use crate::parallel;
 
 /// A run that is checked byte by byte is cut into pieces this long, to spread it over cores.
@@ -74,8 +74,15 @@ pub fn combine<V: Algebra>(
     }
 
     if let Some(plan) = &relation.reading {
-        batch.next_hint = layout.reading + plan.first_hint();
-        reading::constrain(plan, &|index| commitments.bit(layout.reading + index), &mut batch);
+        // The rules take the next weights in turn.
+        let totals = Zeroizing::new(parallel::map(plan.rules().collect(), |(rule, before)| {
+            let weights = Prg::stream(seed, 0).skip(batch.len + before.constraints);
+            let mut batch =
+                Batch::new(commitments, weights, layout.reading + plan.first_hint() + before.hints);
+            rule.constrain(plan, &|index| commitments.bit(layout.reading + index), &mut batch);
+            batch.total
+        }));
+        batch.total = batch.total ^ sum(totals.iter().copied());
     }
 
     let pieces = pieces(relation, layout);
@@ -121,14 +128,19 @@ impl Stepper {
     /// Each byte leads from the state before it to the state that is committed after it, and the last accepts.
     #[inline(never)]
     fn constrain<V: Algebra>(&self, text: impl Iterator<Item = Octet<V>>, batch: &mut Batch<V>) {
-        let mut room = self.step.room();
-        let mut state = vec![V::zero(); self.bits];
-        for byte in text {
-            let code = self.step.evaluate_in(&Zeroizing::new([&state[..], &byte].concat()), &mut room);
-            state = (0..self.bits).map(|_| batch.hint()).collect();
-            batch.require_zero(code ^ state_code(state.iter().copied()));
-        }
-        batch.require_zero(self.refused.evaluate(&state));
+        let text = Zeroizing::new(Vec::from_iter(text));
+        let mut states = Zeroizing::new(vec![V::zero(); (1 + text.len()) * self.bits]);
+        states[self.bits..].fill_with(|| batch.hint());
+        let state = |at: usize| &states[at * self.bits..][..self.bits];
+        let steps = parallel::chunks(&text, self.step.gates.len(), |first, text| {
+            let mut room = self.step.room();
+            Zeroizing::new(Vec::from_iter((first..).zip(text).map(|(at, byte)| {
+                let code = self.step.evaluate_in(&Zeroizing::new([state(at), byte].concat()), &mut room);
+                code ^ state_code(state(at + 1).iter().copied())
+            })))
+        });
+        steps.iter().flat_map(|steps| steps.iter()).for_each(|&step| batch.require_zero(step));
+        batch.require_zero(self.refused.evaluate(state(text.len())));
     }
 }
 
@@ -178,12 +190,13 @@ struct Batch<'a, V: Algebra> {
     commitments: &'a Commitments<'a, V>,
     weights: Prg,
     next_hint: usize,
+    len: usize,
     total: V,
 }
 
 impl<'a, V: Algebra> Batch<'a, V> {
     fn new(commitments: &'a Commitments<'a, V>, weights: Prg, next_hint: usize) -> Self {
-        Self { commitments, weights, next_hint, total: V::zero() }
+        Self { commitments, weights, next_hint, len: 0, total: V::zero() }
     }
 
     fn hint(&mut self) -> V {
@@ -203,6 +216,7 @@ impl<V: Algebra> Checker for Batch<'_, V> {
 
     #[inline(never)]
     fn require_zero(&mut self, value: V) {
+        self.len += 1;
         self.total = self.total ^ (value * self.weights.block());
     }
 }

@@ -31,9 +31,9 @@ impl Total {
     /// A term that has a byte of `signs` is negative.
     pub fn new(terms: Vec<Term>, signs: ByteSet, at_least: Option<Amount>, at_most: Option<Amount>) -> Self {
         let total = Self { terms, signs, bounds: [at_least, at_most], hints: 0 };
-        let mut counter = Counter(0);
+        let mut counter = Counter::default();
         total.constrain(std::iter::repeat_n(octet(0), total.len()), &mut counter);
-        Self { hints: counter.0, ..total }
+        Self { hints: counter.hints, ..total }
     }
 
     fn len(&self) -> usize {
@@ -163,16 +163,23 @@ fn add<C: Checker>(
     bits.collect()
 }
 
-/// Counts the bits that are committed.
-pub struct Counter(pub usize);
+/// Counts the bits that are committed, and the constraints, of which each of those is one.
+#[derive(Clone, Copy, Default)]
+pub struct Counter {
+    pub hints: usize,
+    pub constraints: usize,
+}
 
 impl Checker for Counter {
     type Bit = Bit;
 
     fn commit(&mut self, value: Bit) -> Bit {
-        self.0 += 1;
+        self.hints += 1;
+        self.constraints += 1;
         value
     }
 
-    fn require_zero(&mut self, _: Bit) {}
+    fn require_zero(&mut self, _: Bit) {
+        self.constraints += 1;
+    }
 }

@@ -7,7 +7,8 @@ use super::algebra::{Bit, octet};
 use super::cipher::{self, State};
 use super::layout::Layout;
 use super::reading::{Mismatch, Pick, Plan, Trace};
-use super::{Plain, ProveError, Relation, Run};
+use super::{Block, Plain, ProveError, Relation, Run};
+use crate::parallel;
 
 pub struct Witness {
     /// What is committed before the sumchecks, in the order of [`Layout`].
@@ -36,18 +37,11 @@ impl Witness {
             states: (0..relation.rounds())
                 .map(|_| Zeroizing::new(vec![[0; 16]; relation.blocks()]))
                 .collect(),
-            outputs: Zeroizing::new(Vec::with_capacity(16 * relation.blocks())),
+            outputs: Zeroizing::new(vec![0; 16 * relation.blocks()]),
             trace: Trace::default(),
         };
         let round_keys: Vec<_> = keys.iter().map(|key| expand(key, &mut witness.bytes)).collect();
-        for (index, block) in relation.blocks.iter().enumerate() {
-            let round_keys = &round_keys[block.key.index()];
-            let mut rounds = witness.states[relation.rounds() + 1 - round_keys.len()..].iter_mut();
-            let output = cipher::trace(round_keys, &block.input, |state| {
-                rounds.next().expect("there is a list for each round")[index] = state;
-            });
-            witness.outputs.extend(output);
-        }
+        witness.encrypt(&relation.blocks, &round_keys);
         if let Some(plan) = &relation.reading {
             witness.trace = Trace::new(plan, |plain| witness.value(plain), picks);
         }
@@ -55,6 +49,24 @@ impl Witness {
         let mismatch = || Some(witness.mismatch(relation.reading.as_deref()?, picks)?.into());
         let broken = witness.fault(relation).or_else(mismatch);
         (witness, broken)
+    }
+
+    /// Fills in the states and the outputs.
+    fn encrypt(&mut self, blocks: &[Block], round_keys: &[Zeroizing<Vec<State>>]) {
+        let len = parallel::share(blocks.len(), 64);
+        let mut of_rounds = Vec::from_iter(self.states.iter_mut().map(|states| states.chunks_mut(len)));
+        let tasks = blocks.chunks(len).zip(self.outputs.chunks_mut(16 * len));
+        let tasks = tasks.map(|task| (task, Vec::from_iter(of_rounds.iter_mut().filter_map(Iterator::next))));
+        parallel::map(tasks.collect(), |((blocks, outputs), mut states)| {
+            for (index, (block, output)) in blocks.iter().zip(outputs.as_chunks_mut().0).enumerate() {
+                let round_keys = &round_keys[block.key.index()];
+                let skipped = states.len() + 1 - round_keys.len();
+                let mut rounds = states[skipped..].iter_mut();
+                *output = cipher::trace(round_keys, &block.input, |state| {
+                    rounds.next().expect("there is a list for each round")[index] = state;
+                });
+            }
+        });
     }
 
     /// Derives from the outputs and the trace all that is committed after the keys.

@@ -1,11 +1,7 @@
-//! Readers as the proof sees them: edges on ranges of symbols, through which a table of weights steps back.
+//! Readers as the proof sees them: edges on ranges of symbols.
 
-use blindnotary_crypto::{Gf128, dot};
-
-use super::copying::label_code;
+use super::stepping::Stepper;
 use super::{Label, Reader};
-use crate::relation::algebra::sum;
-use crate::relation::rounds::equality_table;
 
 /// A *symbol* is a byte, a byte plus [`PICKED`], or [`END`].
 pub const SYMBOL_BITS: usize = 10;
@@ -74,93 +70,23 @@ pub struct Machine {
     pub graph: Graph,
     /// Only the edges that have a label, in the same order.
     pub labelled: Graph,
-    /// All edges, with those of a state that share a target together.
-    by_target: Graph,
+    pub stepper: Stepper,
     /// Each reader's first state.
     pub starts: Vec<u32>,
 }
 
-/// What each state is worth, if the symbol that it reads is a point of the field.
-pub struct Stepped {
-    /// The weights of the states that it leads to.
-    pub targets: Vec<Gf128>,
-    /// The codes of its labels, each times its field's weight.
-    pub labels: Vec<Gf128>,
-}
-
-impl Stepped {
-    /// The one table that takes the place of both.
-    pub fn mixed(mut self, mix: Gf128) -> Vec<Gf128> {
-        let labelled = self.targets.iter_mut().zip(self.labels).filter(|(_, label)| *label != Gf128::ZERO);
-        labelled.for_each(|(target, label)| *target ^= label * mix);
-        self.targets
-    }
-}
-
 impl Machine {
     pub fn of(readers: &[&Reader]) -> Self {
-        let [graph, labelled, by_target] = Default::default();
-        let mut machine = Self { graph, labelled, by_target, starts: Vec::new() };
-        for graph in readers.iter().map(|reader| reader.graph()) {
-            let start = machine.graph.states() as u32;
-            machine.starts.push(start);
-            for state in 0..graph.states() as u32 {
-                let moved =
-                    graph.from(state).iter().map(|&edge| Edge { target: start + edge.target, ..edge });
-                let mut edges: Vec<Edge> = moved.collect();
-                machine.graph.push(edges.iter().copied());
-                machine.labelled.push(edges.iter().copied().filter(|edge| edge.label != Label::None));
-                edges.sort_by_key(|edge| edge.target);
-                machine.by_target.push(edges);
+        let (mut graph, mut labelled, mut starts) = (Graph::default(), Graph::default(), Vec::new());
+        for own in readers.iter().map(|reader| reader.graph()) {
+            let start = graph.states() as u32;
+            starts.push(start);
+            for state in 0..own.states() as u32 {
+                let moved = own.from(state).iter().map(|&edge| Edge { target: start + edge.target, ..edge });
+                graph.push(moved.clone());
+                labelled.push(moved.filter(|edge| edge.label != Label::None));
             }
         }
-        machine
-    }
-
-    /// For each state, the multilinear extensions in the symbol, at `point`, of `table`'s entry for the
-    /// step's target and of the step's weighted label. Both are zero for a symbol that is refused.
-    pub fn step_back(&self, table: &[Gf128], of_field: &[Gf128], point: &[Gf128]) -> Stepped {
-        let of_symbol = equality_table(point, usize::from(END) + 1);
-        let plain = RangeSums::of(of_symbol.iter().copied());
-        let copied = RangeSums::of((0..).zip(&of_symbol).map(|(at, &of)| of * label_code(Some(at as u8))));
-        let label = |edge: &Edge| {
-            let codes = match edge.label {
-                Label::Copy(_) => copied.over(edge),
-                label => plain.over(edge) * label_code(label.byte(edge.first)),
-            };
-            edge.label.field().map_or(Gf128::ZERO, |field| codes * of_field[field.index()])
-        };
-
-        let mut entries: Vec<Gf128> = Vec::new();
-        let mut weights: Vec<Gf128> = Vec::new();
-        let target = |state: u32| {
-            entries.clear();
-            weights.clear();
-            for edges in self.by_target.from(state).chunk_by(|left, right| left.target == right.target) {
-                entries.push(table[edges[0].target as usize]);
-                weights.push(sum(edges.iter().map(|edge| plain.over(edge))));
-            }
-            dot(&entries, &weights)
-        };
-        let states = 0..self.graph.states() as u32;
-        Stepped {
-            targets: states.clone().map(target).collect(),
-            labels: states.map(|state| sum(self.labelled.from(state).iter().map(label))).collect(),
-        }
-    }
-}
-
-/// A weight for each symbol, held as the sums of those before it.
-struct RangeSums(Vec<Gf128>);
-
-impl RangeSums {
-    fn of(weights: impl Iterator<Item = Gf128>) -> Self {
-        let mut sums = vec![Gf128::ZERO];
-        weights.for_each(|weight| sums.push(sums[sums.len() - 1] ^ weight));
-        Self(sums)
-    }
-
-    fn over(&self, edge: &Edge) -> Gf128 {
-        self.0[usize::from(edge.first)] ^ self.0[usize::from(edge.end)]
+        Self { stepper: Stepper::of(&graph), graph, labelled, starts }
     }
 }

@@ -59,6 +59,7 @@ mod rules;
 mod scaled;
 mod slot;
 mod sparse;
+mod stepping;
 mod stored;
 mod symbols;
 #[cfg(test)]
@@ -76,7 +77,6 @@ pub use self::kinds::{ByteSet, Kinds};
 pub(super) use self::plan::Plan;
 pub(super) use self::prover::prove;
 pub use self::reader::{Label, Reader};
-pub(super) use self::rules::constrain;
 pub use self::scaled::{EXPONENT, TINY};
 pub(super) use self::symbols::{SYMBOL_COLUMNS, SymbolClaim, picked};
 pub(super) use self::trace::Trace;

@@ -24,8 +24,8 @@ pub struct Plan {
     pub machine: Machine,
     /// The symbols in a stretch.
     pub stretch_len: usize,
-    /// How many bits the slots' rules have committed after each of them.
-    hints: Vec<usize>,
+    /// How many hints and constraints come before each of the slots' rules, and then after the last.
+    counts: Vec<Counter>,
 }
 
 pub struct Page {
@@ -60,15 +60,15 @@ impl Plan {
             next = stretches.end;
             Page { bytes, stretches, ends: [start, start + reader.done()] }
         });
-        let mut plan = Self { pages: pages.collect(), reading, machine, stretch_len, hints: Vec::new() };
-        let mut hints = Vec::new();
-        let mut counter = Counter(0);
+        let mut plan = Self { pages: pages.collect(), reading, machine, stretch_len, counts: Vec::new() };
+        let mut counter = Counter::default();
+        let mut counts = vec![counter];
         for rule in Rule::all(&plan) {
             rule.constrain(&plan, &|_| Bit(false), &mut counter);
-            ReadingError::limit("bits to check values", counter.0, MAX_HINTS)?;
-            hints.push(counter.0);
+            ReadingError::limit("bits to check values", counter.hints, MAX_HINTS)?;
+            counts.push(counter);
         }
-        plan.hints = hints;
+        plan.counts = counts;
         Ok(plan)
     }
 
@@ -179,13 +179,18 @@ impl Plan {
     }
 
     pub fn committed_bits(&self) -> usize {
-        self.first_hint() + self.hints.last().unwrap_or(&0)
+        self.first_hint() + self.counts.last().map_or(0, |all| all.hints)
+    }
+
+    /// Each rule, and how much the rules before it take.
+    pub fn rules(&self) -> impl Iterator<Item = (Rule, Counter)> {
+        Rule::all(self).zip(self.counts.iter().copied())
     }
 
     /// Where the hints of the check with this index are committed. The checks' rules are the last.
     pub fn hints_of(&self, check: usize) -> Range<usize> {
-        let rule = self.hints.len() - self.reading.checks.len() + check;
-        self.first_hint() + self.hints[rule - 1]..self.first_hint() + self.hints[rule]
+        let rule = self.counts.len() - self.reading.checks.len() + check;
+        self.first_hint() + self.counts[rule - 1].hints..self.first_hint() + self.counts[rule].hints
     }
 
     /// The highest degree of its constraints, if that is above the 9 of the slots' rules.

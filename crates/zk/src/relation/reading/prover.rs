@@ -6,11 +6,13 @@ use blindnotary_crypto::{Gf128, dot, mul_slices, scale, xor_into};
 use zeroize::Zeroizing;
 
 use super::copying::{Copying, Series, label_code};
-use super::machine::{END, Edge, SYMBOL_BITS, Stepped};
+use super::machine::{END, Edge, SYMBOL_BITS};
 use super::sparse::{self, Sparse, Steps, line};
+use super::stepping::Stepped;
 use super::symbols::{Place, SymbolClaim};
 use super::verifier::state_codes;
 use super::{Label, Plan, Trace, distinct};
+use crate::parallel;
 use crate::relation::algebra::{Ring, sum};
 use crate::relation::rounds::{equality_table, scaled_equality_table};
 use crate::relation::scan::node;
@@ -43,9 +45,10 @@ pub fn prove(
     let mut histograms = Vec::new();
     for place in (0..plan.stretch_len).rev() {
         let series = copying.at_place(plan, place, challenge.element());
-        let mut pairs = [scan.targets(place, &weights, &table), scan.labels(place, series)];
+        let mut pairs = scan.targets(place, &weights, &table);
+        pairs.push(scan.labels(place, series));
         let symbol_point = sparse::sumcheck(&mut pairs, SYMBOL_BITS, |message| exchange(message).element());
-        let stepped = plan.machine.step_back(&table, &copying.of_field, &symbol_point);
+        let stepped = plan.machine.stepper.step_back(&table, &copying.of_field, &symbol_point);
         let (stretch_point, closing) =
             scan.over_stretches(place, &point, series, &symbol_point, &stepped, |sent| {
                 exchange(sent).element()
@@ -121,17 +124,21 @@ impl Scan<'_> {
         }))
     }
 
-    /// For each state and symbol: the weights of the stretches that have them, and `table` at their target.
-    fn targets(&self, place: usize, weights: &[Gf128], table: &[Gf128]) -> (Sparse, Steps) {
-        let visits =
-            Sparse::of(self.visits(place).map(|(at, state, symbol)| (index(state, symbol), weights[at])));
-        let mut steps = Steps::default();
-        for state in states_of(&visits) {
-            for edge in self.plan.machine.graph.from(state) {
-                steps.set(index(state, edge.first), index(state, edge.end), table[edge.target as usize]);
+    /// For each state and symbol: the weights of the stretches that have them, and `table` at their target. Each
+    /// thread gets a pair of its own, with every so many of the states.
+    fn targets(&self, place: usize, weights: &[Gf128], table: &[Gf128]) -> Vec<(Sparse, Steps)> {
+        let parts = parallel::threads().min(weights.len().div_ceil(parallel::GRAIN)) as u32;
+        parallel::map((0..parts).collect(), |part| {
+            let visits = self.visits(place).filter(|&(_, state, _)| state % parts == part);
+            let visits = Sparse::of(visits.map(|(at, state, symbol)| (index(state, symbol), weights[at])));
+            let mut steps = Steps::default();
+            for state in states_of(&visits) {
+                for edge in self.plan.machine.graph.from(state) {
+                    steps.set(index(state, edge.first), index(state, edge.end), table[edge.target as usize]);
+                }
             }
-        }
-        (visits, steps)
+            (visits, steps)
+        })
     }
 
     /// For each state and symbol: the terms of `series` for the stretches that have them, and their label.
@@ -171,8 +178,7 @@ impl Scan<'_> {
         let mut targets = zeroed(self.plan.stretches());
         self.visits(place).for_each(|(at, state, _)| targets[at] = stepped.targets[state as usize]);
         let mut labels = Sparse::default();
-        self.labelling(place)
-            .for_each(|(at, state, _)| labels.add(at as u32, stepped.labels[state as usize]));
+        self.labelling(place).for_each(|(at, state, _)| labels.add(at as u32, stepped.label(state)));
 
         // The part of eq(point, ·) that the variables bound so far give.
         let mut factor = Gf128::ONE;
@@ -228,21 +234,28 @@ impl Lines {
 
     /// The coefficients of the weighted sum of the lines' products with `other`'s, by Karatsuba's method.
     fn times(&self, other: &Self, weights: &[Gf128]) -> [Gf128; 3] {
-        let [mut starts, mut slopes] = [zeroed(weights.len()), zeroed(weights.len())];
-        mul_slices(&self.starts, weights, &mut starts);
-        mul_slices(&self.slopes, weights, &mut slopes);
-        let constant = dot(&starts, &other.starts);
-        let square = dot(&slopes, &other.slopes);
-        xor_into(&mut starts, &slopes);
-        slopes.copy_from_slice(&other.starts);
-        xor_into(&mut slopes, &other.slopes);
-        [constant, dot(&starts, &slopes) ^ constant ^ square, square]
+        let parts = Zeroizing::new(parallel::chunks(weights, 5, |first, weights| {
+            let part = first..first + weights.len();
+            let [mut starts, mut slopes] = [zeroed(weights.len()), zeroed(weights.len())];
+            mul_slices(&self.starts[part.clone()], weights, &mut starts);
+            mul_slices(&self.slopes[part.clone()], weights, &mut slopes);
+            let constant = dot(&starts, &other.starts[part.clone()]);
+            let square = dot(&slopes, &other.slopes[part.clone()]);
+            xor_into(&mut starts, &slopes);
+            slopes.copy_from_slice(&other.starts[part.clone()]);
+            xor_into(&mut slopes, &other.slopes[part]);
+            [constant, dot(&starts, &slopes) ^ constant ^ square, square]
+        }));
+        [0, 1, 2].map(|degree| sum(parts.iter().map(|part| part[degree])))
     }
 
     fn at(&self, at: Gf128) -> Column {
         let mut values = zeroed(self.starts.len());
-        scale(&self.slopes, at, &mut values);
-        xor_into(&mut values, &self.starts);
+        parallel::chunks_mut(&mut values, 1, |first, values| {
+            let part = first..first + values.len();
+            scale(&self.slopes[part.clone()], at, values);
+            xor_into(values, &self.starts[part]);
+        });
         values
     }
 }

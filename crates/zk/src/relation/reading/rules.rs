@@ -30,7 +30,6 @@ pub enum Rule {
 }
 
 /// Every rule of a plan. `bit` gives its committed bits, and `checker` takes its hints next.
-#[inline(never)]
 pub fn constrain<C: Checker>(plan: &Plan, bit: &impl Fn(usize) -> C::Bit, checker: &mut C) {
     Rule::all(plan).for_each(|rule| rule.constrain(plan, bit, checker));
 }
@@ -42,6 +41,7 @@ impl Rule {
         of_fields.chain((0..plan.reading.checks.len()).map(Self::Check))
     }
 
+    #[inline(never)]
     pub fn constrain<C: Checker>(self, plan: &Plan, bit: &impl Fn(usize) -> C::Bit, checker: &mut C) {
         let slots = |field: Field| plan.slots(field, bit);
         match self {

@@ -3,7 +3,8 @@
 use blindnotary_crypto::Gf128;
 use zeroize::Zeroizing;
 
-use crate::relation::algebra::Ring;
+use crate::parallel;
+use crate::relation::algebra::{Ring, sum};
 use crate::relation::scan::node;
 
 /// A column's entries that aren't zero, by ascending index.
@@ -86,30 +87,38 @@ pub fn sumcheck(
     variables: usize,
     mut exchange: impl FnMut(&[Gf128]) -> Gf128,
 ) -> Vec<Gf128> {
-    let round = |_| {
-        let mut at_zero = Gf128::ZERO;
-        // For even and for odd entries of the sparse column.
-        let mut at_two = [Gf128::ZERO; 2];
-        for (sparse, steps) in pairs.iter() {
-            let mut steps = steps.0.entries().iter().peekable();
-            let mut low = Gf128::ZERO;
-            for &(index, value) in sparse.entries() {
-                while let Some(step) = steps.next_if(|step| step.0 <= index & !1) {
-                    low ^= step.1;
+    let mut point: Vec<Gf128> = Vec::new();
+    for _ in 0..variables {
+        let entries: usize = pairs.iter().map(|(sparse, steps)| sparse.0.len() + steps.0.0.len()).sum();
+        let parts = Zeroizing::new(parallel::chunks_mut(pairs, 1 + 2 * entries / pairs.len(), |_, pairs| {
+            let mut sums = [Gf128::ZERO; 3];
+            for (sparse, steps) in pairs {
+                if let Some(&at) = point.last() {
+                    sparse.bind(at);
+                    steps.bind(at);
                 }
-                let high = steps.peek().filter(|step| step.0 == index | 1).map_or(low, |step| low ^ step.1);
-                if index % 2 == 0 {
-                    at_zero ^= value * low;
-                }
-                at_two[index as usize % 2] ^= value * line(low, high)[1];
+                add_round(sparse, steps, &mut sums);
             }
+            sums
+        }));
+        let [at_zero, even, odd] = [0, 1, 2].map(|at| sum(parts.iter().map(|part| part[at])));
+        point.push(exchange(&[at_zero, (even * node(2).not()) ^ (odd * node(2))]));
+    }
+    point
+}
+
+/// Adds a pair's polynomial at node 0, and then the steps at node 2 times the even and the odd sparse entries.
+fn add_round(sparse: &Sparse, steps: &Steps, sums: &mut [Gf128; 3]) {
+    let mut steps = steps.0.entries().iter().peekable();
+    let mut low = Gf128::ZERO;
+    for &(index, value) in sparse.entries() {
+        while let Some(step) = steps.next_if(|step| step.0 <= index & !1) {
+            low ^= step.1;
         }
-        let at = exchange(&[at_zero, (at_two[0] * node(2).not()) ^ (at_two[1] * node(2))]);
-        for (sparse, steps) in pairs.iter_mut() {
-            sparse.bind(at);
-            steps.bind(at);
+        let high = steps.peek().filter(|step| step.0 == index | 1).map_or(low, |step| low ^ step.1);
+        if index % 2 == 0 {
+            sums[0] ^= value * low;
         }
-        at
-    };
-    (0..variables).map(round).collect()
+        sums[1 + index as usize % 2] ^= value * line(low, high)[1];
+    }
 }

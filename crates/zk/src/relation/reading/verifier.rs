@@ -6,7 +6,7 @@ use super::copying::Copying;
 use super::machine::SYMBOL_BITS;
 use super::symbols::{Place, SymbolClaim, equality};
 use super::{Plan, distinct};
-use crate::relation::algebra::{Algebra, sum, weigh};
+use crate::relation::algebra::{Algebra, shared_sum, sum, weigh};
 use crate::relation::circuit::{code_of, state_code};
 use crate::relation::rounds::{equality_table, extension};
 use crate::relation::scan::{Checker, Party};
@@ -21,7 +21,7 @@ pub fn state_codes(plan: &Plan) -> Vec<Gf128> {
 /// a claim about the symbols. `bit` gives the plan's committed bits. Returns the last challenge too.
 pub fn verify<V: Algebra>(
     plan: &Plan,
-    bit: &impl Fn(usize) -> V,
+    bit: &(impl Fn(usize) -> V + Sync),
     mut challenge: Challenge,
     checker: &mut Checker<V>,
 ) -> (SymbolClaim<V>, Challenge) {
@@ -39,9 +39,12 @@ pub fn verify<V: Algebra>(
     // The claim is the sum, with weights eq(point, ·), of `table`'s entries for the stretches' states: at
     // first for the states after them, and then for those before each place in turn.
     let mut table = state_codes(plan);
-    let weighed = |point: &[Gf128]| plan.pages_and_stretches().zip(equality_table(point, plan.stretches()));
-    let mut claim =
-        sum(weighed(&point).map(|((page, at), weight)| state_code(plan.state(page, at + 1, bit)) * weight));
+    let weighed = |point: &[Gf128]| {
+        Vec::from_iter(plan.pages_and_stretches().zip(equality_table(point, plan.stretches())))
+    };
+    let mut claim = shared_sum(&weighed(&point), plan.state_bits() + 1, |&((page, at), weight)| {
+        state_code(plan.state(page, at + 1, bit)) * weight
+    });
 
     let mut places = Vec::new();
     let mut symbols = Vec::new();
@@ -58,7 +61,7 @@ pub fn verify<V: Algebra>(
         challenge = checker.challenge();
         let mix = challenge.element();
         claim = target ^ (label * mix);
-        table = plan.machine.step_back(&table, &copying.of_field, &symbol_point).mixed(mix);
+        table = plan.machine.stepper.step_back(&table, &copying.of_field, &symbol_point).mixed(mix);
         point.clone_from(&stretch_point);
         places.push(Place { symbol_point, stretch_point });
         symbols.push(symbol);
@@ -68,9 +71,10 @@ pub fn verify<V: Algebra>(
     let mixes = challenge.elements(plan.stretch_len);
 
     let (state_point, _) = checker.rounds(plan.state_bits(), 2, &mut claim);
-    let starts =
-        weighed(&point).map(|((page, at), of)| equality(of, &state_point, plan.state(page, at, bit)));
-    checker.require_zero(claim ^ (sum(starts) * extension(&table, &state_point)));
+    let starts = shared_sum(&weighed(&point), 8 * plan.state_bits() + 1, |&((page, at), weight)| {
+        equality(weight, &state_point, plan.state(page, at, bit))
+    });
+    checker.require_zero(claim ^ (starts * extension(&table, &state_point)));
 
     let mut claim = weigh(&symbols, &mixes);
     let (point, last) = checker.rounds(SYMBOL_BITS, 2, &mut claim);

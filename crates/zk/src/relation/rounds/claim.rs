@@ -8,7 +8,8 @@ use std::sync::LazyLock;
 
 use blindnotary_crypto::{Gf128, dot, gf8, scale};
 
-use crate::relation::algebra::{Ring, powers, sum};
+use crate::parallel;
+use crate::relation::algebra::{Ring, powers, shared_sum, sum};
 use crate::relation::cipher::{State, linear_part};
 
 /// How many variables index the 16 bytes of a state.
@@ -61,6 +62,9 @@ pub fn equality_table(point: &[Gf128], len: usize) -> Vec<Gf128> {
     let Some((&lowest, rest)) = point.split_first() else {
         return vec![Gf128::ONE; len];
     };
+    if len > 2 * parallel::GRAIN && parallel::threads() > 1 {
+        return scaled_equality_table(Gf128::ONE, point, len);
+    }
     let pairs = equality_table(rest, len.div_ceil(2));
     let mut odd = vec![Gf128::ZERO; pairs.len()];
     scale(&pairs, lowest, &mut odd);
@@ -69,26 +73,28 @@ pub fn equality_table(point: &[Gf128], len: usize) -> Vec<Gf128> {
     table
 }
 
+/// Splits eq(`point`, ·) of `len` values into a table for the lowest variables, and one for the others.
+fn factor_tables(point: &[Gf128], len: usize) -> [Vec<Gf128>; 2] {
+    let (low, high) = point.split_at((len.max(1).ilog2() as usize).div_ceil(2).min(point.len()));
+    [equality_table(low, 1 << low.len()), equality_table(high, len.div_ceil(1 << low.len()))]
+}
+
 /// [`equality_table`] times `factor`, for about as many products.
 pub fn scaled_equality_table(factor: Gf128, point: &[Gf128], len: usize) -> Vec<Gf128> {
-    let (low, high) = point.split_at(point.len() / 2);
-    let within = equality_table(low, 1 << low.len());
+    let [within, beyond] = factor_tables(point, len);
     let mut table = vec![Gf128::ZERO; len];
-    for (chunk, weight) in
-        table.chunks_mut(within.len()).zip(equality_table(high, len.div_ceil(within.len())))
-    {
-        scale(&within[..chunk.len()], weight * factor, chunk);
-    }
+    let mut rows = Vec::from_iter(table.chunks_mut(within.len()).zip(beyond));
+    parallel::chunks_mut(&mut rows, within.len(), |_, rows| {
+        rows.iter_mut().for_each(|(row, weight)| scale(&within[..row.len()], *weight * factor, row));
+    });
     table
 }
 
 /// The multilinear extension of `values` at `point`, without a table as long as they are.
 pub fn extension(values: &[Gf128], point: &[Gf128]) -> Gf128 {
-    let (low, high) = point.split_at(point.len() / 2);
-    let within = equality_table(low, 1 << low.len());
-    let sums: Vec<Gf128> =
-        values.chunks(within.len()).map(|chunk| dot(chunk, &within[..chunk.len()])).collect();
-    dot(&sums, &equality_table(high, sums.len()))
+    let [within, beyond] = factor_tables(point, values.len());
+    let rows = Vec::from_iter(values.chunks(within.len()).zip(beyond));
+    shared_sum(&rows, within.len(), |&(row, weight)| dot(row, &within[..row.len()]) * weight)
 }
 
 /// A linear form on one state per block: block `b` counts eq(`point`, `b`) times, and within it bit `t` of

@@ -19,8 +19,8 @@ use crate::relation::scratch::Scratch;
 pub const GROUP_VARIABLES: usize = 2;
 pub const GROUP: usize = 1 << GROUP_VARIABLES;
 
-/// Groups that one task handles. Each task has a fixed cost, which pays only where there are threads.
-const TASK_GROUPS: usize = if cfg!(target_family = "wasm") { 256 } else { 128 };
+/// The fewest groups that one task handles. Its fixed cost is that of about 40.
+const TASK_GROUPS: usize = 128;
 
 /// Groups that are multiplied side by side.
 const BATCH: usize = 4;
@@ -34,7 +34,8 @@ const LOW_BITS: u64 = 0x0101_0101_0101_0101;
 /// eq(`point`, ·). Entry `[u][v]` goes with the first variable to the power `u` and the second to `v`.
 pub fn polynomial(states: &[State], weights: &BitWeights, point: &[Gf128]) -> Zeroizing<[[Gf128; 8]; 8]> {
     let group_weights = equality_table(point, states.len().div_ceil(GROUP));
-    let tasks = states.chunks(GROUP * TASK_GROUPS).zip(group_weights.chunks(TASK_GROUPS));
+    let groups = parallel::share(group_weights.len(), 128).max(TASK_GROUPS);
+    let tasks = states.chunks(GROUP * groups).zip(group_weights.chunks(groups));
     let tasks = tasks.map(|(states, group_weights)| Task { states, group_weights, weights });
     let parts = Zeroizing::new(parallel::map(tasks.collect(), vectorized));
     Zeroizing::new(from_fn(|u| from_fn(|v| sum(parts.iter().map(|part| part[8 * u + v])))))

@@ -16,8 +16,8 @@ use crate::relation::algebra::sum;
 use crate::relation::cipher::State;
 use crate::relation::scratch::Scratch;
 
-/// Pairs of rows that one task handles. A page of 32 KB starts with eight tasks.
-const TASK_PAIRS: usize = 32_usize.next_multiple_of(SLICED_PAIRS);
+/// About how many products a pair of rows takes.
+const PAIR_PRODUCTS: usize = 1250;
 
 const EMPTY: Columns = [[Gf128::ZERO; 16]; 8];
 
@@ -44,9 +44,11 @@ impl Table {
         let mut last = None;
         for variable in 0..point.len() {
             let stride = 1 << variable;
-            let span = 2 * stride * TASK_PAIRS;
             let pair_weights = equality_table(&point[variable + 1..], self.0.len().div_ceil(2 * stride));
-            let tasks = self.0.chunks_mut(span).zip(pair_weights.chunks(TASK_PAIRS)).enumerate();
+            let pairs =
+                parallel::share(pair_weights.len(), PAIR_PRODUCTS).min(256).next_multiple_of(SLICED_PAIRS);
+            let span = 2 * stride * pairs;
+            let tasks = self.0.chunks_mut(span).zip(pair_weights.chunks(pairs)).enumerate();
             let tasks = tasks.map(|(index, (rows, pair_weights))| {
                 let source =
                     last.map_or(Source::States(&states[GROUP * span * index..], &scaling), Source::Fold);

@@ -6,6 +6,7 @@ use zeroize::Zeroizing;
 use super::columns::{Bits, Columns};
 use super::sumcheck::{Method, Summation};
 use super::{Layer, Party, Pool, Reduced, Source, Term, interpolation};
+use crate::parallel;
 use crate::relation::Relation;
 use crate::relation::algebra::{Ring, sum};
 use crate::relation::circuit::ROW_LEN;
@@ -85,7 +86,12 @@ impl<F> Prover<'_, F> {
             }
             Source::Outputs(weights) => {
                 let weigh = |byte: &u8| sum((0..8).map(|bit| weights[bit].mask(byte >> bit & 1 == 1)));
-                Columns::Dense(vec![Zeroizing::new(self.witness.outputs.iter().map(weigh).collect())])
+                let outputs = &self.witness.outputs;
+                let mut column = Zeroizing::new(vec![Gf128::ZERO; outputs.len()]);
+                parallel::chunks_mut(&mut column, 1, |first, entries| {
+                    entries.iter_mut().zip(&outputs[first..]).for_each(|(entry, byte)| *entry = weigh(byte));
+                });
+                Columns::Dense(vec![column])
             }
         }
     }
@@ -121,7 +127,8 @@ impl<F: FnMut(&[Gf128]) -> Challenge> Party for Prover<'_, F> {
         first_bit: usize,
         challenge: Challenge,
     ) -> (SymbolClaim<Gf128>, Challenge) {
-        let bit = |index: usize| Ring::bit(self.witness.bit(first_bit + index));
+        let witness = self.witness;
+        let bit = |index: usize| Ring::bit(witness.bit(first_bit + index));
         reading::prove(plan, &self.witness.trace, &bit, challenge, &mut self.exchange)
     }
 

@@ -1,9 +1,9 @@
 //! The prover's arithmetic for one term of a layer.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized, xor_into};
+use foldhash::HashMap;
 use zeroize::Zeroizing;
 
 use super::columns::{Columns, PACKED, entry};
@@ -17,9 +17,6 @@ use crate::relation::scratch::Scratch;
 
 /// Pairs of rows that go through a circuit side by side.
 const BATCH: usize = 16;
-
-/// Roughly how many gates one task evaluates on batches.
-const TASK_GATES: usize = 1 << 17;
 
 type Batch = [Gf128; BATCH];
 
@@ -55,7 +52,8 @@ impl Summation {
         let merged = self.merged_pairs();
         let count = merged.as_ref().map_or(self.weights.len().div_ceil(2), Vec::len);
         let nodes = self.circuit.degree + 2;
-        let span = BATCH * (TASK_GATES / nodes / self.circuit.gates.len()).clamp(1, 256);
+        let products = nodes * self.circuit.gates.len();
+        let span = parallel::share(count, products).min(4096).next_multiple_of(BATCH);
         let parts = Zeroizing::new(parallel::map((0..count).step_by(span).collect(), |first| {
             let pair =
                 |index: usize| merged.as_ref().map_or_else(|| self.pair(index), |merged| merged[index]);
@@ -84,7 +82,7 @@ impl Summation {
             return None;
         };
         let mut merged: Vec<Pair> = Vec::new();
-        let mut kinds: HashMap<Vec<u8>, usize> = HashMap::new();
+        let mut kinds: HashMap<Vec<u8>, usize> = HashMap::default();
         let mut kind = Vec::new();
         for pair in (0..self.weights.len().div_ceil(2)).map(|index| self.pair(index)) {
             kind.clear();
@@ -104,7 +102,7 @@ impl Summation {
 
     /// Binds the lowest variable.
     pub fn bind(&mut self, challenge: Gf128) {
-        vectorized(Fold { column: &mut self.weights, challenge });
+        fold(&mut self.weights, challenge);
         self.weights.shrink_to_fit();
         match &mut self.columns {
             Columns::Packed(bits, point, shares) => {
@@ -119,7 +117,10 @@ impl Summation {
                 }
             }
             Columns::Dense(columns) => {
-                columns.iter_mut().for_each(|column| vectorized(Fold { column, challenge }))
+                let rows = self.weights.len();
+                parallel::chunks_mut(columns, rows.max(1), |_, columns| {
+                    columns.iter_mut().for_each(|column| fold(column, challenge));
+                });
             }
         }
     }
@@ -130,11 +131,25 @@ impl Summation {
     }
 }
 
+/// Replaces each pair of a column's entries with the value at `challenge` of the line through them.
+fn fold(column: &mut Vec<Gf128>, challenge: Gf128) {
+    let pairs = column.len().div_ceil(2);
+    let share = parallel::share(pairs, 1);
+    parallel::map(
+        column.chunks_mut(2 * share).map(|column| Fold { column, challenge }).collect(),
+        vectorized,
+    );
+    for first in (0..pairs).step_by(share).skip(1) {
+        column.copy_within(2 * first..2 * first + share.min(pairs - first), first);
+    }
+    column.truncate(pairs);
+}
+
 // What follows is compiled once for each register width, so it is all inlined.
 
-/// Replaces each pair of a column's entries with the value at `challenge` of the line through them.
+/// Folds a part of a column into that part's first half.
 struct Fold<'a> {
-    column: &'a mut Vec<Gf128>,
+    column: &'a mut [Gf128],
     challenge: Gf128,
 }
 
@@ -152,7 +167,6 @@ impl Vectorized for Fold<'_> {
             let len = BATCH.min(pairs - first);
             self.column[first..][..len].copy_from_slice(&values[0][..len]);
         }
-        self.column.truncate(pairs);
     }
 }
 

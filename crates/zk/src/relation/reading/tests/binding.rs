@@ -10,6 +10,7 @@ use super::*;
 use crate::relation::algebra::{Bit, Ring, sum};
 use crate::relation::reading::copying::{Copying, label_code};
 use crate::relation::reading::machine::PICKED;
+use crate::relation::reading::rules::constrain;
 use crate::relation::reading::slot::Slot;
 use crate::relation::statement::digest;
 use crate::relation::tests::LINE;
