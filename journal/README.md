@@ -145,6 +145,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The flow in native apps](native-flow.md) | Current |
 | [A slow phone's wait, memory and module](slow-phones.md) | Current |
 | [Where a cold browser's time goes, and what its compilers cost](browser-compilers.md) | Current |
+| [Threads in the extension, and a cheaper step back](browser-threads.md) | Current |
 | [A half-close ends a POST](a-half-close-ends-a-post.md) | Current |
 | [What the flow and the packages leave as it is](limits-of-the-flow.md) | Current |
 | [How a borrower learns that a notary is revoked](revoked-notaries.md) | Current |

@@ -6,7 +6,7 @@ import { gzipSync } from "node:zlib";
 
 import { type BuildOptions, build, buildSync } from "esbuild";
 
-import { FLOW_WASM, flowBindings } from "./flow-module.js";
+import { flowModule } from "./flow-module.js";
 
 process.chdir(import.meta.dirname);
 rmSync("dist", { recursive: true, force: true });
@@ -26,13 +26,16 @@ function bundle(entry: string, constants: Record<string, string> = {}): string {
   return buildSync({ ...common, entryPoints: [entry], define, write: false }).outputFiles[0]!.text;
 }
 
-async function buildExtension(): Promise<void> {
-  const outdir = "dist/borrower";
+async function buildExtension(browser: string, hasThreads: boolean): Promise<void> {
+  const outdir = `dist/borrower/${browser}`;
+  const { wasm, bindings } = flowModule(hasThreads ? "threads" : "flow");
+  const options = { ...common, ...bindings, outdir, define: { ...common.define, HAS_THREADS: String(hasThreads) } };
   const sources = ["background.ts", "worker.ts", "content.ts", "flow.ts", "style.css"];
-  await build({ ...common, ...flowBindings, entryPoints: sources.map((name) => `extension/${name}`), outdir });
-  await build({ ...common, ...flowBindings, entryPoints: ["package/dist/helper-worker.js"], outdir });
+  if (hasThreads) sources.push("thread.ts");
+  await build({ ...options, entryPoints: sources.map((name) => `extension/${name}`) });
+  await build({ ...options, entryPoints: ["package/dist/helper-worker.js"] });
   for (const name of ["flow.html", "icon.png"]) cpSync(`extension/${name}`, `${outdir}/${name}`);
-  cpSync(FLOW_WASM, `${outdir}/blindnotary.wasm`);
+  cpSync(wasm, `${outdir}/blindnotary.wasm`);
 }
 
 /** One file, whose policy allows exactly its own script and style. */
@@ -63,5 +66,6 @@ function buildLender(): void {
   writeFileSync("dist/lender/index.html", page);
 }
 
-await buildExtension();
+await buildExtension("chromium", !process.env.BLINDNOTARY_STABLE);
+await buildExtension("firefox", false);
 buildLender();

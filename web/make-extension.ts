@@ -101,13 +101,15 @@ async function make(settingsFile: string, folder: string): Promise<void> {
 
   const json = (value: object) => Buffer.from(`${JSON.stringify(value, null, 2)}\n`);
   const shared = {
-    ...Object.fromEntries(readdirSync(SCRIPTS).map((file) => [file, read(join(SCRIPTS, file))])),
     ...(icon && { "icon.png": read(icon) }),
     [MARKETPLACE_FILE]: json(marketplace),
   };
   const banks = await Promise.all(parsed.data.banks.map(siteOf));
   for (const [browser, manifest] of Object.entries(manifests({ ...parsed.data, banks }))) {
-    const files = { ...shared, "manifest.json": json(manifest) };
+    const scripts = readdirSync(join(SCRIPTS, browser)).map(
+      (file) => [file, read(join(SCRIPTS, browser, file))] as const,
+    );
+    const files = { ...Object.fromEntries(scripts), ...shared, "manifest.json": json(manifest) };
     const unpacked = join(folder, browser);
     mkdirSync(unpacked, { recursive: true });
     for (const [file, bytes] of Object.entries(files)) writeFileSync(join(unpacked, file), bytes);

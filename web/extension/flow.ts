@@ -1,6 +1,6 @@
 // The borrower's tab, which hosts the flow for one ask. It decides nothing: see docs/spec/flow.md.
 
-import type { FlowAction, FlowEvent, FlowStart } from "blindnotary/host";
+import type { FlowAction, FlowEvent } from "blindnotary/host";
 
 import { askForAccess, builtInSites, hasAccess, holdAccess } from "./access.js";
 import { type Asker, meetAsker } from "./asker.js";
@@ -11,15 +11,16 @@ import { loadMarketplace } from "./marketplace.js";
 import { type Message, send } from "./messages.js";
 import { brand, draw, drawBreakdown } from "./screens.js";
 import { closeSelf, raise, raiseSelf } from "./tabs.js";
+import { Workers } from "./workers.js";
 
-const worker = new Worker("worker.js");
+const workers = new Workers(breakDown);
 const bank = new Bank(tell);
 let asker: Asker | undefined;
 /** Resolves once the actions so far have moved the borrower between tabs. */
 let moved: Promise<unknown> = Promise.resolve();
 
 function tell(event: FlowEvent): void {
-  worker.postMessage(event);
+  workers.flow.postMessage(event);
 }
 
 function fail(error: unknown): void {
@@ -79,7 +80,7 @@ async function leave(lookForUpdate: boolean): Promise<void> {
 
 /** The flow itself has failed. Without its worker, nothing that is still under way can go on. */
 function breakDown(cause: unknown): void {
-  worker.terminate();
+  workers.terminate();
   drawBreakdown(String(cause));
   void raiseSelf();
 }
@@ -90,21 +91,20 @@ async function main(): Promise<void> {
   asker = await meetAsker();
   // The counts are read only once no older tab can write them.
   if (asker) await holdAccess();
-  worker.postMessage({
+  workers.start({
     host: "extension",
     settings: { name, trust, templateKeys, fleetSites, testAuthority, readableSites: builtInSites() },
     asked: asker && { signed: asker.signed, origin: asker.origin },
     counts: await loadCounts(),
     parcels: [],
-  } satisfies FlowStart);
+  });
   void asker?.gone.then((type) => tell({ type }));
   const tellNetwork = () => tell({ type: "network", online: navigator.onLine });
   for (const change of ["online", "offline"]) addEventListener(change, tellNetwork);
   if (!navigator.onLine) tellNetwork();
 }
 
-worker.onmessage = ({ data }: MessageEvent<FlowAction>) => void act(data).catch(fail);
-worker.onerror = ({ message }) => breakDown(message);
+workers.flow.onmessage = ({ data }: MessageEvent<FlowAction>) => void act(data).catch(fail);
 chrome.runtime.onMessage.addListener((message: Message) => void (message.type === "superseded" && closeSelf()));
 addEventListener("pagehide", () => void send({ type: "leaving" }));
 main().catch(breakDown);

@@ -1,6 +1,8 @@
-// Runs the flow off the tab's thread. The sessions' keys never leave this worker.
+// Runs the flow off the tab's thread. The sessions' keys never leave this worker and its helpers.
 
 import { type Flow, type FlowAction, type FlowEvent, type FlowStart, init, startFlow } from "blindnotary";
+
+import { lead } from "./threads.js";
 
 const loaded = init(new URL("blindnotary.wasm", location.href));
 let flow: Promise<Flow> | undefined;
@@ -12,4 +14,7 @@ async function hear(message: FlowStart | FlowEvent): Promise<void> {
   await flow;
 }
 
-onmessage = ({ data }: MessageEvent<FlowStart | FlowEvent>) => void hear(data).catch(reportError);
+onmessage = ({ data, ports }: MessageEvent<FlowStart | FlowEvent>) => {
+  hear(data).catch(reportError);
+  if (ports.length > 0) loaded.then(() => lead(ports)).catch(reportError);
+};

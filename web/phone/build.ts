@@ -6,16 +6,17 @@ import { gzipSync } from "node:zlib";
 
 import { build } from "esbuild";
 
-import { FLOW_WASM, flowBindings } from "../flow-module.js";
+import { flowModule } from "../flow-module.js";
 import { INVISIBLE } from "../ui/text.js";
 
 process.chdir(import.meta.dirname);
+const { wasm, bindings } = flowModule("flow");
 
 async function bundle(entry: string, constants: Record<string, string | number> = {}): Promise<string> {
   const texts = Object.entries({ ...constants, "import.meta.url": "http://localhost/" });
   const define = Object.fromEntries(texts.map(([name, text]) => [name, JSON.stringify(text)]));
   const built = await build({
-    ...flowBindings,
+    ...bindings,
     entryPoints: [entry],
     bundle: true,
     target: "es2022",
@@ -33,7 +34,7 @@ function page(script: string, allowed: string, data = ""): string {
   return `<!doctype html>${head}${data}<script>${script}</script>`;
 }
 
-const module = readFileSync(FLOW_WASM);
+const module = readFileSync(wasm);
 // A parser needs several times the memory of its longest text.
 const pieces = gzipSync(module, { level: 9 })
   .toString("base64")

@@ -143,7 +143,7 @@ impl Extension {
             silent::Keeper::new(&their_hash, self.keeper.delta(), base_keys.into());
         deviate!(role, Trees, &mut trees);
         let [own_len, their_len] = [role, role.other()].map(|owner| demand.bits(owner));
-        let theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
+        let mut theirs = TheirBits::new(Shelf::new(their_len, Vec::new()), keeper);
         let due = silent::trees_len(own_batches);
 
         if role == Role::Notary {
@@ -172,6 +172,7 @@ impl Extension {
         channel.deliver(link, trees).await?;
         let mut macs = vec![Secret::default(); own_batches.min(KEPT_BATCHES)];
         let expected = holder.expect(&mut macs);
+        theirs.fill_if_shared();
         let response = (channel.expect(silent::RESPONSE_LEN), expected);
         let own = OwnBits::challenged(Shelf::new(own_len, macs), bits, holder, response);
         let challenge = channel.expect(silent::CHALLENGE_LEN);

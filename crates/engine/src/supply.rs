@@ -6,6 +6,7 @@ use std::ops::{Add, Range};
 use blindnotary_crypto::Gf128;
 use blindnotary_mpc::ot::silent::{self, BATCH};
 use blindnotary_mpc::{Error, Link};
+use blindnotary_zk::parallel;
 
 use crate::channel::{Channel, Incoming, Outgoing};
 use crate::role::Role;
@@ -235,13 +236,18 @@ impl Shelf {
     }
 
     /// Makes all that is unread of the batches that have these positions.
-    fn fill(&mut self, positions: Range<usize>, make: impl Fn(usize, usize, &mut dyn FnMut(&[Gf128]))) {
-        for (batch, remainder) in self.batches.iter_mut().enumerate() {
-            let is_wanted = (positions.start / BATCH..positions.end.div_ceil(BATCH)).contains(&batch);
-            if is_wanted && !remainder.is_made && remainder.pieces.iter().any(|piece| piece.unread > 0) {
-                remainder.make(&(0..0), |count, each| make(batch, count, each), |_| ());
-            }
-        }
+    fn fill(
+        &mut self,
+        positions: Range<usize>,
+        make: impl Fn(usize, usize, &mut dyn FnMut(&[Gf128])) + Sync,
+    ) {
+        let wanted = self.batches.iter_mut().enumerate().filter(|(batch, remainder)| {
+            let is_wanted = (positions.start / BATCH..positions.end.div_ceil(BATCH)).contains(batch);
+            is_wanted && !remainder.is_made && remainder.pieces.iter().any(|piece| piece.unread > 0)
+        });
+        parallel::map_in_browser(wanted.collect(), |(batch, remainder)| {
+            remainder.make(&(0..0), |count, each| make(batch, count, each), |_| ());
+        });
     }
 
     fn read(
@@ -393,6 +399,13 @@ impl TheirBits {
     /// Passes on a lot's keys, in runs of whole bytes.
     pub fn read(&mut self, lot: Lot, each: impl FnMut(&[Gf128])) {
         self.shelf.read(lot, |batch, count, each| self.keeper.keys(batch, count, each), each);
+    }
+
+    /// Makes all keys now if threads can share that, which is then quicker than a batch at a time.
+    pub fn fill_if_shared(&mut self) {
+        if parallel::is_shared_in_browser() {
+            self.shelf.fill(0..usize::MAX, |batch, count, each| self.keeper.keys(batch, count, each));
+        }
     }
 
     /// A lot's keys.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use blindnotary_client::{Error, Party};
 use blindnotary_flow::{Action, Runtime};
 use js_sys::Promise;
+use send_wrapper::SendWrapper;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::future_to_promise;
@@ -24,21 +25,24 @@ extern "C" {
     fn renew_spares(this: &Surroundings);
 }
 
-impl Runtime for Surroundings {
+/// Where threads share the module, a JavaScript value belongs to one of them. Only arithmetic leaves the flow's.
+struct OnThisThread(SendWrapper<Surroundings>);
+
+impl Runtime for OnThisThread {
     fn now_ms(&self) -> u64 {
         now_ms()
     }
 
     fn act(&self, action: Action) {
-        self.pass(&Zeroizing::new(json!(action).to_string()));
+        self.0.pass(&Zeroizing::new(json!(action).to_string()));
     }
 
     fn set_timer(&self, id: u32, after: Duration) {
-        self.start_timer(id, after.as_millis() as f64);
+        self.0.start_timer(id, after.as_millis() as f64);
     }
 
     fn dial_ahead(&self) {
-        self.renew_spares();
+        self.0.renew_spares();
     }
 }
 
@@ -51,7 +55,7 @@ impl Flow {
     /// Begins a flow from the JSON of its start.
     #[wasm_bindgen(constructor)]
     pub fn new(start: &str, surroundings: Surroundings) -> Result<Self, Failure> {
-        Ok(Self(blindnotary_flow::Flow::new(parse(start)?, surroundings)?))
+        Ok(Self(blindnotary_flow::Flow::new(parse(start)?, OnThisThread(SendWrapper::new(surroundings)))?))
     }
 
     /// Takes the JSON of an event.
@@ -106,6 +110,8 @@ impl Job {
             if let Some(job) = job {
                 job.run(&link.client).await;
             }
+            #[cfg(target_feature = "atomics")]
+            crate::threads::wipe_stacks();
             Ok(JsValue::UNDEFINED)
         })
     }

@@ -19,6 +19,8 @@ mod settings;
 mod shapes;
 #[cfg(feature = "full")]
 mod templates;
+#[cfg(any(target_feature = "atomics", not(target_family = "wasm")))]
+mod threads;
 
 use blindnotary_client::{Config, Error};
 use serde_json::json;

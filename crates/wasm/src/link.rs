@@ -12,6 +12,7 @@ use blindnotary_client::{
 use blindnotary_flow::Guarded;
 use futures::future::{Either, select};
 use js_sys::{Function, Promise};
+use send_wrapper::SendWrapper;
 use serde::Deserialize;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::{JsFuture, spawn_local};
@@ -67,6 +68,7 @@ impl Link {
         let platform = Guarded::new(platform, spawn_local);
         let irreplaceable = Arc::new(Mutex::new(None));
         let kept = irreplaceable.clone();
+        let on_progress = SendWrapper::new(on_progress);
         let mut client = Client::on(platform, &first)?
             .on_unfinished(move |it| {
                 *kept.lock().expect("there is one thread") = it.and_then(Unfinished::attested)

@@ -76,7 +76,7 @@ export async function proveTemplate(template: string, options: TemplateOptions):
     { ...rest, signal: ended.signal },
     async ({ link, transport: { spares }, beforeFetching, halt, counting }, others) => {
       const sources = given.then((json) => beforeFetching().then(() => json, abandon));
-      const servers = serversOf(await readTemplate(template));
+      const servers = loggingIn ? serversOf(await readTemplate(template)) : [];
       const renew = () => spares?.renew(servers);
       const stop = () => loggingIn?.removeEventListener("activity", renew);
       loggingIn?.addEventListener("activity", renew);

@@ -12,6 +12,7 @@ mod tests;
 mod tree;
 
 use blindnotary_crypto::{Ccr, Gf128, Prg, Secret, dot, lift, random, xor_into};
+use blindnotary_zk::parallel::map_in_browser;
 use bytemuck::{cast_slice, cast_slice_mut, pod_collect_to_vec};
 use zeroize::Zeroizing;
 
@@ -145,14 +146,22 @@ impl Keeper {
         let keeper =
             Self { public: Public::new(base_hash, &trees), delta: delta.into(), roots, first_batch: 0 };
         let mut sums = Secret::new(Vec::with_capacity(batches * TREES));
-        let [mut room, mut leaves] = [ROOM, LEAVES * GROUP].map(Aligned::new);
-        for group in 0..batches * GROUPS {
-            let mut grove = keeper.grove(group, &mut room);
-            grove.grow_all(&mut leaves);
-            let mut corrections = *grove.sums();
-            xor_into(corrections.as_flattened_mut(), base_rows(&keys, group)[1..].as_flattened());
-            trees.extend_from_slice(cast_slice(&corrections));
-            sums.extend(weigh(&leaves, &keeper.public.point(group, &corrections)));
+        let grown = map_in_browser((0..batches).collect(), |batch| {
+            let [mut room, mut leaves] = [ROOM, LEAVES * GROUP].map(Aligned::new);
+            let (mut trees, mut sums) = (Vec::new(), Secret::new(Vec::with_capacity(TREES)));
+            for group in batch * GROUPS..(batch + 1) * GROUPS {
+                let mut grove = keeper.grove(group, &mut room);
+                grove.grow_all(&mut leaves);
+                let mut corrections = *grove.sums();
+                xor_into(corrections.as_flattened_mut(), base_rows(&keys, group)[1..].as_flattened());
+                trees.push(corrections);
+                sums.extend(weigh(&leaves, &keeper.public.point(group, &corrections)));
+            }
+            (trees, sums)
+        });
+        for (of_batch, sums_of_batch) in grown {
+            trees.extend_from_slice(cast_slice(&of_batch));
+            sums.extend_from_slice(&sums_of_batch);
         }
         (keeper, Responder { mask: keys[..MASK].to_vec().into(), sums }, trees)
     }
@@ -235,8 +244,10 @@ impl Holder {
     /// the MACs of the first batches.
     pub fn expect(&self, kept: &mut [Secret<Gf128>]) -> Expected {
         let mut sums = Secret::new(Vec::with_capacity(GROUP * self.punctures.len()));
-        for batch in 0..self.corrections.len() / GROUPS {
-            sums.extend_from_slice(&self.check(batch, kept.get_mut(batch)));
+        let mut kept = kept.iter_mut();
+        let batches = (0..self.corrections.len() / GROUPS).map(|batch| (batch, kept.next()));
+        for of_batch in map_in_browser(batches.collect(), |(batch, kept)| self.check(batch, kept)) {
+            sums.extend_from_slice(&of_batch);
         }
         let seed = Gf128::from_bytes(self.challenge.as_chunks().0[0]);
         Expected(self.public.response(combine(&self.macs, &sums, seed)))

@@ -1,0 +1,69 @@
+//! Makes a pool of the workers that share this module's memory, for `web/extension/threads.ts`.
+
+use std::sync::{LazyLock, Mutex, mpsc};
+
+use blindnotary_session::WARM_UPS;
+use blindnotary_zk::relation::reading::{Label, Reader, Reading};
+use blindnotary_zk::relation::{Cipher, Relation};
+use rayon::{ThreadBuilder, ThreadPoolBuilder};
+use wasm_bindgen::prelude::*;
+
+/// The size of a worker's stack.
+const STACK: usize = 2 << 20;
+/// More than a worker has in use between two tasks.
+const STACK_AT_REST: usize = 8 << 10;
+
+/// The pool's places that no worker has taken yet.
+static PLACES: LazyLock<(mpsc::Sender<ThreadBuilder>, Mutex<mpsc::Receiver<ThreadBuilder>>)> =
+    LazyLock::new(|| {
+        let (sender, receiver) = mpsc::channel();
+        (sender, Mutex::new(receiver))
+    });
+
+/// The size of stack to instantiate the module with, in a worker that will [`serve`].
+#[wasm_bindgen]
+pub fn thread_stack_size() -> usize {
+    STACK
+}
+
+/// Waits for a place in the pool, and then does its tasks for ever.
+#[wasm_bindgen]
+pub fn serve() -> Result<(), JsError> {
+    let place = PLACES.1.lock()?.recv()?;
+    place.run();
+    Ok(())
+}
+
+/// Makes the pool, of this thread and of `workers` that [`serve`]. All must be workers, since a page can't wait.
+#[wasm_bindgen]
+pub fn start_pool(workers: usize) -> Result<(), JsError> {
+    let pool = ThreadPoolBuilder::new().num_threads(1 + workers).use_current_thread();
+    let offer = |place| PLACES.0.send(place).map_err(|_| std::io::ErrorKind::BrokenPipe.into());
+    Ok(pool.spawn_handler(offer).build_global()?)
+}
+
+/// Wipes what the pool's tasks have left on its threads' stacks.
+#[wasm_bindgen]
+pub fn wipe_stacks() {
+    if rayon::current_thread_index().is_some() {
+        rayon::broadcast(|_| zeroize::zeroize_stack::<{ STACK - STACK_AT_REST }>());
+    }
+}
+
+/// Has a worker make a small proof of nothing, while the borrower reads the consent. A browser optimises only code that
+/// has run, and then does so for every thread.
+#[wasm_bindgen]
+pub fn warm_up() {
+    rayon::spawn(|| {
+        WARM_UPS.into_iter().for_each(|build| build());
+        let mut relation = Relation::new();
+        let key = relation.key(Cipher::Aes128);
+        let page = (0..512_u128).flat_map(|block| relation.decrypt(key, block.to_be_bytes(), &[0; 16], &[]));
+        let pages = vec![page.collect()];
+        let anything = Reader::explore(|_| 0, (), |(), _, _| Some(((), Label::None)), |()| Some(Label::None));
+        let reading =
+            Reading { readers: Vec::from_iter(anything), fields: vec![], most_picks: 1, checks: vec![] };
+        relation.read(reading, pages).expect("the reading is within the limits");
+        relation.prove(&[&[0; 16]], &[0; 32]).expect("the reader takes any page");
+    });
+}

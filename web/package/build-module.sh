@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Builds one of the WebAssembly modules and its bindings, into wasm/:
+#
+#   module    the npm package's
+#   flow      a smaller one that only hosts a borrower's flow, for apps and for Firefox's extension
+#   threads   the same with shared memory, for Chromium's extension
+#
+# Only the last needs unstable options. With BLINDNOTARY_STABLE=1 it is left out, and Chromium's extension carries the
+# second, which takes two to three times as long over a large page (journal/browser-threads.md).
+set -euo pipefail
+cd "$(dirname "$0")"
+options=(--no-default-features)
+case $1 in
+module) options=() ;;
+threads)
+    rm -rf wasm/threads
+    [[ -z ${BLINDNOTARY_STABLE:-} ]] || exit 0
+    export RUSTC_BOOTSTRAP=1
+    options+=(--config ../../.cargo/threads.toml)
+    ;;
+esac
+cargo build --profile "$1" "${options[@]}" --package blindnotary-wasm --target wasm32-unknown-unknown --target-dir ../../target
+
+bind=(wasm-bindgen --target web --out-name blindnotary "../../target/wasm32-unknown-unknown/$1/blindnotary_wasm.wasm")
+case $1 in
+module) "${bind[@]}" --remove-name-section --out-dir wasm ;;
+threads) "${bind[@]}" --remove-name-section --out-dir wasm/threads ;;
+flow)
+    "${bind[@]}" --out-dir wasm/flow
+    # Like functions have like names, and compress better side by side.
+    wasm-opt --reorder-functions-by-name wasm/flow/blindnotary_bg.wasm --output wasm/flow/blindnotary_bg.wasm
+    ;;
+esac
