@@ -3,62 +3,29 @@
 //! Nothing here trusts how the shape was made. Every sample must fit, every value that a prover could take must be one
 //! that the author meant, and every spoiled copy of a sample must be refused.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
-use blindnotary_shape::{Found, Offer, Page, Shape, Unmet, decimal};
+use blindnotary_shape::{Found, Offer, Page, Shape, decimal};
 use serde_json::{Map, Value, json};
 
 use crate::{
-    Beside, Error, Kind, Pointer, Reading, Result, calendar, charset,
+    Beside, Error, Kind, Pointer, Reading, Result, calendar,
     draft::{Body, ONE_CUSTOMER},
     file,
     interview::Interview,
-    lengths, totals,
-    unheld::{self, Surroundings},
-    unshared,
+    lengths, totals, unshared,
 };
 
 /// What stands in a spoiled sample for a value that is held.
 pub const SPOILED: &str = "Qzx";
 
-/// Parts of a page, each with what replaces it. They are in order, and don't overlap.
-pub type Edits = Vec<(Range<usize>, Vec<u8>)>;
-
 /// What the author meant by pointing, in the terms of the pages' format.
 pub trait Meant {
-    /// Adds to a body's `keys` what only reading the samples shows. `read` gives what each fails under some keys.
-    fn complete(
-        &mut self,
-        _: &mut Interview,
-        _keys: &mut Value,
-        _read: &dyn Fn(&Value) -> Vec<Option<Unmet>>,
-    ) -> Result<()> {
-        Ok(())
-    }
-
-    /// Adds to a body's `keys` what keeps out other rows than those that the `samples` offer under them.
-    fn confine(&self, _: &mut Interview, _keys: &mut Value, _samples: &Samples) -> Result<()> {
-        Ok(())
-    }
-
     /// Puts to the author each pick that the samples offer, and that isn't plainly meant.
     fn review(&self, interview: &mut Interview, samples: &Samples) -> Result<()>;
 
     /// The changes to the first customer's page that the shape must not let pass.
-    fn spoils(&self, samples: &Samples) -> Vec<Spoil>;
-
-    /// What all samples have around each amount that a borrower would like to be large.
-    fn surroundings(&self, _: &Interview, _: &Samples) -> Vec<Surroundings> {
-        Vec::new()
-    }
-
-    /// For each unit of markup, the least `nesting` that the samples need.
-    fn nestings(&self) -> Vec<usize> {
-        Vec::new()
-    }
+    fn spoils(&self) -> Vec<Spoil>;
 }
 
 /// A change to the first customer's page.
@@ -66,7 +33,9 @@ pub struct Spoil {
     /// A field of the rows that it concerns.
     pub field: String,
     pub change: Change,
-    pub edits: Edits,
+    /// The part of the page that `text` replaces.
+    pub range: Range<usize>,
+    pub text: String,
 }
 
 /// What a [`Spoil`] does.
@@ -75,8 +44,6 @@ pub enum Change {
     Pointed,
     /// It changes the value that is held under this name.
     Held(String),
-    /// It puts a row where a list of all has its titles.
-    RowForTitles,
     /// It takes every row out of a list of all.
     NoRows,
 }
@@ -92,7 +59,7 @@ pub struct Samples<'a> {
 }
 
 impl<'a> Samples<'a> {
-    pub fn new(shape: &'a Shape, pages: &'a [Page<&'a [u8]>], interview: &Interview) -> Self {
+    fn new(shape: &'a Shape, pages: &'a [Page<&'a [u8]>], interview: &Interview) -> Self {
         let samples = Self { shape, pages, omitted: interview.omitted.clone(), offers: Vec::new() };
         let offers =
             (0..pages.len()).map(|customer| samples.offers_of(customer, pages[customer].body)).collect();
@@ -105,7 +72,7 @@ impl<'a> Samples<'a> {
     }
 
     /// What a customer's page would offer if it had this `body`.
-    pub fn offers_of(&self, customer: usize, body: &[u8]) -> Vec<Offer> {
+    fn offers_of(&self, customer: usize, body: &[u8]) -> Vec<Offer> {
         let mut offers = self.shape.offers(0, &Page { body, ..self.pages[customer] });
         offers.retain(|offer| offer.new_names.iter().all(|new| self.omitted.contains(&new.name)));
         offers
@@ -116,29 +83,13 @@ impl<'a> Samples<'a> {
         self.shape.without_tests().offers(0, &self.pages[customer])
     }
 
-    /// A customer's page after some `edits`.
-    pub fn edited(&self, customer: usize, edits: &Edits) -> Vec<u8> {
-        let body = self.pages[customer].body;
-        let mut edited = Vec::new();
-        let mut at = 0;
-        for (range, text) in edits {
-            edited.extend(&body[at..range.start]);
-            edited.extend(text);
-            at = range.end;
-        }
-        edited.extend(&body[at..]);
-        edited
-    }
-
-    /// Whether the first customer's page offers as many values for `field` after some `edits`.
-    pub fn keeps_rows(&self, field: &str, edits: &Edits) -> bool {
-        let after = self.offers_of(0, &self.edited(0, edits));
-        after.iter().filter(|offer| offer.field == field).count() >= self.offered(0, field).count()
-            && self.offers[0].iter().all(|before| after.iter().any(|it| it.field == before.field))
-    }
-
-    fn check_refused(&self, interview: &Interview, Spoil { field, change, edits }: &Spoil) -> Result<()> {
-        let body = self.edited(0, edits);
+    fn check_refused(
+        &self,
+        interview: &Interview,
+        Spoil { field, change, range, text }: &Spoil,
+    ) -> Result<()> {
+        let mut body = self.pages[0].body.to_vec();
+        body.splice(range.clone(), text.bytes());
         let before = self.offered(0, field).count();
         let after = self.offers_of(0, &body).iter().filter(|offer| offer.field == *field).count();
         let is_met = || self.shape.pick(&[vec![Page { body: &body[..], ..self.pages[0] }]]).is_ok();
@@ -147,10 +98,6 @@ impl<'a> Samples<'a> {
             Change::Held(name) if after >= before => Error(format!(
                 "holding {name} has no effect: {field} is still read if the page has something else there. Say what \
                  it must be, or free it"
-            )),
-            Change::RowForTitles if after == before => Error(format!(
-                "a limit on {field} needs every row, but a first row would pass for the titles, and go unread. The \
-                 list needs titles that every customer has"
             )),
             Change::NoRows if interview.needs_row(field) && is_met() => {
                 Error(format!("a page without rows would meet the lower bound on {field}"))
@@ -169,8 +116,6 @@ pub fn unread(field: &str) -> Error {
 pub struct Checked {
     /// One for each customer.
     pub readings: Vec<Reading>,
-    /// For each customer, each value that a prover could give a field that was pointed at, with its rows.
-    pub picks: Vec<BTreeSet<(String, Vec<usize>)>>,
     /// Whether some sample has a row with a name that the shape doesn't know.
     pub has_new_names: bool,
     /// The fields whose rows a borrower picks.
@@ -203,38 +148,28 @@ pub fn run(
         _ => Ok(()),
     })?;
     if interview.questions.is_empty() {
-        body.meant.spoils(&samples).iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
+        body.meant.spoils().iter().try_for_each(|spoil| samples.check_refused(interview, spoil))?;
         check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
+        unshared::review(interview, body, &samples)?;
     }
-    if let Some(answers) = interview.authored {
-        for surroundings in body.meant.surroundings(interview, &samples) {
-            unheld::review(interview, answers, &samples, surroundings)?;
-        }
-        unshared::review(interview, answers, body, &samples)?;
-    }
-    let rows = |offers: Vec<Offer>| {
-        let pointed = offers.into_iter().filter_map(|offer| {
-            let kind = body.placed.iter().find(|it| it.name == offer.field)?.kind;
-            // A page may repeat a name or an id, and any one will do.
-            let rows = if matches!(kind, Kind::Name | Kind::Id) { Vec::new() } else { offer.rows };
-            Some((offer.found.spelling, rows))
-        });
-        pointed.collect()
-    };
     let has_new_names =
         pages.iter().zip(&samples.offers).any(|(page, known)| shape.offers(0, page).len() > known.len());
     let picked = shape.fields().filter(|field| field.is_picked).map(|field| field.name).collect();
-    Ok(Checked { readings, has_new_names, picked, picks: samples.offers.into_iter().map(rows).collect() })
+    Ok(Checked { readings, has_new_names, picked })
 }
 
-pub fn unbounded(mut shape: Value) -> Result<Shape> {
+fn unbounded(mut shape: Value) -> Result<Shape> {
     file::remove_bounds(&mut shape);
-    Shape::parse(&shape.to_string()).map_err(|error| Error(format!("no template can say this: {error}")))
+    Shape::parse(&shape.to_string())
+        .map_err(|error| Error(quoting(&shape, format!("no template can say this: {error}"))))
 }
 
-/// What each of the `pages` fails under a `shape`. There is nothing if that isn't valid.
-pub fn unmet(shape: Value, pages: &[Page<&[u8]>]) -> Vec<Option<Unmet>> {
-    unbounded(shape).map_or(Vec::new(), |shape| pages.iter().map(|page| shape.peek(0, page).err()).collect())
+/// A `message` with the text of each line of an outline that it names, since no file has that yet.
+fn quoting(shape: &Value, message: String) -> String {
+    let pointers =
+        message.split(|c: char| c != '/' && !c.is_alphanumeric()).filter(|it| it.contains("/outline/"));
+    let lines = pointers.filter_map(|it| Some(format!(". {it} is {}", shape.pointer(it)?.as_str()?.trim())));
+    format!("{message}{}", String::from_iter(lines))
 }
 
 /// Whether a `shape` reads each of the `pages`, and finds no new name there.
@@ -280,7 +215,7 @@ fn review_limit(
     )
 }
 
-/// The shape that has these `keys` for `request`, and reads decoded pages.
+/// The shape that has these `keys` for `request`.
 pub fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<String, Value>) -> Value {
     let mut shape = json!({"requests": [keys], "fields": fields});
     let pages = &request["pages"];
@@ -295,8 +230,13 @@ pub fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<Str
             shape["requests"][0][key] = value.clone();
         }
     }
-    if keys.get("json").is_none() {
-        shape["requests"][0][charset::KEY] = "utf-8".into();
+    // A skeleton is closed only after the check, which can only overstate what a prover could pick.
+    if keys.get("outline").is_some() {
+        shape["version"] = 4.into();
+        for key in ["json", "lists"].into_iter().filter(|&key| keys.get(key).is_some()) {
+            let text = keys[key].to_string().replace("{any}\":", "{value}\":").replace("/{any}", "/{value}");
+            shape["requests"][0][key] = text.replace("{any}", "{skip}").parse().expect("it is still JSON");
+        }
     }
     if !most.is_null() {
         shape["link"] = link.clone();
@@ -323,13 +263,15 @@ fn meaning(found: &Found, decimals: u8) -> String {
 }
 
 /// Fails unless the first customer's page is read, and the others' fail at most a test.
-pub fn fit(shape: &Shape, pages: &[Page<&[u8]>]) -> Result<Vec<Reading>> {
+fn fit(shape: &Shape, pages: &[Page<&[u8]>]) -> Result<Vec<Reading>> {
     let readings = Vec::from_iter(pages.iter().map(|page| reading(shape, page)));
     if let Err(cause) = &readings[0] {
         return Err(Error(format!("with these answers, the first customer's page is refused {cause}")));
     }
     for (number, (page, reading)) in (1..).zip(pages.iter().zip(&readings)) {
-        if let Some(cause) = shape.departure_of(0, page).filter(|_| reading.is_err()) {
+        if let Some(cause) =
+            shape.departure_of(0, page).filter(|it| reading.is_err() && !it.more_pages_may_help())
+        {
             return Err(Error(format!(
                 "with these answers, customer {number}'s page is refused {cause}. Free what differs, or take a \
                  customer who has such a row"

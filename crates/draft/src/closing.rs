@@ -1,41 +1,35 @@
-//! Making a draft one of version 4, once each of its requests has a skeleton of JSON or a document.
+//! Describing all that a draft's skeletons of JSON leave free, once each request has its shape.
 
 use std::collections::BTreeSet;
 
 use blindnotary_shape::NewName;
 
 use crate::{
-    Answers, Beside, Draft, Question, Result, file,
+    Answers, Beside, Draft, Question, Result,
     interview::Interview,
     json::closing::{self, Closer},
     old,
 };
 
 impl Draft {
-    /// Describes all that the skeletons leave free, unless some page is markup or CSV. It gives the questions that must
+    /// Describes all that the skeletons leave free. It gives the questions that must
     /// be answered first, or else what the author should know.
     pub fn close(&mut self, answers: &Answers) -> Result<Result<Vec<String>, Vec<Question>>> {
         let mut file = self.file.clone();
-        if !file::requests(&file).iter().all(|it| file::is_document(it) || it.get("json").is_some()) {
-            return Ok(Ok(Vec::new()));
-        }
         let (mut questions, mut held, mut described) = (Vec::new(), Vec::new(), Vec::new());
         for (&request, roots) in &self.roots {
             let mut interview = Interview::new(answers, request, self.fields.clone());
             let closer = Closer::run(&mut interview, &mut file["requests"][request], roots)?;
             described.extend(closer.described.iter().map(|it| format!("/requests/{request}/json{it}")));
             held.extend(closer.held);
-            if self.was_closed {
-                interview.old = self.old[request].clone();
-                old::review(&mut interview, &file["requests"][request], false)?;
-            }
+            interview.old = self.old[request].clone();
+            old::review(&mut interview, &file["requests"][request], false)?;
             questions.extend(interview.questions);
             self.applied.extend(interview.applied);
         }
         if !questions.is_empty() {
             return Ok(Err(questions));
         }
-        file["version"] = 4.into();
         (self.file, self.described) = (file, described);
         let note = format!(
             "All samples have the same null, true, false or [] at {}. A page that differs there gets the verdict \
@@ -48,7 +42,7 @@ impl Draft {
     /// Asks about each sort of value without which a sample's later pages don't fit. A new key whose value is described
     /// has a question of its own.
     pub(crate) fn doubt_later(&self, interview: &mut Interview, needed: &BTreeSet<NewName>) -> Result<()> {
-        for new in needed.iter().filter(|_| self.file["version"] == 4) {
+        for new in needed.iter() {
             let (key, sort) = match new.change() {
                 Some((None, sort)) if self.is_described(new) => (None, sort),
                 Some((key, closing::SKIP)) if key.is_some() => (key, closing::SKIP),

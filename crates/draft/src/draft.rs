@@ -1,31 +1,32 @@
 //! A template while its shapes are being drafted, one request after another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use blindnotary_shape::{MAX_TEXT, NewName, Page, markup::Dialect};
+use blindnotary_shape::{MAX_TEXT, NewName, Page, Secrets};
 use blindnotary_template::Template;
-use blindnotary_text::Charset;
+use blindnotary_text::unescape;
 use jiff::civil::Date;
 use serde_json::{Map, Value, json};
 
 use crate::{
     Answers, Beside, Error, Kind, Pointer, Question, Result, charset,
-    check::{self, Meant, Samples},
-    defaults::{self, Attempt},
+    check::{self, Meant},
     fields::{declared, settle, settle_link},
     file::{self, BODY_KEYS},
-    format::{Format, response},
-    head,
+    format::response,
     interview::{Applied, Interview},
     json::{closing, tree::Node},
-    lengths, markup,
+    lengths,
     old::{self, Old},
     spelling, unlike,
-    wording::ANY,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
-const SHAPE_KEYS: [&str; 5] = ["head", "lists", "guard", "last_tag", charset::KEY];
+const SHAPE_KEYS: [&str; 8] =
+    ["head", "lists", "guard", "last_tag", "dialect", "separator", "quotes", charset::KEY];
 /// The most bytes of a cursor without `longest`.
 const USUAL_CURSOR: usize = 128;
 
@@ -34,8 +35,6 @@ pub struct Draft {
     pub(crate) file: Value,
     /// For each request.
     pub(crate) old: Vec<Old>,
-    /// Whether the author's file was of version 4.
-    pub(crate) was_closed: bool,
     pointers: Vec<Pointer>,
     pub(crate) fields: Map<String, Value>,
     /// The fields that some request has, each with that request's index.
@@ -47,13 +46,34 @@ pub struct Draft {
     pub(crate) roots: BTreeMap<usize, Vec<Node>>,
     /// The place of each value that [`Draft::close`] described.
     pub(crate) described: Vec<String>,
-    /// By their requests' indexes, the least `nesting` of each unit of markup.
-    nestings: BTreeMap<usize, Vec<usize>>,
-    /// Whether its only request is known to fit in a proof. Building readers takes seconds.
-    is_compiled: bool,
     today: Date,
-    /// A shape of only the request that was drafted last.
-    last_shape: Value,
+}
+
+/// What one customer has for one request.
+#[derive(Clone)]
+pub struct Sample<'a> {
+    /// The first page.
+    pub page: Page<&'a [u8]>,
+    /// The bodies of any later ones. Only an outline is drafted from them too.
+    pub later: Vec<&'a [u8]>,
+    /// What finds the customer's login in those, so that no question shows it and no template has it.
+    pub secrets: Option<Arc<dyn Secrets>>,
+}
+
+impl<'a> From<Page<&'a [u8]>> for Sample<'a> {
+    fn from(page: Page<&'a [u8]>) -> Self {
+        Self { page, later: Vec::new(), secrets: None }
+    }
+}
+
+/// A request's shape under some answers, with no question left.
+struct Attempt<'a> {
+    interview: Interview<'a>,
+    /// The request's keys for its response.
+    keys: Value,
+    /// The fields that it has.
+    placed: Vec<String>,
+    checked: check::Checked,
 }
 
 /// A result, or else the questions that must be answered first.
@@ -97,7 +117,7 @@ impl Draft {
                 "only versions 3 and 4 can be drafted, so run `template upgrade` first".to_owned(),
             ));
         }
-        let was_closed = std::mem::replace(&mut file["version"], 3.into()) == 4;
+        file["version"] = 4.into();
         file::remove(&mut file, "signature");
         link.into_iter().for_each(|link| file["link"] = link.into());
         let old = file::requests(&file).iter().cloned().map(Old).collect();
@@ -141,17 +161,13 @@ impl Draft {
         Ok(Self {
             file,
             old,
-            was_closed,
             pointers,
             fields,
             placed: BTreeMap::new(),
             picked: Vec::new(),
             applied: Applied::default(),
-            nestings: BTreeMap::new(),
             roots: BTreeMap::new(),
             described: Vec::new(),
-            is_compiled: false,
-            last_shape: Value::Null,
             today: blindnotary_shape::latest_day(now_ms),
         })
     }
@@ -175,91 +191,66 @@ impl Draft {
         file::for_fetching(file)
     }
 
-    /// Drafts the shape of the request with this index, from each customer's first page.
+    /// Drafts the shape of the request with this index, from each customer's pages.
     ///
     /// # Panics
     /// If there is no page, or no such request.
-    pub fn shape(&mut self, request: usize, pages: &[Page<&[u8]>], answers: &Answers) -> Result<Step> {
+    pub fn shape(&mut self, request: usize, samples: &[Sample], answers: &Answers) -> Result<Step> {
         if file::is_document(&self.file["requests"][request]) {
             return Ok(Step::Done(Shaped { readings: Vec::new(), notes: Vec::new() }));
         }
+        let pages = Vec::from_iter(samples.iter().map(|it| it.page));
         if pages.iter().any(|page| page.head.len() + page.body.len() > MAX_TEXT) {
             return Err(Error(format!("a page may have {MAX_TEXT} bytes")));
         }
         if (1..pages.len()).any(|later| pages[..later].iter().any(|it| it.body == pages[later].body)) {
             return Err(Error(ONE_CUSTOMER.to_owned()));
         }
-        let content_type = head::content_type(pages)?;
-        let format = Format::of(&content_type, pages[0].body)?;
-        if format == Format::Json {
-            return self.shape_text(request, pages, answers);
-        }
-        let mut interview = Interview::new(answers, request, Map::new());
-        interview.old = self.old[request].clone();
-        let is_html = format == Format::Markup(Dialect::Html);
-        let (charset, bodies) = charset::decode(&mut interview, pages, (&content_type, is_html))?;
-        self.applied.extend(interview.applied);
-        let decoded = pages.iter().zip(&bodies).map(|(&page, body)| Page { body: body.as_bytes(), ..page });
-        let decoded = Vec::from_iter(decoded);
-        if let Format::Markup(dialect) = format {
-            for pointer in self.pointers.iter_mut().filter(|it| !self.placed.contains_key(&it.name)) {
-                let text = charset::from_source(&pointer.text, decoded[0].body, dialect);
-                text.into_iter().for_each(|text| pointer.text = text);
+        // A value may have been copied from the source of markup.
+        let source = String::from_utf8_lossy(pages[0].body);
+        for Pointer { text, .. } in self.pointers.iter_mut().filter(|_| source.trim_start().starts_with('<'))
+        {
+            if source.contains(text.as_str()) {
+                *text = unescape(text.as_str()).into_owned();
             }
         }
-        let step = self.shape_text(request, &decoded, answers)?;
-        if let Step::Done(_) = step {
-            let labelled = Charset::of_content_type(&content_type).ok().flatten();
-            if charset != labelled.unwrap_or(Charset::UTF_8) {
-                self.file["requests"][request][charset::KEY] = charset.name().to_ascii_lowercase().into();
-            }
-            self.is_compiled &= charset == Charset::UTF_8;
-            self.last_shape["requests"][0][charset::KEY] = charset.name().into();
-            check::fit(&check::unbounded(self.last_shape.take())?, pages)?;
-        }
-        Ok(step)
-    }
-
-    /// Like [`Draft::shape`], for pages whose bodies have been decoded.
-    fn shape_text(&mut self, request: usize, pages: &[Page<&[u8]>], answers: &Answers) -> Result<Step> {
-        let mut answers = answers.clone();
-        let mut first = self.attempt(request, pages, (&answers, None));
+        let relaxed;
+        let mut attempt = self.attempt(request, samples, answers);
         let is_answered = answers.set.keys().any(|name| name.ends_with(".unlike"));
-        if is_answered || !matches!(&first, Ok(Ok(it)) if !it.checked.has_new_names) {
-            match self.relax(request, pages, &answers)? {
-                Ok(Some(relaxed)) => answers = relaxed,
-                Ok(None) => {}
+        let is_json = source.trim_start().starts_with(|first| first != '<') && source.contains(['{', '[']);
+        if is_json && (is_answered || !matches!(&attempt, Ok(Ok(it)) if !it.checked.has_new_names)) {
+            relaxed = match self.relax(request, samples, answers)? {
+                Ok(relaxed) => relaxed,
                 Err(questions) => return Ok(Step::Asks(questions)),
-            }
-            first = self.attempt(request, pages, (&answers, None));
+            };
+            attempt = relaxed.as_ref().map_or(attempt, |answers| self.attempt(request, samples, answers));
         }
-        let first = match first? {
+        let Attempt { interview, keys, placed, checked } = match attempt? {
             Ok(attempt) => attempt,
             Err(questions) => return Ok(Step::Asks(questions)),
         };
-        let defaults = defaults::apply(&first, &answers, |answers| {
-            self.attempt(request, pages, (answers, None)).ok()?.ok()
-        });
-        let mut attempt = match self.attempt(request, pages, (&defaults.answers, Some(&answers)))? {
-            Ok(attempt) => attempt,
-            Err(questions) => return Ok(Step::Asks(questions)),
-        };
-        attempt.notes.extend(defaults.note);
         let has_picked_hole = self.picked_hole(request).is_some();
-        self.picked.extend(if has_picked_hole { attempt.placed.clone() } else { attempt.checked.picked });
-        self.placed.extend(attempt.placed.into_iter().map(|name| (name, request)));
-        self.nestings.insert(request, attempt.nestings);
-        if !attempt.roots.is_empty() {
-            self.roots.insert(request, attempt.roots);
+        self.picked.extend(if has_picked_hole { placed.clone() } else { checked.picked });
+        self.placed.extend(placed.into_iter().map(|name| (name, request)));
+        if !interview.roots.is_empty() {
+            self.roots.insert(request, interview.roots);
         }
-        self.applied = attempt.applied;
-        self.is_compiled = defaults.is_compiled && self.old.len() == 1;
-        self.fields = attempt.fields;
-        self.last_shape = attempt.shape;
-        for (key, value) in attempt.keys.as_object().into_iter().flatten() {
+        self.applied.extend(interview.applied);
+        self.fields = interview.fields;
+        for (key, value) in keys.as_object().into_iter().flatten() {
             self.file["requests"][request][key] = value.clone();
         }
-        Ok(Step::Done(Shaped { readings: attempt.checked.readings, notes: attempt.notes }))
+        Ok(Step::Done(Shaped { readings: checked.readings, notes: interview.notes }))
+    }
+
+    /// Whether the request with this index has been given an outline.
+    pub fn has_outline(&self, request: usize) -> bool {
+        self.file["requests"][request].get("outline").is_some()
+    }
+
+    /// Takes the place of an `earlier` draft from fewer pages. An answer that only that one needed is no mistake.
+    pub fn follow(&mut self, earlier: Self) {
+        self.applied.extend(earlier.applied);
     }
 
     /// An id that this request sends, and that a borrower picks from an earlier page.
@@ -272,11 +263,10 @@ impl Draft {
     fn write<'a>(
         &self,
         request: usize,
-        pages: &[Page<&[u8]>],
-        (answers, authored): (&'a Answers, Option<&'a Answers>),
+        samples: &[Sample],
+        answers: &'a Answers,
     ) -> Result<(Interview<'a>, Option<Body<'_>>)> {
         let mut interview = Interview::new(answers, request, self.fields.clone());
-        interview.authored = authored;
         interview.today = self.today;
         interview.old = self.old[request].clone();
         interview.is_last = file::requests(&self.file)[request + 1..].iter().all(file::is_document);
@@ -299,17 +289,7 @@ impl Draft {
                 interview.repeated.insert(pointer.name.clone());
             }
         }
-        let mut body = response(&mut interview, &pointers, pages)?;
-        if let Some(Body { keys, placed, meant }) = body.as_mut().filter(|_| interview.questions.is_empty()) {
-            let fields = interview.fields.clone();
-            let read = |keys: &Value| check::unmet(self.alone(request, (keys, placed), &fields), pages);
-            meant.complete(&mut interview, keys, &read)?;
-            // The check says what is wrong with any other shape.
-            if let Ok(shape) = check::unbounded(self.alone(request, (keys, placed), &fields)) {
-                let samples = Samples::new(&shape, pages, &interview);
-                meant.confine(&mut interview, keys, &samples)?;
-            }
-        }
+        let body = response(&mut interview, &pointers, samples)?;
         Ok((interview, body))
     }
 
@@ -330,16 +310,17 @@ impl Draft {
     fn relax(
         &mut self,
         request: usize,
-        pages: &[Page<&[u8]>],
+        samples: &[Sample],
         answers: &Answers,
     ) -> Result<Asking<Option<Answers>>> {
-        let fits = |answers: &Answers| match self.write(request, pages, (answers, None)) {
+        let pages = &Vec::from_iter(samples.iter().map(|it| it.page));
+        let fits = |answers: &Answers| match self.write(request, samples, answers) {
             Ok((interview, Some(body))) => {
                 check::reads_all(self.alone(request, (&body.keys, &body.placed), &interview.fields), pages)
             }
             _ => false,
         };
-        let (mut interview, Some(body)) = self.write(request, pages, (answers, None))? else {
+        let (mut interview, Some(body)) = self.write(request, samples, answers)? else {
             return Ok(Ok(None));
         };
         let capped = body.placed.iter().find(|it| interview.is_capped(&it.name));
@@ -351,14 +332,15 @@ impl Draft {
         Ok(if interview.questions.is_empty() { Ok(relaxed) } else { Err(interview.questions) })
     }
 
-    /// The shape that has just these `answers`. In the last pass, the author's own come with them.
-    fn attempt(
+    /// The shape that has just these `answers`.
+    fn attempt<'a>(
         &self,
         request: usize,
-        pages: &[Page<&[u8]>],
-        answers: (&Answers, Option<&Answers>),
-    ) -> Result<Asking<Attempt>> {
-        let (mut interview, body) = self.write(request, pages, answers)?;
+        samples: &[Sample],
+        answers: &'a Answers,
+    ) -> Result<Asking<Attempt<'a>>> {
+        let pages = &Vec::from_iter(samples.iter().map(|it| it.page));
+        let (mut interview, body) = self.write(request, samples, answers)?;
         let Some(body) = body.filter(|_| interview.questions.is_empty()) else {
             return Ok(Err(interview.questions));
         };
@@ -367,23 +349,21 @@ impl Draft {
         if let Some(id) = self.picked_hole(request) {
             body.placed.iter().try_for_each(|field| interview.check_picked(field, id))?;
         }
-        old::review(&mut interview, &body.keys, self.was_closed)?;
+        old::review(&mut interview, &body.keys, true)?;
         interview.applied.extend(self.applied.clone());
         if !interview.questions.is_empty() {
             // A misspelled hold is the likeliest cause of a doubt.
             if interview.is_last {
-                interview.applied.check(&Answers { hold: answers.0.hold.clone(), ..Answers::default() })?;
+                interview.applied.check(&Answers { hold: answers.hold.clone(), ..Answers::default() })?;
             }
             return Ok(Err(interview.questions));
         }
-        let Interview { roots, applied, notes, defaults, fields, .. } = interview;
         let placed = body.placed.iter().map(|it| it.name.clone()).collect();
-        let nestings = body.meant.nestings();
         let mut keys = body.keys;
         if interview.counts_bytes {
             keys[lengths::KEY] = true.into();
         }
-        Ok(Ok(Attempt { roots, keys, shape, placed, nestings, fields, checked, applied, notes, defaults }))
+        Ok(Ok(Attempt { interview, keys, placed, checked }))
     }
 
     /// The template so far without its bounds, once every request has its shape. Every sample must fit that.
@@ -401,31 +381,26 @@ impl Draft {
         let mut interview = Interview::new(answers, 0, Map::new());
         self.doubt_later(&mut interview, needed)?;
         for new in BTreeSet::from_iter(names.iter().flatten()) {
-            let change = new.change().filter(|_| self.file["version"] == 4);
-            let (place, name, free) = match change {
-                Some((None, _)) => continue,
-                Some((Some(key), sort)) => (&new.place, key, closing::of_new_key(sort)),
-                None => (&new.place, new.name.as_str(), ANY.into()),
+            // An outline has all of its samples' pages, but for what the author has left out.
+            let Some((Some(name), sort)) = new.change().filter(|_| !new.place.contains("/outline")) else {
+                continue;
             };
+            let (place, free) = (&new.place, closing::of_new_key(sort));
             let values = Vec::from_iter(
                 names.iter().map(|it| it.contains(new).then(|| "(on a later page)".to_owned())),
             );
             let is_needed = needed.contains(new);
-            if !is_needed && !place.contains("/json")
-                || !interview.may_write(name, values.iter().flatten().count())
-            {
+            if !interview.may_write(name, values.iter().flatten().count()) {
                 continue;
             }
-            let object = self.file.pointer_mut(place).filter(|it| place.contains("/json") && it.is_object());
+            let object = self.file.pointer_mut(place).filter(|it| it.is_object());
             let held = (!is_needed).then(|| "missing".to_owned());
             let beside = Beside { name: name.to_owned(), values, other_rows: Vec::new(), held };
             match (object, interview.holds(beside)?) {
-                (Some(object), false) if interview.questions.is_empty() => {
-                    match (object.get_mut(name), change) {
-                        (Some(known), Some((_, sort))) if *known != free => closing::widen(known, sort),
-                        _ => object[name] = free,
-                    }
-                }
+                (Some(object), false) if interview.questions.is_empty() => match object.get_mut(name) {
+                    Some(known) if *known != free => closing::widen(known, sort),
+                    _ => object[name] = free,
+                },
                 (Some(_), false) => {}
                 _ if !is_needed => {}
                 _ => {
@@ -456,32 +431,13 @@ impl Draft {
     pub fn finish(mut self, answers: &Answers) -> Result<String> {
         self.file = self.with_fields()?;
         self.applied.check(answers)?;
-        let mut text = self.text();
-        // Each level of nesting copies a unit's states, so a shape that is too large gets only what the samples need.
-        for spare in [2, 1, 0] {
-            if text.is_err() {
-                self.limit_nesting(spare);
-                text = self.text();
-            }
-        }
-        text
-    }
-
-    /// The file's text, if it is a template that can be proved.
-    fn text(&self) -> Result<String> {
         let text = file::write(&self.file);
         let refusal = |cause: String| Error(format!("no template can say this: {cause}"));
         let template = Template::parse(&text).map_err(|mistakes| refusal(mistakes.to_string()))?;
-        if !self.is_compiled || template.version() > 3 {
-            template.compiled().map_err(|error| refusal(error.to_string()))?;
-        }
+        template
+            .compiled()
+            .map_err(|error| refusal(format!("{error}. Leave out menus and the like with --skip")))?;
         Ok(text)
-    }
-
-    fn limit_nesting(&mut self, spare: usize) {
-        for (&request, nestings) in &self.nestings {
-            markup::limit_nesting(&mut self.file["requests"][request], nestings, spare);
-        }
     }
 
     /// A pattern that stands in for the link's until the author gives one.

@@ -6,14 +6,14 @@ use serde_json::Value;
 use crate::{Error, Result};
 
 /// The keys of a request that give its body's shape.
-pub const BODY_KEYS: [&str; 3] = ["json", "markup", "csv"];
+pub const BODY_KEYS: [&str; 4] = ["json", "outline", "markup", "csv"];
 
 /// A field's keys that bound its value.
 pub const BOUNDS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_most", "from", "to"];
 
 /// The keys that come first, and those that come last, in their order.
-const FIRST: &str = "version title login link type like method url headers body pages content_type inside heading labels section columns take";
-const LAST: &str = "json lists markup csv row requests fields";
+const FIRST: &str = "version title login link type like method url headers body pages content_type take";
+const LAST: &str = "json lists outline requests fields";
 
 /// The widest value that stays on one line.
 const WIDTH: usize = 80;
@@ -127,7 +127,7 @@ fn layout(value: &Value, indent: &str) -> String {
         _ => return value.to_string(),
     };
     match parts.join(", ") {
-        line if line.len() <= WIDTH => format!("{open}{line}{close}"),
+        line if line.len() <= WIDTH && !line.contains('<') => format!("{open}{line}{close}"),
         _ => format!("{open}\n{inner}{}\n{indent}{close}", parts.join(&format!(",\n{inner}"))),
     }
 }

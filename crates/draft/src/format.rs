@@ -1,27 +1,34 @@
 //! Which drafter a response needs, and all that its request then says of it.
 
-use blindnotary_shape::{Page, markup::Dialect};
+use blindnotary_shape::outline::Csv;
+use blindnotary_text::Charset;
 
-use crate::{Error, Kind, Pointer, Result, csv, draft::Body, head, interview::Interview, json, markup};
+use crate::{
+    Error, Kind, Pointer, Result, Sample, charset, csv, draft::Body, head, interview::Interview, json,
+    outline,
+};
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Format {
+#[derive(Clone, Copy, PartialEq, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+enum Format {
     Json,
-    Markup(Dialect),
+    Html,
+    Xml,
     Csv,
 }
 
 impl Format {
-    pub fn of(content_type: &str, body: &[u8]) -> Result<Self> {
-        let essence = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
+    fn of(essence: &str, body: &[u8]) -> Result<Self> {
         // Servers often send JSON as text/html, and a download under a type that names no format.
         let start = body.iter().find(|byte| byte.is_ascii_graphic());
         if essence.ends_with("json") || matches!(start, Some(b'{' | b'[')) {
             Ok(Self::Json)
-        } else if essence.ends_with("html") || essence.ends_with("xml") || start == Some(&b'<') {
-            let is_html = body.windows("<html".len()).any(|it| it.eq_ignore_ascii_case(b"<html"));
-            let apparent = if is_html { Dialect::Html } else { Dialect::Xml };
-            Ok(Self::Markup(Dialect::named_by(&essence).unwrap_or(apparent)))
+        } else if essence.ends_with("xml") {
+            Ok(Self::Xml)
+        } else if essence.ends_with("html") || body.windows(5).any(|it| it.eq_ignore_ascii_case(b"<html")) {
+            Ok(Self::Html)
+        } else if start == Some(&b'<') {
+            Ok(Self::Xml)
         } else if essence.ends_with("csv") || csv::is_likely(body) {
             Ok(Self::Csv)
         } else {
@@ -34,17 +41,35 @@ impl Format {
 pub fn response<'p>(
     interview: &mut Interview,
     pointers: &[&'p Pointer],
-    pages: &[Page<&[u8]>],
+    samples: &[Sample],
 ) -> Result<Option<Body<'p>>> {
+    let pages = &Vec::from_iter(samples.iter().map(|it| it.page));
     let content_type = head::content_type(pages)?;
     let bodies = Vec::from_iter(pages.iter().map(|page| page.body));
-    let body = match Format::of(&content_type, bodies[0])? {
-        Format::Json => json::draft(interview, pointers, &bodies)?,
-        Format::Csv => csv::draft(interview, pointers, &bodies)?,
-        Format::Markup(dialect) => {
-            let mut body = markup::draft(interview, pointers, &bodies, dialect)?;
-            if let (Some(body), None) = (&mut body, Dialect::named_by(&content_type)) {
-                body.keys["dialect"] = if dialect == Dialect::Html { "html" } else { "xml" }.into();
+    let essence = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
+    let body = match Format::of(&essence, bodies[0])? {
+        Format::Json => json::draft(interview, pointers, &bodies, 0)?,
+
+        format => {
+            let is_html = format == Format::Html;
+            let charset = charset::of(interview, pages, (&content_type, is_html))?;
+            let quotes =
+                interview.setting("quotes").map(|it| it == "true").or(interview.old.0["quotes"].as_bool());
+            let is_utf8 = charset == Charset::UTF_8;
+            let csv = (format == Format::Csv).then(|| Csv { quotes, is_utf8, ..csv::detect(bodies[0]) });
+            let mut body = outline::draft(interview, pointers, samples, (is_html, csv, charset))?;
+            if let Some(Body { keys, .. }) = &mut body {
+                if !essence.ends_with("ml") && Csv::separator_of(&essence).is_none() {
+                    keys["dialect"] = format.to_string().into();
+                }
+                if let Some(Csv { separator, quotes, .. }) = csv {
+                    keys["separator"] = char::from(separator).to_string().into();
+                    quotes.into_iter().for_each(|quotes| keys["quotes"] = quotes.into());
+                }
+                if charset != Charset::of_content_type(&content_type).ok().flatten().unwrap_or(Charset::UTF_8)
+                {
+                    keys[charset::KEY] = charset.name().to_ascii_lowercase().into();
+                }
             }
             body
         }

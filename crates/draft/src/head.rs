@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::{
     Beside, Error, Result,
     interview::{Decision, Interview},
-    wording::is_figure,
+    totals::is_figure,
 };
 
 /// The headers that refuse a page unless its template names them.

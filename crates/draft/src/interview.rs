@@ -6,7 +6,9 @@ use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use crate::{Error, Pointer, Result, json::tree::Node, old::Old, wording::without_figures};
+use crate::{
+    Answer, Difference, Error, Pointer, Result, json::tree::Node, old::Old, totals::without_figures,
+};
 
 /// Among [`Answers::free`], [`Answers::keep`] or [`Answers::omit`], stands for all that have no answer of their own.
 pub const REST: &str = "rest";
@@ -14,7 +16,7 @@ pub const REST: &str = "rest";
 /// How many values from other rows a question shows.
 const MAX_EXAMPLES: usize = 5;
 /// How many doubtful rows a question shows.
-pub const MAX_DOUBTS: usize = 12;
+const MAX_DOUBTS: usize = 12;
 /// The most characters of a value that a question shows.
 const MAX_SHOWN: usize = 90;
 
@@ -35,6 +37,10 @@ pub struct Answers {
     pub passed: BTreeSet<String>,
     /// Whether to keep each of these texts. Unlike in `keep` and `omit`, none stands for others.
     pub texts: BTreeMap<String, bool>,
+    /// What each [`Variant`](crate::Variant) of an outline is, by its name.
+    pub variants: BTreeMap<String, Answer>,
+    /// The elements of an outline whose content goes unread, such as `nav`, `#menu` or `div.offers`.
+    pub skip: BTreeSet<String>,
 }
 
 /// Something that only the author can know.
@@ -62,7 +68,9 @@ pub enum Question {
         /// What the shape does, and how to keep it from that.
         text: String,
     },
-    /// Whether to keep or to omit a key, a class or the like that no second customer's page has.
+    /// To be answered under [`Answers::variants`].
+    Difference(Difference),
+    /// Whether to keep or to omit a key or the like that no second customer's page has.
     Unshared {
         /// As the template would have it.
         text: String,
@@ -106,6 +114,8 @@ pub struct Applied {
     /// For [`Answers::keep`] and [`Answers::omit`].
     texts: BTreeSet<String>,
     settings: BTreeSet<String>,
+    /// For [`Answers::variants`] and [`Answers::skip`].
+    parts: BTreeSet<String>,
 }
 
 impl Applied {
@@ -113,15 +123,17 @@ impl Applied {
         self.values.extend(other.values);
         self.texts.extend(other.texts);
         self.settings.extend(other.settings);
+        self.parts.extend(other.parts);
     }
 
     /// Fails if one of `answers` had no effect.
-    pub fn check(&self, Answers { hold, free, keep, omit, set, .. }: &Answers) -> Result<()> {
+    pub fn check(&self, Answers { hold, free, keep, omit, set, variants, skip, .. }: &Answers) -> Result<()> {
         let is_named = |name: &&String| *name != REST;
         let values = hold.keys().chain(free.iter().filter(is_named)).filter(|it| !self.values.contains(*it));
         let texts = keep.iter().chain(omit).filter(is_named).filter(|it| !self.texts.contains(*it));
         let settings = set.keys().filter(|it| !self.settings.contains(*it));
-        if let Some(name) = values.chain(texts).chain(settings).next() {
+        let parts = variants.keys().chain(skip).filter(|it| !self.parts.contains(*it));
+        if let Some(name) = values.chain(texts).chain(settings).chain(parts).next() {
             return Err(Error(format!(
                 "nothing is called {name}. Without your answers, the draft lists the names"
             )));
@@ -154,8 +166,6 @@ pub enum Decision {
 /// One pass over a request's pages. Where an answer is missing it notes a question, and its result is thrown away.
 pub struct Interview<'a> {
     pub answers: &'a Answers,
-    /// In the last pass, when `answers` have all defaults that could be held, this has the author's own.
-    pub authored: Option<&'a Answers>,
     /// Tells the names of a later request's values from the first's.
     prefix: String,
     /// The request's index.
@@ -192,12 +202,8 @@ pub struct Interview<'a> {
     pub omitted: Vec<String>,
     /// The free values that could be held, and in which some rows differ.
     telling: Vec<String>,
-    /// Whether one of those is a part of a row's place.
-    pub has_telling_place: bool,
     /// The held values of rows in which some rows differ, each with what those have.
     pub contested: Vec<(String, Vec<String>)>,
-    /// The parts of rows' places that the author has neither held nor freed by name, each with what to hold it to.
-    pub defaults: Vec<(String, Option<String>)>,
     pub notes: Vec<String>,
 }
 
@@ -206,7 +212,6 @@ impl<'a> Interview<'a> {
         let prefix = if request == 0 { String::new() } else { format!("{}:", request + 1) };
         Self {
             answers,
-            authored: None,
             prefix,
             request,
             earlier: Vec::new(),
@@ -228,13 +233,11 @@ impl<'a> Interview<'a> {
             applied: Applied::default(),
             omitted: Vec::new(),
             telling: Vec::new(),
-            has_telling_place: false,
-            defaults: Vec::new(),
             notes: Vec::new(),
         }
     }
 
-    fn ask(&mut self, question: Question) {
+    pub fn ask(&mut self, question: Question) {
         if !self.questions.contains(&question) {
             self.questions.push(question);
         }
@@ -244,6 +247,19 @@ impl<'a> Interview<'a> {
     pub fn setting(&mut self, name: &str) -> Option<&'a str> {
         self.applied.settings.insert(name.to_owned());
         self.answers.set.get(name).map(String::as_str)
+    }
+
+    /// What the author says of the variant `name`.
+    pub fn difference(&mut self, name: &str) -> Option<Answer> {
+        let answer = self.answers.variants.get(name).copied();
+        self.applied.parts.extend(answer.map(|_| name.to_owned()));
+        answer
+    }
+
+    /// Whether the author skips the elements that this `selector` names.
+    pub fn skips(&mut self, selector: &str) -> bool {
+        self.applied.parts.extend(self.answers.skip.get(selector).cloned());
+        self.answers.skip.contains(selector)
     }
 
     /// The answer called `name`, which need not be one of `choices`.
@@ -366,49 +382,12 @@ impl<'a> Interview<'a> {
         Ok(decision)
     }
 
-    /// Like [`Interview::decide`], for a part of a row's place. Unless it `is_asked`, it needs no answer.
-    pub fn decide_place(&mut self, beside: Beside, is_asked: bool) -> Result<Decision> {
-        if !is_asked && !self.is_held(&beside.name) && !self.is_freed(&beside.name) {
-            self.settle(&beside.name);
-            return Ok(Decision::Free);
-        }
-        let (of_rows, telling) = (self.contested.len(), self.telling.len());
-        let decision = self.decide(beside);
-        self.contested.truncate(of_rows);
-        self.has_telling_place |= self.telling.len() > telling;
-        decision
-    }
-
-    /// Whether the shape gets the guard `name`. It is held by default if it `is_possible`, and otherwise the author must
-    /// accept the `problem`.
-    pub fn guards(&mut self, name: &str, is_possible: bool, problem: &str) -> Result<bool> {
-        self.settle(name);
-        if is_possible {
-            self.hold_by_default(name, None);
-        }
-        if self.authored.is_some() && !self.is_held(name) && !self.is_freed(name) {
-            let rows = Beside::of_rows(name.to_owned(), "not held".to_owned(), Vec::new());
-            let remedy = format!("add --hold {}, which says what is in the way", self.full_name(name));
-            self.doubt(Beside { held: None, ..rows }, problem, &remedy)?;
-        }
-        Ok(self.is_held(name))
-    }
-
     /// Notes that the value `name` needs no answer, though it may have one.
     pub fn settle(&mut self, name: &str) {
         self.applied.values.insert(self.full_name(name));
     }
 
-    /// Has the value `name` held, to `text` if any, unless the author names it or a sample would lose a row by that.
-    pub fn hold_by_default(&mut self, name: &str, text: Option<String>) {
-        let is_omitted =
-            |text: &String| self.answers.omit.contains(text) || self.answers.texts.get(text) == Some(&false);
-        if !self.is_held(name) && !self.is_freed(name) && !text.as_ref().is_some_and(is_omitted) {
-            self.defaults.push((self.full_name(name), text));
-        }
-    }
-
-    /// Whether the author holds something that is no text, such as the presence of a class.
+    /// Whether the author holds something that is no text, such as an object's keys.
     pub fn holds(&mut self, beside: Beside) -> Result<bool> {
         let (name, held) = (self.full_name(&beside.name), beside.held.clone().unwrap_or_default());
         match self.answer_about(beside)? {

@@ -1,26 +1,26 @@
-//! Drafts a template of version 3 from several customers' pages.
+//! Drafts a template of version 4 from several customers' pages.
 //!
-//! The author points at values on the first customer's page. A [`Draft`] finds each value's row, compares it with the
-//! other customers' rows, and asks [`Question`]s about what it can't know. It frees no value of a row by
-//! itself, holds the row's place as the samples have it, and gives the template
-//! only text that the author chose or two customers share. Its last step checks the shape
+//! The author points at values on the first customer's page. A [`Draft`] compares that page with the other customers',
+//! and asks [`Question`]s about what it can't know. It writes a closed skeleton for JSON, and an outline for HTML, XML
+//! and CSV. The template gets only text that the author chose or two customers share. The last step checks the shape
 //! against the samples, with the interpreter that defines what a shape means. The crate does no I/O.
 //!
 //! ```
-//! use blindnotary_draft::{Answers, Draft, Kind, Pointer, Step};
+//! use blindnotary_draft::{Answers, Draft, Kind, Pointer, Sample, Step};
 //! use blindnotary_shape::Page;
 //!
 //! let head: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n\r\n";
 //! let pages = [r#"{"name": "Ann", "visits": 3}"#, r#"{"name": "Bob", "visits": 8}"#]
-//!     .map(|body| Page { head, body: body.as_bytes(), cursor: b"" });
+//!     .map(|body| Page { head, body: body.as_bytes(), cursor: b"" }).map(Sample::from);
 //! let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
 //! let mut answers = Answers::default();
-//! let mut draft = Draft::new(r#"{"version": 3, "requests": [{"url": "https://bank.example/me"}]}"#, vec![holder], None, 0)?;
+//! let mut draft = Draft::new(r#"{"version": 4, "requests": [{"url": "https://bank.example/me"}]}"#, vec![holder], None, 0)?;
 //!
 //! assert!(matches!(draft.shape(0, &pages, &answers)?, Step::Asks(_)));
 //! answers.free.insert("visits".into());
 //! assert!(matches!(draft.shape(0, &pages, &answers)?, Step::Done(_)));
-//! assert!(draft.finish(&answers)?.contains(r#""visits": "{any}""#));
+//! assert!(draft.close(&answers)?.is_ok());
+//! assert!(draft.finish(&answers)?.contains(r#""visits": "{value}""#));
 //! # Ok::<(), blindnotary_draft::Error>(())
 //! ```
 
@@ -30,7 +30,6 @@ mod charset;
 mod check;
 mod closing;
 mod csv;
-mod defaults;
 mod draft;
 mod fields;
 mod file;
@@ -40,22 +39,21 @@ mod interview;
 mod json;
 mod lengths;
 mod lists;
-mod markup;
 mod old;
+mod outline;
 mod pointer;
 mod spelling;
 mod totals;
-mod unheld;
 mod unlike;
 mod unshared;
 mod upgrade;
-mod wording;
 
 pub use self::{
     amend::{check_amendment, fold_change},
-    draft::{Draft, Reading, Shaped, Step},
+    draft::{Draft, Reading, Sample, Shaped, Step},
     file::{add_requests, is_unfinished, without_bounds},
     interview::{Answers, Beside, Question, REST},
+    outline::{Answer, Difference, Scope, Variant},
     pointer::{Kind, Pointer},
     upgrade::{Upgraded, upgrade},
 };

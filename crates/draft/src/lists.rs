@@ -95,12 +95,6 @@ impl<'a> Interview<'a> {
         }
     }
 
-    /// The rows that the author has typed for `field`'s `list` to skip, such as a total.
-    pub fn rows_to_skip(&mut self, field: &str, list: &Value) -> Vec<&'a str> {
-        let rows = (list["take"] == "all").then(|| self.setting(&format!("{field}.skip_rows"))).flatten();
-        rows.into_iter().flat_map(|rows| rows.split("||")).collect()
-    }
-
     /// A field's bound under `key`. An input is never below zero, and counts as 1.
     fn bound(&self, field: &str, key: &str) -> Option<f64> {
         let bound = self.fields[field].get(key)?.to_string().replace('"', "");
@@ -127,11 +121,6 @@ impl<'a> Interview<'a> {
             "the limit on {name} would cover only the one {id} that the borrower picks. Use a page that lists all debts, \
              or take {id} from JSON that has exactly one"
         )))
-    }
-
-    /// Whether a further row could only count against the borrower.
-    pub fn only_limits(&self, field: &str) -> bool {
-        self.is_capped(field) && !self.needs_row(field)
     }
 
     /// Whether a row of the other sign could help the total of `field` to stay within a limit.

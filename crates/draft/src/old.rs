@@ -2,17 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_shape::markup::{Dialect, Token, tokens};
 use serde_json::Value;
 
-use crate::{
-    Beside, Result,
-    interview::Interview,
-    wording::{ANY, pieces},
-};
-
-/// The keys that say which rows a list takes, and what may be passed over. The others hold something of a page.
-const NOT_HELD: [&str; 9] = ["take", "least", "most", "distinct", "end", "skip", "except", "lists", "json"];
+use crate::{Beside, Result, interview::Interview, json::ANY};
 
 /// A request as the author's file has it.
 #[derive(Clone, Default)]
@@ -37,11 +29,10 @@ impl Old {
             .unwrap_or(&Value::Null)
     }
 
-    /// The unit of markup or the CSV whose row has `field`, or null.
+    /// The list of an outline that is named after `field`, or else the older shape's row that has it, or null.
     pub fn list_of(&self, field: &str) -> &Value {
-        bodies(&self.0)
-            .find(|body| body["row"].to_string().contains(&format!("{{{field}}}")))
-            .unwrap_or(&Value::Null)
+        let has_it = |body: &&Value| body["row"].to_string().contains(&format!("{{{field}}}"));
+        bodies(&self.0).find(has_it).unwrap_or(&self.0["lists"][field])
     }
 
     /// Whether its `head` holds or frees this header.
@@ -62,10 +53,9 @@ impl Old {
 /// Asks about whatever the old request required, and its `new` keys don't. If they `will_close`, that may
 /// hold a literal or an empty list again.
 pub fn review(interview: &mut Interview, new: &Value, will_close: bool) -> Result<()> {
-    let mut kept = demands(new);
+    let kept = demands(new);
     let words = interview.fields.values().flat_map(|field| field["take"].as_array()).flatten();
     let words = Vec::from_iter(words);
-    words.iter().for_each(|word| add_words("row", word, &mut kept));
     let is_word_of_field =
         |demand: &String| words.iter().any(|word| demand.ends_with(&format!(" is {word}")));
     let may_return = |demand: &String| {
@@ -86,34 +76,11 @@ pub fn review(interview: &mut Interview, new: &Value, will_close: bool) -> Resul
 fn demands(request: &Value) -> BTreeSet<String> {
     let mut demands = BTreeSet::new();
     add_constants(&request["head"], "the header ", &mut demands);
-    bodies(request)
-        .filter_map(|body| body.get("json"))
-        .for_each(|json| add_constants(json, "", &mut demands));
-    let held = bodies(request).skip(1).filter_map(Value::as_object).flatten();
-    held.filter(|it| !NOT_HELD.contains(&&**it.0))
-        .for_each(|(key, value)| add_words(key, value, &mut demands));
-    for (number, _) in (1..).zip(lists(request).filter(|list| list["take"] == "all")) {
-        demands.insert(format!("all rows of {number} of its lists"));
-    }
-    let empty: usize = bodies(request).map(|body| empty_cells(&body["row"])).sum();
-    demands.extend((1..=empty).map(|number| format!("{number} of its cells empty")));
+    add_constants(&request["json"], "", &mut demands);
+    demands.extend(lists(request).any(|list| list["take"] == "all").then(|| "all rows of a list".to_owned()));
     let counts = lists(request).filter_map(|list| list["least"].as_u64()).filter(|&least| least > 1);
     demands.extend(counts.map(|least| format!("at least {least} rows")));
     demands
-}
-
-/// How many cells or elements a `row` of CSV or markup holds to be empty.
-fn empty_cells(row: &Value) -> usize {
-    let tokens = row.as_str().and_then(|row| tokens(row.as_bytes(), Dialect::Html)).unwrap_or_default();
-    let is_empty = |pair: &&[Token]| {
-        let next = &pair[1].tag;
-        !pair[0].tag.is_end
-            && pair[0].text.written().is_empty()
-            && pair[0].tag.name == next.name
-            && (next.is_end || next.name == "td")
-    };
-    tokens.windows(2).filter(is_empty).count()
-        + row.as_array().into_iter().flatten().filter(|it| *it == "").count()
 }
 
 /// Adds each constant of a skeleton that stands at `place`.
@@ -132,19 +99,5 @@ fn add_constants(value: &Value, place: &str, demands: &mut BTreeSet<String>) {
         }
         Value::String(text) if text.starts_with('{') && text.ends_with('}') => {}
         _ => demands.extend(place.strip_suffix('.').map(|place| format!("{place} is {value}"))),
-    }
-}
-
-/// Adds each word and symbol that the texts of markup or CSV under `key` hold.
-fn add_words(key: &str, value: &Value, demands: &mut BTreeSet<String>) {
-    value.as_array().into_iter().flatten().for_each(|it| add_words(key, it, demands));
-    let Some(text) = value.as_str() else { return };
-    for token in tokens(format!("<p>{text}").as_bytes(), Dialect::Html).into_iter().flatten() {
-        let values = token.tag.attributes.iter().map(|it| it.1.decoded()).chain([token.text.decoded()]);
-        for text in values.filter(|it| it != ANY) {
-            let constants = text.split('{').map(|it| it.rsplit('}').next().unwrap_or(it));
-            let needed = constants.flat_map(str::split_whitespace).filter(|it| !it.ends_with('?'));
-            demands.extend(needed.flat_map(pieces).map(|piece| format!("{piece:?} in its {key}")));
-        }
     }
 }

@@ -56,26 +56,6 @@ pub struct Occurrence<T> {
 pub type Located<'p, T> = (&'p Pointer, Occurrence<T>);
 
 impl Pointer {
-    /// Each place where `text` has the value, other than as a part of a word or a number. Any space stands for any other.
-    pub(crate) fn find_in(&self, text: &str) -> Vec<Range<usize>> {
-        let goes_on =
-            |edge: Option<char>, mut beyond: Box<dyn Iterator<Item = char> + '_>| match beyond.next() {
-                Some('.' | ',') => {
-                    edge.is_some_and(char::is_numeric) && beyond.next().is_some_and(char::is_numeric)
-                }
-                next => [edge, next].iter().all(|it| it.is_some_and(|c| c.is_ascii_alphanumeric())),
-            };
-        let places = text.char_indices().filter_map(|(start, _)| {
-            let rest = self.text.chars().try_fold(&text[start..], |rest, wanted| {
-                rest.strip_prefix(|c: char| c == wanted || c.is_whitespace() && wanted.is_whitespace())
-            })?;
-            let is_part = goes_on(self.text.chars().next(), Box::new(text[..start].chars().rev()))
-                || goes_on(self.text.chars().last(), Box::new(rest.chars()));
-            (!is_part).then_some(start..text.len() - rest.len())
-        });
-        places.collect()
-    }
-
     /// The error for a value that no page has.
     pub(crate) fn missing(&self) -> Error {
         let advice = "Copy it as the response spells it, and in JSON take a whole value";
@@ -87,6 +67,23 @@ impl Pointer {
         let is_summed = |key: &&str| interview.fields[&self.name].get(key).is_some();
         matches!(self.kind, Kind::Word | Kind::Date) || ["sum_at_least", "sum_at_most"].iter().any(is_summed)
     }
+}
+
+/// Each place where `text` has a `value`, other than as a part of a word or a number. Any space stands for any other.
+pub fn find(value: &str, text: &str) -> Vec<Range<usize>> {
+    let goes_on = |edge: Option<char>, beyond: &mut dyn Iterator<Item = char>| match beyond.next() {
+        Some('.' | ',') => edge.is_some_and(char::is_numeric) && beyond.next().is_some_and(char::is_numeric),
+        next => [edge, next].iter().all(|it| it.is_some_and(|c| c.is_ascii_alphanumeric())),
+    };
+    let places = text.char_indices().filter_map(|(start, _)| {
+        let rest = value.chars().try_fold(&text[start..], |rest, wanted| {
+            rest.strip_prefix(|c: char| c == wanted || c.is_whitespace() && wanted.is_whitespace())
+        })?;
+        let is_part = goes_on(value.chars().next(), &mut text[..start].chars().rev())
+            || goes_on(value.chars().last(), &mut rest.chars());
+        (!is_part).then_some(start..text.len() - rest.len())
+    });
+    places.collect()
 }
 
 /// The place of each pointer whose text `search` finds. There are none while the author must still choose one.

@@ -1,5 +1,7 @@
 //! Finding a field's `like` from the values that the pages have. Where they leave a doubt, the author is asked.
 
+use std::collections::BTreeSet;
+
 use blindnotary_shape::{Page, Shape, Value as Found, decimal};
 use iso_currency::{Currency, IntoEnumIterator};
 use serde_json::{Value, json};
@@ -7,7 +9,7 @@ use serde_json::{Value, json};
 use crate::{Error, Kind, Pointer, Result, interview::Interview};
 
 /// The months as newspapers shorten them, and as Django does by default.
-const PRESS_MONTHS: [&str; 12] =
+pub const PRESS_MONTHS: [&str; 12] =
     ["Jan.", "Feb.", "March", "April", "May", "June", "July", "Aug.", "Sept.", "Oct.", "Nov.", "Dec."];
 /// The bytes of an id, unless its field says otherwise, and the most that it may say.
 const USUAL_ID: usize = 48;
@@ -188,7 +190,7 @@ fn fraction(number: &str) -> Option<(char, usize)> {
 }
 
 /// Every spelling that reads these amounts, or else the first. A mark before three digits may part thousands or decimals.
-fn amounts(values: &[String], written: Written) -> Vec<String> {
+pub fn amounts(values: &[String], written: Written) -> Vec<String> {
     let Some((prefix, _, suffix)) = parts(&values[0]) else { return Vec::new() };
     let alike = values.iter().filter_map(|it| parts(it)).filter(|it| it.0 == prefix && it.2 == suffix);
     let numbers = Vec::from_iter(alike.map(|it| it.1.to_owned()).take(MAX_TRIED));
@@ -283,6 +285,29 @@ fn count_read(like: &str, values: &[String]) -> Option<usize> {
     }
     let read = read(field, values);
     read[0].is_some().then(|| read.iter().flatten().count())
+}
+
+/// The start of a `date` that is its day, since an outline has slots for a time.
+pub fn without_time(date: &str) -> &str {
+    let likes = |text: &str| dates(&[text.to_owned()]);
+    if !likes(date).iter().all(|like| like.ends_with('*')) {
+        return date;
+    }
+    let ends = date.match_indices(|c: char| c.is_ascii_digit()).map(|it| it.0 + 1);
+    ends.rev()
+        .map(|end| &date[..end])
+        .find(|day| likes(day).iter().any(|it| !it.contains('*') && !it.starts_with("17")))
+        .unwrap_or(date)
+}
+
+/// Those of `values` that are spelled as a `field` says. Its bounds don't matter, and its words only if it `takes_all`.
+pub fn fitting(field: &Value, takes_all: bool, values: &[String]) -> BTreeSet<String> {
+    let mut field = field.clone();
+    let is_kept = |key: &str| ["type", "like", "negative", "months", "pattern", "longest"].contains(&key);
+    crate::file::retain(Some(&mut field), |key| is_kept(key) || takes_all && key == "take");
+    let values = Vec::from_iter(BTreeSet::from_iter(values.iter().cloned()));
+    let read = values.chunks(MAX_TRIED).flat_map(|values| read(field.clone(), values));
+    values.iter().zip(read).filter(|it| it.1.is_some()).map(|it| it.0.clone()).collect()
 }
 
 /// What a `field` reads in each of the first `values`, with the decimals in whose last it counts an amount.

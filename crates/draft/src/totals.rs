@@ -2,10 +2,22 @@
 
 use blindnotary_shape::{Offer, Value};
 
-use crate::wording::{is_figure, without_figures};
-
 /// A row in words, and its amount.
 pub type Row = (String, i128);
+
+/// Whether a word is a number such as an amount, a date or an account's, and not a short code.
+pub fn is_figure(word: &str) -> bool {
+    word.bytes().filter(u8::is_ascii_digit).count() >= 3
+}
+
+/// `text` without the digits of its figures, so that texts which differ only in those are equal.
+pub fn without_figures(text: &str) -> String {
+    let bare = |word: &str| match is_figure(word) {
+        true => word.replace(|c: char| c.is_ascii_digit() || ",.".contains(c), ""),
+        false => word.to_owned(),
+    };
+    Vec::from_iter(text.split_whitespace().map(bare)).join(" ")
+}
 
 /// The amount of an `offer`, or 0 if it has another kind of value.
 pub fn amount(offer: &Offer) -> i128 {

@@ -8,10 +8,10 @@ use blindnotary_shape::{Page, Value as Found};
 use blindnotary_text::unescape;
 use serde_json::Value;
 
-use crate::{Answers, Kind, Result, check::Samples, draft::Body, interview::Interview};
+use crate::{Kind, Result, check::Samples, draft::Body, interview::Interview};
 
-/// The keys of a shape whose values are words of its own language.
-const OF_LANGUAGE: [&str; 6] = ["take", "end", "distinct", "lists", "dialect", "attributes"];
+/// The keys of a shape whose values are words of its own language. An outline's drafter asks about each of its texts.
+const OF_LANGUAGE: [&str; 5] = ["separator", "lists", "dialect", "charset", "outline"];
 
 /// The words of a `text`, in lower case.
 fn words(text: &str) -> Vec<String> {
@@ -45,7 +45,8 @@ fn vocabulary(page: &Page<&[u8]>) -> BTreeSet<String> {
 
 /// Asks about each text of a `body` and its fields that only one of the `samples` has, and that isn't in the author's
 /// own `answers` or file.
-pub fn review(interview: &mut Interview, answers: &Answers, body: &Body, samples: &Samples) -> Result<()> {
+pub fn review(interview: &mut Interview, body: &Body, samples: &Samples) -> Result<()> {
+    let answers = interview.answers;
     let kept = answers.texts.iter().filter(|it| *it.1).map(|it| it.0).chain(&answers.keep);
     let typed = answers.hold.values().flatten().chain(answers.set.values()).chain(kept);
     let typed = BTreeSet::from_iter(typed.chain([&interview.old.0.to_string()]).flat_map(|it| words(it)));

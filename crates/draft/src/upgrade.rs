@@ -1,6 +1,7 @@
-//! From a template of version 1 or 2 to a draft of version 3.
+//! From a template of an earlier version to a draft of version 4.
 //!
-//! Requests, pins, inputs and tests carry over. A selector doesn't say what else its page has, so shapes don't. What
+//! Requests, pins, inputs and tests carry over. A selector or a unit of markup doesn't say what else its page has,
+//! so shapes need new samples. What
 //! can't carry over is written into the field as `undecided`, which no template may have, and a draft asks about it.
 
 use blindnotary_template::{Field, Template, Test, hole_name};
@@ -16,22 +17,27 @@ pub const UNDECIDED: &str = "undecided";
 pub struct Upgraded {
     /// The draft's JSON.
     pub text: String,
-    /// Each field's type, its name, and the selector that it had.
+    /// Each field's type, its name, and the selector or the row that it had.
     pub fields: Vec<[String; 3]>,
     /// What didn't carry over.
     pub notes: Vec<String>,
 }
 
-/// Turns a template of version 1 or 2 into a draft of version 3.
+/// Turns a template of an earlier version into a draft of version 4.
 pub fn upgrade(text: &str) -> Result<Upgraded> {
     let template = Template::parse(text).map_err(|mistakes| Error(mistakes.to_string()))?;
-    if template.version() >= 3 {
-        return Err(Error(format!(
-            "the template is of version {} already, so run `template draft` on it",
-            template.version()
-        )));
-    }
     let mut file = file::parse(text)?;
+    file::remove(&mut file, "signature");
+    file["version"] = 4.into();
+    match template.version() {
+        ..3 => {}
+        3 => return Ok(without_open_shapes(file)),
+        _ => {
+            return Err(Error(
+                "the template is of version 4 already, so run `template draft` on it".to_owned(),
+            ));
+        }
+    }
     let mut upgraded = Upgraded { text: String::new(), fields: Vec::new(), notes: Vec::new() };
     let mut fields = Map::new();
     let inputs = file["inputs"].clone();
@@ -78,17 +84,45 @@ pub fn upgrade(text: &str) -> Result<Upgraded> {
             hole["secret"] = "guessable".into();
         }
     }
-    file::remove(&mut file, "signature");
-    file["version"] = 3.into();
     file["fields"] = fields.into();
     Ok(Upgraded { text: file::write(&file), ..upgraded })
+}
+
+/// The draft for a `file` of version 3. A skeleton of JSON stays, so that the draft can ask about what it held.
+fn without_open_shapes(mut file: Value) -> Upgraded {
+    let (mut fields, names) = (Vec::new(), file["fields"].clone());
+    let mut rows = Vec::new();
+    for request in file::requests_mut(&mut file) {
+        let units = file::remove(request, "markup").as_array().cloned().unwrap_or_default();
+        rows.extend(
+            units.into_iter().chain(request.get("csv").cloned()).map(|unit| (request["url"].clone(), unit)),
+        );
+        file::retain(Some(request), |key| key != "csv" && key != "last_tag");
+    }
+    for (name, field) in names.as_object().into_iter().flatten() {
+        let row = rows.iter().find(|it| it.1["row"].to_string().contains(&format!("{{{name}}}")));
+        let place = row.map_or_else(|| format!("{{{name}}}"), |it| it.1["row"].to_string());
+        fields.push([field["type"].as_str().unwrap_or_default().to_owned(), name.clone(), place]);
+        let Some((url, mut list)) = row.cloned().filter(|it| it.1.get("take").is_some_and(|it| it != "one"))
+        else {
+            continue;
+        };
+        file::retain(Some(&mut list), |key| ["take", "least", "most", "distinct", "end"].contains(&key));
+        file::requests_mut(&mut file)
+            .filter(|it| it["url"] == url)
+            .for_each(|it| it["lists"][name] = list.clone());
+    }
+    let note = "An outline has all that the samples share, and the draft asks about the rest. So give it samples with the \
+                kinds of row that the older template kept out.";
+    let notes = Vec::from_iter((!rows.is_empty()).then(|| note.to_owned()));
+    Upgraded { text: file::write(&file), fields, notes }
 }
 
 fn is_sent(template: &Template, name: &str) -> bool {
     template.requests().iter().any(|it| it.holes().any(|(hole, _)| hole == name))
 }
 
-/// Whether a word of version 3 can be exactly this text. There, `*` makes a prefix.
+/// Whether a word can be exactly this text. There, `*` makes a prefix.
 fn is_word(text: &str) -> bool {
     !text.is_empty() && !text.contains('*')
 }

@@ -103,12 +103,12 @@ impl<'a, P: Platform> Sender<'a, P> {
 
     /// Fetches every page that a prover would, and stops at one that doesn't fit. With `sampled` responses to the
     /// declared requests, it sends only those for later pages.
-    async fn try_all(
+    async fn try_all<'t>(
         &self,
-        mut pages: Pages<'a>,
+        mut pages: Pages<'t>,
         mut values: Values,
         sampled: &[Sampled],
-    ) -> Result<(Trial, Vec<TriedRequest>), Error> {
+    ) -> Result<(Trial, Vec<TriedRequest>, Pages<'t>), Error> {
         let template = self.template;
         let mut tried: Vec<TriedRequest> = Vec::new();
         let began_ms = self.platform.wall_clock().as_millis() as u64;
@@ -164,15 +164,15 @@ impl<'a, P: Platform> Sender<'a, P> {
             trial.problems.extend(objections(template.request(*index), server));
             trial.problems.extend(template.request(*index).check_key_pin(&server.names).err());
         }
-        Ok((trial, tried))
+        Ok((trial, tried, pages))
     }
 }
 
 fn no_pages(template: &Template) -> Result<Pages<'_>, Error> {
-    Pages::new(template).ok_or_else(|| Error::usage("only a template of version 3 can be tried"))
+    Pages::new(template).ok_or_else(|| Error::usage("only a template of version 3 or 4 can be tried"))
 }
 
-/// Sends the requests of a template of version 3 directly, and judges their pages.
+/// Sends the requests of a template with a shape directly, and judges their pages.
 pub async fn try_template<P: Platform>(
     platform: &P,
     roots: &Roots,
@@ -185,10 +185,8 @@ pub async fn try_template<P: Platform>(
     drop_spent_tokens(template, &mut values);
     let template = &template.repeating_only(|request| may_repeat(request, choices));
     let sender = Sender::new(platform, roots, template);
-    sender
-        .try_all(no_pages(template)?.for_login(&values), values, &[])
-        .await
-        .map_err(|error| sender.advise(error))
+    let tried = sender.try_all(no_pages(template)?.for_login(&values), values, &[]).await;
+    tried.map(|(trial, tried, _)| (trial, tried)).map_err(|error| sender.advise(error))
 }
 
 impl TriedRequest {
@@ -201,7 +199,7 @@ impl TriedRequest {
         choices: &Choices,
     ) -> Result<(Pages<'t>, Sampled), Error> {
         values::check(template, login, choices)?;
-        let mut pages = no_pages(template)?;
+        let mut pages = no_pages(template)?.for_login(login);
         let mut values = login.clone();
         for name in template.request(index).given_holes() {
             found.get(name).into_iter().for_each(|value| values.set(name, value));
@@ -216,17 +214,17 @@ impl TriedRequest {
     }
 
     /// Judges the responses that a `template` was drafted from, one for each of its requests, with their later pages.
-    pub async fn judge_samples<P: Platform>(
+    pub async fn judge_samples<'t, P: Platform>(
         platform: &P,
         roots: &Roots,
-        template: &Template,
+        template: &'t Template,
         (login, sampled): (&Values, &[Sampled]),
-    ) -> Result<Trial, Error> {
+    ) -> Result<(Trial, Pages<'t>), Error> {
         let sender = Sender::new(platform, roots, template);
         let mut values = login.clone();
         drop_spent_tokens(template, &mut values);
         let tried = sender.try_all(no_pages(template)?, values, sampled).await;
-        tried.map(|(trial, _)| trial).map_err(|error| sender.advise(error))
+        tried.map(|(trial, _, pages)| (trial, pages)).map_err(|error| sender.advise(error))
     }
 }
 

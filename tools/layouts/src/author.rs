@@ -1,6 +1,6 @@
 //! An honest author, who follows the guide, understands the bank's words, and knows the truth about the samples.
 //!
-//! The author holds what changes a field's meaning and frees the rest, but only when asked, and never edits a template.
+//! The author tells what changes a field's meaning from the rest, but only when asked, and never edits a template.
 
 use std::collections::BTreeMap;
 
@@ -8,9 +8,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{
-    customer::{Customer, Entry, SINCE},
-    layout::{Claim, Column, Format, Grouping, Label, Layout, Paging, Void},
-    pages::{cell, cursor, root_pointer, section_of, spare_rows},
+    customer::{Customer, Entry, MEMOS, PAYEES, SINCE},
+    layout::{Claim, Grouping, Label, Layout, Paging, Void},
+    pages::{cursor, root_pointer, section_of},
     spelling::{Sign, write_day},
 };
 
@@ -34,6 +34,19 @@ pub enum Question {
     Unshared {
         text: String,
     },
+    Difference {
+        scope: String,
+        variants: Vec<Variant>,
+    },
+}
+
+/// One of the things that the samples of an outline have at a place.
+#[derive(Debug, Deserialize)]
+pub struct Variant {
+    name: String,
+    text: String,
+    lacks_field: bool,
+    is_open: bool,
 }
 
 pub struct Author<'a> {
@@ -61,7 +74,7 @@ impl<'a> Author<'a> {
             author.say("set", format!("day.from={}", write_day("%Y-%m-%d", SINCE)));
             author.say("set", "day.utc_offset=+00:00".to_owned());
         }
-        if layout.claim == Claim::Debts {
+        if layout.claim == Claim::Debts && layout.format.is_json() {
             author.point_at_kind();
         }
         if layout.has_later_pages() {
@@ -87,7 +100,7 @@ impl<'a> Author<'a> {
             _ => json!({"url": url}),
         };
         request["headers"] = json!({"Cookie": "session={{session}}"});
-        json!({"version": 3, "holes": {"session": "random"}, "requests": [request]})
+        json!({"version": 4, "holes": {"session": "random"}, "requests": [request]})
     }
 
     fn say(&mut self, flag: &str, value: String) {
@@ -109,10 +122,6 @@ impl<'a> Author<'a> {
         if matches!(money.sign, Sign::Around([_, (before, _)]) if !["-", "−"].contains(&before)) {
             self.say("set", format!("{field}.negative={}", money.write(-123_456)));
             self.say("set", format!("{field}.like={}", money.like()));
-        }
-        let spare = spare_rows(self.layout, &self.samples[0]);
-        if *claim == Claim::Debts && !spare.is_empty() {
-            self.say("set", format!("{field}.skip_rows={}", spare.join("||")));
         }
         if test == "sum_at_least" {
             self.say("id", format!("{field}_id={}", own.id));
@@ -174,9 +183,28 @@ impl<'a> Author<'a> {
                     false => return Err(format!("the author can't accept {name}: {text} {other_rows:?}")),
                 }
             }
-            // The other rows have further tags, such as a badge.
-            Question::Beside { name, other_rows, .. } if name.ends_with(".tags") => {
-                self.say(if self.accepts("place", other_rows) { "free" } else { "hold" }, name.clone());
+            Question::Difference { scope, variants } => {
+                let is_personal = |it: &&Variant| {
+                    let mut names =
+                        MEMOS.into_iter().chain(PAYEES).chain(self.samples.iter().map(|it| it.name));
+                    !it.lacks_field && !it.text.starts_with('<') && names.any(|name| it.text.contains(name))
+                };
+                if let Some(variant) = variants.iter().find(is_personal) {
+                    self.say("personal", variant.name.clone());
+                    return Ok(());
+                }
+                // Outside the rows, only another title for their section matters.
+                let titles = [self.sections(true), self.sections(false)].concat();
+                let is_near = scope != "page"
+                    || variants.iter().any(|it| {
+                        titles
+                            .iter()
+                            .any(|title| it.text.split(" (").next().is_some_and(|it| it.ends_with(title)))
+                    });
+                for variant in variants.iter().filter(|it| it.is_open) {
+                    let counts = !(variant.lacks_field || is_near && self.keeps_out(&variant.text, scope));
+                    self.say(if counts { "harmless" } else { "uncounted" }, variant.name.clone());
+                }
             }
             Question::Beside { name, values, held, .. } => {
                 match self.hold(name, values[0].as_deref(), held.as_deref()) {
@@ -198,15 +226,46 @@ impl<'a> Author<'a> {
     pub fn mend(&mut self, error: &str) -> bool {
         let before = self.flags.clone();
         let has = |start: &str| before.iter().any(|it| it.starts_with(start));
-        if error.contains("nothing is called") {
-            // An earlier release lacks this setting.
-            self.flags.retain(|it| !it.contains(".skip_rows="));
-        } else if error.contains("--hold holder.inside") && !has("--hold=holder.inside") {
-            self.say("hold", "holder.inside".to_owned());
+        if let Some(name) = error.strip_prefix("nothing is called ").and_then(|it| it.split(". ").next()) {
+            // A later answer has settled its question.
+            self.flags.retain(|it| it.split_once('=').is_none_or(|it| it.1.split('=').next() != Some(name)));
         } else if self.layout.grouping == Grouping::Flat && has("--word=kind") && !has("--set=kind.skip") {
             self.say("set", format!("kind.skip={}", self.layout.kinds[..2].join("|")));
         }
         self.flags != before
+    }
+
+    /// Whether a `text` or some markup says that a row, or whatever else is its `scope`, isn't what the claim is about.
+    fn keeps_out(&self, text: &str, scope: &str) -> bool {
+        let layout = self.layout;
+        let meant = [self.kinds(), self.sections(true), self.sections(false)].concat();
+        let sections = layout.sections.iter().flat_map(|it| [it.0, it.1]);
+        let mut words =
+            Vec::from_iter(layout.kinds.into_iter().chain(sections).filter(|it| !meant.contains(it)));
+        words.extend(["JPY", "Closed", "Returned"]);
+        // A card in credit only errs against the borrower.
+        match layout.money.sign {
+            Sign::Cell([_, below]) | Sign::Class([_, below]) if layout.claim != Claim::Debts => {
+                words.push(below)
+            }
+            Sign::Red if layout.claim != Claim::Debts => words.push("color:red"),
+            _ => {}
+        }
+        let is_named = |text: &str| {
+            let text = text.trim_start_matches("money ").trim_start_matches("panel panel-");
+            words.contains(&text.split(" (").next().unwrap_or(text))
+        };
+        let start = text.split('>').next().unwrap_or_default();
+        let is_void =
+            ["hidden", "void=", "display: none", "<del", "badge"].iter().any(|it| start.contains(it))
+                || start.contains("display:none") && !layout.collapses
+                || start.contains("color:red") && words.contains(&"color:red");
+        let first_text =
+            text.split('<').filter_map(|it| it.split_once('>')).map(|it| it.1).find(|it| !it.is_empty());
+        match text.starts_with('<') {
+            true => is_void || scope == "section" && first_text.is_some_and(is_named),
+            false => is_named(text) || text == "Total" && scope == "row",
+        }
     }
 
     fn choose(&self, name: &str, choices: &[(String, String)]) -> Option<String> {
@@ -239,20 +298,7 @@ impl<'a> Author<'a> {
             "unlike" => first_with(&[if layout.money.is_signed() { "refused" } else { "count" }]),
             "end2" => Some(format!("fewer_than:{}", layout.sections.len() + 1)),
             "where" => first_with(&[&own.id]).or_else(|| first_with(&[&self.amount(own)])),
-            "row" if field == "holder" => first_with(&["Signed in as"]).or_else(|| first_with(&[])),
-            // Values in attributes aren't shown.
-            "row" if field == "owner" || choices.first()?.1.is_empty() => first_with(&[]),
-            // The whole row has every cell, unless the question has cut it short.
-            "row" => {
-                let cells =
-                    Vec::from_iter(layout.columns.iter().map(|&it| cell(layout, &self.samples[0], own, it)));
-                let titled =
-                    layout.columns.iter().filter(|&&it| layout.format == Format::Cards && it != Column::Memo);
-                let titles = titled.map(|&it| layout.names(it).0);
-                let mut cells = Vec::from_iter(cells.iter().map(String::as_str));
-                cells.extend(Vec::from_iter(titles));
-                [first_with(&cells), first_with(&[cells[0], "…"])].into_iter().flatten().min()
-            }
+            "total" => Some(if layout.has_totals { "Total" } else { "none" }.to_owned()),
             _ if topic.starts_with("list") => first_with(&["rows of one kind"]),
             _ => None,
         }
@@ -280,7 +326,7 @@ impl<'a> Author<'a> {
                     debts().any(|it| row.replace("&nbsp;", "\u{a0}").replace("&#39;", "'") == self.amount(it))
                 })
             }
-            Some("total") => rows.iter().all(|row| row.contains("Total")),
+            Some("later") => true,
             Some("unread") => rows.iter().all(|row| entry(row).is_none_or(|it| it.kind < 2)),
             _ => false,
         }
@@ -291,16 +337,9 @@ impl<'a> Author<'a> {
         let layout = self.layout;
         let topic = name.rsplit('.').next()?.trim_end_matches(|c: char| c.is_ascii_digit());
         let as_it_is = Some(name.to_owned());
-        match (topic, layout.money.sign) {
-            ("columns" | "void" | "data-void", _) => return as_it_is,
-            ("total", _) if name.contains(".class.") => return as_it_is,
-            ("hasMore", _) => return Some(format!("{name}=false")),
-            // The id of the same `details` says as much.
-            ("legend", _) => return None,
-            ("style", sign) if layout.collapses && (sign != Sign::Red || name.ends_with("style1")) => {
-                return None;
-            }
-            (class, Sign::Class(classes)) if classes.contains(&class) => return as_it_is,
+        match topic {
+            "void" => return as_it_is,
+            "hasMore" => return Some(format!("{name}=false")),
             _ => {}
         }
         let own = match serde_json::from_str(own?) {
@@ -322,25 +361,14 @@ impl<'a> Author<'a> {
                 ));
             }
         }
-        if let Some(title) = titles.iter().find(|title| own.starts_with(&format!("{title} ("))) {
-            return Some(format!("{name}={title} ({{any}})"));
-        }
-        let mut words = vec!["", "USD", "Overview", "color:red"];
-        words.extend(
-            (layout.format == Format::Cards)
-                .then(|| [Column::Amount, Column::Day].map(|it| layout.names(it).0))
-                .into_iter()
-                .flatten(),
-        );
+        let mut words = vec!["", "USD"];
         if let Sign::Cell(signs) = layout.money.sign {
             words.extend(signs);
         }
         if let Void::Cell(states) = layout.void {
             words.extend(states);
         }
-        let is_telling = words.contains(&&*own)
-            || own.contains("Signed in as")
-            || keys.iter().any(|key| own.contains(key));
+        let is_telling = words.contains(&&*own) || keys.iter().any(|key| own.contains(key));
         is_telling.then(|| if shared.is_some() { name.to_owned() } else { format!("{name}={own}") })
     }
 }

@@ -9,10 +9,22 @@ use crate::{
 /// The first day that counts as recent.
 pub const SINCE: Day = (2026, 10, 1);
 
-const SAMPLES: [&str; 3] = ["Ann Archer", "Carla Diaz", "Ben Okafor"];
+pub const SAMPLES: [&str; 10] = [
+    "Ann Archer",
+    "Carla Diaz",
+    "Ben Okafor",
+    "Dana Fox",
+    "Gil Hart",
+    "Ines Jung",
+    "Kofi Lam",
+    "Mia Novak",
+    "Omar Price",
+    "Uma Voss",
+];
+pub const PAYEES: [&str; 4] = ["Rex Rich", "Olga Stone", "Max Field", "Lea Brook"];
 const BORROWERS: [&str; 6] =
     ["Eve Marsh", "Seán O'Brien", "Zoë Müller-Lind", "Tom & Ida Wu", "Raj Patel, Jr.", "Nguyễn Thị Hoa"];
-const MEMOS: [&str; 8] =
+pub const MEMOS: [&str; 8] =
     ["Rainy day", "Household", "Trip to Rome", "Main", "Kids", "New roof", "Spare", "Acme Ltd"];
 
 /// An account or a payment.
@@ -87,12 +99,13 @@ impl Customer {
     fn new(dice: &mut Dice, name: &'static str, mut entries: Vec<Entry>) -> Self {
         dice.shuffle(&mut entries);
         let id = format!("c-{}", dice.within(1_000_000_000..10_000_000_000));
-        Self { name, id, payee: dice.pick(&["Rex Rich", "Olga Stone", "Max Field", "Lea Brook"]), entries }
+        Self { name, id, payee: dice.pick(&PAYEES), entries }
     }
 
     /// Customers who differ and have several accounts each, as the guide asks. The first has a plain row of the claim's
-    /// kind near the top. The others have every flaw, or at one bank in four only some.
-    pub fn samples(dice: &mut Dice, layout: &Layout) -> Vec<Self> {
+    /// kind near the top. The next two have every flaw, or at one bank in four only some. Any others are like
+    /// borrowers.
+    pub fn samples(dice: &mut Dice, layout: &Layout, count: usize) -> Vec<Self> {
         let has_every_flaw = !dice.one_in(4);
         let meant = layout.meant_kinds();
         let entries = [0, 0, 1, 1, 2, 2, 3, 3].map(|kind| Entry::plain(dice, kind));
@@ -110,6 +123,8 @@ impl Customer {
             }
             samples.push(Self::new(dice, name, entries));
         }
+        samples.extend(SAMPLES[3..].iter().map(|&name| Self { name, ..Self::borrower(dice, layout) }));
+        samples.truncate(count);
         samples
     }
 

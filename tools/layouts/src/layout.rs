@@ -20,8 +20,6 @@ pub enum Format {
     Json,
     /// JSON in a string of JSON, as ASP.NET's services send it.
     QuotedJson,
-    /// JSON in a page's script, as Next.js sends it.
-    Script,
     Table,
     Cards,
     List,
@@ -31,7 +29,7 @@ pub enum Format {
 
 impl Format {
     pub fn is_json(self) -> bool {
-        matches!(self, Self::Json | Self::QuotedJson | Self::Script)
+        matches!(self, Self::Json | Self::QuotedJson)
     }
 
     pub fn is_html(self) -> bool {
@@ -152,7 +150,7 @@ impl Layout {
         use Format::*;
         let claim = dice.pick(&[Claim::Funds, Claim::Funds, Claim::Debts, Claim::Debts, Claim::Income]);
         let format = dice.pick(&[
-            Json, Json, Json, QuotedJson, Script, Table, Table, Table, Cards, List, Xml, Xml, Csv, Csv,
+            Json, Json, Json, QuotedJson, Cards, Table, Table, Table, Cards, List, Xml, Xml, Csv, Csv,
         ]);
         let for_people = format.is_html() || dice.one_in(if format == Csv { 2 } else { 5 });
         let mut money = if for_people { Money::for_people(dice) } else { Money::for_programs(dice) };

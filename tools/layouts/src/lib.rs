@@ -1,12 +1,13 @@
 //! Tests drafts and verdicts against the truth, at generated banks.
 //!
-//! A seed gives a bank's layout, a lender's claim, three sample customers and some borrowers. An honest author drafts a
+//! A seed gives a bank's layout, a lender's claim, sample customers and some borrowers. An honest author drafts a
 //! template from the samples with the `blindnotary` command. Each borrower's verdict is then compared with what is true
 //! of them, which is known from their accounts and never from a page.
 
 mod author;
 mod customer;
 mod dice;
+mod insertion;
 mod layout;
 mod pages;
 mod product;
@@ -19,12 +20,24 @@ use anyhow::Result;
 use self::{
     customer::Customer,
     dice::Dice,
+    insertion::Insertion,
     layout::Layout,
     product::{Product, Verdict},
 };
 
-/// How many borrowers each bank has.
-const BORROWERS: usize = 16;
+/// How much is tried at each bank.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Effort {
+    /// How many customers the author drafts from
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u8).range(2..=10))]
+    pub samples: u8,
+    /// How many borrowers the claim is true of. Those of whom it is false come on top
+    #[arg(long, default_value_t = 10)]
+    pub honest: usize,
+    /// How many elements or words to insert, one at a time, into the first valid borrower's page
+    #[arg(long, default_value_t = 40)]
+    pub insertions: usize,
+}
 
 /// What came of one bank.
 #[derive(Debug, Default)]
@@ -39,9 +52,15 @@ pub struct Outcome {
     pub judged: usize,
     /// How many borrowers the claim is true of.
     pub honest: usize,
-    /// How many of those can prove it.
+    /// How many of those get a proof.
     pub proved: usize,
-    /// Why each of the others can't, if there is a template.
+    /// How many of those proofs are `changed`.
+    pub changed: usize,
+    /// How many of the later half need an amendment, if every earlier change has been accepted.
+    pub late_amendments: usize,
+    /// How many insertions were tried.
+    pub insertions: usize,
+    /// Why each other honest borrower's proof isn't valid, if there is a template.
     pub refusals: Vec<String>,
     /// The valid proofs of something false.
     pub false_verdicts: Vec<FalseVerdict>,
@@ -57,44 +76,77 @@ pub struct FalseVerdict {
 }
 
 /// Tests `program` at the bank with this `seed`, and leaves the pages and commands in `folder`.
-///
-/// `with_readers` also runs this build's compiled readers, and so suits only a program of the same build.
-pub fn run(program: &Path, seed: u64, folder: &Path, with_readers: bool) -> Result<Outcome> {
+/// It must be of the same build, whose compiled readers judge the pages too.
+pub fn run(program: &Path, seed: u64, folder: &Path, effort: Effort) -> Result<Outcome> {
     let dice = &mut Dice::new(seed);
     let layout = &Layout::new(dice);
-    let samples = Customer::samples(dice, layout);
-    let borrowers = Vec::from_iter((0..BORROWERS).map(|_| Customer::borrower(dice, layout)));
+    let samples = Customer::samples(dice, layout, effort.samples.into());
+    let mut borrowers: Vec<Customer> = Vec::new();
+    while borrowers.iter().filter(|it| it.meets(layout)).count() < effort.honest {
+        borrowers.push(Customer::borrower(dice, layout));
+    }
     fs::create_dir_all(folder)?;
     let product = Product { program, folder, layout };
     let mut outcome = Outcome {
         family: format!("{:?} in {:?}", layout.claim, layout.format),
         layout: format!("{layout:?}"),
         refused_draft: product.draft(&samples)?,
-        honest: borrowers.iter().filter(|it| it.meets(layout)).count(),
+        honest: effort.honest,
         ..Outcome::default()
     };
     if outcome.refused_draft.is_some() {
         return Ok(outcome);
     }
-    let template = with_readers.then(|| product.template()).transpose()?;
+    let template = product.template()?;
+    let (mut accepted, mut honest) = (BTreeSet::new(), 0);
     for ((number, borrower), verdict) in (1..).zip(&borrowers).zip(product.judge("borrower", &borrowers)?) {
-        let verdict: Verdict = verdict.and_then(|shown| {
-            let offered = template.as_ref().map(|it| product.verify(it, borrower)).transpose();
-            let offered = offered.map_err(|error| format!("only the compiled readers refuse: {error}"))?;
-            Ok([shown, offered.unwrap_or_default()].concat())
-        });
+        let is_honest = borrower.meets(layout);
+        honest += usize::from(is_honest);
         outcome.judged += 1;
-        match (verdict, borrower.meets(layout)) {
-            (Ok(names), true) => match names.iter().find(|it| *it != borrower.name) {
-                Some(name) => {
-                    let cause = format!("borrower {number}, {}, is shown as {name}", borrower.name);
-                    outcome.false_verdicts.push(FalseVerdict { cause, was_sampled: true });
-                }
-                None => outcome.proved += 1,
-            },
-            (Ok(_), false) => outcome.false_verdicts.push(explain(&product, &samples, number, borrower)?),
-            (Err(problem), true) => outcome.refusals.push(format!("borrower {number}: {problem}")),
-            (Err(_), false) => {}
+        match verdict {
+            Verdict::Valid(_) if !is_honest => {
+                outcome.false_verdicts.push(explain(&product, &samples, number, borrower)?)
+            }
+            Verdict::Valid(shown) => {
+                let response = &pages::responses(layout, borrower)[0];
+                let body = response.split_once("\r\n\r\n").map_or("", |it| it.1);
+                let insertions = Insertion::some(
+                    dice,
+                    layout,
+                    body,
+                    if outcome.insertions == 0 { effort.insertions } else { 0 },
+                );
+
+                let verified = product.verify(&template, borrower, &insertions);
+                let Ok((offered, taken)) = verified.inspect_err(|error| {
+                    outcome
+                        .refusals
+                        .push(format!("borrower {number}: only the compiled readers refuse: {error}"));
+                }) else {
+                    continue;
+                };
+                let strangers = shown
+                    .into_iter()
+                    .chain(offered)
+                    .filter(|it| it != borrower.name)
+                    .map(|it| format!("the name {it}"));
+                let causes = strangers.chain(taken).map(|it| format!("borrower {number} passes with {it}"));
+                outcome.false_verdicts.extend(causes.map(|cause| FalseVerdict { cause, was_sampled: true }));
+                outcome.insertions += insertions.len();
+                outcome.proved += 1;
+            }
+            Verdict::Changed(changes) if is_honest => {
+                let needs_amendment = changes.iter().any(|it| !accepted.contains(it));
+                outcome.late_amendments += usize::from(needs_amendment && 2 * honest > effort.honest);
+                outcome.refusals.push(format!("borrower {number}: changed: {}", changes.join(" ")));
+                accepted.extend(changes);
+                outcome.proved += 1;
+                outcome.changed += 1;
+            }
+            Verdict::Refused(problem) if is_honest => {
+                outcome.refusals.push(format!("borrower {number}: {problem}"))
+            }
+            Verdict::Changed(_) | Verdict::Refused(_) => {}
         }
     }
     Ok(outcome)
@@ -117,7 +169,7 @@ fn explain(
         fewer[0].entries.retain(|it| !it.flaws(layout).contains(&flaw));
         if !fewer[0].entries.is_empty()
             && !fewer[0].meets(layout)
-            && product.judge("reduced", &fewer)?[0].is_ok()
+            && matches!(product.judge("reduced", &fewer)?[0], Verdict::Valid(_))
         {
             reduced = fewer;
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf, process::ExitCode};
 use anstream::println;
 use anyhow::{Context, Result};
 use clap::Parser;
-use layouts::Outcome;
+use layouts::{Effort, Outcome};
 use rayon::prelude::*;
 
 /// Drafts templates for generated banks, and compares each verdict with the truth. Exits with 1 if one is false
@@ -19,9 +19,8 @@ struct Args {
     /// How many banks to generate
     #[arg(long, default_value_t = 100)]
     count: u64,
-    /// Don't run this build's compiled readers, since the program is of another release
-    #[arg(long)]
-    no_readers: bool,
+    #[command(flatten)]
+    effort: Effort,
     /// Also print each layout, and why each draft or honest borrower was refused
     #[arg(long)]
     verbose: bool,
@@ -36,7 +35,7 @@ fn main() -> Result<ExitCode> {
     let run = |seed: u64| {
         let scratch = tempfile::tempdir()?;
         let folder = args.keep.as_deref().unwrap_or(scratch.path()).join(seed.to_string());
-        let outcome = layouts::run(&program, seed, &folder, !args.no_readers);
+        let outcome = layouts::run(&program, seed, &folder, args.effort);
         outcome.inspect(|it| report(seed, it, args.verbose)).with_context(|| format!("seed {seed}"))
     };
     let seeds = args.seed..args.seed.saturating_add(args.count);
@@ -47,18 +46,21 @@ fn main() -> Result<ExitCode> {
         families.entry("Total").or_default().push(outcome);
     }
     println!(
-        "| Claim | Banks | Refused drafts | Verdicts | False | False, flaw in no sample | Honest borrowers | Can prove |"
+        "| Claim | Banks | Refused drafts | Verdicts | Insertions | False | Honest borrowers | Proofs | Changed | Late amendments | Banks with over 3 |"
     );
-    println!("|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|---|");
     for (family, outcomes) in families {
-        let columns: [fn(&Outcome) -> usize; 7] = [
+        let columns: [fn(&Outcome) -> usize; 10] = [
             |_| 1,
             |it| it.refused_draft.iter().count(),
             |it| it.judged,
+            |it| it.insertions,
             |it| it.false_verdicts.len(),
-            |it| it.false_verdicts.iter().filter(|it| !it.was_sampled).count(),
             |it| it.honest,
             |it| it.proved,
+            |it| it.changed,
+            |it| it.late_amendments,
+            |it| (it.late_amendments > 3).into(),
         ];
         let sums = columns.map(|count| outcomes.iter().copied().map(count).sum::<usize>().to_string());
         println!("| {family} | {} |", sums.join(" | "));
@@ -75,6 +77,6 @@ fn report(seed: u64, outcome: &Outcome, is_verbose: bool) {
     if is_verbose {
         println!("{seed}: {family}: {}", outcome.layout);
         outcome.refused_draft.iter().for_each(|reason| println!("{seed}: {family}: no draft: {reason}"));
-        outcome.refusals.iter().for_each(|reason| println!("{seed}: {family}: refused: {reason}"));
+        outcome.refusals.iter().for_each(|reason| println!("{seed}: {family}: {reason}"));
     }
 }

@@ -12,12 +12,13 @@ use serde_json::Value;
 use crate::{
     author::{Author, Question},
     customer::Customer,
+    insertion::Insertion,
     layout::{Layout, Paging},
     pages::{cursor, responses},
 };
 
 /// How often an author runs `template draft` before giving up.
-const MAX_ROUNDS: usize = 16;
+const MAX_ROUNDS: usize = 40;
 const TEMPLATE: &str = "template.json";
 
 pub struct Product<'a> {
@@ -27,8 +28,16 @@ pub struct Product<'a> {
     pub layout: &'a Layout,
 }
 
-/// The names that a valid proof shows, or why there is no such proof.
-pub type Verdict = Result<Vec<String>, String>;
+/// What comes of a borrower's pages.
+#[derive(Debug)]
+pub enum Verdict {
+    /// With the names that a proof can show.
+    Valid(Vec<String>),
+    /// With each change that an amendment would have to accept.
+    Changed(Vec<String>),
+    /// With the reason why there is no proof.
+    Refused(String),
+}
 
 impl Product<'_> {
     /// Saves the customers' pages, and gives the flags that name them.
@@ -62,13 +71,23 @@ impl Product<'_> {
         let mut author = Author::new(self.layout, samples);
         fs::write(self.folder.join("request.json"), author.request().to_string())?;
         let files = ["request.json", "-o", TEMPLATE].map(str::to_owned);
-        let pages = self.save("sample", samples)?;
+        let mut samples = samples.to_vec();
         let mut asked = String::new();
         for _ in 0..MAX_ROUNDS {
+            let pages = self.save("sample", &samples)?;
             let result = self.run("draft", &[&files[..], &author.flags, &pages].concat())?;
             let Some(error) = result.get("error") else { return Ok(None) };
             let Some(questions) = error.get("questions").or(result.get("questions")) else {
                 let message = error["message"].as_str().context("an error has no message")?;
+                // An author does without a sample that no template can read, such as a list that is cut short.
+                let number = message
+                    .split("customer ")
+                    .nth(1)
+                    .and_then(|it| it.split(['\'', ':']).next()?.parse::<usize>().ok());
+                if let Some(number @ 4..) = number {
+                    samples.remove(number - 1);
+                    continue;
+                }
                 if author.mend(message) {
                     continue;
                 }
@@ -91,12 +110,14 @@ impl Product<'_> {
         let trials = result["customers"].as_array().or(result["error"]["customers"].as_array());
         let trials = trials.filter(|it| it.len() == customers.len());
         let verdict = |trial: &Value| match (trial["problems"][0].as_str(), &trial["new_names"][0]) {
-            (Some(problem), _) => Err(problem.to_owned()),
+            (Some(problem), _) => Verdict::Refused(problem.to_owned()),
             (None, Value::Null) => {
                 let names = trial["fields"]["holder"].as_array().into_iter().flatten();
-                Ok(names.filter_map(Value::as_str).map(str::to_owned).collect())
+                Verdict::Valid(names.filter_map(Value::as_str).map(str::to_owned).collect())
             }
-            (None, name) => Err(format!("changed: {name}")),
+            (None, _) => Verdict::Changed(
+                trial["new_names"].as_array().into_iter().flatten().map(Value::to_string).collect(),
+            ),
         };
         Ok(trials.with_context(|| format!("`template try` gave {result}"))?.iter().map(verdict).collect())
     }
@@ -106,7 +127,13 @@ impl Product<'_> {
     }
 
     /// What the readers that a verifier compiles say of the prover's picks, with every name that a prover could pick.
-    pub fn verify(&self, template: &Template, customer: &Customer) -> Result<Vec<String>> {
+    /// They must also refuse each of the `insertions` into the first page, and those that they take are given too.
+    pub fn verify(
+        &self,
+        template: &Template,
+        customer: &Customer,
+        insertions: &[Insertion],
+    ) -> Result<(Vec<String>, Vec<String>)> {
         let shape = template.shape().context("the template has no shape")?;
         let compiled = template.compiled().map_err(|it| anyhow!("{it}"))?;
         let responses = responses(self.layout, customer);
@@ -132,7 +159,14 @@ impl Product<'_> {
         let picks = shape.pick(&pages)?;
         let claim = compiled.claim(&[headers], &compiled.shown(&shape.read(&pages, &picks)?), u64::MAX)?;
         let picks = compiled.picks(&pages, &picks);
-        claim.reading.interpret(&compiled.texts(pages), &picks).map_err(|it| anyhow!("{it:?}"))?;
-        Ok(names)
+        claim.reading.interpret(&compiled.texts(pages.clone()), &picks).map_err(|it| anyhow!("{it:?}"))?;
+        let is_taken = |insertion: &&Insertion| {
+            let (mut pages, mut picks) = (pages.clone(), picks.clone());
+            let body = insertion.apply(pages[0][0].body);
+            pages[0][0].body = &body;
+            picks.iter_mut().filter(|it| it.page == 0).for_each(|it| it.offset = insertion.moved(it.offset));
+            shape.pick(&pages).is_ok() || claim.reading.interpret(&compiled.texts(pages), &picks).is_ok()
+        };
+        Ok((names, insertions.iter().filter(is_taken).map(|it| format!("{it:?}")).collect()))
     }
 }

@@ -151,6 +151,11 @@ impl<'t> Pages<'t> {
         self.shape = self.shape.veiling(self.locator.clone());
     }
 
+    /// What finds the secrets so far in a page.
+    pub fn veil(&self) -> Arc<dyn Secrets> {
+        self.locator.clone()
+    }
+
     /// Whether a page has `value`, though no hole of its own request has.
     pub(super) fn volunteers(&self, value: &[u8]) -> bool {
         self.pages.iter().any(|(index, page)| {

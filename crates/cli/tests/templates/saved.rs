@@ -298,7 +298,7 @@ fn a_draft_judges_its_samples_with_their_own_framing_and_heads() {
         desk.run(&format!("draft request.json -o t.json {funds} --response ann --next --response bob"))
     };
     let xml = "<doc><sum>#</sum></doc>";
-    drafted("Content-Type: text/csv", "Id,Sum\n1,#\n").refused(1, "would refuse this sample");
+    drafted("Content-Type: text/html", "<p>#</p>").refused(1, "would refuse this sample");
     drafted("Content-Type: text/xml\r\nX-Cache: HIT", xml).refused(1, "cache");
     assert_eq!(desk.read("t.json"), None);
     drafted("Content-Type: text/xml\r\nX-Cache: MISS", xml).ok();
@@ -314,7 +314,9 @@ fn a_draft_trusts_a_length_only_if_its_author_says_that_it_counts_bytes() {
     let drafted = |anns: &str, more: &str| {
         desk.write("ann", &response(anns));
         desk.write("bob", &response("70.00,car\r\n"));
-        let debt = "--amount debt=60.00 --set debt.sum_at_most=1000 --set debt.end=fewer_than:50 --free rest";
+        let debt =
+            "--amount debt=60.00 --set debt.sum_at_most=1000 --set debt.end=fewer_than:50 --set debt.list0=2";
+        let debt = format!("{debt} --personal {}", &anns[6..10 + usize::from(anns.contains('é'))]);
         desk.run(&format!("draft request.json -o t.json {debt} {more} --response ann --next --response bob"))
     };
     let accented = response("20.00,crêpes\r\n");
@@ -451,26 +453,79 @@ fn an_amendment_is_checked_against_all_pages_together() {
 }
 
 #[test]
-fn an_author_is_told_at_each_step_if_lenders_must_accept_an_open_template() {
-    for (kind, answers, is_open) in [("csv", "", true), ("json", "--hold accounts.kind", false)] {
-        let desk = Desk::new();
-        desk.write("ann.csv", "Name,Sum,Branch\nAnn,6000.00,Quay\n");
-        desk.write("bob.csv", "Name,Sum,Branch\nBob,70.00,Mill\n");
-        for step in [
-            &format!("{DRAFT} -o t.json {answers} --free rest {}", CUSTOMERS.replace("json", kind)),
-            &format!("try t.json --response ann.{kind}"),
-            "check t.json",
-        ] {
-            let ran = rig::blindnotary(&desk.0, &format!("template {step}"));
-            assert_eq!(
-                (ran.code, ran.stdout.contains("--allow-open-template")),
-                (0, is_open),
-                "{step}: {}",
-                ran.stderr
+fn a_script_answers_about_an_outline_by_the_names_in_its_questions() {
+    let desk = Desk::new();
+    desk.write("ann.csv", "Name,Kind,Sum\nAnn,Savings,6000.00\nAnn,Loan,5.00\n");
+    desk.write("bob.csv", "Name,Kind,Sum\nBob,Savings,70.00\n");
+    let draft = |answers: &str| {
+        desk.run(&format!(
+            "{DRAFT} -o t.json --set holder.where=2 {answers} {}",
+            CUSTOMERS.replace("json", "csv")
+        ))
+    };
+    let asked = draft("--free rest").json(2);
+    let loan = &asked["questions"][0]["variants"][1];
+    assert_eq!((&loan["text"], &loan["is_open"]), (&json!("Loan"), &json!(true)));
+    let name = loan["name"].as_str().unwrap();
+    draft(&format!("--uncounted {name} --harmless {name}")).refused(2, "can't be both");
+    draft(&format!("--uncounted {name} --harmless lone")).refused(1, "nothing is called lone");
+    assert_eq!(draft(&format!("--uncounted {name}")).ok()["only_genuine"], json!([]));
+    desk.run("try t.json --response ann.csv").ok();
+    desk.write("bob.csv", "Name,Kind,Sum\nBob,Loan,9000.00\n");
+    assert_eq!(desk.run("try t.json --response bob.csv").json(1)["customers"][0]["reason"], "unmet");
+}
+
+#[test]
+fn an_outline_is_drafted_from_later_pages_too() {
+    let desk = Desk::new();
+    desk.run(
+        "new https://bank.test/?page=1 -b S=hush --hole S --hole page --pages 2 --offline -o request.json",
+    )
+    .ok();
+    for (name, id) in [("ann", "10203"), ("bob", "40506")] {
+        for (page, link) in [(1, "<a>Next</a>"), (2, "<a>Back</a>")] {
+            let rows =
+                format!("<tr><td>t{page}</td><td>300{page}.00</td></tr><tr><td>t{id}</td><td>1.50</td></tr>");
+            desk.write(
+                &format!("{name}{page}.html"),
+                &format!("<html><h1>{id}</h1><table>{rows}</table>{link}</html>"),
             );
-            assert_eq!(desk.run(step).ok()["only_genuine"] != json!([]), is_open, "{step}");
         }
     }
+    let draft = |answers: &str| {
+        let line = DRAFT_OF_TWO_PAGES.replace("1.json", "1.html").replace("2.json", "2.html");
+        desk.run(&line.replacen("--response", &format!("--set pay.list2=2 {answers} --response"), 1))
+    };
+    let asked = draft("").json(2);
+    let names = [0, 1].map(|it| asked["questions"][0]["variants"][it]["name"].as_str().unwrap());
+    draft(&format!("--harmless {}", names.join(","))).ok();
+    desk.run("try t.json --response bob1.html --response bob2.html").ok();
+}
+
+#[test]
+fn an_upgraded_template_of_markup_keeps_its_tests_and_its_rows_and_needs_samples() {
+    let desk = Desk::new();
+    let unit = json!({"row": "<tr><td>{tx}</td><td>{pay}</td></tr>", "take": "some", "least": 2, "most": 3, "distinct": "tx"});
+    let fields =
+        json!({"tx": {"type": "id"}, "pay": {"type": "amount", "like": "1234.56", "at_least": "2000"}});
+    let request = json!({"url": "https://bank.test/", "content_type": "text/html", "markup": [unit]});
+    desk.write("old.json", &json!({"version": 3, "requests": [request], "fields": fields}).to_string());
+    assert_eq!(desk.run("upgrade old.json -o request.json").ok()["fields"][0][1], "pay");
+    desk.run("check request.json").refused(1, "is a draft");
+    for (name, sums) in [("ann", &["2500.00", "2600.00"][..]), ("bob", &["2100.00", "1.00", "2.00"])] {
+        let rows = (1001..).zip(sums).map(|(id, sum)| format!("<tr><td>{id}</td><td>{sum}</td></tr>"));
+        desk.write(
+            &format!("{name}.html"),
+            &format!("<html><table>{}</table></html>", String::from_iter(rows)),
+        );
+    }
+    desk.run(&format!(
+        "draft request.json -o t.json --id tx=1001 --amount pay=2500.00 {}",
+        CUSTOMERS.replace("json", "html")
+    ))
+    .ok();
+    desk.run("try t.json --response ann.html").ok();
+    assert_eq!(desk.run("try t.json --response bob.html").json(1)["customers"][0]["reason"], "unmet");
 }
 
 #[test]

@@ -6,10 +6,10 @@ use blindnotary_shape::json::pointer;
 use serde_json::{Map, Value, json};
 
 use super::{
-    MAX_KEYS,
+    ANY, MAX_KEYS,
     tree::{Node, dotted},
 };
-use crate::{Beside, Result, interview::Interview, wording::ANY};
+use crate::{Beside, Result, interview::Interview};
 
 const VALUE: &str = "{value}";
 pub const SKIP: &str = "{skip}";

@@ -137,7 +137,7 @@ impl Skeleton {
         edit(root.at_mut(path));
         // A script can't have a tag in its JSON.
         let text = root.to_string().replace('<', "\\u003c");
-        Spoil { field: self.nearest(path).0.name.clone(), change, edits: vec![(span, text.into())] }
+        Spoil { field: self.nearest(path).0.name.clone(), change, range: span, text }
     }
 }
 
@@ -161,7 +161,7 @@ impl Meant for Skeleton {
         self.review_ties(interview)
     }
 
-    fn spoils(&self, _: &Samples) -> Vec<Spoil> {
+    fn spoils(&self) -> Vec<Spoil> {
         let empty = |node: &mut Node| *node = Node::List(Vec::new());
         let pointed = self.fields.iter().map(|(_, path)| self.spoil(path, Change::Pointed, empty));
         let held = self.held.iter().map(|Held { name, path, missing }| {

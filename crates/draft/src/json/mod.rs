@@ -21,8 +21,10 @@ use crate::{
     lists::take_of,
     pointer::locate,
     spelling::{self, Written},
-    wording::ANY,
 };
+
+/// What a skeleton has for a free value, until it is closed.
+pub const ANY: &str = "{any}";
 
 /// The most keys of an object in a shape.
 const MAX_KEYS: usize = 128;
@@ -33,10 +35,12 @@ const TOGETHER: &str = "3";
 /// A field, and the steps that still lead to it.
 pub type Mark<'a> = (&'a Pointer, &'a [usize]);
 
+/// `pages` has each customer's JSON, and the first one's stands at this `offset` of its body.
 pub fn draft<'p>(
     interview: &mut Interview,
     pointers: &[&'p Pointer],
     pages: &[&[u8]],
+    offset: usize,
 ) -> Result<Option<Body<'p>>> {
     let pages = (1..).zip(pages).map(|(customer, page)| {
         parse(page).map_err(|cause| Error(format!("customer {customer}'s page isn't JSON: {cause}")))
@@ -45,7 +49,8 @@ pub fn draft<'p>(
     let Some(located) = locate(interview, pointers, |it| pages[0].root.search(it))? else { return Ok(None) };
     let marks = Vec::from_iter(located.iter().map(|(pointer, it)| (*pointer, &it.path[..])));
     let roots = Vec::from_iter(pages.iter().map(|it| &it.root));
-    let (mut keys, meant) = skeleton(interview, (&roots, pages[0].span.clone()), &marks)?;
+    let (mut keys, meant) =
+        skeleton(interview, (&roots, offset + pages[0].span.start..offset + pages[0].span.end), &marks)?;
     interview.roots = roots.into_iter().cloned().collect();
     let guards = Vec::from_iter(pages.iter().map(|it| format!("{}{{json}}{}", it.before, it.after)));
     if guards[0] != "{json}" {
@@ -66,7 +71,7 @@ fn parse(page: &[u8]) -> Result<Embedded, String> {
 }
 
 /// The keys `json` and `lists`, from each customer's JSON. `span` is where the first customer's page has theirs.
-pub fn skeleton(
+fn skeleton(
     interview: &mut Interview,
     (roots, span): (&[&Node], Range<usize>),
     marks: &[Mark],

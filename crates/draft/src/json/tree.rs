@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::{Kind, Pointer, interview::shortened, pointer::Occurrence};
 
-/// How many brackets of a script are tried as the start of its JSON.
+/// How many brackets of a page are tried as the start of its JSON.
 const MAX_STARTS: usize = 16;
 
 #[derive(Clone, PartialEq)]

@@ -2,87 +2,40 @@
 
 use serde_json::{Value, json};
 
-use crate::{HTML, JSON, Outcome, draft, draft_file};
+use crate::{JSON, Outcome, draft, draft_file};
 
 const FUNDS: &str = "amount funds=6000.50; set funds.at_least=5000";
 
 #[test]
 fn a_key_or_a_title_is_not_the_name_of_an_answer() {
     let json = |sum: &str| json!({"accounts": [{"type": "checking", "sum": sum}]}).to_string();
-    let csv = |sum: &str| format!("Type,Sum\nchecking,{sum}\n");
-    for (content_type, page, bare, listed) in [
-        (JSON, &json as &dyn Fn(&str) -> String, "type", "accounts.type"),
-        ("text/csv", &csv, "Type", "column1"),
-    ] {
-        let drafted = |said: String| {
-            draft(content_type, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}; {said}; free rest"))
-        };
-        for said in [
-            format!("hold {bare}"),
-            format!("free {bare}"),
-            format!("set {bare}=x"),
-            format!("omit {listed}"),
-        ] {
-            drafted(said).fails("nothing is called");
-        }
-        drafted("hold funds.at_least".to_owned()).fails("nothing is called");
-        drafted(format!("hold {listed}"))
-            .judge(&[&page("9000")], &[&page("9000").replace("checking", "loan")]);
+    let (page, bare, listed) = (&json, "type", "accounts.type");
+    let drafted = |said: String| {
+        draft(JSON, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}; {said}; free rest"))
+    };
+    for said in
+        [format!("hold {bare}"), format!("free {bare}"), format!("set {bare}=x"), format!("omit {listed}")]
+    {
+        drafted(said).fails("nothing is called");
     }
-}
-
-#[test]
-fn a_cell_that_is_held_to_be_empty_stays_empty() {
-    for (good, bad, name) in [
-        ("", "DR", "funds.text2"),
-        ("<i class=icon></i>", "<i class='icon minus'></i>", "funds.class.minus"),
-        ("<i></i>", "<i>DR</i>", "funds.text2"),
-        ("<i></i>", "<i style=color:red></i>", "funds.style4"),
-    ] {
-        let row = |sum: &str, mark: &str| format!("<tr><td>{sum}</td><td>{mark}</td></tr>");
-        let page = |sum| row(sum, good) + &row("30.50", bad);
-        draft(HTML, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}; hold {name}; free rest"))
-            .judge(&[&row("9000", good)], &[&row("9000", bad)]);
-    }
+    drafted("hold funds.at_least".to_owned()).fails("nothing is called");
+    drafted(format!("hold {listed}")).judge(&[&page("9000")], &[&page("9000").replace("checking", "loan")]);
 }
 
 #[test]
 fn a_hold_that_lets_a_spoiled_sample_pass_is_an_error() {
-    for (content_type, layout, name) in [
-        (JSON, r#"{"kind":"Checking","sum":"@"}"#, "kind"),
-        ("text/csv", "Kind,Sum\nChecking,@\n", "column1"),
-        (HTML, "<tr><td>Checking</td><td>@</td></tr>", "funds.text1"),
-        (HTML, "<tr title=Checking><td>@</td></tr>", "funds.title1"),
-        (HTML, "<h2>Checking</h2><tr><td>@</td></tr>", "funds.heading"),
-    ] {
-        let pages = [&*layout.replace('@', "6000.50"), &layout.replace('@', "7.50")];
-        let holding = |text: &str| draft(content_type, &pages, &format!("{FUNDS}; hold {name}={text}"));
-        holding("{any}").fails(&format!("holding {name} has no effect"));
-        holding("Checking").judge(&[pages[0]], &[&pages[0].replace("Checking", "Loan")]);
-    }
+    let pages = ["6000.50", "7.50"].map(|sum| format!(r#"{{"kind":"Checking","sum":"{sum}"}}"#));
+    let holding = |text: &str| draft(JSON, &[&pages[0], &pages[1]], &format!("{FUNDS}; hold kind={text}"));
+    holding("{any}").fails("holding kind has no effect");
+    holding("Checking").judge(&[&pages[0]], &[&pages[0].replace("Checking", "Loan")]);
 }
 
 #[test]
 fn answers_that_refuse_the_row_pointed_at_are_an_error() {
-    for (content_type, layout, said) in [
-        (JSON, r#"[{"kind":"Checking","sum":"@"},{"kind":"Loan","sum":"1.00"}]"#, "kind=Loan"),
-        ("text/csv", "Kind,Sum\nChecking,@\nLoan,1.00\n", "column1=Loan"),
-        (HTML, "<tr><td>Checking</td><td>@</td></tr><tr><td>Loan</td><td>1.00</td></tr>", "funds.text1=Loan"),
-    ] {
-        let pages = [&*layout.replace('@', "6000.50"), &layout.replace('@', "7.50")];
-        draft(content_type, &pages, &format!("{FUNDS}; hold {said}; free rest"))
-            .fails("in which you point at funds");
-    }
-    let page = |sum: &str| format!("<tr class=closed><td>{sum}</td></tr><tr><td>1.00</td></tr>");
-    draft(HTML, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}; hold funds.class.closed=absent"))
-        .fails("as your own row has it");
-}
-
-#[test]
-fn an_attribute_that_marks_one_customers_overdraft_is_asked_about() {
-    let row = |mark: &str, sum: &str| format!("<tr><td><b {mark}>{sum}</b></td></tr>");
-    let pages = [&*row("", "6000.50"), &(row("", "7.50") + &row("data-negative=true", "30.50"))];
-    assert_eq!(draft(HTML, &pages, FUNDS).asked(), ["funds.data-negative3"]);
+    let pages = ["6000.50", "7.50"]
+        .map(|sum| format!(r#"[{{"kind":"Checking","sum":"{sum}"}},{{"kind":"Loan","sum":"1.00"}}]"#));
+    draft(JSON, &[&pages[0], &pages[1]], &format!("{FUNDS}; hold kind=Loan; free rest"))
+        .fails("in which you point at funds");
 }
 
 #[test]
@@ -163,18 +116,11 @@ fn text_around_a_number_is_a_currency_or_is_asked_about() {
 #[test]
 fn a_sign_that_the_author_left_out_of_the_value_is_asked_about() {
     for form in ["#-", "-$#", "(#)"] {
-        let page = |number: &str| format!("<tr><td>{}</td></tr>", form.replace('#', number));
-        let drafted =
-            |answer: &str| draft(HTML, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}{answer}"));
+        let page = |number: &str| format!("<html><p>{}</p></html>", form.replace('#', number));
+        let drafted = |answer: &str| {
+            draft(crate::HTML, &[&page("6000.50"), &page("7.50")], &format!("{FUNDS}{answer}"))
+        };
         assert_eq!(drafted("").asked(), ["funds.sign"]);
         drafted("; set funds.sign=2").fails("with its sign");
     }
-}
-
-#[test]
-fn a_greeting_may_be_held_to_alternatives() {
-    let of = |time: &str, name: &str| format!("<p class=hi>Good {time}, {name}!</p>");
-    let said = "name holder=Ann; hold holder.text1=Good morning, {holder}!|Good evening, {holder}!";
-    draft(HTML, &[&of("morning", "Ann"), &of("evening", "Bob")], said)
-        .judge(&[&of("morning", "Cy"), &of("evening", "Cy")], &[&of("riddance", "Cy")]);
 }

@@ -20,19 +20,10 @@ fn drafted(content_type: &str, (layout, charset): (&str, &str), title: &str, sai
 #[test]
 fn a_title_is_held_wherever_its_charset_is_named() {
     for (content_type, layout, said) in [
-        ("text/html; charset=CHARSET", "<h2>TITLE</h2><table><tr><td>SUM</td></tr></table>", ""),
-        (
-            "text/html",
-            "<head><meta charset=CHARSET></head><table><caption>TITLE</caption><tr><td>SUM</td></tr></table>",
-            "",
-        ),
-        ("text/csv; charset=CHARSET", "TITLE\nNo;Sum\n1;SUM\n", "set length_counts_bytes=true"),
-        ("text/csv", "No;TITLE\n1;SUM\n", "set length_counts_bytes=true; set charset=CHARSET"),
-        (
-            "text/xml",
-            "<?xml version='1.0' encoding='CHARSET'?><r><a><k>TITLE</k><s>SUM</s></a></r>",
-            "set funds.row=2; hold funds.text1",
-        ),
+        ("text/html; charset=CHARSET", "<html><h2>TITLE</h2><p>SUM</p></html>", ""),
+        ("text/html", "<html><head><meta charset=CHARSET></head><h2>TITLE</h2><p>SUM</p></html>", ""),
+        ("text/html", "<html><h2>TITLE</h2><p>SUM</p></html>", "set charset=CHARSET"),
+        ("text/xml", "<?xml version='1.0' encoding='CHARSET'?><r><a><k>TITLE</k><s>SUM</s></a></r>", ""),
     ] {
         for (charset, held, other) in
             [("windows-1251", "Вклады", "Кредиты"), ("gbk", "存款", "贷款"), ("latin1", "Épargne", "Èpargne")]
@@ -58,8 +49,7 @@ fn a_page_that_is_not_in_its_charset_is_refused_and_never_guessed_at() {
 
 #[test]
 fn a_value_may_be_copied_from_the_source_or_from_the_screen() {
-    let of =
-        |name: &str, sum: &str| format!("<p class=n>{name}</p><table><tr><td>&pound;{sum}</td></tr></table>");
+    let of = |name: &str, sum: &str| format!("<html><p class=n>{name}</p><b>&pound;{sum}</b></html>");
     let (own, other) = (of("&#138;ara O&#39;Neil", "6,120.50"), of("Bob", "7,000.00"));
     for (name, amount) in [("&#138;ara O&#39;Neil", "&pound;6,120.50"), ("Šara O'Neil", "£6,120.50")] {
         let said = format!("name holder={name}; amount funds={amount}; set funds.at_least=5000; free rest");

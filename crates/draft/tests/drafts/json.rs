@@ -78,7 +78,7 @@ fn a_key_of_one_customer_is_asked_about_and_so_is_a_value_in_two_places() {
     assert_eq!(draft(JSON, &pages, &format!("{FUNDS}; free rest")).asked(), ["funds.where"]);
     let said = format!("{FUNDS}; free rest; set funds.where=2");
     assert_eq!(draft(JSON, &pages, &said).asked(), ["vip"]);
-    let [vip, limit] = [r#"{"name":"Cy","sum":5000,"vip":1}"#, r#"{"name":"Cy","sum":0,"limit":5000}"#];
+    let [vip, limit] = [r#"{"name":"Cy","sum":5000,"vip":true}"#, r#"{"name":"Cy","sum":0,"limit":5000}"#];
     draft(JSON, &pages, &format!("{said}; keep vip")).judge(&[vip], &[limit]);
     draft(JSON, &pages, &format!("{said}; omit vip")).judge(&[pages[0]], &[vip]);
     assert_eq!(draft(JSON, &pages[..1], &said).asked(), ["limit", "name", "sum", JSON]);
@@ -155,9 +155,10 @@ fn a_key_of_later_pages_is_put_to_the_author() {
     let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
     let mut draft = Draft::new(crate::ONE_REQUEST, vec![holder], None, crate::NOW_MS).unwrap();
     let mut answers = Answers::default();
-    draft.shape(0, &pages, &answers).unwrap();
+    draft.shape(0, &pages.map(Into::into), &answers).unwrap();
+    draft.close(&answers).unwrap().unwrap();
     let names: Vec<std::collections::BTreeSet<NewName>> =
-        vec![[NewName { place: "/requests/0/json".into(), name: "prev".into() }].into(); 2];
+        vec![[NewName { place: "/requests/0/json".into(), name: "prev:{value}".into() }].into(); 2];
     assert_eq!(
         crate::Outcome::Asks(draft.add_keys((&names, &names[0]), &answers).unwrap()).asked(),
         ["prev"]
@@ -186,7 +187,7 @@ fn a_sort_of_value_that_only_a_later_page_has_is_put_to_the_author() {
         let holder = Pointer { name: "holder".into(), kind: Kind::Name, text: "Ann".into() };
         let mut draft = Draft::new(crate::ONE_REQUEST, vec![holder], None, crate::NOW_MS).unwrap();
         let mut answers = Answers { free: ["rest".into()].into(), ..Answers::default() };
-        draft.shape(0, &pages, &answers).unwrap();
+        draft.shape(0, &pages.map(Into::into), &answers).unwrap();
         draft.close(&answers).unwrap().unwrap();
         let names =
             vec![[NewName { place: format!("/requests/0/json{place}"), name: change.into() }].into(); 2];
@@ -312,11 +313,7 @@ fn the_author_says_what_flag_a_whole_list_has() {
 fn ten_digits_are_not_taken_for_seconds_if_they_may_be_a_date_and_a_time() {
     let drafted = |day: &str| {
         let pages = ["Ann", "Bob"].map(|name| json!({"name": name, "day": day}).to_string());
-        draft(
-            JSON,
-            &[&pages[0], &pages[1]],
-            &format!("date day={day}; set day.from=2026-10-01; set day.utc_offset=+00:00; free rest"),
-        )
+        draft(JSON, &[&pages[0], &pages[1]], &format!("date day={day}; set day.from=2026-10-01; free rest"))
     };
     assert_eq!(drafted("2612191030").asked(), ["day.like"]);
     drafted("1797676200").judge(&[r#"{"day":"1797676201"}"#], &[r#"{"day":"1697676201"}"#]);

@@ -3,36 +3,29 @@
 mod answers;
 mod calendars;
 mod charsets;
-mod clean;
 mod headers;
 mod json;
-mod known_issues;
-mod layouts;
 mod limits;
-mod markup;
 mod misleading;
 mod ordinary;
+mod outlines;
 mod picks;
 mod redrafts;
 mod repeated;
 mod shared;
-mod signs;
 mod spellings;
-mod surroundings;
-mod titles;
-mod unseen;
 mod unshared;
 mod upgrades;
 
-use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Step};
-use blindnotary_shape::{Page, Unmet};
+use blindnotary_draft::{Answer, Answers, Draft, Kind, Pointer, Question, Sample, Step};
+use blindnotary_shape::Page;
 use blindnotary_template::Template;
 
 /// 10 January 2027.
 const NOW_MS: u64 = 1_799_539_200_000;
 const JSON: &str = "application/json";
 const HTML: &str = "text/html";
-const ONE_REQUEST: &str = r#"{"version": 3, "requests": [{"url": "https://bank.example/"}]}"#;
+const ONE_REQUEST: &str = r#"{"version": 4, "requests": [{"url": "https://bank.example/"}]}"#;
 
 #[derive(Debug)]
 enum Outcome {
@@ -46,6 +39,7 @@ fn head(content_type: &str) -> Vec<u8> {
 }
 
 /// Drafts from `bodies`. `said` has the author's flags without their dashes, with `; ` between them.
+/// A variant of an outline is called by a part of its text.
 fn draft(content_type: &str, bodies: &[&str], said: &str) -> Outcome {
     let bodies = Vec::from_iter(bodies.iter().map(|it| it.as_bytes()));
     draft_file(ONE_REQUEST, content_type, &[&bodies], said)
@@ -59,7 +53,7 @@ fn draft_file(file: &str, content_type: &str, bodies: &[&[&[u8]]], said: &str) -
 /// Like [`draft_file`]. The customers take turns in having these `heads`.
 fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &str) -> Outcome {
     let mut answers = Answers::default();
-    let (mut pointers, mut link) = (Vec::new(), None);
+    let (mut pointers, mut link, mut variants) = (Vec::new(), None, Vec::new());
     for (flag, rest) in said.split("; ").filter_map(|it| it.split_once(' ')) {
         let (name, text) = rest.split_once('=').map_or((rest, None), |it| (it.0, Some(it.1.to_owned())));
         let name = name.to_owned();
@@ -70,6 +64,10 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
             "free" => _ = answers.free.insert(name),
             "keep" => _ = answers.keep.insert(name),
             "omit" => _ = answers.omit.insert(name),
+            "skip" => _ = answers.skip.insert(name),
+            "harmless" | "personal" | "uncounted" | "later" => {
+                variants.push((rest, flag.parse::<Answer>().unwrap()))
+            }
             "set" => _ = answers.set.insert(name, text.unwrap()),
             _ => {
                 let kind = kinds.into_iter().find(|it| it.to_string() == flag).unwrap();
@@ -79,18 +77,41 @@ fn draft_responses(file: &str, heads: &[Vec<u8>], bodies: &[&[&[u8]]], said: &st
     }
     let mut draft = Draft::new(file, pointers, link.as_deref(), NOW_MS).unwrap();
     for (request, bodies) in bodies.iter().enumerate() {
-        let pages = Vec::from_iter(bodies.iter().zip(heads.iter().cycle()).map(|(&body, head)| Page {
+        let pages = bodies.iter().zip(heads.iter().cycle()).map(|(&body, head)| Page {
             head: &head[..],
             body,
             cursor: b"",
-        }));
-        match draft.shape(request, &pages, &answers) {
-            Ok(Step::Done(_)) => {}
-            Ok(Step::Asks(questions)) => return Outcome::Asks(questions),
-            Err(error) => return Outcome::Fails(error.to_string()),
+        });
+        let samples = Vec::from_iter(pages.map(Sample::from));
+        loop {
+            match draft.shape(request, &samples, &answers) {
+                Ok(Step::Done(_)) => break,
+                Ok(Step::Asks(questions)) if answer(&questions, &variants, &mut answers) => {}
+                Ok(Step::Asks(questions)) => return Outcome::Asks(questions),
+                Err(error) => return Outcome::Fails(error.to_string()),
+            }
         }
     }
+    match draft.close(&answers) {
+        Ok(Ok(_)) => {}
+        Ok(Err(questions)) => return Outcome::Asks(questions),
+        Err(error) => return Outcome::Fails(error.to_string()),
+    }
     draft.finish(&answers).map_or_else(|error| Outcome::Fails(error.to_string()), Outcome::Wrote)
+}
+
+/// Answers about each variant that has one of these `texts`, and says whether any is new. None has a planted text.
+fn answer(questions: &[Question], texts: &[(&str, Answer)], answers: &mut Answers) -> bool {
+    let before = answers.variants.len();
+    for question in questions {
+        let Question::Difference(difference) = question else { continue };
+        for variant in &difference.variants {
+            let text = if variant.text.is_empty() { "(nothing)" } else { &variant.text };
+            let answer = texts.iter().find(|it| text.contains(it.0) && !text.to_lowercase().contains("qzx"));
+            answers.variants.extend(answer.map(|it| (variant.name.clone(), it.1)));
+        }
+    }
+    answers.variants.len() > before
 }
 
 impl Outcome {
@@ -125,32 +146,16 @@ impl Outcome {
             .is_ok()
     }
 
-    /// The names for which a proof of this HTML would have the verdict `changed`.
-    #[track_caller]
-    fn new_names(&self, body: &str) -> Vec<String> {
-        let Self::Wrote(text) = self else { panic!("{self:#?}") };
-        let page = Page { head: &head(HTML)[..], body: body.as_bytes(), cursor: b"" };
-        match Template::parse(text).unwrap().shape().unwrap().pick(&[vec![page]]) {
-            Err(Unmet::NewNames(names)) => names.into_iter().map(|new| new.name).collect(),
-            other => panic!("{other:?}"),
-        }
-    }
-
-    /// Whether a borrower with this page is told that it has changed, and can report that.
-    #[track_caller]
-    fn departs(&self, content_type: &str, body: &str) -> bool {
-        let Self::Wrote(text) = self else { panic!("{self:#?}") };
-        let page = Page { head: &head(content_type)[..], body: body.as_bytes(), cursor: b"" };
-        Template::parse(text).unwrap().shape().unwrap().departure(&[vec![page]]).is_some()
-    }
-
-    /// The names of the questions.
+    /// The names of the questions, and the texts of the open variants.
     #[track_caller]
     fn asked(&self) -> Vec<&str> {
         let Self::Asks(questions) = self else { panic!("{self:#?}") };
-        let names = questions.iter().map(|question| match question {
-            Question::Choice { name, .. } | Question::Unshared { text: name } => name.as_str(),
-            Question::Beside(beside) | Question::Doubt { rows: beside, .. } => &beside.name,
+        let names = questions.iter().flat_map(|question| match question {
+            Question::Choice { name, .. } | Question::Unshared { text: name } => vec![name.as_str()],
+            Question::Beside(beside) | Question::Doubt { rows: beside, .. } => vec![beside.name.as_str()],
+            Question::Difference(it) => {
+                it.variants.iter().filter(|it| it.is_open).map(|it| it.text.as_str()).collect()
+            }
         });
         names.collect()
     }

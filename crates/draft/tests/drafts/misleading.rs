@@ -2,13 +2,9 @@
 
 use serde_json::{Value, json};
 
-use crate::{HTML, JSON, Outcome, draft};
+use crate::{JSON, Outcome, draft};
 
 const FUNDS: &str = "amount funds=6000.5; set funds.at_least=5000";
-
-fn html(body: &str) -> String {
-    format!("<html><body>{body}</body></html>")
-}
 
 #[test]
 fn an_item_that_only_its_position_explains_is_a_row_only_on_the_authors_word() {
@@ -68,34 +64,11 @@ fn a_period_that_equals_the_number_of_rows_is_asked_about_and_held() {
     draft(JSON, &pages, &format!("{said}; hold months")).judge(&[&page(3, 3000)], &[&page(12, 800)]);
 }
 
-#[test]
-fn words_around_any_field_of_html_are_asked_about_and_held() {
-    for (field, own, other) in [
-        ("word it=employed", "Status: <b id=f>employed</b>", "Status: no longer <b id=f>employed</b>"),
-        ("text it=6000 kronor", "Saldo: <b id=f>6000 kronor</b>", "Skuld: -<b id=f>6000 kronor</b>"),
-        (
-            "date it=2019-03-21; set it.from=2019-01-01; set it.utc_offset=+00:00; free it.calendar",
-            "Employed since <b id=f>2019-03-21</b>",
-            "Dismissed on <b id=f>2019-03-21</b>",
-        ),
-        ("name it=Ann Lee", "Holder: <b id=f>Ann Lee</b>", "Bo Ek, paying to <b id=f>Ann Lee</b>"),
-    ] {
-        let [own, other] = [own, other].map(|it| html(&format!("<h1>Ann</h1><p>{it}</p>")));
-        let second = own.replace("Ann", "Cy").replace("6000", "7").replace("2019", "2020");
-        let pages = [&*own, &second];
-        assert_eq!(draft(HTML, &pages, &format!("{field}; free rest")).asked(), ["it.row"]);
-        draft(HTML, &pages, &format!("{field}; set it.row=2; hold it.text1; free rest"))
-            .judge(&pages, &[&other]);
-    }
-    let apart = |name| html(&format!("<p>Hello</p>\n<p id=f>{name}</p>\n"));
-    draft(HTML, &[&apart("Ann"), &apart("Bob")], "name it=Ann").judge(&[&apart("Cy")], &[]);
-}
-
 /// Nuxt keeps all values in one array, stores equal ones once, and names them by their index.
 fn payload(names: [u8; 3], values: Value) -> String {
     let names = json!({"name": 1, "pending": names[0], "balance": names[1], "limit": names[2]});
     let items = Value::from_iter([names].into_iter().chain(values.as_array().unwrap().clone()));
-    html(&format!(r#"<script type="application/json" id="__NUXT_DATA__">{items}</script>"#))
+    items.to_string()
 }
 
 fn usual_payload(name: &str, sum: f64) -> String {
@@ -105,7 +78,7 @@ fn usual_payload(name: &str, sum: f64) -> String {
 /// A draft by an author who says `of_indices` about the object that has them.
 fn by_index(of_indices: &str) -> Outcome {
     let pages = [&*usual_payload("Ann", 6000.5), &usual_payload("Bob", 7.5)];
-    draft(HTML, &pages, &format!("{FUNDS}; set funds.list1=1; {of_indices} 0; free rest"))
+    draft(JSON, &pages, &format!("{FUNDS}; set funds.list1=1; {of_indices} 0; free rest"))
 }
 
 fn assert_takes_no_limit(drafted: &Outcome) {
@@ -122,9 +95,9 @@ fn a_limit_at_the_index_of_the_authors_balance_is_no_balance() {
 fn a_limit_is_no_balance_though_the_author_frees_the_indices() {
     by_index("free").fails("must be held");
     let said = format!("{FUNDS}; set funds.list1=1; free rest");
-    assert_takes_no_limit(&draft(HTML, &[&usual_payload("Ann", 6000.5), &usual_payload("Bob", 7.5)], &said));
+    assert_takes_no_limit(&draft(JSON, &[&usual_payload("Ann", 6000.5), &usual_payload("Bob", 7.5)], &said));
     let moved = payload([4, 2, 3], json!(["Bob", 7.5, 9000, 20]));
-    draft(HTML, &[&usual_payload("Ann", 6000.5), &moved], &said).fails("differs between customers");
+    draft(JSON, &[&usual_payload("Ann", 6000.5), &moved], &said).fails("differs between customers");
 
     let page = |[own, loan]: [u8; 2], sum: f64| {
         json!([{"own": own, "loan": loan}, {"sum": 2}, sum, {"sum": 4}, 0, {"seen": sum / 7.0}]).to_string()

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::{HTML, JSON, Outcome, draft_file};
+use crate::{JSON, Outcome, draft_file};
 
 fn file(mut request: Value) -> String {
     request["url"] = "https://bank.example/".into();
@@ -46,39 +46,11 @@ fn a_held_header_stays_held() {
 fn a_value_that_was_held_is_freed_only_by_name() {
     let json =
         json!({"json": [{"id": "{tx}", "kind": "PAY", "sum": "{pay}"}], "lists": {"": {"take": "one"}}});
-    let html = json!({"markup": [{"row": "<tr><td>{tx}</td><td>PAY</td><td>{pay}</td></tr>"}]});
-    for (request, content_type, page, name) in [
-        (json, JSON, &*payments(&["2500.00"]), "kind"),
-        (html, HTML, "<tr><td>t1</td><td>PAY</td><td>2500.00</td></tr>", "pay.text2"),
-    ] {
-        let with = |said: &str| redraft(request.clone(), content_type, page, said);
-        let refund = &page.replace("PAY", "REFUND");
-        assert_eq!(with("").asked(), ["dropped"]);
-        with(&format!("hold {name}")).judge(&[page], &[refund]);
-        with(&format!("hold {name}=PAY|WAGE")).judge(&[page], &[refund]);
-        with("free dropped").judge(&[refund], &[]);
-    }
-}
-
-#[test]
-fn a_cell_that_was_held_to_be_empty_is_freed_only_by_name() {
-    let html = json!({"markup": [{"row": "<tr><td>{tx}</td><td></td><td>{pay}</td></tr>"}]});
-    let csv = json!({"csv": {"columns": ["Id", "Sign", "Sum"], "row": ["{tx}", "", "{pay}"]}});
-    for (request, content_type, page, name) in [
-        (html, HTML, "<tr><td>t1</td><td></td><td>2500.00</td></tr>", "pay.text2"),
-        (csv, "text/csv", "Id,Sign,Sum\nt1,,2500.00\n", "column2"),
-    ] {
-        assert_eq!(redraft(request.clone(), content_type, page, "").asked(), ["dropped"]);
-        redraft(request, content_type, page, &format!("hold {name}")).judge(&[page], &[]);
-    }
-}
-
-#[test]
-fn a_held_symbol_or_a_word_of_the_titles_is_freed_only_by_name() {
-    for sign in ["CR", "+", "€"] {
-        let request = json!({"csv": {"columns": ["Id", "CR/DR", "Sum"], "row": ["{tx}", sign, "{pay}"]}});
-        let page = &format!("Id,CR/DR,Sum\nt1,{sign},2500.00\n");
-        assert_eq!(redraft(request.clone(), "text/csv", page, "").asked(), ["dropped"]);
-        redraft(request, "text/csv", page, "hold column2").judge(&[page], &[]);
-    }
+    let page = &payments(&["2500.00"]);
+    let with = |said: &str| redraft(json.clone(), JSON, page, said);
+    let refund = &page.replace("PAY", "REFUND");
+    assert_eq!(with("").asked(), ["dropped"]);
+    with("hold kind").judge(&[page], &[refund]);
+    with("hold kind=PAY|WAGE").judge(&[page], &[refund]);
+    with("free dropped").judge(&[refund], &[]);
 }

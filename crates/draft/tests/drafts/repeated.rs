@@ -38,22 +38,6 @@ fn values_that_each_stand_in_several_rows_mean_the_row_that_has_them_all() {
     );
 }
 
-/// A customer writes the memo, so it must never be taken for the bank's code without a question.
-#[test]
-fn a_memo_that_spells_another_cell_is_told_from_that_cell() {
-    for (outer, row, cell, more) in [("table", "tr", "td", ""), ("ul", "li", "div", "; set pay.row=2")] {
-        let page = |memo: &str, kind: &str, sum: &str| {
-            let cells = [memo, kind, sum].map(|it| format!("<{cell}><span>{it}</span></{cell}>")).concat();
-            format!("<html><{outer}><{row}>{cells}</{row}></{outer}></html>")
-        };
-        let [ann, bob] = &[page("SALARY", "SALARY", "6000.50"), page("May", "SALARY", "70.00")];
-        let said = format!("word kind=SALARY; amount pay=6000.50; set pay.at_least=5000; free rest{more}");
-        assert_eq!(draft(HTML, &[ann, bob], &said).asked(), ["kind.where"]);
-        draft(HTML, &[ann, bob], &format!("{said}; set kind.where=2"))
-            .judge(&[&page("June", "SALARY", "9000.00")], &[&page("SALARY", "TRANSFER", "9000.00")]);
-    }
-}
-
 /// Each page has `{a}`, which must not count, and then the field `it` at `{b}`. The author's sample has both equal.
 #[track_caller]
 fn assert_asks_which(content_type: &str, layout: &str, [good, bad]: [&str; 2], said: &str, answer: u8) {
@@ -84,25 +68,5 @@ fn equal_amounts_in_inner_objects_of_two_rows_are_asked_about() {
 
 #[test]
 fn equal_values_in_one_text_are_asked_about() {
-    assert_asks_which(HTML, "<p>Limit: {a}, balance: {b}</p>", SUMS, &format!("{SUM}; hold it.text1"), 2);
-    let said = format!("{SUM}; hold column2");
-    assert_asks_which("text/csv", "Id;Sums\n1;Limit: {a} balance: {b}\n", SUMS, &said, 2);
-}
-
-#[test]
-fn equal_rows_under_two_headings_are_asked_about() {
-    let layout = "<h2>Loans</h2><table><tr><td>{a}</table><h2>Savings</h2><table><tr><td>{b}</table>";
-    assert_asks_which(HTML, layout, SUMS, &format!("{SUM}; hold it.heading"), 2);
-}
-
-#[test]
-fn a_memo_that_is_nearer_than_the_code_is_asked_about() {
-    let layout = "<li><p><b class=memo>{a}</b><i>6000.50</i></p><p><b class=code>{b}</b></p></li>";
-    assert_asks_which(HTML, layout, CODES, &format!("{CODE}; set pay.row=2"), 1);
-}
-
-#[test]
-fn a_memo_does_not_hide_a_code_in_an_attribute() {
-    let layout = "<table><tr data-code={b}><td>{a}</td><td>6000.50</td></tr></table>";
-    assert_asks_which(HTML, layout, CODES, CODE, 2);
+    assert_asks_which(HTML, "<html>Limit: {a}, balance: {b}</html>", SUMS, SUM, 2);
 }

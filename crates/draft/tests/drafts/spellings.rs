@@ -10,7 +10,9 @@ fn page(value: &str) -> String {
 }
 
 fn drafted(kind: &str, own: &str, other: &str) -> Outcome {
-    let test = if kind == "date" { "from=2026-10-02; set v.utc_offset=+00:00" } else { "at_least=5000" };
+    let is_time = own.bytes().all(|it| it.is_ascii_digit());
+    let zone = if is_time { "from=2026-10-02" } else { "from=2026-10-02; set v.utc_offset=+00:00" };
+    let test = if kind == "date" { zone } else { "at_least=5000" };
     draft(JSON, &[&page(own), &page(other)], &format!("{kind} v={own}; set v.{test}"))
 }
 

@@ -8,23 +8,16 @@ fn json(memo: &str, sum: &str) -> String {
     format!(r#"[{{"memo":"{memo}","sum":"{sum}"}},{{"memo":"GROCER","sum":"-5.00"}}]"#)
 }
 
-fn csv(memo: &str, sum: &str) -> String {
-    format!("No,Memo,Sum\n1,{memo},{sum}\n2,GROCER,-5.00\n")
-}
-
 #[test]
 fn a_word_that_only_one_customer_has_is_asked_about() {
-    for (content_type, page) in [(JSON, json as fn(&str, &str) -> String), ("text/csv", csv)] {
-        let own = page("ACME PAYROLL", "2500.00");
-        let drafted = |memo: &str, said: &str| {
-            draft(content_type, &[&own, &page(memo, "3100.00")], &format!("{PAY}; {said}"))
-        };
-        assert_eq!(drafted("GLOBEX PAYROLL", "").asked(), ["ACME PAYROLL"]);
-        drafted("GLOBEX PAYROLL", "omit rest").fails("ACME PAYROLL");
-        drafted("GLOBEX PAYROLL", "keep ACME PAYROLL").judge(&[&own], &[]);
-        drafted("GLOBEX PAYROLL", "set memo.take=ACME*|GLOBEX*").judge(&[&own], &[]);
-        drafted("ACME PAYROLL", "").judge(&[&own], &[]);
-    }
+    let own = json("ACME PAYROLL", "2500.00");
+    let drafted =
+        |memo: &str, said: &str| draft(JSON, &[&own, &json(memo, "3100.00")], &format!("{PAY}; {said}"));
+    assert_eq!(drafted("GLOBEX PAYROLL", "").asked(), ["ACME PAYROLL"]);
+    drafted("GLOBEX PAYROLL", "omit rest").fails("ACME PAYROLL");
+    drafted("GLOBEX PAYROLL", "keep ACME PAYROLL").judge(&[&own], &[]);
+    drafted("GLOBEX PAYROLL", "set memo.take=ACME*|GLOBEX*").judge(&[&own], &[]);
+    drafted("ACME PAYROLL", "").judge(&[&own], &[]);
 }
 
 #[test]

@@ -180,7 +180,7 @@ fn write(
         stand_in: (stage == Stage::Check).then(|| json!({"content_type": "*/*", "json": ["{_}"]})),
     };
     let file = File {
-        version: 3,
+        version: 4,
         title: options.title.as_deref().unwrap_or(&host),
         login: format!("https://{}/", request.address().authority()),
         holes,

@@ -34,6 +34,7 @@ mod items;
 mod parse;
 mod read;
 pub(crate) mod reader;
+pub mod sample;
 mod search;
 mod skip;
 mod table;

@@ -190,7 +190,7 @@ impl Writer<'_> {
         Ok(text + &self.constant(at..tag.span.end, false)?)
     }
 
-    fn text(&self, span: Range<usize>, context: Context) -> Written<String> {
+    pub fn text(&self, span: Range<usize>, context: Context) -> Written<String> {
         let mut text = String::new();
         let (mut plain, mut at) = (span.start, span.start);
         while at < span.end {
@@ -238,7 +238,7 @@ impl Writer<'_> {
         Ok(text + &self.constant(at..span.end, hides_digits)?)
     }
 
-    fn constant(&self, span: Range<usize>, hides_digits: bool) -> Written<String> {
+    pub fn constant(&self, span: Range<usize>, hides_digits: bool) -> Written<String> {
         if let Some(secret) = self.veil.within(span.clone()) {
             return Err(Refusal { offset: secret.range.start, cause: "a constant would have a secret" });
         }

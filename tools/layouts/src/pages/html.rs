@@ -118,18 +118,6 @@ fn total_row(sheet: &Sheet, total: &str) -> String {
     format!("<tr{class}>{cells}</tr>\n")
 }
 
-/// A subheading is spare only if all rows stand under it.
-pub fn spare_rows(sheet: &Sheet) -> Vec<String> {
-    let layout = sheet.layout;
-    let is_flat = layout.sections.len() == 1;
-    let rows = [
-        (layout.has_totals, total_row(sheet, "{any}")),
-        (layout.keeps_empty_sections && !is_flat, notice(sheet, "empty", EMPTY)),
-        (layout.label == Label::Row && is_flat, notice(sheet, "group", layout.sections[0].0)),
-    ];
-    rows.iter().filter(|it| it.0).map(|it| it.1.trim().to_owned()).collect()
-}
-
 fn row(sheet: &Sheet, entry: &Entry, index: usize) -> String {
     let layout = sheet.layout;
     let marks = match layout.void {

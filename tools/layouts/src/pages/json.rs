@@ -13,7 +13,6 @@ type Members = Vec<(String, String)>;
 /// The keys around the object that has the customer and the lists.
 fn envelope(layout: &Layout) -> &'static [&'static str] {
     match (layout.format, layout.idiom % 3) {
-        (Format::Script, _) => &["props", "pageProps"],
         (Format::Json, 0) => &["data"],
         _ => &[],
     }
@@ -71,11 +70,6 @@ pub fn page(sheet: &Sheet) -> String {
     let json = envelope(layout).iter().rfold(object(root), |inner, key| object([member(key, inner)]));
     match layout.format {
         Format::QuotedJson => object([member("d", string(&json))]),
-        Format::Script => format!(
-            "<!DOCTYPE html><html><head><title>Online banking</title></head><body><div id=\"__next\"></div>\
-             <script id=\"__NEXT_DATA__\" type=\"application/json\">{}</script></body></html>",
-            json.replace('<', "\\u003c").replace('&', "\\u0026")
-        ),
         _ => json,
     }
 }

@@ -41,7 +41,6 @@ pub fn responses(layout: &Layout, customer: &Customer) -> Vec<String> {
         let sheet = Sheet { layout, customer, sections: sections(layout, entries), next };
         let (media_type, body) = match layout.format {
             Format::Json | Format::QuotedJson => ("application/json", json::page(&sheet)),
-            Format::Script => ("text/html; charset=utf-8", json::page(&sheet)),
             Format::Table | Format::Cards | Format::List => ("text/html; charset=utf-8", html::page(&sheet)),
             Format::Xml => ("application/xml", xml::page(&sheet)),
             Format::Csv => ("text/csv", csv::page(&sheet)),
@@ -52,17 +51,6 @@ pub fn responses(layout: &Layout, customer: &Customer) -> Vec<String> {
         )
     };
     customer.entries.chunks(size).enumerate().map(response).collect()
-}
-
-/// The lines among a list's rows that aren't rows, as a shape writes them.
-pub fn spare_rows(layout: &Layout, customer: &Customer) -> Vec<String> {
-    let sheet = Sheet { layout, customer, sections: Vec::new(), next: None };
-    match layout.format {
-        format if format.is_html() => html::spare_rows(&sheet),
-        Format::Xml if layout.has_totals => vec!["<total>{any}</total>".to_owned()],
-        Format::Csv if layout.has_totals => vec![sheet.total_cells("{any}").join(csv::separator(layout))],
-        _ => Vec::new(),
-    }
 }
 
 /// The index of the section that has `entry`.
@@ -89,7 +77,7 @@ fn sections<'a>(layout: &Layout, entries: &'a [Entry]) -> Vec<Section<'a>> {
 }
 
 /// A cell's text, without escapes.
-pub fn cell(layout: &Layout, customer: &Customer, entry: &Entry, column: Column) -> String {
+fn cell(layout: &Layout, customer: &Customer, entry: &Entry, column: Column) -> String {
     let Layout { money, void, kinds, dates, .. } = layout;
     let cents = entry.signed(layout);
     match (column, money.sign, void) {

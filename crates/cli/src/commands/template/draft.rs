@@ -7,13 +7,13 @@ use std::{
 };
 
 use blindnotary_client::{Sampled, TriedRequest};
-use blindnotary_draft::{Answers, Draft, Kind, Pointer, Question, Shaped, Step};
+use blindnotary_draft::{Answer, Answers, Draft, Kind, Pointer, Question, Shaped, Step};
 use blindnotary_proof::{Pages, Template, Trial};
 use serde_json::json;
 
 use super::{
     customers::{Customers, Sample},
-    name_and_value, questions,
+    differences, name_and_value, questions,
 };
 use crate::{
     failure::Failure,
@@ -23,6 +23,8 @@ use crate::{
 
 const FIELDS: &str = "Fields, each with its value on the first customer's page";
 const ANSWERS: &str = "Answers";
+const JSON: &str = "Answers about JSON and headers";
+const OUTLINES: &str = "Answers about HTML, XML and CSV";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,17 +58,32 @@ pub struct Args {
     #[arg(long, value_name = "NAME=VALUE", value_parser = name_and_value, help_heading = ANSWERS)]
     set: Vec<(String, String)>,
     /// Values that every borrower's page must have: NAME,NAME for what the customers share, or 'NAME=TEXT|PREFIX*'
-    #[arg(long, value_name = "NAMES", help_heading = ANSWERS)]
+    #[arg(long, value_name = "NAMES", help_heading = JSON)]
     hold: Vec<String>,
-    /// Values that may be anything. Here and below, `rest` stands for all that you don't name
+    /// Values of JSON that may be anything, where `rest` stands for all that you don't name. Or doubts that you accept
     #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = ANSWERS)]
     free: Vec<String>,
-    /// Keys, classes and the like that only one customer's page has, and that are the bank's
-    #[arg(long, value_name = "TEXTS", value_delimiter = ',', help_heading = ANSWERS)]
+    /// Keys and words that only one customer's page has, and that are the bank's
+    #[arg(long, value_name = "TEXTS", value_delimiter = ',', help_heading = JSON)]
     keep: Vec<String>,
     /// Such texts that are the customer's own, and must stay out of the template
-    #[arg(long, value_name = "TEXTS", value_delimiter = ',', help_heading = ANSWERS)]
+    #[arg(long, value_name = "TEXTS", value_delimiter = ',', help_heading = JSON)]
     omit: Vec<String>,
+    /// Texts that are the bank's, and change no field's meaning
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = OUTLINES)]
+    harmless: Vec<String>,
+    /// Texts that are a customer's, by their names or as they stand. Any text may then stand in their place
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = OUTLINES)]
+    personal: Vec<String>,
+    /// Texts with which a row, or the rows under a heading, don't count. Elsewhere they make a page `changed`
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = OUTLINES)]
+    uncounted: Vec<String>,
+    /// Texts with which a row doesn't count, and nor do later rows
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = OUTLINES)]
+    later: Vec<String>,
+    /// Elements whose content goes unread, such as nav, #menu or div.offers. Reports list them
+    #[arg(long, value_name = "ELEMENTS", value_delimiter = ',', help_heading = OUTLINES)]
+    skip: Vec<String>,
     #[command(flatten)]
     customers: Customers,
 }
@@ -80,6 +97,8 @@ struct Fetched<'t> {
     responses: Vec<Sampled>,
     /// The values that they have, by their fields' names.
     found: BTreeMap<String, String>,
+    /// The bodies of the later pages of outlines, each after its request's index.
+    later: Vec<(usize, Vec<u8>)>,
 }
 
 impl From<blindnotary_draft::Error> for Failure {
@@ -88,65 +107,59 @@ impl From<blindnotary_draft::Error> for Failure {
     }
 }
 
+/// A draft while its author is being asked.
+struct Session<'a> {
+    args: &'a Args,
+    output: &'a Output,
+    file: &'a str,
+    /// A template that sends the requests.
+    requests: &'a Template,
+    samples: &'a [Sample],
+    /// For each sample.
+    fetched: Vec<Fetched<'a>>,
+    answers: Answers,
+}
+
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     files::check_outputs([&args.file], [&args.template])?;
-    let file = files::read_text(&args.file, files::SMALL)?;
-    let start = || Draft::new(&file, args.pointers(), args.link.as_deref(), crate::now().as_millis() as u64);
-    let mut draft = start()?;
-    let requests = draft.requests()?;
+    let file = &files::read_text(&args.file, files::SMALL)?;
+    let requests = &args.start(file)?.requests()?;
     requests.check_request_rules().map_err(|mistakes| super::mistaken(&args.file, &mistakes))?;
-    let samples = args.customers.samples(&requests, Some(&args.template))?;
-    let mut answers = args.answers();
-    let mut fetched = Vec::from_iter(samples.iter().map(|_| Fetched::default()));
-    let mut index = 0;
-    let mut reported = 0;
-    while let Some(request) = requests.requests().get(index) {
-        if fetched[0].pages.len() == index {
-            output.note(escape(&format!("{} {}", request.method(), request.url())));
-            for (number, (sample, fetched)) in (1..).zip(samples.iter().zip(&mut fetched)) {
-                fetched.add(&args.customers, &requests, sample).map_err(|it| of_customer(number, it))?;
-            }
+    let samples = &args.customers.samples(requests, Some(&args.template))?;
+    let fetched = samples.iter().map(|_| Fetched::default()).collect();
+    let given = args.answers()?;
+    let mut session = Session { args, output, file, requests, samples, fetched, answers: given.clone() };
+    let (mut draft, mut reports) = session.draft()?;
+    let trials = loop {
+        let (trials, has_more) = session.judge(&draft)?;
+        if !has_more {
+            break trials;
         }
-        let pages = Vec::from_iter(fetched.iter().filter_map(|it| it.pages[index].get(index)));
-        match draft.shape(index, &pages, &answers)? {
-            Step::Asks(asked) => {
-                interview(&asked, &mut answers, output)?;
-                // An answer may take a field away from an earlier request.
-                (draft, index) = (start()?, 0);
-            }
-            Step::Done(shaped) => {
-                index += 1;
-                if index > reported {
-                    report(&shaped, output);
-                    reported = index;
-                }
-                let readings = shaped.readings.into_iter().zip(&mut fetched);
-                readings.for_each(|(reading, fetched)| fetched.found.extend(reading.unwrap_or_default()));
-            }
-        }
-    }
-    let notes = loop {
-        match draft.close(&answers)? {
-            Ok(notes) => break notes,
-            Err(asked) => interview(&asked, &mut answers, output)?,
-        }
+        let earlier = draft;
+        (draft, reports) = session.draft()?;
+        draft.follow(earlier);
     };
-    report(&Shaped { readings: Vec::new(), notes }, output);
+    reports.iter().for_each(|shaped| report(shaped, output));
     let unbounded = draft.unbounded()?;
-    let mut new_names = Vec::new();
-    let mut needed = std::collections::BTreeSet::new();
-    for (number, (sample, fetched)) in (1..).zip(samples.iter().zip(&fetched)) {
-        let trial = fetched.judge(&args.customers, &unbounded, sample);
-        let trial = trial.and_then(|trial| check_fit(&unbounded, &trial).map(|()| trial));
-        let trial = trial.map_err(|it| of_customer(number, it))?;
-        new_names.push(&trial.new_names | &trial.names_of_rows);
-        needed.extend(trial.new_names);
+    for (number, trial) in (1..).zip(&trials) {
+        check_fit(&unbounded, trial).map_err(|it| of_customer(number, it))?;
+        if trial.new_names.iter().any(|new| new.place.contains("/outline")) {
+            output.note(format_args!(
+                "  Customer {number} gets the verdict `changed`. `template try` says why."
+            ));
+        }
     }
+    let new_names = Vec::from_iter(trials.iter().map(|it| &it.new_names | &it.names_of_rows));
+    let needed = trials.into_iter().flat_map(|it| it.new_names).collect();
+    let mut answers = session.answers;
     while let asked @ [_, ..] = &draft.add_keys((&new_names, &needed), &answers)?[..] {
         interview(asked, &mut answers, output)?;
     }
+    if answers.variants != given.variants {
+        output.note(escape(&format!("To give these answers again, add: {}", differences::flags(&answers))));
+    }
     // Whatever else was typed at a terminal answered a question, though a later answer may have replaced that.
-    let text = draft.finish(&Answers { hold: answers.hold, ..args.answers() })?;
+    let text = draft.finish(&Answers { hold: answers.hold, ..given })?;
     let template = super::parse_checked(&args.template, &text)?;
     template.check_faults().map_err(|mistakes| super::mistaken(&args.template, &mistakes))?;
     samples.iter().for_each(|sample| sample.warn_of_values_in(&template, &text, output));
@@ -159,7 +172,74 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     super::describe(&template, &headline, output)
 }
 
+impl Session<'_> {
+    /// Drafts every request's shape, and gives what the author should know of each.
+    fn draft(&mut self) -> Result<(Draft, Vec<Shaped>), Failure> {
+        let (mut draft, mut reports) = (self.args.start(self.file)?, Vec::new());
+        while let Some(request) = self.requests.requests().get(reports.len()) {
+            let index = reports.len();
+            if self.fetched[0].pages.len() == index {
+                self.output.note(escape(&format!("{} {}", request.method(), request.url())));
+                for (number, (sample, fetched)) in (1..).zip(self.samples.iter().zip(&mut self.fetched)) {
+                    fetched
+                        .add(&self.args.customers, self.requests, sample)
+                        .map_err(|it| of_customer(number, it))?;
+                }
+            }
+            let samples = Vec::from_iter(self.fetched.iter().filter_map(|it| it.sample(index)));
+            match draft.shape(index, &samples, &self.answers)? {
+                Step::Asks(asked) => {
+                    interview(&asked, &mut self.answers, self.output)?;
+                    // An answer may take a field away from an earlier request.
+                    (draft, reports) = (self.args.start(self.file)?, Vec::new());
+                }
+                Step::Done(shaped) => {
+                    let readings = shaped.readings.iter().zip(&mut self.fetched);
+                    readings.for_each(|(reading, fetched)| {
+                        fetched.found.extend(reading.clone().unwrap_or_default())
+                    });
+                    reports.push(shaped);
+                }
+            }
+        }
+        loop {
+            match draft.close(&self.answers)? {
+                Ok(notes) => break reports.push(Shaped { readings: Vec::new(), notes }),
+                Err(asked) => interview(&asked, &mut self.answers, self.output)?,
+            }
+        }
+        Ok((draft, reports))
+    }
+
+    /// Tries each customer with all their pages, and says whether that has found further ones to draft an outline from.
+    fn judge(&mut self, draft: &Draft) -> Result<(Vec<Trial>, bool), Failure> {
+        let template = draft.unbounded()?;
+        let (mut trials, mut has_more) = (Vec::new(), false);
+        for (number, (sample, fetched)) in (1..).zip(self.samples.iter().zip(&mut self.fetched)) {
+            let (trial, pages) = fetched
+                .judge(&self.args.customers, &template, sample)
+                .map_err(|it| of_customer(number, it))?;
+            let later = template
+                .all_requests()
+                .enumerate()
+                .filter(|(_, it)| it.page() > 0 && draft.has_outline(it.origin()));
+            let later = Vec::from_iter(
+                later.filter_map(|(index, it)| Some((it.origin(), pages.get(index)?.body.to_vec()))),
+            );
+            if later.len() > fetched.later.len() {
+                (fetched.later, has_more) = (later, true);
+            }
+            trials.push(trial);
+        }
+        Ok((trials, has_more))
+    }
+}
+
 impl Args {
+    fn start(&self, file: &str) -> Result<Draft, Failure> {
+        Ok(Draft::new(file, self.pointers(), self.link.as_deref(), crate::now().as_millis() as u64)?)
+    }
+
     fn pointers(&self) -> Vec<Pointer> {
         let flags = [
             (Kind::Name, &self.name),
@@ -179,11 +259,35 @@ impl Args {
         pointers.collect()
     }
 
-    fn answers(&self) -> Answers {
-        let [free, keep, omit] =
-            [&self.free, &self.keep, &self.omit].map(|names| names.iter().cloned().collect());
+    fn answers(&self) -> Result<Answers, Failure> {
+        let [free, keep, omit, skip] =
+            [&self.free, &self.keep, &self.omit, &self.skip].map(|names| names.iter().cloned().collect());
         let hold = self.hold.iter().flat_map(|flag| questions::held(flag)).collect();
-        Answers { hold, free, keep, omit, set: self.set.iter().cloned().collect(), ..Answers::default() }
+        let mut answers = Answers {
+            hold,
+            free,
+            keep,
+            omit,
+            skip,
+            set: self.set.iter().cloned().collect(),
+            ..Answers::default()
+        };
+        let flags = [
+            (Answer::Harmless, &self.harmless),
+            (Answer::Personal, &self.personal),
+            (Answer::Uncounted, &self.uncounted),
+            (Answer::Later, &self.later),
+        ];
+        for (answer, name) in
+            flags.into_iter().flat_map(|(answer, names)| names.iter().map(move |it| (answer, it)))
+        {
+            if let Some(other) =
+                answers.variants.insert(name.trim().to_owned(), answer).filter(|&it| it != answer)
+            {
+                return Err(Failure::usage(format!("{name} can't be both {other} and {answer}")));
+            }
+        }
+        Ok(answers)
     }
 }
 
@@ -214,8 +318,20 @@ impl<'t> Fetched<'t> {
         Ok(())
     }
 
-    /// What `template try` would say of these responses, and of the pages after them.
-    fn judge(&self, customers: &Customers, template: &Template, sample: &Sample) -> Result<Trial, Failure> {
+    /// Its pages of the request with this index.
+    fn sample(&self, index: usize) -> Option<blindnotary_draft::Sample<'_>> {
+        let later = self.later.iter().filter(|it| it.0 == index).map(|it| &it.1[..]).collect();
+        let pages = &self.pages[index];
+        Some(blindnotary_draft::Sample { page: pages.get(index)?, later, secrets: Some(pages.veil()) })
+    }
+
+    /// What `template try` would say of these responses and of the pages after them, and all of those.
+    fn judge<'u>(
+        &self,
+        customers: &Customers,
+        template: &'u Template,
+        sample: &Sample,
+    ) -> Result<(Trial, Pages<'u>), Failure> {
         match sample {
             Sample::Saved(saved) => Ok(super::trial::of_saved(template, saved)),
             Sample::Login(login) => {

@@ -2,6 +2,7 @@
 
 mod amend;
 mod customers;
+mod differences;
 mod draft;
 mod new;
 mod questions;
@@ -41,8 +42,8 @@ enum Command {
     New(Box<new::Args>),
     /// Finish a draft from two or more customers' pages
     ///
-    /// Point at values on the first customer's page. It compares what stands beside them with the other customers'
-    /// pages, and asks what to hold. At a terminal it waits for your answers, and elsewhere it takes them as flags.
+    /// Point at values on the first customer's page. It compares that page with the other customers'
+    /// pages, and asks about what it can't know. At a terminal it waits for your answers, and elsewhere it takes them as flags.
     Draft(Box<draft::Args>),
     /// Run a template against your own login or a saved page, with no fleet
     ///
@@ -84,7 +85,7 @@ enum Command {
     ///
     /// It asks about each change, since every borrower gets the new template's text.
     Revise(revise::Args),
-    /// Turn a template of version 1 or 2 into a draft of version 3
+    /// Turn a template of an earlier version into a draft of version 4
     Upgrade(upgrade::Args),
     /// Print the JSON Schema of templates
     Schema,
@@ -157,7 +158,7 @@ fn parse(path: &Path, text: &str) -> Result<Template, Failure> {
     })
 }
 
-/// Reads a template that must be of version 3.
+/// Reads a template that must have a shape.
 fn read_shaped(path: &Path) -> Result<Template, Failure> {
     let template = read(path)?;
     if template.shape().is_none() {
@@ -187,7 +188,7 @@ fn advice(template: &Template, path: &Path) -> String {
     let unread = template.unread();
     let obstacles = Vec::from_iter(template.obstacles().into_iter().filter(|it| Some(it) != unread.as_ref()));
     let obstacles = obstacles.join("; ");
-    let upgrade = format!(" To move to version 3, run `template upgrade {} -o DRAFT.json`.", path.display());
+    let upgrade = format!(" To move to version 4, run `template upgrade {} -o DRAFT.json`.", path.display());
     let genuine = format!(" But `verify` finds its proofs only genuine, and not valid: {obstacles}.");
     let is_stricter = template.fits_format_5() && template.shape().is_some_and(|it| it.guards_places());
     let trial =
@@ -199,7 +200,7 @@ fn advice(template: &Template, path: &Path) -> String {
         Some(advice_if_open(template)),
         stored,
         is_stricter.then(|| trial.to_owned()),
-        (template.version() < 3).then_some(upgrade),
+        (template.version() < 4).then_some(upgrade),
     ];
     parts.into_iter().flatten().collect()
 }

@@ -2,8 +2,9 @@
 
 use std::io::BufRead;
 
-use blindnotary_draft::{Answers, Beside, Question};
+use blindnotary_draft::{Answers, Beside, Difference, Question};
 
+use super::differences;
 use crate::{
     failure::Failure,
     output::{Output, escape},
@@ -11,9 +12,9 @@ use crate::{
 
 const BESIDE: &str = "These stand beside your fields. Hold each one that could change what a field means, such as a \
     currency, a kind of account or a status. Free the others, since a borrower who lacks a held value is refused.";
-const UNSHARED: &str = "Only one customer's page has these keys, classes or titles. Every borrower will get the \
+const UNSHARED: &str = "Only one customer's page has these keys or words. Every borrower will get the \
     template, so keep those that are the bank's, and omit any that are the customer's own.";
-/// The most characters shown of what a value would be held to. A row of markup has no more.
+/// The most characters shown of what a value would be held to.
 const MAX_HELD: usize = 4096;
 
 /// The names in one answer about what to hold, each with its text if it has one.
@@ -38,6 +39,13 @@ pub fn for_script(questions: &[Question]) -> String {
                 escape(&rows.name)
             ));
         }
+    }
+    let places =
+        Vec::from_iter(places(questions).map(|it| differences::describe(it, |_, it| it.name.clone())));
+    if !places.is_empty() {
+        let how = "Answer with --harmless, --personal, --uncounted and --later, which take NAME,NAME. One personal text \
+                   settles its whole place.";
+        paragraphs.push(format!("{}\n\n{}\n\n{how}", differences::MEANINGS, places.join("\n")));
     }
     let (values, texts) = (values(questions), texts(questions));
     if !values.is_empty() {
@@ -65,6 +73,10 @@ pub fn ask(
         line.map(|line| line.trim().to_owned())
             .ok_or_else(|| Failure::usage("nothing is written while a question is open"))
     };
+    if places(questions).next().is_some() {
+        output.note(format_args!("\n{}", differences::MEANINGS));
+        return places(questions).try_for_each(|it| differences::ask(it, answers, &mut prompt));
+    }
     if let Some(Question::Choice { name, text, choices }) =
         questions.iter().find(|it| matches!(it, Question::Choice { .. }))
     {
@@ -108,7 +120,7 @@ pub fn ask(
                 Some(_) => {
                     output.note(escape(&format!("The customers don't share that, so type {name}=TEXT.")))
                 }
-                // A member of an object, or one class of several. The draft fails if it never applies this.
+                // A member of an object. The draft fails if it never applies this.
                 None if name.contains('.') => drop(answers.hold.insert(name, text)),
                 None => output.note(escape(&format!("Nothing here is called {name:?}."))),
             }
@@ -116,6 +128,10 @@ pub fn ask(
     }
     answers.passed.extend(values.iter().map(|it| it.name.clone()));
     Ok(())
+}
+
+fn places(questions: &[Question]) -> impl Iterator<Item = &Difference> {
+    questions.iter().filter_map(|it| if let Question::Difference(place) = it { Some(place) } else { None })
 }
 
 fn values(questions: &[Question]) -> Vec<&Beside> {
@@ -157,8 +173,8 @@ fn table(values: &[&Beside]) -> String {
         lines.push(format!("  {name:width$}  {shown}"));
         let others = Vec::from_iter(other_rows.iter().map(|it| spell(it))).join("  /  ");
         lines.extend((!others.is_empty()).then(|| format!("  {:width$}    in other rows: {others}", "")));
-        // A shortened value may have lost what matters, such as the class of a status icon at its row's end.
-        let unseen = held.iter().filter(|held| held.contains("{any}") || own[0].ends_with('…'));
+        // A shortened value may have lost what matters, such as a status at an object's end.
+        let unseen = held.iter().filter(|_| own[0].ends_with('…'));
         lines.extend(unseen.map(|held| format!("  {:width$}    if held: {held:.MAX_HELD$}", "")));
     }
     BESIDE.to_owned() + &String::from_iter(lines.iter().map(|line| format!("\n{}", escape(line))))

@@ -88,7 +88,7 @@ pub fn try_each(
                     .await?)
                 })?
             }
-            Sample::Saved(saved) => (of_saved(template, &saved), Vec::new()),
+            Sample::Saved(saved) => (of_saved(template, &saved).0, Vec::new()),
         };
         Ok(Tried { trial, requests })
     };
@@ -96,11 +96,11 @@ pub fn try_each(
 }
 
 /// Judges a customer's saved responses, each of which comes after its file's path.
-pub fn of_saved(template: &Template, saved: &[(PathBuf, Vec<u8>)]) -> Trial {
+pub fn of_saved<'t>(template: &'t Template, saved: &[(PathBuf, Vec<u8>)]) -> (Trial, Pages<'t>) {
     let mut pages = Pages::new(template).expect("the template has a shape");
     let added = saved.iter().enumerate().try_for_each(|(index, it)| pages.add_saved(index, &it.1));
     pages.set_time(crate::now().as_millis() as u64);
-    pages.trial(added.err())
+    (pages.trial(added.err()), pages)
 }
 
 fn describe(template: &Template, number: usize, Tried { trial, requests }: &Tried) -> Vec<String> {

@@ -13,7 +13,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The template of version 1 or 2. Keep it, to verify its stored proofs
+    /// The template of an earlier version. Keep it, to verify its stored proofs
     file: PathBuf,
     /// Where to write the draft
     #[arg(short = 'o', long = "output", value_name = "FILE")]
@@ -31,7 +31,6 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
         fields.iter().map(|[kind, name, selector]| format!("  --{kind} {name}=VALUE, for {selector}")),
     );
     lines.extend(notes.iter().cloned());
-    lines.push("Hold each value that a selector filtered by.".to_owned());
     let report = json!({ "wrote": args.draft, "fields": fields, "notes": notes });
     output.result(&report, Vec::from_iter(lines.iter().map(|line| escape(line))).join("\n"))
 }

@@ -1,0 +1,146 @@
+//! Putting an outline's text together, with a further kind of row for each thing that keeps a row from counting.
+
+use std::collections::BTreeSet;
+
+/// The longest element with others inside it that stays on one line.
+const WIDTH: usize = 110;
+
+/// The ways in which an outline writes one part of a page.
+#[derive(Clone, Default)]
+pub struct Forms {
+    /// As a row that counts may have it.
+    pub counted: String,
+    /// As any row may have it, with slots for its fields.
+    pub loose: String,
+    /// Likewise, but each has something that keeps its row from counting.
+    pub uncounted: Vec<String>,
+    /// Its fields, other than those in its lists.
+    pub fields: BTreeSet<String>,
+    /// Whether it has a list with fields.
+    pub has_list: bool,
+    /// Whether it has no form that counts.
+    pub never_counts: bool,
+}
+
+impl Forms {
+    pub fn constant(text: &str) -> Self {
+        Self { counted: text.to_owned(), loose: text.to_owned(), ..Self::default() }
+    }
+
+    /// The `parts`, as `join` puts one form of each together.
+    pub fn joined(parts: &[Self], join: impl Fn(&[&str]) -> String) -> Self {
+        let loose = Vec::from_iter(parts.iter().map(|it| it.loose.as_str()));
+        let with = |index: usize, form: &str| join(&[&loose[..index], &[form], &loose[index + 1..]].concat());
+        let uncounted =
+            parts.iter().enumerate().flat_map(|(index, it)| it.uncounted.iter().map(move |it| (index, it)));
+        Self {
+            counted: join(&Vec::from_iter(parts.iter().map(|it| it.counted.as_str()))),
+            loose: join(&loose),
+            uncounted: uncounted.map(|(index, form)| with(index, form)).collect(),
+            fields: parts.iter().flat_map(|it| it.fields.clone()).collect(),
+            has_list: parts.iter().any(|it| it.has_list),
+            never_counts: parts.iter().any(|it| it.never_counts),
+        }
+    }
+
+    /// One of the `options`, each of which says whether it counts. `join` writes a choice.
+    pub fn choice(options: &[(Self, bool)], join: impl Fn(&[&str]) -> String) -> Self {
+        let of = |counts: bool| {
+            options.iter().filter(move |it| (it.1 && !it.0.never_counts) == counts).map(|it| &it.0)
+        };
+        let barred = Vec::from_iter(of(false).map(|it| it.loose.as_str()));
+        let barred = (!barred.is_empty()).then(|| join(&barred));
+        Self {
+            counted: join(&Vec::from_iter(of(true).map(|it| it.counted.as_str()))),
+            loose: join(&Vec::from_iter(options.iter().map(|it| it.0.loose.as_str()))),
+            uncounted: barred.into_iter().chain(of(true).flat_map(|it| it.uncounted.clone())).collect(),
+            fields: of(true).flat_map(|it| it.fields.clone()).collect(),
+            has_list: of(true).any(|it| it.has_list),
+            never_counts: of(true).next().is_none(),
+        }
+    }
+
+    /// Each kind of row that it is.
+    pub fn kinds(&self) -> impl Iterator<Item = &str> {
+        [&self.counted].into_iter().chain(&self.uncounted).map(String::as_str)
+    }
+}
+
+fn is_short(parts: &[&str]) -> bool {
+    parts.iter().map(|it| it.len()).sum::<usize>() <= WIDTH && parts.iter().all(|it| !it.contains('\n'))
+}
+
+fn indented(text: &str) -> String {
+    format!(" {}", text.replace('\n', "\n "))
+}
+
+pub fn in_turn(parts: &[&str]) -> String {
+    let parts = Vec::from_iter(parts.iter().copied().filter(|it| !it.is_empty()));
+    parts.join(if is_short(&parts) { "" } else { "\n" })
+}
+
+/// A start tag, some content and an end tag.
+pub fn element(parts: &[&str]) -> String {
+    match parts {
+        [start, content, end] if content.contains('<') && !is_short(parts) => {
+            format!("{start}\n{}\n{end}", indented(content)).trim_end().to_owned()
+        }
+        _ => parts.concat(),
+    }
+}
+
+fn distinct<'t>(options: &[&'t str]) -> Vec<&'t str> {
+    let mut seen = BTreeSet::new();
+    options.iter().copied().filter(|it| seen.insert(*it)).collect()
+}
+
+/// The group that starts with `marker`.
+pub fn group(marker: &str, branches: &[&str]) -> String {
+    let branches = Vec::from_iter(distinct(branches).into_iter().filter(|it| !it.is_empty()));
+    match is_short(&branches) && !marker.starts_with("rows") {
+        _ if branches.is_empty() => String::new(),
+        true => format!("{{{marker}}}{}{{end}}", branches.join("{or}")),
+        false => format!(
+            "{{{marker}}}\n{}\n{{end}}",
+            Vec::from_iter(branches.into_iter().map(indented)).join("\n{or}\n")
+        ),
+    }
+}
+
+/// One of some texts or elements, of which one may be empty.
+pub fn either(options: &[&str]) -> String {
+    match distinct(options)[..] {
+        [only] => only.to_owned(),
+        ref all => group(if all.contains(&"") { "maybe" } else { "either" }, all),
+    }
+}
+
+/// What parts the ways to write an attribute's value, until [`start_tags`] has dealt with them.
+const OR: char = '\0';
+
+/// The hole for several constants, which an edit can swap as it can't a group.
+fn one_of(options: &[&str]) -> Option<String> {
+    let options = distinct(options);
+    let are_constants = options.iter().all(|it| !it.contains(['{', '}', '|', '<', '>']));
+    (options.len() > 1 && are_constants).then(|| format!("{{one of {}}}", options.join("|")))
+}
+
+pub fn either_text(options: &[&str]) -> String {
+    one_of(options).unwrap_or_else(|| either(options))
+}
+
+pub fn either_value(options: &[&str]) -> String {
+    one_of(options).unwrap_or_else(|| distinct(options).join(&OR.to_string()))
+}
+
+/// Each start tag that these constants and values make.
+pub fn start_tags(parts: &[&str]) -> String {
+    let tags = parts.iter().fold(vec![String::new()], |tags, part| {
+        tags.iter().flat_map(|tag| part.split(OR).map(move |it| format!("{tag}{it}"))).collect()
+    });
+    tags.join("{also}")
+}
+
+pub fn either_tag(options: &[&str]) -> String {
+    distinct(options).join("{also}")
+}

@@ -1,0 +1,247 @@
+//! Writing one text, or one attribute's value: its fields, its figures, and the words in which the samples differ.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use super::{
+    Mark,
+    difference::{Answer, Scope, Variant, name},
+    forms::{self, Forms},
+    run::Run,
+    token::{Form, Token, characters, plain, token, tokens},
+    wording::{self, Figures, Text, customers, grouped},
+    write::{Place, Writer},
+};
+use crate::{
+    Error, Kind, Result,
+    interview::shortened,
+    pointer::find,
+    spelling::{self, Written},
+};
+
+/// What a `run` has for an `attribute`, or else as its text.
+fn written<'n>(run: Run<'n>, attribute: Option<&str>) -> &'n str {
+    let mut values = run.nodes.iter().flat_map(|node| &node.values);
+    values.find(|it| it.name == attribute.unwrap_or_default()).map_or("", |it| &it.written)
+}
+
+/// What tells a wording from the others at its place, with `#` for each figure.
+fn key(texts: &[&Text], is_code: bool) -> String {
+    let spell = |token: &Token| match &token.form {
+        Form::Field(name) => format!("{{{name}}}"),
+        Form::Constant(_) => token.plain.clone(),
+        Form::Number(symbol) if !is_code => format!("{symbol}#"),
+        Form::Like(_) => "amount".to_owned(),
+        _ if is_code => token.plain.clone(),
+        _ => "#".to_owned(),
+    };
+    texts[0].tokens.iter().map(spell).collect()
+}
+
+impl<'p> Writer<'_, '_, 'p> {
+    /// The fields that the first node of `run` has in an `attribute`, or else in its text.
+    pub fn marks_at(&self, run: Run, attribute: Option<&str>) -> impl Iterator<Item = &Mark<'p>> {
+        let is_here = move |mark: &&Mark| run.has((0, mark.offset)) && run.nodes[0].span.start == mark.offset;
+        self.marks.iter().filter(is_here).filter(move |mark| mark.attribute == attribute.unwrap_or_default())
+    }
+
+    /// What each of the `runs` has. It has the fields only if it has all, and each can be read.
+    fn texts(&mut self, runs: &[Run], attribute: Option<&str>, place: &Place) -> Result<Vec<Text>> {
+        let marks = Vec::from_iter(self.marks_at(runs[0], attribute).cloned());
+        let (marks, own) = (Vec::from_iter(&marks), written(runs[0], attribute));
+        let text = |run: &Run| Text {
+            customer: self.customers[run.page],
+            at: (run.page, run.at),
+            tokens: wording::with_fields(written(*run, attribute), own, &marks),
+        };
+        let mut texts = Vec::from_iter(runs.iter().map(text));
+        for Mark { pointer, range, .. } in &marks {
+            let values = Vec::from_iter(texts.iter().filter_map(|it| it.value_of(&pointer.name).cloned()));
+            let own = String::from_iter(characters(own).iter().map(|it| it.0));
+            let [before, after] = [0..range.start, range.end..usize::MAX]
+                .map(|it| String::from_iter(own.chars().take(it.end).skip(it.start)));
+            spelling::check_beside(self.interview, pointer, &before, &after)?;
+            spelling::describe(self.interview, pointer, &values, Written::ForPeople)?;
+            // A row with another word is of another kind, and is asked about as such.
+            self.interview.words.clear();
+            crate::file::remove(&mut self.interview.fields[&pointer.name], "skip");
+            let fitting = spelling::fitting(&self.interview.fields[&pointer.name], place.takes_all, &values);
+            for (text, run) in texts.iter_mut().zip(runs).skip(1) {
+                if text.value_of(&pointer.name).is_some_and(|it| !fitting.contains(it)) {
+                    text.tokens = tokens(&characters(written(*run, attribute)));
+                }
+            }
+        }
+        let is_amount = |text: &Text| text.tokens.iter().any(Token::is_amount);
+        let has_number = |text: &Text| text.tokens.iter().any(Token::is_figure);
+        if marks.is_empty()
+            && texts.iter().any(is_amount)
+            && texts.iter().all(|it| is_amount(it) || !has_number(it))
+        {
+            self.spell_like_fields(&mut texts, runs, attribute);
+        }
+        Ok(texts)
+    }
+
+    /// Gives one form to the `texts` that a field's spelling reads, whatever their signs.
+    fn spell_like_fields(&self, texts: &mut [Text], runs: &[Run], attribute: Option<&str>) {
+        let fields = self.marks.iter().map(|it| (&it.pointer.name, &self.interview.fields[&it.pointer.name]));
+        let is_amount = |it: &(&String, &Value)| it.1["type"] == "amount" && it.1.get("like").is_some();
+        let Some((name, field)) = fields.into_iter().find(is_amount) else { return };
+        let fitting = spelling::fitting(field, false, &Vec::from_iter(texts.iter().map(Text::shown)));
+        for (text, run) in texts.iter_mut().zip(runs) {
+            let characters = characters(written(*run, attribute));
+            if fitting.contains(&text.shown()) && characters.iter().all(|it| it.0 != '\0') {
+                text.tokens = vec![token(Some(Form::Like(name.clone())), &characters)];
+            }
+        }
+    }
+
+    pub fn value(&mut self, runs: &[Run], attribute: Option<&str>, place: &Place) -> Result<Forms> {
+        let texts = self.texts(runs, attribute, place)?;
+        let fields = BTreeSet::from_iter(self.marks_at(runs[0], attribute).map(|it| it.pointer.name.clone()));
+        let is_near = place.scope != Scope::Page
+            || attribute.is_some() && self.marks.iter().any(|it| runs[0].has((0, it.offset)));
+        let wordings = wording::wordings(&texts, is_near);
+        let is_code =
+            |texts: &[&Text]| wordings.iter().filter(|it| it[0].forms() == texts[0].forms()).count() > 1;
+        let has_fields = |text: &Text| fields.iter().all(|it| text.value_of(it).is_some());
+        self.note_unread(&texts, place);
+
+        let (mut variants, mut counts, mut is_personal) = (Vec::new(), Vec::new(), false);
+        for (index, texts) in wordings.iter().enumerate() {
+            let mut variant = Variant {
+                name: name(&place.path, &key(texts, is_code(texts))),
+                text: texts[0].shown(),
+                customers: customers(texts.iter().copied()),
+                row: place.row_at(texts[0].at).map(|row| shortened(&row.read())),
+                lacks_field: !has_fields(texts[0]),
+                is_open: false,
+            };
+            let answer = self.interview.answer_for(&variant)?;
+            let is_first = wordings.len() == 1 || index == 0 && self.is_own(runs[0], &variant, place);
+            let is_usual = is_first && (variant.customers > 1 || !texts[0].has_words());
+            counts.push(self.settle(
+                &mut variant,
+                (answer, is_usual),
+                &Vec::from_iter(texts.iter().map(|it| it.at)),
+                place,
+            ));
+            is_personal |= answer == Some(Answer::Personal);
+            variants.push(variant);
+        }
+        let is_style = attribute.is_some_and(|it| ["class", "style", "type"].contains(&it));
+        let names = self.marks.iter().map(|it| it.pointer).filter(|it| it.kind == Kind::Name);
+        let mut names = Vec::from_iter(names.map(|it| it.text.as_str()));
+        names.extend(
+            self.interview
+                .answers
+                .variants
+                .iter()
+                .filter(|it| *it.1 == Answer::Personal)
+                .map(|it| it.0.as_str()),
+        );
+        names.retain(|name| texts.iter().any(|it| it.at.0 == 0 && !find(name, &it.shown()).is_empty()));
+        names.iter().for_each(|name| _ = self.interview.difference(name));
+        is_personal |=
+            place.is_personal && !is_style && texts.iter().any(Text::has_words) || !names.is_empty();
+
+        let figures = match place.scope {
+            // Few samples have a row of each kind, and so they agree on its numbers by chance.
+            Scope::Page if attribute.is_none() && !place.rows.is_empty() => Figures::All,
+            _ if place.rows.is_empty() => Figures::Changing,
+            _ => Figures::OfRows,
+        };
+        let plainly = |texts: &[&Text]| {
+            let figures = if is_code(texts) { Figures::None } else { figures };
+            self.with_fields(wording::written(texts, figures, self.interview.today), texts[0])
+        };
+        let mut options = Vec::from_iter(wordings.iter().map(|it| plainly(it)).zip(counts.iter().copied()));
+        if is_personal {
+            let is_free = |index: &usize| counts[*index];
+            let (free, barred): (Vec<_>, Vec<_>) = (0..wordings.len()).partition(is_free);
+            let barred = Vec::from_iter(
+                barred.into_iter().filter(|&it| !variants[it].lacks_field).map(|it| wordings[it][0]),
+            );
+            let texts = Vec::from_iter(free.iter().flat_map(|&it| wordings[it].iter().copied()));
+            let mut kept = variants.iter();
+            options.retain(|_| kept.next().is_some_and(|it| it.lacks_field));
+            options.extend(
+                texts
+                    .first()
+                    .map(|_| Ok::<_, Error>((self.personal(&texts, &barred, place)?, true)))
+                    .transpose()?,
+            );
+            variants.iter_mut().for_each(|it| it.is_open &= it.lacks_field);
+        }
+        self.interview.ask_about(&place.path, place.scope, variants);
+        Ok(Forms::choice(
+            &options,
+            if attribute.is_some() { forms::either_value } else { forms::either_text },
+        ))
+    }
+
+    /// A slot for some customers' own `texts`. A row can't be picked if it has the words of one that is `barred`.
+    fn personal(&self, texts: &[&Text], barred: &[&Text], place: &Place) -> Result<Forms> {
+        let words = |text: &&Text| {
+            let stretches = text.tokens.split(|it| !matches!(it.form, Form::Constant(_)));
+            let longest =
+                stretches.map(|it| String::from_iter(it.iter().map(|it| &*it.plain))).max_by_key(String::len);
+            longest
+                .map(|it| it.trim().to_owned())
+                .filter(|it| !it.is_empty() && !it.contains(['{', '}', '<', '>', '|']))
+        };
+        let words = barred.iter().map(words).collect::<Option<Vec<_>>>();
+        let Some(words) = words.filter(|it| it.is_empty() || place.scope == Scope::Row && !place.takes_all)
+        else {
+            return Err(Error(format!(
+                "{:?} stands where any text may, so a customer could write it. Let something else keep it from counting, \
+                 or call no text there personal",
+                barred[0].shown()
+            )));
+        };
+        if words.is_empty()
+            && grouped(texts.iter().copied(), Text::forms).len() == 1
+            && !texts[0].has_words()
+            && !texts[0].tokens.is_empty()
+        {
+            return Ok(
+                self.with_fields(wording::written(texts, Figures::All, self.interview.today), texts[0])
+            );
+        }
+        let mut forms = self.with_fields(wording::personal(texts, "{text}"), texts[0]);
+        if !words.is_empty() {
+            forms.counted = forms.counted.replace("{text}", &format!("{{text but {}}}", words.join("|")));
+        }
+        Ok(forms)
+    }
+
+    /// The forms of what is `written` for texts like this `example`.
+    fn with_fields(&self, written: String, example: &Text) -> Forms {
+        let mut forms = Forms::constant(&written);
+        for pointer in
+            self.marks.iter().map(|it| it.pointer).filter(|it| example.value_of(&it.name).is_some())
+        {
+            let is_text = matches!(pointer.kind, Kind::Name | Kind::Text | Kind::Word);
+            let slot = if is_text { "{text}".to_owned() } else { format!("{{like {}}}", pointer.name) };
+            forms.loose = forms.loose.replace(&format!("{{{}}}", pointer.name), &slot);
+            forms.fields.insert(pointer.name.clone());
+        }
+        forms
+    }
+
+    fn note_unread(&mut self, texts: &[Text], place: &Place) {
+        let amounts =
+            texts.iter().filter(|it| place.scope != Scope::Row && it.tokens.iter().any(Token::is_amount));
+        let shown = |text: &Text| match place.row_at(text.at).filter(|_| place.scope == Scope::Page) {
+            Some(row) => row.read(),
+            None => format!(
+                "{} ({})",
+                plain(&text.shown()),
+                place.path.rsplit(" > ").take(3).collect::<Vec<_>>().join(" < ")
+            ),
+        };
+        self.unread.extend(amounts.map(shown));
+    }
+}
