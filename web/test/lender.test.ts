@@ -864,7 +864,7 @@ for (const brand of BRANDS) {
       assert.match((await fields()).join("\n"), /not from the bank2,000,000\.00/);
       await choose(page, "#proof", demo.file("bobs.proof"));
       await see(page, "250000");
-      const bound = "Is at least 90,000.00, in one row (picked by the borrower)";
+      const bound = "Is at least 90,000.00";
       const income = "IncomeFrom the request, not from the bank250000";
       assert.deepEqual(await fields(), [income, `${SAVINGS[1]}, if 1234.56 is spelled 1234.56${bound}`]);
       await type(page, "#form", "template");
