@@ -22,4 +22,6 @@ A byte has one label and one pick, and its markup may want two.
 - **A line's first byte may both count its row and start a value.** The count waits for a byte with no label, and its pick moves to the line break before. Counting at the line's end was rejected on paper: a last line with no break, whose last cell is a field, has only the file's end for both labels.
 - **`<` can't become `&lt;`,** which is four labels. It becomes a control character that only `{text}` takes.
 
+One bug got past our tests, and generated layouts found it: the prover picked the CR of a CRLF, since that byte also ends the row's last value.
+
 The table is compared with the `csv` crate's cells on mutated files, and the reader with the interpreter under every set of picks.

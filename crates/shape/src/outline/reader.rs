@@ -184,8 +184,9 @@ pub fn picks(
     let mut state = 0;
     for (offset, &byte) in page.iter().enumerate() {
         let is_wanted = |&(_, label): &(u32, Label)| {
-            let label = if let Label::Write(field, _) = label { Label::Copy(field) } else { label };
-            labels.get(&offset) == Some(&label)
+            let needs_pick = || reader.step(state, byte, false).is_none_or(|(_, unpicked)| unpicked != label);
+            let wanted = if let Label::Write(field, _) = label { Label::Copy(field) } else { label };
+            labels.get(&offset) == Some(&wanted) && needs_pick()
                 || breaks_before_rows.contains(&offset)
                 || reading.json.as_ref().is_some_and(|it| it.contains(&offset) && is_taken(offset))
         };

@@ -103,6 +103,18 @@ fn a_list_of_all_takes_every_debt_and_counts_every_row() {
 }
 
 #[test]
+fn a_row_that_ends_with_its_value_is_counted_after_any_line_break() {
+    let outline =
+        "<tr><td>No.</td><td>Owed</td></tr>{rows debts}<tr><td>{digits}</td><td>{debt}</td></tr>{end}
+        <tr><td>Total</td><td>{like debt}</td></tr>";
+    let rig = Rig::new(outline, csv(super::all()));
+    for end in ["\r\n", "\n", "\r", "\r\n\r\n"] {
+        let fields = rig.accepts(["No.,Owed", "1,$4.00", "2,\"$5.00\"", "3,$6.00", "Total,$15.00"].join(end));
+        assert_eq!(spelled(&fields, "debt"), ["$4.00", "$5.00", "$6.00"]);
+    }
+}
+
+#[test]
 fn only_a_last_line_that_no_row_can_start_like_shows_the_end() {
     assert!(debts().shape.shows_end(0));
     assert!(debts().shape.find_edits(&debts().pages(b"Owed,Kind\n$400.00,loan\n")).is_err());
