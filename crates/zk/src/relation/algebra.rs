@@ -42,6 +42,11 @@ pub trait Algebra: Ring + Mul<Gf128, Output = Self> + Zeroize + Send + Sync {
     /// `constant + slope·X`.
     fn line(constant: Gf128, slope: Gf128, x: Self::X) -> Self;
 
+    /// [`Self::line`], for a constant that is 0 or 1.
+    fn line_from_bit(bit: bool, slope: Gf128, x: Self::X) -> Self {
+        Self::line(Ring::bit(bit), slope, x)
+    }
+
     /// The product with the field's generator x, which takes only shifts.
     fn shifted(self) -> Self;
 
@@ -162,6 +167,8 @@ impl Algebra for Gf128 {
 pub struct Poly {
     coefficients: [Gf128; MAX_DEGREE + 1],
     degree: usize,
+    /// Whether the constant term can only be 0 or 1, which then takes no products. This is formal too.
+    starts_with_bit: bool,
 }
 
 impl DefaultIsZeroes for Poly {}
@@ -170,6 +177,17 @@ impl Poly {
     /// Lowest degree first.
     pub fn coefficients(&self) -> &[Gf128; MAX_DEGREE + 1] {
         &self.coefficients
+    }
+
+    /// The coefficient of this degree, times `factor`.
+    #[inline]
+    fn times(&self, degree: usize, factor: Gf128) -> Gf128 {
+        let coefficient = self.coefficients[degree];
+        if degree == 0 && self.starts_with_bit {
+            factor.mask(coefficient.bit(0))
+        } else {
+            coefficient * factor
+        }
     }
 }
 
@@ -181,6 +199,7 @@ impl BitXor for Poly {
             *sum ^= term;
         }
         self.degree = self.degree.max(other.degree);
+        self.starts_with_bit &= other.starts_with_bit;
         self
     }
 }
@@ -199,16 +218,17 @@ impl Mul<Gf128> for Poly {
     type Output = Self;
     #[inline]
     fn mul(mut self, factor: Gf128) -> Self {
-        for coefficient in &mut self.coefficients[..=self.degree] {
-            *coefficient *= factor;
+        for degree in 0..=self.degree {
+            self.coefficients[degree] = self.times(degree, factor);
         }
+        self.starts_with_bit = false;
         self
     }
 }
 
 impl Ring for Poly {
     fn bit(value: bool) -> Self {
-        Self::constant(Ring::bit(value))
+        Self { starts_with_bit: true, ..Self::constant(Ring::bit(value)) }
     }
 }
 
@@ -223,7 +243,11 @@ impl Algebra for Poly {
         let mut coefficients = [Gf128::ZERO; MAX_DEGREE + 1];
         coefficients[0] = constant;
         coefficients[1] = slope;
-        Self { coefficients, degree: 1 }
+        Self { coefficients, degree: 1, starts_with_bit: false }
+    }
+
+    fn line_from_bit(bit: bool, slope: Gf128, (): ()) -> Self {
+        Self { starts_with_bit: true, ..Self::line(Ring::bit(bit), slope, ()) }
     }
 
     #[inline]
@@ -231,6 +255,7 @@ impl Algebra for Poly {
         self.coefficients[..=self.degree]
             .iter_mut()
             .for_each(|coefficient| *coefficient = coefficient.mul_x());
+        self.starts_with_bit = false;
         self
     }
 
@@ -243,13 +268,16 @@ impl Algebra for Poly {
             self.coefficients[i] = left.coefficients[i] ^ right.coefficients[i];
         }
         self.degree = degree;
+        self.starts_with_bit = left.starts_with_bit && right.starts_with_bit;
     }
 
     #[inline]
     fn set_product(&mut self, left: &Self, right: &Self) {
         self.coefficients[..=self.degree].fill(Gf128::ZERO);
         self.degree = left.degree + right.degree;
-        if let [start, slope] = right.coefficients[..=right.degree] {
+        self.starts_with_bit = left.starts_with_bit && right.starts_with_bit;
+        if let ([start, slope], false) = (&right.coefficients[..=right.degree], right.starts_with_bit) {
+            let (start, slope) = (*start, *slope);
             // Karatsuba's method, on two coefficients at a time.
             for (pair, out) in left.coefficients[..=left.degree].chunks(2).zip((0..).step_by(2)) {
                 let low = pair[0] * start;
@@ -264,9 +292,13 @@ impl Algebra for Poly {
             }
             return;
         }
-        for (i, &left) in left.coefficients[..=left.degree].iter().enumerate() {
-            for (j, &right) in right.coefficients[..=right.degree].iter().enumerate() {
-                self.coefficients[i + j] ^= left * right;
+        for i in 0..=left.degree {
+            self.coefficients[i] ^= match right.starts_with_bit {
+                true => right.times(0, left.coefficients[i]),
+                false => left.times(i, right.coefficients[0]),
+            };
+            for j in 1..=right.degree {
+                self.coefficients[i + j] ^= left.times(i, right.coefficients[j]);
             }
         }
     }

@@ -25,7 +25,7 @@ impl<V: Algebra> Commitments<'_, V> {
     }
 
     pub fn bit(&self, index: usize) -> V {
-        V::line(Gf128(u128::from(self.bits[index / 8] >> (index % 8) & 1)), self.tags::<1>(index)[0], self.x)
+        V::line_from_bit(self.bits[index / 8] >> (index % 8) & 1 == 1, self.tags::<1>(index)[0], self.x)
     }
 
     /// The bits of byte `at`.
