@@ -65,8 +65,10 @@ function reading(page: Page, version: number): object {
   if (page === "pdf") return { document: "Statement" };
   const markup = [{ row: "<h1 id='name'>{holder}</h1>" }, { row: "<b id='balance'>{balance}</b>" }];
   if (page === "html") return version === 3 ? { markup } : { outline: html(true).split("\n") };
-  const accounts = [{ number: "{any}", type: "checking", currency: "USD", balance: "{balance}" }];
-  return { json: { name: "{holder}", transactions: "{any}", accounts }, lists: { "/accounts": { take: "one" } } };
+  const free = version === 3 ? "{any}" : "{value}";
+  const transactions = version === 3 ? free : [{ id: free, date: free, amount: free, memo: free }, "{more}"];
+  const accounts = [{ number: free, type: "checking", currency: "USD", balance: "{balance}" }];
+  return { json: { name: "{holder}", transactions, accounts }, lists: { "/accounts": { take: "one" } } };
 }
 
 export class BenchBank {

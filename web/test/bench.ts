@@ -147,7 +147,7 @@ async function row(brand: (typeof BRANDS)[number], it: Case): Promise<string[]> 
   while (waits.length < Number(flags.runs)) {
     const browser = await Browser.launch(brand, demo, it.time === onPage ? undefined : join(extensions, brand));
     const { seconds, proof } = await it.time(browser, template, it).finally(() => browser.driver.close());
-    assert.ok((await blindnotary.verify(proof, { ...lender, ...(version > 3 && { allowOpenTemplate: true }) })).valid);
+    assert.ok((await blindnotary.verify(proof, lender)).valid);
     waits.push(seconds);
   }
   const megabytes = ((await downloaded()) - before) / waits.length / 1e6;
