@@ -1,8 +1,7 @@
 // Writes src/generated.ts: the scripts in page/ and the prover as strings, which any bundler can carry into an app.
 
 import { createHash } from "node:crypto";
-import { readFileSync, writeFileSync } from "node:fs";
-import { gzipSync } from "node:zlib";
+import { readFileSync, statSync, writeFileSync } from "node:fs";
 
 import { build } from "esbuild";
 
@@ -34,13 +33,10 @@ function page(script: string, allowed: string, data = ""): string {
   return `<!doctype html>${head}${data}<script>${script}</script>`;
 }
 
-const module = readFileSync(wasm);
 // A parser needs several times the memory of its longest text.
-const pieces = gzipSync(module, { level: 9 })
-  .toString("base64")
-  .match(/.{1,65536}/g)!;
+const pieces = readFileSync(`${wasm}.gz`, "base64").match(/.{1,65536}/g)!;
 const worker = await bundle("page/worker.ts", {
-  MODULE_LENGTH: module.length,
+  MODULE_LENGTH: statSync(wasm).size,
   HELPER_SOURCE: await bundle("../package/dist/helper-worker.js"),
 });
 const texts = {

@@ -168,8 +168,9 @@ try {
       print(`${brand}: ${name}`, await row(brand, it));
     }
   }
-  const module = gzipSync(readFileSync(join(web, "package/wasm/flow/blindnotary_bg.wasm")), { level: 9 });
-  console.log(`The app's module has ${(module.length / 1e6).toFixed(2)} MB with gzip`);
+  const module = join(web, "package/wasm/flow/blindnotary_bg.wasm");
+  const packed = flags.released ? gzipSync(readFileSync(module), { level: 9 }) : readFileSync(`${module}.gz`);
+  console.log(`The app's module has ${packed.length} bytes with gzip`);
 } finally {
   await stopAll();
 }
