@@ -41,24 +41,6 @@ impl Planes {
         elements
     }
 
-    /// The value at X^`power` of the polynomial with these `coefficients`, lowest first. It takes only shifts. Panics
-    /// if they come to more than 120 places.
-    #[inline(never)]
-    pub fn at_power_of_x(coefficients: &[Self], power: usize) -> Self {
-        let mut value = [Plane::ZERO; 248];
-        for (degree, coefficient) in coefficients.iter().enumerate() {
-            value[degree * power..][..128]
-                .iter_mut()
-                .zip(&coefficient.0)
-                .for_each(|(sum, &term)| *sum ^= term);
-        }
-        for place in 0..(coefficients.len() - 1) * power {
-            let carry = value[128 + place];
-            [0, 1, 2, 7].into_iter().for_each(|by| value[place + by] ^= carry);
-        }
-        Self(std::array::from_fn(|place| value[place]))
-    }
-
     /// The sum of the elements.
     #[inline]
     pub fn total(&self) -> Gf128 {

@@ -2,12 +2,11 @@
 
 use std::array::from_fn;
 use std::ops::BitXor;
-use std::sync::LazyLock;
 
-use blindnotary_crypto::{Gf128, Lanes, Planes, xor_into};
+use blindnotary_crypto::{Gf128, Lanes, Planes};
 
 use super::claim::Columns;
-use crate::relation::algebra::{Algebra, Poly, Ring, powers, sum, weigh};
+use crate::relation::algebra::sum;
 
 /// The pairs of rows whose bytes fill [`Planes`].
 pub const SLICED_PAIRS: usize = Planes::LEN / 16;
@@ -29,39 +28,23 @@ pub fn of_pair<L: Lanes>(low: &Columns, high: &Columns) -> [L::Product; 8] {
     total
 }
 
-/// [`of_pair`] for up to [`SLICED_PAIRS`] at once, as its values at the first eight powers of x, for
-/// [`coefficients`]. Without a carry-less instruction it is twice as fast.
+/// [`of_pair`] for up to [`SLICED_PAIRS`] at once. Without a carry-less instruction it is twice as fast.
 #[inline(never)]
-pub fn of_pairs(pairs: &[[&Columns; 2]]) -> [[Gf128; SLICED_PAIRS]; 8] {
-    let mut lines = [[Planes::ZERO; 2]; 8];
-    let mut elements = [[Gf128::ZERO; 16]; SLICED_PAIRS];
-    for (m, [start, slope]) in lines.iter_mut().enumerate() {
-        elements.iter_mut().zip(pairs).for_each(|(bytes, pair)| *bytes = pair[0][m]);
-        *start = Planes::new(bytemuck::cast(elements));
-        elements.iter_mut().zip(pairs).for_each(|(bytes, pair)| xor_into(bytes, &pair[1][m]));
-        *slope = Planes::new(bytemuck::cast(elements));
-    }
-    let (left_all, left_most) = four(&lines[..4]);
-    let (right_all, right_most) = four(&lines[4..]);
-    from_fn(|power| {
-        let at = |polynomial: &[Planes]| Planes::at_power_of_x(polynomial, power);
-        let values = ((at(&left_all) * at(&right_most)) ^ (at(&right_all) * at(&left_most))).elements();
-        from_fn(|pair| sum(values[16 * pair..][..16].iter().copied()))
-    })
-}
-
-/// The polynomial that has these `values` at the first eight powers of x.
-pub fn coefficients(values: &[Gf128; 8]) -> [Gf128; 8] {
-    static BASIS: LazyLock<[Poly; 8]> = LazyLock::new(|| {
-        let points = powers::<8>(Gf128::ONE.mul_x());
-        points.map(|own| {
-            points.iter().filter(|&&other| other != own).fold(Poly::bit(true), |product, &other| {
-                product * Poly::line(other, Gf128::ONE, ()) * (own ^ other).invert()
-            })
-        })
+pub fn of_pairs(pairs: &[[&Columns; 2]]) -> [[Gf128; 8]; SLICED_PAIRS] {
+    let lines = from_fn(|m| {
+        let [start, end] = [0, 1].map(|side| {
+            let mut elements = [Gf128::ZERO; Planes::LEN];
+            for (bytes, pair) in elements.as_chunks_mut().0.iter_mut().zip(pairs) {
+                *bytes = pair[side][m];
+            }
+            Planes::new(elements)
+        });
+        [start, start ^ end]
     });
-    let polynomial = weigh(&*BASIS, values);
-    from_fn(|degree| polynomial.coefficients()[degree])
+    let mut total = [Planes::ZERO; 8];
+    add_sevens(&mut total, &lines);
+    let total = total.map(Planes::elements);
+    from_fn(|pair| from_fn(|degree| sum(total[degree][16 * pair..][..16].iter().copied())))
 }
 
 /// Several field elements side by side.
@@ -203,11 +186,7 @@ mod tests {
         let pairs = Vec::from_iter(rows.iter().map(<[Columns; 2]>::each_ref));
         for len in [5, SLICED_PAIRS] {
             let expected = Vec::from_iter(pairs[..len].iter().map(|&pair| vectorized(Pair(pair))));
-            let values = of_pairs(&pairs[..len]);
-            assert_eq!(
-                Vec::from_iter((0..len).map(|pair| coefficients(&values.map(|at| at[pair])))),
-                expected
-            );
+            assert_eq!(of_pairs(&pairs[..len])[..len], expected);
         }
     }
 }

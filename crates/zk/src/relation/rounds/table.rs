@@ -173,10 +173,12 @@ fn sliced_share<'a>(
     let mut pairs = spans.map(|rows| [&rows[0], rows.get(stride).unwrap_or(&EMPTY)]);
     let mut share = [Gf128::ZERO; 8];
     for weights in weights.chunks(SLICED_PAIRS) {
-        let values = products::of_pairs(&Vec::from_iter(pairs.by_ref().take(weights.len())));
-        share.iter_mut().zip(values).for_each(|(sum, values)| *sum ^= dot(&values[..weights.len()], weights));
+        let polynomials = products::of_pairs(&Vec::from_iter(pairs.by_ref().take(weights.len())));
+        for (degree, coefficient) in share.iter_mut().enumerate() {
+            *coefficient ^= dot(&polynomials.map(|polynomial| polynomial[degree])[..weights.len()], weights);
+        }
     }
-    if weights.is_empty() { share } else { products::coefficients(&share) }
+    share
 }
 
 /// Sets `row` from the group that `states` starts with, without indexing memory by a state.
