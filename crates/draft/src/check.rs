@@ -116,8 +116,6 @@ pub fn unread(field: &str) -> Error {
 pub struct Checked {
     /// One for each customer.
     pub readings: Vec<Reading>,
-    /// Whether some sample has a row with a name that the shape doesn't know.
-    pub has_new_names: bool,
     /// The fields whose rows a borrower picks.
     pub picked: Vec<String>,
 }
@@ -152,10 +150,8 @@ pub fn run(
         check_persons(&samples, &readings, &personal(&body.placed, &interview.fields, link), link)?;
         unshared::review(interview, body, &samples)?;
     }
-    let has_new_names =
-        pages.iter().zip(&samples.offers).any(|(page, known)| shape.offers(0, page).len() > known.len());
     let picked = shape.fields().filter(|field| field.is_picked).map(|field| field.name).collect();
-    Ok(Checked { readings, has_new_names, picked })
+    Ok(Checked { readings, picked })
 }
 
 fn unbounded(mut shape: Value) -> Result<Shape> {
@@ -170,14 +166,6 @@ fn quoting(shape: &Value, message: String) -> String {
         message.split(|c: char| c != '/' && !c.is_alphanumeric()).filter(|it| it.contains("/outline/"));
     let lines = pointers.filter_map(|it| Some(format!(". {it} is {}", shape.pointer(it)?.as_str()?.trim())));
     format!("{message}{}", String::from_iter(lines))
-}
-
-/// Whether a `shape` reads each of the `pages`, and finds no new name there.
-pub fn reads_all(shape: Value, pages: &[Page<&[u8]>]) -> bool {
-    let reads = |shape: &Shape, page| {
-        shape.peek(0, page).is_ok() && shape.offers(0, page).iter().all(|offer| offer.new_names.is_empty())
-    };
-    unbounded(shape).is_ok_and(|shape| pages.iter().all(|page| reads(&shape, page)))
 }
 
 /// Asks about a limit that any debt could meet, since deposits cancel it or the bank writes it below zero.

@@ -21,7 +21,7 @@ use crate::{
     json::{closing, tree::Node},
     lengths,
     old::{self, Old},
-    spelling, unlike,
+    spelling,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
@@ -214,18 +214,7 @@ impl Draft {
                 *text = unescape(text.as_str()).into_owned();
             }
         }
-        let relaxed;
-        let mut attempt = self.attempt(request, samples, answers);
-        let is_answered = answers.set.keys().any(|name| name.ends_with(".unlike"));
-        let is_json = source.trim_start().starts_with(|first| first != '<') && source.contains(['{', '[']);
-        if is_json && (is_answered || !matches!(&attempt, Ok(Ok(it)) if !it.checked.has_new_names)) {
-            relaxed = match self.relax(request, samples, answers)? {
-                Ok(relaxed) => relaxed,
-                Err(questions) => return Ok(Step::Asks(questions)),
-            };
-            attempt = relaxed.as_ref().map_or(attempt, |answers| self.attempt(request, samples, answers));
-        }
-        let Attempt { interview, keys, placed, checked } = match attempt? {
+        let Attempt { interview, keys, placed, checked } = match self.attempt(request, samples, answers)? {
             Ok(attempt) => attempt,
             Err(questions) => return Ok(Step::Asks(questions)),
         };
@@ -304,32 +293,6 @@ impl Draft {
             |name: &String| placed.iter().any(|it| it.name == *name) || !self.fields.contains_key(name);
         let fields = fields.clone().into_iter().filter(|it| is_here(&it.0) && !self.is_cursor(&it.0));
         check::shape_of((&self.file["requests"][request], &self.file["link"]), keys, fields.collect())
-    }
-
-    /// Other answers than these, if those refuse a row that a limit needs and the author lets it count.
-    fn relax(
-        &mut self,
-        request: usize,
-        samples: &[Sample],
-        answers: &Answers,
-    ) -> Result<Asking<Option<Answers>>> {
-        let pages = &Vec::from_iter(samples.iter().map(|it| it.page));
-        let fits = |answers: &Answers| match self.write(request, samples, answers) {
-            Ok((interview, Some(body))) => {
-                check::reads_all(self.alone(request, (&body.keys, &body.placed), &interview.fields), pages)
-            }
-            _ => false,
-        };
-        let (mut interview, Some(body)) = self.write(request, samples, answers)? else {
-            return Ok(Ok(None));
-        };
-        let capped = body.placed.iter().find(|it| interview.is_capped(&it.name));
-        let Some(capped) = capped.filter(|_| interview.questions.is_empty() && !fits(answers)) else {
-            return Ok(Ok(None));
-        };
-        let relaxed = unlike::relaxed(&mut interview, &capped.name, fits)?;
-        self.applied.extend(interview.applied);
-        Ok(if interview.questions.is_empty() { Ok(relaxed) } else { Err(interview.questions) })
     }
 
     /// The shape that has just these `answers`.

@@ -202,8 +202,6 @@ pub struct Interview<'a> {
     pub omitted: Vec<String>,
     /// The free values that could be held, and in which some rows differ.
     telling: Vec<String>,
-    /// The held values of rows in which some rows differ, each with what those have.
-    pub contested: Vec<(String, Vec<String>)>,
     pub notes: Vec<String>,
 }
 
@@ -216,7 +214,7 @@ impl<'a> Interview<'a> {
             request,
             earlier: Vec::new(),
             old: Old::default(),
-            contested: Vec::new(),
+
             has_pages: false,
             declared: Value::Null,
             counts_bytes: false,
@@ -405,14 +403,6 @@ impl<'a> Interview<'a> {
         let others = BTreeSet::from_iter(beside.other_rows.iter().filter(is_new));
         if beside.held.is_some() && !others.is_empty() && !self.answers.hold.contains_key(&name) {
             self.telling.push(name.clone());
-        }
-        let unlike =
-            BTreeSet::from_iter(beside.other_rows.iter().filter(|it| beside.values[0].as_ref() != Some(*it)));
-        if !unlike.is_empty() && self.answers.hold.contains_key(&name) {
-            self.contested.push((
-                name.clone(),
-                unlike.into_iter().take(MAX_EXAMPLES).map(|it| shortened(it)).collect(),
-            ));
         }
         let is_freed = self.answers.free.contains(&name);
         match self.answers.hold.get(&name) {

@@ -44,7 +44,7 @@ mod outline;
 mod pointer;
 mod spelling;
 mod totals;
-mod unlike;
+
 mod unshared;
 mod upgrade;
 

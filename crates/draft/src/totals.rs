@@ -27,13 +27,8 @@ pub fn amount(offer: &Offer) -> i128 {
     }
 }
 
-/// A row that is likely to be a total, given each customer's rows.
-pub fn find(lists: &[Vec<Row>]) -> Option<String> {
-    by_sum(lists).or_else(|| by_figures(lists))
-}
-
 /// A row that has the sum of all others, or that under the same words has that of its neighbours in several lists.
-fn by_sum(lists: &[Vec<Row>]) -> Option<String> {
+pub fn find(lists: &[Vec<Row>]) -> Option<String> {
     let sums = Vec::from_iter(lists.iter().map(|rows| sums(rows)));
     let is_usual = |row: &str| {
         let has_it =
@@ -63,23 +58,4 @@ fn sums(rows: &[Row]) -> Vec<(&str, usize)> {
         Some((rows[it].0.as_str(), count))
     });
     totals.collect()
-}
-
-/// The first customer's last row, if several customers' `lists` end with its words, and it lacks a figure that each other row has.
-fn by_figures(lists: &[Vec<Row>]) -> Option<String> {
-    let (total, _) = lists.first()?.last()?;
-    let figures = |row: &String| row.split_whitespace().filter(|word| is_figure(word)).count();
-    let label = |row: &str| {
-        row.split_whitespace().find(|word| word.chars().all(char::is_alphabetic)).map(str::to_owned)
-    };
-    let ends_so = |rows: &Vec<Row>| {
-        rows.split_last().is_some_and(|((last, _), others)| {
-            label(last) == label(total) && others.iter().all(|row| figures(&row.0) > figures(last))
-        })
-    };
-    (lists[0].len() > 1
-        && label(total).is_some()
-        && lists.iter().filter(|rows| ends_so(rows)).count() > 1
-        && ends_so(&lists[0]))
-    .then(|| total.clone())
 }

@@ -294,8 +294,6 @@ impl<'a> Author<'a> {
                 Paging::Cursor => "cursor".to_owned(),
                 Paging::Cut | Paging::Numbered => format!("fewer_than:{}", layout.page_size()),
             }),
-            // The guide lets rows count that differ only in what gives their sign.
-            "unlike" => first_with(&[if layout.money.is_signed() { "refused" } else { "count" }]),
             "end2" => Some(format!("fewer_than:{}", layout.sections.len() + 1)),
             "where" => first_with(&[&own.id]).or_else(|| first_with(&[&self.amount(own)])),
             "total" => Some(if layout.has_totals { "Total" } else { "none" }.to_owned()),
@@ -362,7 +360,10 @@ impl<'a> Author<'a> {
             }
         }
         let mut words = vec!["", "USD"];
-        if let Sign::Cell(signs) = layout.money.sign {
+        // A card in credit only errs against the borrower.
+        if let Sign::Cell(signs) = layout.money.sign
+            && layout.claim != Claim::Debts
+        {
             words.extend(signs);
         }
         if let Void::Cell(states) = layout.void {

@@ -5,6 +5,15 @@ use std::collections::BTreeSet;
 /// The longest element with others inside it that stays on one line.
 const WIDTH: usize = 110;
 
+/// What one of a place's variants means for a row that has it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    Counts,
+    Uncounted,
+    /// The samples have it only in rows that something else keeps from counting, and so may a borrower.
+    Unknown,
+}
+
 /// The ways in which an outline writes one part of a page.
 #[derive(Clone, Default)]
 pub struct Forms {
@@ -43,21 +52,25 @@ impl Forms {
         }
     }
 
-    /// One of the `options`, each of which says whether it counts. `join` writes a choice.
-    pub fn choice(options: &[(Self, bool)], join: impl Fn(&[&str]) -> String) -> Self {
-        let of = |counts: bool| {
-            options.iter().filter(move |it| (it.1 && !it.0.never_counts) == counts).map(|it| &it.0)
-        };
-        let barred = Vec::from_iter(of(false).map(|it| it.loose.as_str()));
+    /// One of the `options`. `join` writes a choice.
+    pub fn choice(options: &[(Self, Standing)], join: impl Fn(&[&str]) -> String) -> Self {
+        let counting =
+            || options.iter().filter(|it| it.1 == Standing::Counts && !it.0.never_counts).map(|it| &it.0);
+        let barred =
+            Vec::from_iter(options.iter().filter(|it| it.0.is_barred(it.1)).map(|it| it.0.loose.as_str()));
         let barred = (!barred.is_empty()).then(|| join(&barred));
         Self {
-            counted: join(&Vec::from_iter(of(true).map(|it| it.counted.as_str()))),
+            counted: join(&Vec::from_iter(counting().map(|it| it.counted.as_str()))),
             loose: join(&Vec::from_iter(options.iter().map(|it| it.0.loose.as_str()))),
-            uncounted: barred.into_iter().chain(of(true).flat_map(|it| it.uncounted.clone())).collect(),
-            fields: of(true).flat_map(|it| it.fields.clone()).collect(),
-            has_list: of(true).any(|it| it.has_list),
-            never_counts: of(true).next().is_none(),
+            uncounted: barred.into_iter().chain(counting().flat_map(|it| it.uncounted.clone())).collect(),
+            fields: counting().flat_map(|it| it.fields.clone()).collect(),
+            has_list: counting().any(|it| it.has_list),
+            never_counts: counting().next().is_none(),
         }
+    }
+
+    pub fn is_barred(&self, standing: Standing) -> bool {
+        standing == Standing::Uncounted || standing == Standing::Counts && self.never_counts
     }
 
     /// Each kind of row that it is.

@@ -93,9 +93,9 @@ pub fn draft<'p>(
     let runs = Vec::from_iter(trees.iter().enumerate().map(|(page, nodes)| Run { page, nodes, at: 0 }));
     let Some(marks) = marks(interview, pointers, runs[0])? else { return Ok(None) };
 
-    // The first pass finds the fields' spellings, and the rows after which no others count.
+    // The first pass finds the fields' spellings, and the rows that don't count.
     let (asked, notes) = (interview.questions.len(), interview.notes.len());
-    let mut headings = BTreeSet::new();
+    let (mut headings, mut barred) = (BTreeSet::new(), Default::default());
     let mut is_last = false;
     loop {
         let parts = Aligner { interview, marks: &marks, headings: &headings, depth: 0, is_in_row: false }
@@ -108,12 +108,13 @@ pub fn draft<'p>(
             marks: &marks,
             customers: &customers,
             headings: headings.clone(),
+            barred: [barred, Default::default()],
             lists: Default::default(),
             rows: Vec::new(),
             unread: Vec::new(),
         };
         let outline = writer.sequence(&parts, &Place::root())?;
-        let Writer { lists, rows, unread, headings: found, .. } = writer;
+        let Writer { lists, rows, unread, headings: found, barred: [_, now_barred], .. } = writer;
         let is_spelling = |it: &Question| matches!(it, Question::Choice { name, .. } if name.ends_with(".like") || name.ends_with(".sign"));
         if interview.questions.iter().any(is_spelling) {
             interview.questions.retain(|it| !matches!(it, Question::Difference(_)));
@@ -138,7 +139,7 @@ pub fn draft<'p>(
         }
         interview.questions.truncate(asked);
         interview.notes.truncate(notes);
-        (headings, is_last) = (found, true);
+        (headings, barred, is_last) = (found, now_barred, true);
     }
 }
 
@@ -172,7 +173,11 @@ fn marks<'p>(
         |(pointer, Occurrence { at: (offset, attribute, range, _), .. }): (&'p Pointer, Occurrence<Spot>)| {
             let is_of_row = match pointer.kind {
                 Kind::Amount | Kind::Word | Kind::Date => true,
-                Kind::Id => has_amount && !interview.repeated.contains(&pointer.name),
+                Kind::Id => {
+                    has_amount
+                        && !interview.repeated.contains(&pointer.name)
+                        && interview.cursor.as_ref() != Some(&pointer.name)
+                }
                 Kind::Name | Kind::Text => false,
             };
             Mark { pointer, offset, attribute, range, is_of_row }

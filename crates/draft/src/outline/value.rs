@@ -7,14 +7,14 @@ use serde_json::Value;
 use super::{
     Mark,
     difference::{Answer, Scope, Variant, name},
-    forms::{self, Forms},
+    forms::{self, Forms, Standing},
     run::Run,
     token::{Form, Token, characters, plain, token, tokens},
     wording::{self, Figures, Text, customers, grouped},
     write::{Place, Writer},
 };
 use crate::{
-    Error, Kind, Result,
+    Error, Kind, Pointer, Result,
     interview::shortened,
     pointer::find,
     spelling::{self, Written},
@@ -106,7 +106,10 @@ impl<'p> Writer<'_, '_, 'p> {
         let wordings = wording::wordings(&texts, is_near);
         let is_code =
             |texts: &[&Text]| wordings.iter().filter(|it| it[0].forms() == texts[0].forms()).count() > 1;
-        let has_fields = |text: &Text| fields.iter().all(|it| text.value_of(it).is_some());
+        let has_fields = |text: &Text| {
+            fields.iter().all(|it| text.value_of(it).is_some() || self.interview.cursor.as_ref() == Some(it))
+        };
+        let lacking = Vec::from_iter(wordings.iter().map(|it| !has_fields(it[0])));
         self.note_unread(&texts, place);
 
         let (mut variants, mut counts, mut is_personal) = (Vec::new(), Vec::new(), false);
@@ -116,7 +119,7 @@ impl<'p> Writer<'_, '_, 'p> {
                 text: texts[0].shown(),
                 customers: customers(texts.iter().copied()),
                 row: place.row_at(texts[0].at).map(|row| shortened(&row.read())),
-                lacks_field: !has_fields(texts[0]),
+                lacks_field: lacking[index],
                 is_open: false,
             };
             let answer = self.interview.answer_for(&variant)?;
@@ -159,7 +162,8 @@ impl<'p> Writer<'_, '_, 'p> {
         };
         let mut options = Vec::from_iter(wordings.iter().map(|it| plainly(it)).zip(counts.iter().copied()));
         if is_personal {
-            let is_free = |index: &usize| counts[*index];
+            let is_free =
+                |index: &usize| counts[*index] != Standing::Uncounted && !variants[*index].lacks_field;
             let (free, barred): (Vec<_>, Vec<_>) = (0..wordings.len()).partition(is_free);
             let barred = Vec::from_iter(
                 barred.into_iter().filter(|&it| !variants[it].lacks_field).map(|it| wordings[it][0]),
@@ -170,7 +174,7 @@ impl<'p> Writer<'_, '_, 'p> {
             options.extend(
                 texts
                     .first()
-                    .map(|_| Ok::<_, Error>((self.personal(&texts, &barred, place)?, true)))
+                    .map(|_| Ok::<_, Error>((self.personal(&texts, &barred, place)?, Standing::Counts)))
                     .transpose()?,
             );
             variants.iter_mut().for_each(|it| it.is_open &= it.lacks_field);
@@ -203,8 +207,8 @@ impl<'p> Writer<'_, '_, 'p> {
         };
         if words.is_empty()
             && grouped(texts.iter().copied(), Text::forms).len() == 1
-            && !texts[0].has_words()
-            && !texts[0].tokens.is_empty()
+            && texts[0].tokens.iter().any(Token::is_figure)
+            && (!texts[0].has_words() || customers(texts.iter().copied()) > 1)
         {
             return Ok(
                 self.with_fields(wording::written(texts, Figures::All, self.interview.today), texts[0])
@@ -220,9 +224,11 @@ impl<'p> Writer<'_, '_, 'p> {
     /// The forms of what is `written` for texts like this `example`.
     fn with_fields(&self, written: String, example: &Text) -> Forms {
         let mut forms = Forms::constant(&written);
-        for pointer in
-            self.marks.iter().map(|it| it.pointer).filter(|it| example.value_of(&it.name).is_some())
-        {
+        // The last page lacks its cursor, and still counts.
+        let is_field = |it: &&Pointer| {
+            example.value_of(&it.name).is_some() && self.interview.cursor.as_ref() != Some(&it.name)
+        };
+        for pointer in self.marks.iter().map(|it| it.pointer).filter(is_field) {
             let is_text = matches!(pointer.kind, Kind::Name | Kind::Text | Kind::Word);
             let slot = if is_text { "{text}".to_owned() } else { format!("{{like {}}}", pointer.name) };
             forms.loose = forms.loose.replace(&format!("{{{}}}", pointer.name), &slot);

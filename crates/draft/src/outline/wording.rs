@@ -143,7 +143,9 @@ pub fn wordings(texts: &[Text], may_be_code: bool) -> Vec<Vec<&Text>> {
         let are_lone = figures.len() == wording.len() && figures.iter().all(|it| !it.is_amount());
         let are_short = figures.iter().all(|it| it.plain.len() <= LONGEST_CODE);
         let recur = by_digits.iter().any(|it| customers(it.iter().copied()) > 1);
-        let are_few = by_digits.len() <= FEWEST_NUMBERS.max(wording.len() / 2);
+        // A number in brackets counts something.
+        let is_count = wording[0].tokens.windows(2).any(|it| it[0].plain == "(" && it[1].is_figure());
+        let are_few = !is_count && by_digits.len() <= FEWEST_NUMBERS.max(wording.len() / 2);
         if are_lone && are_few && if are_short { may_be_code } else { recur } {
             by_digits
         } else {

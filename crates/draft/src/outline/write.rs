@@ -1,6 +1,6 @@
 //! From the aligned samples to an outline: its elements, choices and lists, as the author decides.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindnotary_shape::outline::sample::Node;
 use serde_json::{Map, Value, json};
@@ -9,7 +9,7 @@ use super::{
     Mark,
     align::{Group, Part},
     difference::{Answer, Scope, Variant, name},
-    forms::{self, Forms},
+    forms::{self, Forms, Standing},
     run::{Run, attribute},
     wording::grouped,
 };
@@ -29,6 +29,8 @@ pub struct Writer<'i, 'a, 'p> {
     pub customers: &'i [usize],
     /// The rows after which no others count, each as a page's index and an offset. Answers add to them.
     pub headings: BTreeSet<(usize, usize)>,
+    /// The rows and sections that an earlier pass has found not to count, and those that this one finds, with their ends.
+    pub barred: [BTreeMap<(usize, usize), usize>; 2],
     /// The request's `lists`.
     pub lists: Map<String, Value>,
     /// What each row with fields says, after its page's index.
@@ -197,14 +199,14 @@ impl Writer<'_, '_, '_> {
         Ok((variant, Place { is_personal, shown: shown.or(place.shown), is_in_group: true, ..place.clone() }))
     }
 
-    /// Whether each of the `variants` counts. They are what each of the `groups` of runs has, and are written as `options`.
+    /// The standing of each of the `variants`. They are what each of the `groups` of runs has, and are written as `options`.
     fn decide(
         &mut self,
         groups: &[Vec<Run>],
         mut variants: Vec<Variant>,
         options: &[Forms],
         place: &Place,
-    ) -> Result<Vec<bool>> {
+    ) -> Result<Vec<Standing>> {
         let fields = BTreeSet::from_iter(options.iter().flat_map(|it| &it.fields));
         let mut counts = Vec::new();
         for (index, (variant, runs)) in variants.iter_mut().zip(groups).enumerate() {
@@ -227,7 +229,7 @@ impl Writer<'_, '_, '_> {
         variant.text.is_empty() && run.page == 0 || self.marks_in(row.unwrap_or(run)).next().is_some()
     }
 
-    /// Whether a `variant` counts, which the samples have at these places. It is open unless it has an `answer`, is the
+    /// The standing of a `variant`, which the samples have at these places. It is open unless it has an `answer`, is the
     /// usual one, or has been shown.
     pub fn settle(
         &mut self,
@@ -235,14 +237,29 @@ impl Writer<'_, '_, '_> {
         (answer, is_usual): (Option<Answer>, bool),
         places: &[(usize, usize)],
         place: &Place,
-    ) -> bool {
+    ) -> Standing {
         let was_shown = place.shown.is_some_and(|run| places.iter().any(|&at| run.has(at)));
         variant.is_open = answer.is_none() && (variant.lacks_field || !is_usual && !was_shown);
-        if answer == Some(Answer::Later) && place.scope == Scope::Row {
-            self.headings
-                .extend(places.iter().filter_map(|&at| place.row_at(at)).map(|row| (row.page, row.at)));
+        let is_barred = |&(page, at): &(usize, usize)| {
+            self.barred[0].range((page, 0)..=(page, at)).any(|(_, &end)| at < end)
+        };
+        let is_banks = variant.customers > 1 || !variant.text.contains(char::is_alphabetic);
+        if variant.is_open && is_banks && places.iter().all(is_barred) {
+            variant.is_open = false;
+            return Standing::Unknown;
         }
-        !variant.lacks_field && !matches!(answer, Some(Answer::Uncounted | Answer::Later))
+        let rows = Vec::from_iter(
+            places.iter().filter_map(|&at| place.row_at(at)).filter(|_| place.scope != Scope::Page),
+        );
+        if answer == Some(Answer::Later) && place.scope == Scope::Row {
+            self.headings.extend(rows.iter().map(|row| (row.page, row.at)));
+        }
+        if matches!(answer, Some(Answer::Uncounted | Answer::Later)) {
+            self.barred[1]
+                .extend(rows.iter().filter_map(|row| Some(((row.page, row.at), row.nodes.last()?.span.end))));
+            return Standing::Uncounted;
+        }
+        if variant.lacks_field { Standing::Uncounted } else { Standing::Counts }
     }
 
     fn choice<'n>(
@@ -280,7 +297,8 @@ impl Writer<'_, '_, '_> {
             let answer = self.interview.answer_for(&variant)?;
             let is_usual =
                 self.customers.iter().all(|&it| runs.iter().any(|run| self.customers[run.page] == it));
-            let counts = self.settle(&mut variant, (answer, is_usual), &[(runs[0].page, runs[0].at)], place);
+            let starts = Vec::from_iter(runs.iter().map(|it| (it.page, it.at)));
+            let counts = self.settle(&mut variant, (answer, is_usual), &starts, place);
             let rows = if place.scope == Scope::Page { runs } else { place.rows };
             let own = Place { rows, shown: if is_usual { place.shown } else { own.shown }, ..own };
             options.push((self.part(&parts[0], &own.step(&wording))?, counts));
@@ -288,8 +306,8 @@ impl Writer<'_, '_, '_> {
         }
         self.interview.ask_about(&place.path, place.scope, variants);
         let list = Forms::choice(&options, |kinds| forms::group("rows", kinds));
-        let barred = options.iter().flat_map(|(it, counts)| {
-            if *counts && !it.never_counts { it.uncounted.clone() } else { vec![it.loose.clone()] }
+        let barred = options.iter().flat_map(|(it, standing)| {
+            if it.is_barred(*standing) { vec![it.loose.clone()] } else { it.uncounted.clone() }
         });
         Ok(Forms {
             never_counts: false,
@@ -411,7 +429,7 @@ impl Writer<'_, '_, '_> {
         counts.rotate_left(usize::from(is_bare_first));
 
         let section = Forms::joined(&[heading, body.clone()], forms::in_turn);
-        let later = if counts[0] && !section.never_counts {
+        let later = if counts[0] == Standing::Counts && !section.never_counts {
             self.list(&section, whole, place)?
         } else {
             Forms::constant(&forms::group("rows", &[&section.loose]))
@@ -421,7 +439,7 @@ impl Writer<'_, '_, '_> {
             Some(&counts) => Forms {
                 counted: forms::group(
                     "maybe",
-                    &if counts { body.kinds().collect() } else { vec![&*body.loose] },
+                    &if counts == Standing::Counts { body.kinds().collect() } else { vec![&*body.loose] },
                 ),
                 loose: forms::group("maybe", &[&body.loose]),
                 has_list: true,

@@ -113,6 +113,48 @@ fn an_answer_that_names_nothing_or_refuses_the_row_pointed_at_is_an_error() {
 }
 
 #[test]
+fn what_only_uncounted_rows_have_needs_no_answer_and_makes_another_row_changed() {
+    let samples = [
+        table("4417|Checking|Open|$6,000.50;5120|Loan|Due|€900.00"),
+        table("7733|Checking|Open|$12.00;8102|Checking|Open|$1.00;9916|Loan|Due|€70.00"),
+    ];
+    assert_eq!(drafted(&samples, FUNDS).asked(), ["Loan", "Due", "€900.00"]);
+    let outcome = drafted(&samples, &format!("{FUNDS}; uncounted Loan"));
+    outcome
+        .judge(&[&table("1|Loan|Due|€1.00;2|Checking|Open|$9,000.00")], &[&table("1|Loan|Open|$9,000.00")]);
+    outcome.changes(&[&table("1|Checking|Due|$9,000.00")]);
+}
+
+#[test]
+fn a_code_that_one_customer_has_is_allowed_as_it_is() {
+    let samples = [table("1|$6,000.50;1|$2.00"), table("1|$12.00;7|$1.00;1|$3.00")];
+    drafted(&samples, &format!("{FUNDS}; harmless 7"))
+        .judge(&[&table("7|$9,000.00")], &[&table("8|$9,000.00")]);
+    drafted(&samples, &format!("{FUNDS}; personal 7"))
+        .judge(&[&table("88|$9,000.00")], &[&table("Total|$9,000.00")]);
+}
+
+#[test]
+fn a_link_may_have_the_cursor_of_the_next_page() {
+    let of = |id: &str, cells: &str, link: &str| {
+        page(&format!("<h1>{id}</h1><table>{}</table>{link}", rows(cells)))
+    };
+    let pages = [
+        of("10203", "1101|$6,000.50;1202|$1.00", "<a href='?after=k77'>More</a>"),
+        of("40506", "1303|$2.00", ""),
+    ];
+    let paging = r#"{"cursor": "next", "most": 3, "url": "https://bank.example/?after={{next}}"}"#;
+    let file = format!(
+        r#"{{"version": 4, "requests": [{{"url": "https://bank.example/", "no_uploads": true, "pages": {paging}}}]}}"#
+    );
+    let said = format!(
+        "{FUNDS}; id owner=10203; link owner; set owner.pattern=[0-9]{{5}}; id next=k77; harmless (nothing)"
+    );
+    let outcome = crate::draft_file(&file, HTML, &[&pages.each_ref().map(String::as_bytes)], &said);
+    assert!(outcome.text().contains("{maybe}<a href='?after={next}'>More</a>{end}"), "{}", outcome.text());
+}
+
+#[test]
 fn a_variants_name_stays_the_same_if_samples_are_added() {
     let name_of_loan = |pages: &[String]| {
         let asked = format!("{:?}", drafted(pages, FUNDS));

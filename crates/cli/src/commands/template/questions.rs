@@ -2,7 +2,7 @@
 
 use std::io::BufRead;
 
-use blindnotary_draft::{Answers, Beside, Difference, Question};
+use blindnotary_draft::{Answer, Answers, Beside, Difference, Question};
 
 use super::differences;
 use crate::{
@@ -44,7 +44,7 @@ pub fn for_script(questions: &[Question]) -> String {
         Vec::from_iter(places(questions).map(|it| differences::describe(it, |_, it| it.name.clone())));
     if !places.is_empty() {
         let how = "Answer with --harmless, --personal, --uncounted and --later, which take NAME,NAME. One personal text \
-                   settles its whole place.";
+                   settles its whole place, and one uncounted text the rest of its rows.";
         paragraphs.push(format!("{}\n\n{}\n\n{how}", differences::MEANINGS, places.join("\n")));
     }
     let (values, texts) = (values(questions), texts(questions));
@@ -74,8 +74,20 @@ pub fn ask(
             .ok_or_else(|| Failure::usage("nothing is written while a question is open"))
     };
     if places(questions).next().is_some() {
-        output.note(format_args!("\n{}", differences::MEANINGS));
-        return places(questions).try_for_each(|it| differences::ask(it, answers, &mut prompt));
+        if answers.variants.is_empty() {
+            output.note(format_args!("\n{}", differences::MEANINGS));
+        }
+        // A row that doesn't count settles the other places in which it differs.
+        let barred = |answers: &Answers| {
+            answers.variants.values().filter(|it| matches!(it, Answer::Uncounted | Answer::Later)).count()
+        };
+        let before = barred(answers);
+        for place in places(questions) {
+            if barred(answers) == before {
+                differences::ask(place, answers, &mut prompt)?;
+            }
+        }
+        return Ok(());
     }
     if let Some(Question::Choice { name, text, choices }) =
         questions.iter().find(|it| matches!(it, Question::Choice { .. }))
