@@ -89,10 +89,11 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The lender's proof in a browser](proving-speed.md) | Current |
 | [Compiling shapes of markup](markup-shapes.md) | Current |
 | [Joining shapes to templates and proofs](format-5.md) | Current |
-| [Drafting shapes](drafting.md) | Current |
+| [Drafting shapes](drafting.md) | Current for JSON |
+| [Drafting outlines](drafting-outlines.md) | Current |
 | [Verifying from any language](verifying-service.md) | Current |
 | [What a shape confirms, and what its errors tell](shapes-and-consent.md) | Current |
-| [Drafts that hold less](tolerant-drafts.md) | Current |
+| [Drafts that hold less](tolerant-drafts.md) | Replaced by [drafting-outlines.md](drafting-outlines.md) |
 | [Storing the reader of caches' reports](stored-cache-reader.md) | Current |
 | [Which pages are fetched, and in how many sessions](paging.md) | Current |
 | [Requests that aren't quite the page's](own-requests.md) | Current |
@@ -105,8 +106,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Leaks on the borrower's side that have no fix](leaks-without-a-fix.md) | Current |
 | [Reading a page twice](reading-a-page-twice.md) | Current |
 | [Misleading verdicts that a verifier can't prevent](verdicts-without-a-fix.md) | Current |
-| [A draft holds what no sample shows to vary](drafts-hold-the-unseen.md) | Current |
-| [What all samples share is held or put to the author](drafts-ask-about-the-unheld.md) | Current |
+| [A draft holds what no sample shows to vary](drafts-hold-the-unseen.md) | Replaced by [drafting-outlines.md](drafting-outlines.md) |
+| [What all samples share is held or put to the author](drafts-ask-about-the-unheld.md) | Replaced by [drafting-outlines.md](drafting-outlines.md) |
 | [Saying that nothing else stands before a row](leads.md) | Current |
 | [Safe defaults for templates that no draft of this release wrote](safe-defaults-for-shapes.md) | Current |
 | [Splitting `proof` into layers](layers-of-a-proof.md) | Current |
@@ -227,6 +228,6 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The targets of 0.5.0, and which were missed](targets-0.5.0.md) | Current |
 | [The faults of 0.4.0, tried again](finds-0.5.0.md) | Current |
 | [Stored data and packaging at 0.5.0](stored-data-0.5.0.md) | Current |
-| [Verdicts against the truth, at generated banks](generated-banks.md) | Current |
+| [Verdicts against the truth, at generated banks](generated-banks.md) | Its figures are those of [a deleted drafter](drafting-outlines.md) |
 | [Our proofs beside TLSNotary's](beside-tlsnotary.md) | Current |
 | [Promises that were narrowed or given up](narrowed-promises.md) | Current |

@@ -63,10 +63,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | In Firefox with first-party isolation, the extension doesn't notice a login at a bank whose page fetches nothing by script | Press "I've logged in" | [More](firefox-isolation-hides-cookies.md) |
 | The extension can't prove a POST with a one-time token | Use a GET of the same data | [More](extension-post-with-one-time-token.md) |
 | A row of markup is refused if it gains a tag outside its free cells, or if four or more of a tag's held classes change order | Hold less, or use the bank's JSON | [More](row-with-a-badge.md) |
-| A new notice, picture or higher heading above the rows, or a new class or attribute on their table or section, refuses borrowers, and no amendment covers it. So does an earlier row that no sample had, if it has only a link, a bare `$0`, a `colspan`, or a rate after its sum | Draft from customers with two accounts, or with `--free funds.lead` | [More](rate-after-a-sum-is-a-title.md) |
 | An older template of markup refuses a page with a wrapper around its row, or with any amount, even `9.00`, outside a list of all | Add `depth` or `other_amounts`, or draft again | [More](depth-was-optional.md) |
 | Rows are called hidden after a hidden element that nests too deep | Use the bank's JSON | [More](hidden-menu-refuses-the-page.md) |
-| A cap refuses a customer whose page omits the empty list of debts. Two sections of CSV can't have a limit each, and a limit on deeply nested HTML can be too large to draft | Use the bank's JSON | [More](drafted-limits-refused-honest-pages.md) |
+| A cap refuses a customer whose page omits the empty list of debts. Two sections of one table can't have a limit each | Give them one limit | [More](drafted-limits-refused-honest-pages.md) |
 | A borrower whose outer list is empty, as with no credit card, can't meet a cap on the rows within | Give the outer list `"least": 0`, as the draft says | |
 | A borrower with no debts is refused if the holder's name stands only in the list's rows. `prove` makes the proof, and only `verify` and `template try` say so | Take the holder from outside the list | [More](../open-templates.md) |
 | An escaped digit isn't read, nor are exponents such as `50000e-1` and `5e003` | None | [More](exponent-is-not-read.md) |
@@ -74,7 +73,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | In the extension and the app, two differing cookies of the login's name stop a POST | Clear the bank's cookies | [More](second-cookie-stopped-the-flow.md) |
 | After the extension or the app restarts, one new login in 16 inherits an old one's lost sessions | Log in again | |
 | A field's row after the text of a held table's last title gives no proof | Take it from elsewhere | |
-| A draft holds a greeting before a name. Above the rows it also holds a greeting, a notice, a month in another language or the groups of an amount. So `Good morning` refuses the evening's borrowers. Two notaries refuse a document with a timestamp | Free that text, or make it a `word`. Use one notary | [More](draft-held-a-greeting.md) |
+| Two notaries refuse a document with a timestamp | Use one notary | |
 | A page shown whole can hold a hidden number of the query by chance. `prove` then asks for consent | Add `--reveal-query` | |
 | The borrower can't choose which of several rows is proved | Hold the kind of account | [More](borrower-cannot-choose-a-row.md) |
 | The phone package names a document's kind and size, and can't open it | Read it at the bank | |
@@ -84,7 +83,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A bank whose pages are cacheable for a minute or more can't serve a template of several pages. `template try` says so | Use one template per page, and don't add up money across them | |
 | JSON that isn't UTF-8 is refused, and picks in nested lists give up after 2,000 sets. The phone package misses requests of frames, workers and `form.submit()`. The native packages can't agree by digest to a page with a fresh token. No test | Try each template where borrowers will use it | |
 | Under `--url`, a PDF in chunks is only genuine. A stored proof under a root that has been removed is refused, and so is one that the log lost and that was dated over an hour ahead. No test | Use `--inspect`, `--cacert` and `log recover`, in that order | |
-| A draft of markup holds what its samples' order happens to share, so it refuses a borrower whose rows come in another order | Draft with `--free funds.lead,funds.unheld` | [More](a-draft-holds-its-samples-order.md) |
 | The extension and the phone package can't page a POST by a cursor with letters, show a random id that comes only from the URL, or hold markup that repeats a cookie's word on a page that fills a hole or has a next page | Use the command, with `--allow 'POST HOST/PATH'` or `--show-credential NAME` | [More](../one-class-of-secrets.md) |
 | After a failover, a template that shows a random code, such as a UUID, is refused | Try again, or add `--show-credential renewed` | [More](../one-class-of-secrets.md) |
 | A held or read character is refused if it has three or four bytes in GB18030 or EUC-JP, or is of Big5's Hong Kong set. So is a class, an ancestor or a script's JSON beyond ASCII, in a page that isn't UTF-8. Only GB18030 has a test | Hold other text | [More](../charsets.md) |
@@ -304,7 +302,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [With `any`, a draft fixes the number of rows that are links](draft-fixes-the-number-of-inline-rows.md)
 - [A row with a further tag can't be taken (open)](row-with-a-badge.md)
 - [A draft summed the wrong column once the columns had moved](draft-holds-no-order-of-columns.md)
-- [A draft freed outer ids and labels unasked (partly open)](draft-frees-outer-labels.md)
+- [A draft freed outer ids and labels unasked](draft-frees-outer-labels.md)
 - [A draft kept its author's secrets](draft-keeps-authors-secrets.md)
 - [A draft sorted a body's keys and respelled its numbers](draft-rewrites-json-body.md)
 - [A template refused the very POST that it was drafted from](drafted-post-refused.md)
@@ -360,15 +358,15 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A trial counted one fetch of a document](trial-counted-one-fetch.md)
 - [A limit on a table with a total got no draft](total-under-a-free-cell-got-no-draft.md)
 - [A subheading with a picture or a figure passed for a row (partly open)](subheading-passed-for-a-row.md)
-- [A draft didn't look for the kind of account in a page's frame (partly open)](draft-ignored-the-frame.md)
+- [A draft didn't look for the kind of account in a page's frame](draft-ignored-the-frame.md)
 - [A draft passed what later steps refuse](draft-passed-what-later-steps-refuse.md)
 - [A page without the samples' picture could have a subheading](picture-made-room-for-a-subheading.md)
 - [A trial refused a pasted address that also fitted a later request](trial-kept-a-pasted-id.md)
 - [A new title above the held one went unseen (partly open)](new-outer-heading-went-unseen.md)
-- [A draft held a greeting as the rows' title (open)](draft-held-a-greeting.md)
+- [A draft held a greeting as the rows' title](draft-held-a-greeting.md)
 - [A draft asked needless questions about XML and empty sections](draft-asked-needless-questions.md)
 - [A total that no sample had passed for an account (partly open)](total-that-no-sample-has.md)
-- [A draft of markup holds what its samples' order happens to share (open)](a-draft-holds-its-samples-order.md)
+- [A draft of markup holds what its samples' order happens to share](a-draft-holds-its-samples-order.md)
 - [Closed JSON that wasn't (partly open)](closed-json-that-was-not.md)
 
 ## Where a login is sent, and how often

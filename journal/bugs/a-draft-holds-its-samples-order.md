@@ -8,3 +8,5 @@ The test bank's `/summary` shuffles its three rows. A test drafted from two such
 - For some orders the draft also asks `funds.unheld` about the page's title.
 
 Both fail closed. `--free funds.lead,funds.unheld` is the remedy, and the test now gives it: 40 drafts then each read four more shuffled pages.
+
+That drafter has since been [replaced](../drafting-outlines.md).

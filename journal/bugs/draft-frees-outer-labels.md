@@ -27,3 +27,5 @@ No shape can hold a legend. If one tells a sample's rows apart, `--free rest` no
 - **Outer classes and earlier headings** go unasked. An author can write a class into `inside`, and asking about each wrapper's would bury the questions that matter. A shape knows only the last heading.
 
 **Tests.** `crates/draft/tests/drafts/surroundings.rs`.
+
+That drafter has since been [replaced](../drafting-outlines.md).

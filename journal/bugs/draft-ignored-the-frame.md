@@ -8,3 +8,5 @@
 - **Wrong guess:** We first held the `title` as a label, but labels skip raw text.
 - **Cost:** Most pages of one account get that question, so a script that drafts one may need `--free funds.unheld`.
 - **Open:** A list's frame is still left out, though the list may be one account's payments. Asking there would stop every draft of a page with a title. Test: `known_issue_a_kind_in_the_frame_of_a_list_goes_unseen`.
+
+That drafter has since been [replaced](../drafting-outlines.md).

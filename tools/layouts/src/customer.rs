@@ -15,7 +15,7 @@ pub const SAMPLES: [&str; 10] = [
     "Ben Okafor",
     "Dana Fox",
     "Gil Hart",
-    "Ines Jung",
+    "Inés Jung",
     "Kofi Lam",
     "Mia Novak",
     "Omar Price",

@@ -275,7 +275,8 @@ impl Layout {
 
     /// Whether loans and cards stand apart, so that each needs a field and a limit of its own.
     pub fn has_two_limits(&self) -> bool {
-        self.claim == Claim::Debts && self.grouping == Grouping::Kind && !self.has_outer_list()
+        let is_one_list = self.has_outer_list() || self.label == Label::Row || self.format == Format::Csv;
+        self.claim == Claim::Debts && self.grouping == Grouping::Kind && !is_one_list
     }
 
     /// An amount's `text` as the page has it. A number of JSON loses its last zeros, as a float does.

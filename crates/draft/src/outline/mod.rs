@@ -93,14 +93,18 @@ pub fn draft<'p>(
     let runs = Vec::from_iter(trees.iter().enumerate().map(|(page, nodes)| Run { page, nodes, at: 0 }));
     let Some(marks) = marks(interview, pointers, runs[0])? else { return Ok(None) };
 
+    if !interview.questions.is_empty() {
+        return Ok(None);
+    }
+
     // The first pass finds the fields' spellings, and the rows that don't count.
-    let (asked, notes) = (interview.questions.len(), interview.notes.len());
+    let notes = interview.notes.len();
     let (mut headings, mut barred) = (BTreeSet::new(), Default::default());
     let mut is_last = false;
     loop {
         let parts = Aligner { interview, marks: &marks, headings: &headings, depth: 0, is_in_row: false }
             .parts(&runs)?;
-        if interview.questions.len() > asked {
+        if !interview.questions.is_empty() {
             return Ok(None);
         }
         let mut writer = Writer {
@@ -137,7 +141,7 @@ pub fn draft<'p>(
             let meant = Outlined { fields, rows, unread, script };
             return Ok(Some(Body { keys, placed, meant: Box::new(meant) }));
         }
-        interview.questions.truncate(asked);
+        interview.questions.clear();
         interview.notes.truncate(notes);
         (headings, barred, is_last) = (found, now_barred, true);
     }

@@ -7,11 +7,12 @@ use std::{collections::BTreeSet, ops::Range, slice};
 use blindnotary_shape::outline::sample::Node;
 
 use super::{
+    Mark,
     align::Aligner,
     run::{Run, attribute, label, texts},
     token::amounts,
 };
-use crate::{Kind, Result, interview::shortened};
+use crate::{Error, Kind, Result, interview::shortened};
 
 /// The fewest elements that are rows though every sample has as many.
 const FEWEST_ROWS: usize = 3;
@@ -142,6 +143,18 @@ fn with_field(
     };
     let (node, row) = (&runs[0].nodes[own], classes[0][own]);
     let is_shared = marks.iter().any(|it| it.1 != own && classes[0][it.1] == row);
+    let is_rival =
+        |it: &&(&Mark, usize)| it.1 != own && classes[0][it.1] == row && it.0.pointer.kind == Kind::Amount;
+    if let Some((other, _)) = marks
+        .iter()
+        .find(is_rival)
+        .filter(|_| is_item(node) && counts(&members(runs, classes, row)).len() > 1)
+    {
+        return Err(Error(format!(
+            "{} and {} stand in rows of one list, which has one set of fields. Point at just one, and let both kinds of row count",
+            mark.pointer.name, other.pointer.name
+        )));
+    }
     if is_shared || !may_be_row(node) || !is_item(node) && !has_several_texts(node) {
         return Ok(Vec::new());
     }
@@ -149,6 +162,7 @@ fn with_field(
     let members = members(runs, classes, row);
     let labels = members.iter().filter(|it| !it.is_empty());
     let labels = BTreeSet::from_iter(labels.map(|it| Vec::from_iter(it.iter().map(|it| label(it.1)))));
+    let have_one_label = labels.iter().flatten().all(|it| !it.is_empty() && *it == label(node));
     let has_inner_item = |node: &Node| {
         let mut lineage = std::iter::successors(Some(node), |it| {
             it.children.iter().find(|it| it.span.contains(&mark.offset))
@@ -157,7 +171,9 @@ fn with_field(
     };
     let is_known = match Vec::from_iter(counts(&members))[..] {
         [1] if !is_item(node) || has_inner_item(node) => Some(false),
-        [count] if count == 1 || labels.len() == 1 => aligner.is_in_row.then_some(false),
+        // One answer may settle the questions further in.
+        _ if !aligner.interview.questions.is_empty() => Some(false),
+        [count] if count == 1 || labels.len() == 1 && !have_one_label => aligner.is_in_row.then_some(false),
         _ => Some(true),
     };
     let question = format!("{}.list{}", mark.pointer.name, aligner.depth);

@@ -381,6 +381,8 @@ fn a_limit_takes_every_row_that_counts_and_names_the_amounts_that_it_leaves_out(
             &of("Loan|x|$1.00;Mortgage|x|$9,000.00", "$1.00"),
         ],
     );
+    let second = "amount saved=$9.00; set saved.at_least=1";
+    drafted(&samples, &format!("{said}; {second}")).fails("rows of one list");
     drafted(&samples, &format!("{said}; uncounted Boat")).fails("a customer could write it");
 }
 
