@@ -28,6 +28,10 @@ Under [closed JSON](closed-json.md) and [outlines](outlines.md), most early borr
 
 **A key that isn't pinned no longer stops the prover.** The pin protects the lender and not the borrower, whose browser would send the login to any valid certificate. The verifier finds this change itself, and a proof that states it is malformed.
 
+**A change is shown with the fields beside it.** The first screens gave the nearest text that has a word, so `Savings` swapped for `Savings, USD` had no context at all, though the tested amount came next. That is the one neighbour that matters.
+
+**A report has `changes` beside `ignored`.** Putting a sentence into `ignored` was the first try. It broke programs that pass that list to `Amendment::sign`, and had no room for a server's key.
+
 ## Not done
 
 - The command and the service keep no proofs, so their caller verifies waiting ones again.

@@ -292,6 +292,20 @@ test("a borrower sees each edit before sharing, and an officer's one press decid
   await inFront(page, /is approved/);
 });
 
+test("a proof with a change that no amendment can cover goes to an officer, who is told that it isn't valid", async (t) => {
+  const whole = demo
+    .read("harbor-classic.json")
+    .replace("{one of savings usd|checking eur}", "savings usd")
+    .replace('"take": "one"', '"take": "all", "most": 4, "end": {"fewer_than": 9}');
+  writeFileSync(demo.file("whole.json"), whole);
+  demo.run("template", "sign", "whole.json", "--key", "template.key");
+  const { site, browser, review, office } = await scene(t, { templates: ["whole.json"] });
+  await review(await browser.open(site.origin)).then((share) => share());
+  const page = await until("the referral", async () => /For you to decide[^]*/.exec(await office())?.[0]);
+  assert.match(page, /Don&#39;t lend on this proof alone[^]*no amendment can make it so/);
+  assert.doesNotMatch(page, /Accept in every proof/);
+});
+
 test("an amendment decides a waiting proof after its template has been replaced", async () => {
   const before = await Ledgerlight.start(demo, { templates: ["old.json"] });
   assert.equal((await new Customer(before).apply("Ann Archer", "ann")).outcome, "changed");

@@ -460,7 +460,7 @@ for (const brand of BRANDS) {
     test("a bound on each of several amounts doesn't read as one on their total", async () => {
       const page = await open("template", "each");
       await choose(page, "#template", demo.file("each.json"));
-      await verdict(page, "Met");
+      assert.match(await verdict(page, "Met"), /Beside “Debt”\s+currency: USD/);
       assert.deepEqual(await textsOf(page, ".field"), ["DebtIs at most 100,000.00, in all rows, which are 1 to 4"]);
       for (const [name, words] of [
         ["total", /^DebtTotals at most 100,000\.00/],

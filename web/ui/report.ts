@@ -14,6 +14,9 @@ export function report(view: Verified, { isOpen = false } = {}): HTMLElement {
   const servers = [...new Set(sessions.map(({ server }) => server))];
   const versions = [...new Set(sessions.flatMap(({ tls }) => tls?.version ?? []))];
   const chosen = Object.entries(view.chosen).map(([name, place]) => `${name}: ${place}`);
+  const beside = Object.entries(view.beside ?? {}).map(([name, texts]) =>
+    fact(h("span", {}, "Beside “", foreign(view.labels[name]!), "”"), foreign(texts.join("\n"))),
+  );
   const changes = (view.changes ?? []).map(({ sentence }) => sentence);
   return h(
     "div",
@@ -24,6 +27,7 @@ export function report(view: Verified, { isOpen = false } = {}): HTMLElement {
     h(
       "dl",
       "facts",
+      ...beside,
       fact("Bank", h("strong", {}, foreign(servers.join(", ")))),
       fact("Made", h("time", { dateTime: oldest.time }, age(oldest.time_ms)), h("span", "quiet", time(oldest.time_ms))),
       fact("Reference", view.bind === null ? h("span", "quiet", "None: anyone could present it") : foreign(view.bind)),
@@ -69,7 +73,7 @@ function exchange(session: SessionView, open: boolean): HTMLElement {
   );
 }
 
-function fact(name: string, ...value: Child[]): HTMLElement {
+function fact(name: Child, ...value: Child[]): HTMLElement {
   return h("div", {}, h("dt", {}, name), h("dd", {}, ...value));
 }
 

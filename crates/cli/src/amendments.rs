@@ -87,11 +87,13 @@ pub fn describe_all<'a>(
 /// A change in its place, for a terminal.
 pub fn draw(change: &Change) -> String {
     let Change { id, sentence, before, old, new, after, markup, cautions, standing, .. } = change;
+    let is_accepted = *standing == Standing::Accepted;
+    let cautions = if is_accepted { &[] } else { &cautions[..] };
     let lines = [("    ", before), ("  - ", old), ("  + ", new), ("    ", after), ("  Markup: ", markup)];
     let lines =
         lines.into_iter().filter(|(_, text)| !text.is_empty()).chain(cautions.iter().map(|it| ("  ", it)));
     let lines = String::from_iter(lines.map(|(mark, text)| format!("\n{mark}{}", escape(text))));
-    let state = if *standing == Standing::Accepted { "Accepted" } else { "Change" };
+    let state = if is_accepted { "Accepted" } else { "Change" };
     format!("{state} {id}\n  {sentence}{lines}\n")
 }
 

@@ -9,6 +9,7 @@ import type { Site } from "./settings.js";
 import { type Application, type Decision, OTHER_LOAN, type Store, WAS_DECLINED } from "./store.js";
 
 const OTHER_NAME = "The account is in another name";
+const NOT_VALID = "The proof isn't valid, and no amendment can make it so. Ask for other evidence";
 
 export type Taken = { outcome: Told } | { refusal: string; status: 409 | 422 };
 
@@ -40,15 +41,20 @@ export async function takeProof(
   const { holder } = verified.fields;
   if (typeof holder !== "string") return { refusal: "The proof names no holder.", status: 422 };
   store.keepProof(application, proof);
-  if (!verified.valid) {
-    store.awaitAmendment(application, { changes: verified.changes, arrived });
+  const { changes = [] } = verified;
+  if (!verified.valid && changes.every(({ standing }) => standing !== "needs_template")) {
+    store.awaitAmendment(application, { changes, arrived });
     return { outcome: "changed" };
   }
   // The library's sentences say exactly what was proved.
   const findings = verified.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
-  const accepted = (verified.changes ?? []).map(({ sentence }) => `Accepted: ${sentence}`);
+  const accepted = changes.filter((it) => it.standing === "accepted").map((it) => `Accepted: ${it.sentence}`);
   const facts = [...findings.map(({ text }) => text), ...accepted, ...verified.cautions];
-  const decision = { ...judge(store, application, holder), holder, facts, server: verified.server, sessions };
+  // Waiting would never end, so an officer gets it.
+  const judged = verified.valid
+    ? judge(store, application, holder)
+    : { outcome: "referred" as const, reason: NOT_VALID };
+  const decision = { ...judged, holder, facts, server: verified.server, sessions };
   store.decide(application, decision);
   return { outcome: decision.outcome };
 }

@@ -103,7 +103,10 @@ impl Policy {
             Some(Standing::NeedsTemplate) => {
                 "No amendment can cover that, so it needs a new template and a new proof"
             }
-            Some(_) => "Once that is accepted, --amendment makes this same proof valid",
+            Some(Standing::NeedsProbe) => {
+                "If it is the bank's, `template amend --probe` makes this same proof valid"
+            }
+            Some(_) => "--amend-with asks you about that, and --amendment then makes this same proof valid",
         };
         let told = Vec::from_iter(waiting.iter().map(|it| it.sentence.as_str())).join(" ");
         let doubt = Doubt::new("changed", format!("the bank has changed its page. {told} {remedy}"));

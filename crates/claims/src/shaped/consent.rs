@@ -89,10 +89,12 @@ pub(super) fn of_outlines(
         (false, ConsentKind::Layout, "that your page has these tags"),
     ];
     for (is_content, kind, about) in kinds {
+        let read =
+            |text: String| if is_content { blindnotary_text::unescape(text).into_owned() } else { text };
         let mut seen = HashSet::new();
         let texts = confirmed.iter().filter(|it| it.is_content == is_content).map(|it| it.written.as_str());
         let texts = Vec::from_iter(texts.filter(|text| seen.insert(*text)));
-        items.extend((!texts.is_empty()).then(|| ConsentItem::new(kind, about, texts.join(" | "))));
+        items.extend((!texts.is_empty()).then(|| ConsentItem::new(kind, about, read(texts.join(" | ")))));
     }
     Ok(items)
 }

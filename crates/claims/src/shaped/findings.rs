@@ -134,6 +134,9 @@ impl Established {
             let name = || field.name.clone();
             report.findings.extend(self.about(template, &field));
             report.labels.insert(name(), template.label(&field.name).to_owned());
+            // An edit may have swapped one of them.
+            let beside = (field.kind == "amount" && self.edits.is_empty()).then(|| shape.beside(&field.name));
+            report.beside.extend(beside.filter(|texts| !texts.is_empty()).map(|texts| (name(), texts)));
             if let Some(texts) = self.texts(&field.name) {
                 report
                     .fields

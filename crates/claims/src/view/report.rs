@@ -53,6 +53,9 @@ pub struct Report {
     pub equals: BTreeMap<String, String>,
     /// What people call each field of a template.
     pub labels: BTreeMap<String, String>,
+    /// For each amount, any words that its template requires beside it, such as a currency. A proof with edits has none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub beside: BTreeMap<String, Vec<String>>,
     /// The value of each hole that a template shows.
     pub holes: BTreeMap<String, String>,
     /// Every value in a template's requests that the borrower chose, and where it stands in words.
@@ -237,6 +240,7 @@ impl View {
             template: None,
             ignored: Vec::new(),
             changes: Vec::new(),
+            beside: BTreeMap::new(),
             documents: Vec::new(),
             sessions: Vec::new(),
             trust: None,

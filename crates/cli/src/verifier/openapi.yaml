@@ -182,6 +182,7 @@ components:
             at_most: { type: object, additionalProperties: { type: string }, description: Each upper bound. }
             equals: { type: object, additionalProperties: { type: string }, description: What each compared field equals. }
             labels: { type: object, additionalProperties: { type: string }, description: What people call each field. }
+            beside: { type: object, additionalProperties: { type: array, items: { type: string } }, description: The words beside each amount. }
             holes: { type: object, additionalProperties: { type: string }, description: Each shown value in a request. }
             chosen: { type: object, additionalProperties: { type: string }, description: What the borrower chose. }
             findings: { type: array, items: { $ref: "#/components/schemas/Finding" } }

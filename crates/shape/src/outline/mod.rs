@@ -25,6 +25,7 @@
 //! ```
 
 mod automaton;
+mod beside;
 mod csv;
 mod cut;
 mod defaults;

@@ -27,14 +27,15 @@ use crate::{
 };
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("changes").multiple(true))]
 pub struct Args {
     /// The template. Its amendments are in the folder of the same name, without .json
     file: PathBuf,
     /// Accept this change, as `verify --json` gives it. In an edit, {text} and {digits} stand for what differs between customers
-    #[arg(long, value_name = "PLACE=NAME", requires = "key", value_parser = super::name_and_value)]
+    #[arg(long, value_name = "PLACE=NAME", requires = "key", group = "changes", value_parser = super::name_and_value)]
     ignore: Vec<(String, String)>,
     /// Connect to the bank, and accept the key of its renewed certificate. That takes the key which signed the template
-    #[arg(long, requires = "key")]
+    #[arg(long, requires = "key", group = "changes")]
     probe: bool,
     /// Withdraw the change with this id
     #[arg(long, value_name = "ID", requires = "key", conflicts_with = "amendment")]
@@ -49,7 +50,7 @@ pub struct Args {
     #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
     /// Write one amendment here, and nothing to the folder
-    #[arg(short = 'o', long = "output", value_name = "FILE", requires = "key")]
+    #[arg(short = 'o', long = "output", value_name = "FILE", requires = "changes")]
     amendment: Option<PathBuf>,
     #[command(flatten)]
     server: ServerArgs,

@@ -201,6 +201,25 @@ fn a_pattern_covers_each_customers_text_in_one_place() {
 }
 
 #[test]
+fn an_amount_is_reported_with_the_words_that_every_such_row_has_unless_an_edit_may_have_swapped_them() {
+    let row =
+        |kind: &str, funds: &str| format!("<tr><td>{kind}</td><td>USD</td><td><b>{funds}</b></td></tr>");
+    let page = |rows: &str| format!("<h1>{{holder}}</h1><p>Accounts</p><table>{rows}</table>");
+    let kinds = [row("Checking", "{funds}"), row("Savings", "{funds}")].join("{or}");
+    let mut template = of_html(&page(&format!("{{rows accounts}}{kinds}{{end}}")));
+    template["requests"][0]["lists"] = json!({"accounts": {"take": "one"}});
+    template["fields"]["funds"] = json!({"type": "amount", "like": "1234.56", "at_least": "5000"});
+    let mut office = Office::new(&template);
+    let honest = html(&page(&row("Savings", "9000.00")).replace("{holder}", "Ann Archer"));
+    let beside = [&honest, &honest.replace("USD", "MXN")].map(|response| {
+        let proof = office.proof(response);
+        let policy = Policy { inspect: true, ..office.policy() };
+        json!(verify(&proof, &policy, office.loan.world.now_ms).unwrap().report().unwrap().beside)
+    });
+    assert_eq!(beside, [json!({"funds": ["USD"]}), json!({})]);
+}
+
+#[test]
 fn no_amendment_covers_a_figure_beside_a_list_of_all() {
     let mut template = of_html("<h1>{holder}</h1><ul>{rows debts}<li>{debt}</li>{end}</ul><p>Goodbye</p>");
     template["requests"][0]["lists"] = json!({"debts": {"take": "all", "most": 3, "end": {"fewer_than": 4}}});

@@ -224,7 +224,7 @@ fn tokens(sequence: &Sequence) -> impl Iterator<Item = &Token> {
 }
 
 /// What a person reads for a text or an attribute of an edit.
-fn words(part: &Part) -> String {
+pub(super) fn words(part: &Part) -> String {
     let text = blindnotary_text::unescape(part.written.replace("<!---->", "").replace("{byte 7b}", "{"));
     Vec::from_iter(text.split_whitespace()).join(" ")
 }
