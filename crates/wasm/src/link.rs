@@ -10,7 +10,7 @@ use blindnotary_client::{
     choice::{Memory, PATIENCE},
 };
 use blindnotary_flow::Guarded;
-use futures::future::{Either, select};
+use futures::future::{Either, FutureExt, select};
 use js_sys::{Function, Promise};
 use send_wrapper::SendWrapper;
 use serde::Deserialize;
@@ -50,7 +50,8 @@ pub struct Link {
 
 #[wasm_bindgen]
 impl Link {
-    /// The work on it ends when `cancelled` rejects.
+    /// The work on it ends at once when `cancelled` rejects. If that resolves, a request that can't be sent again is
+    /// first seen through.
     #[wasm_bindgen(constructor)]
     pub fn new(
         settings: &str,
@@ -93,8 +94,14 @@ impl Link {
 impl Link {
     /// Dropping the work closes its sockets. An answer that can't be fetched again outlives that, in the failure.
     pub(crate) async fn run<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, JsValue> {
-        match select(JsFuture::from(self.cancelled.clone()), pin!(work)).await {
-            Either::Left((Ok(reason) | Err(reason), _)) => {
+        let cancelled = async {
+            match JsFuture::from(self.cancelled.clone()).await {
+                Ok(reason) => self.client.wind_up().map(|()| reason).await,
+                Err(reason) => reason,
+            }
+        };
+        match select(pin!(cancelled), pin!(work)).await {
+            Either::Left((reason, _)) => {
                 let capture = self.irreplaceable.lock().expect("there is one thread").take().ok_or(reason)?;
                 let problem = "the call was ended after the server had answered a request that can't be repeated. \
                                `disclose` can make a proof from this error's `capture`";

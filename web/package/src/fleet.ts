@@ -53,9 +53,11 @@ export function withFleet<Options extends FleetOptions, T>(
       isHalted = true;
       cancel(error);
     }
-    const abort = () => halt(signal?.reason);
+    const abort = () => cancel(signal?.reason);
+    // An abort lets the module finish the session of a request that can't be sent again, and a halt doesn't.
+    const ending = cancelled.catch((error: unknown) => (isHalted ? cancelled : error));
     // A call with a bad option ends before the module listens.
-    cancelled.catch(() => {});
+    ending.catch(() => {});
     signal?.addEventListener("abort", abort);
     const turn = new Turn();
     try {
@@ -77,7 +79,7 @@ export function withFleet<Options extends FleetOptions, T>(
         beforeArithmetic: () => turn.beforeArithmetic(),
         closeSpares: () => sockets.spares?.close(),
       };
-      const link = new rust.Link(encode({ configs, notaries, retrySeconds, cacert }), transport, listener, cancelled);
+      const link = new rust.Link(encode({ configs, notaries, retrySeconds, cacert }), transport, listener, ending);
       const beforeFetching = () => Promise.race([cancelled, turn.beforeFetching()]);
       return await work({ link, transport, beforeFetching, halt, counting }, others);
     } finally {

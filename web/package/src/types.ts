@@ -65,8 +65,8 @@ export interface FleetOptions {
   retrySeconds?: number;
   onProgress?: (progress: Progress) => void;
   /**
-   * Aborting closes the connections, and rejects with the signal's reason. But once a request that can't be repeated
-   * has its attested answer, it rejects with a `BlindnotaryError` of the kind `aborted`, which has the `capture`.
+   * Aborting closes the connections, and rejects with the signal's reason. But a request that can't be repeated, and
+   * has left, is first seen through. The call then gives its proof, or a `BlindnotaryError` with the `capture`.
    */
   signal?: AbortSignal;
 }

@@ -619,10 +619,12 @@ test("a large page's proof waits until another call's POST is attested", async (
   assert.deepEqual(events, ["/small", "/order", "/large"]);
 });
 
-test("an abort once a POST has been answered keeps the capture, from which a proof can still be made", async (t) => {
+test("an abort after a POST has left loses nothing, and one during a GET waits for nothing", async (t) => {
+  let controller = new AbortController();
   const tls = { cert: read("bank/chain.pem"), key: read("bank/key.pem") };
-  const site = createTlsServer(tls, (_, response) => {
-    response.setHeader("Content-Type", "application/json").end(JSON.stringify({ name: "Bob" }));
+  const site = createTlsServer(tls, ({ method }, response) => {
+    if (method !== "HEAD") controller.abort("changed my mind");
+    if (method !== "GET") response.setHeader("Content-Type", "application/json").end(JSON.stringify({ name: "Bob" }));
   }).listen(0, "127.0.0.1");
   t.after(() => (site.closeAllConnections(), site.close()));
   await once(site, "listening");
@@ -630,15 +632,13 @@ test("an abort once a POST has been answered keeps the capture, from which a pro
   const shown = { reveal: ["/name"], agree: LAYOUT };
   const options = { ...borrower, ...shown, resolve: { [server]: "127.0.0.1" }, revealQuery: [] };
   const aborted = (body?: string) => {
-    const controller = new AbortController();
-    const onProgress = ({ step }: Package.Progress) => step === "proving" && controller.abort("changed my mind");
+    controller = new AbortController();
     const order = { url: `https://${server}/order`, body };
-    return api.prove(order, { ...options, onProgress, signal: controller.signal }).catch((it: unknown) => it);
+    return api.prove(order, { ...options, signal: controller.signal }).catch((it: unknown) => it);
   };
   assert.equal(await aborted(), "changed my mind");
-  const failure = (await aborted("kind=letter")) as Package.BlindnotaryError;
-  assert.deepEqual([failure.kind, failure.advice], ["aborted", "check_outcome"]);
-  const { view } = await api.disclose(failure.capture!, shown);
+  const { capture } = (await aborted("kind=letter")) as Package.BlindnotaryError | Package.Proved;
+  const { view } = await api.disclose(capture!, shown);
   assert.deepEqual(view.fields, { "/name": "Bob" });
 });
 
