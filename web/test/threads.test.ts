@@ -33,7 +33,7 @@ test("every worker's stack is wiped", { skip }, async () => {
     const { parentPort, workerData } = require("node:worker_threads");
     import(${JSON.stringify(bindings)}).then((rust) => (rust.initSync(workerData), parentPort.postMessage(0), rust.serve()));`;
   const workers: Worker[] = [];
-  /** Places within each stack, which is all but the first and last page of what its worker adds to the memory. */
+  /** Places in each stack. It begins a little before what its worker adds to the memory, and only its end is in use. */
   const places: number[] = [];
   while (workers.length < 3) {
     const start = memory.grow(0) << 16;
@@ -42,7 +42,7 @@ test("every worker's stack is wiped", { skip }, async () => {
     );
     await once(workers.at(-1)!, "message");
     memory.grow(0);
-    for (let at = 1 << 17; at < size - (1 << 17); at += 4096) places.push(start + at);
+    for (let at = 0; at < (3 * size) / 4; at += 4096) places.push(start + at);
   }
   try {
     rust.start_pool(workers.length);
