@@ -97,9 +97,9 @@ pub fn draft<'p>(
         return Ok(None);
     }
 
-    // The first pass finds the fields' spellings, and the rows that don't count.
+    // The first pass finds the fields' spellings, the customers' names, and the rows that don't count.
     let notes = interview.notes.len();
-    let (mut headings, mut barred) = (BTreeSet::new(), Default::default());
+    let (mut headings, mut barred, mut names) = Default::default();
     let mut is_last = false;
     loop {
         let parts = Aligner { interview, marks: &marks, headings: &headings, depth: 0, is_in_row: false }
@@ -111,14 +111,17 @@ pub fn draft<'p>(
             interview,
             marks: &marks,
             customers: &customers,
-            headings: headings.clone(),
+            headings: BTreeSet::clone(&headings),
             barred: [barred, Default::default()],
+            names,
             lists: Default::default(),
             rows: Vec::new(),
             unread: Vec::new(),
         };
         let outline = writer.sequence(&parts, &Place::root())?;
-        let Writer { lists, rows, unread, headings: found, barred: [_, now_barred], .. } = writer;
+        let Writer {
+            lists, rows, unread, headings: found, barred: [_, now_barred], names: now_named, ..
+        } = writer;
         let is_spelling = |it: &Question| matches!(it, Question::Choice { name, .. } if name.ends_with(".like") || name.ends_with(".sign"));
         if interview.questions.iter().any(is_spelling) {
             interview.questions.retain(|it| !matches!(it, Question::Difference(_)));
@@ -143,7 +146,7 @@ pub fn draft<'p>(
         }
         interview.questions.clear();
         interview.notes.truncate(notes);
-        (headings, barred, is_last) = (found, now_barred, true);
+        (headings, barred, names, is_last) = (found, now_barred, now_named, true);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use blindnotary_shape::outline::sample::SECRET;
 use serde_json::Value;
 
 use super::{
@@ -50,14 +51,29 @@ impl<'p> Writer<'_, '_, 'p> {
     fn texts(&mut self, runs: &[Run], attribute: Option<&str>, place: &Place) -> Result<Vec<Text>> {
         let marks = Vec::from_iter(self.marks_at(runs[0], attribute).cloned());
         let (marks, own) = (Vec::from_iter(&marks), written(runs[0], attribute));
-        let text = |run: &Run| Text {
+        // Only the name is freed where every customer has theirs, since the words beside it may differ too.
+        let without_name = |run: &Run| {
+            let mut text = written(*run, attribute).to_owned();
+            text.replace_range(find(self.names.get(&run.page)?, &text).into_iter().next()?, SECRET);
+            Some(text)
+        };
+        let nameless = runs.iter().map(without_name).collect::<Option<Vec<_>>>().filter(|_| marks.is_empty());
+        let text = |(index, run): (usize, &Run)| Text {
             customer: self.customers[run.page],
             at: (run.page, run.at),
-            tokens: wording::with_fields(written(*run, attribute), own, &marks),
+            tokens: wording::with_fields(
+                nameless.as_ref().map_or(written(*run, attribute), |it| &it[index]),
+                own,
+                &marks,
+            ),
         };
-        let mut texts = Vec::from_iter(runs.iter().map(text));
+        let mut texts = Vec::from_iter(runs.iter().enumerate().map(text));
         for Mark { pointer, range, .. } in &marks {
             let values = Vec::from_iter(texts.iter().filter_map(|it| it.value_of(&pointer.name).cloned()));
+            for (text, run) in texts.iter().zip(runs).filter(|_| pointer.kind == Kind::Name) {
+                let name = text.tokens.iter().find(|it| it.form == Form::Field(pointer.name.clone()));
+                self.names.extend(name.map(|it| (run.page, it.written.clone())));
+            }
             let own = String::from_iter(characters(own).iter().map(|it| it.0));
             let [before, after] = [0..range.start, range.end..usize::MAX]
                 .map(|it| String::from_iter(own.chars().take(it.end).skip(it.start)));
@@ -135,16 +151,8 @@ impl<'p> Writer<'_, '_, 'p> {
             variants.push(variant);
         }
         let is_style = attribute.is_some_and(|it| ["class", "style", "type"].contains(&it));
-        let names = self.marks.iter().map(|it| it.pointer).filter(|it| it.kind == Kind::Name);
-        let mut names = Vec::from_iter(names.map(|it| it.text.as_str()));
-        names.extend(
-            self.interview
-                .answers
-                .variants
-                .iter()
-                .filter(|it| *it.1 == Answer::Personal)
-                .map(|it| it.0.as_str()),
-        );
+        let names = self.interview.answers.variants.iter().filter(|it| *it.1 == Answer::Personal);
+        let mut names = Vec::from_iter(names.map(|it| it.0.as_str()));
         names.retain(|name| texts.iter().any(|it| it.at.0 == 0 && !find(name, &it.shown()).is_empty()));
         names.iter().for_each(|name| _ = self.interview.difference(name));
         is_personal |=

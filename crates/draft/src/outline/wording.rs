@@ -35,7 +35,7 @@ impl Text {
     pub fn shown(&self) -> String {
         let show = |token: &Token| match &token.form {
             Form::Field(name) => format!("{{{name}}}"),
-            Form::Secret => "(a secret)".to_owned(),
+            Form::Secret => "…".to_owned(),
             _ => token.plain.clone(),
         };
         self.tokens.iter().map(show).collect()

@@ -31,6 +31,8 @@ pub struct Writer<'i, 'a, 'p> {
     pub headings: BTreeSet<(usize, usize)>,
     /// The rows and sections that an earlier pass has found not to count, and those that this one finds, with their ends.
     pub barred: [BTreeMap<(usize, usize), usize>; 2],
+    /// Each page's spelling of its customer's name, once that has been found.
+    pub names: BTreeMap<usize, String>,
     /// The request's `lists`.
     pub lists: Map<String, Value>,
     /// What each row with fields says, after its page's index.

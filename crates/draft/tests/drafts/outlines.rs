@@ -347,6 +347,22 @@ fn a_name_a_greeting_the_time_and_a_list_of_payments_may_vary() {
 }
 
 #[test]
+fn the_words_beside_a_repeated_name_are_not_freed_with_it() {
+    let of = |name: &str, kind: &str, sum: &str| {
+        page(&format!("<h1>{name}</h1><h2>The {kind} of {name}</h2><p>{sum}</p>"))
+    };
+    let samples =
+        [of("Ann", "savings", "$6,000.50"), of("Bob", "loans", "$1.00"), of("Cy", "savings", "$2.00")];
+    let said = format!("{FUNDS}; name holder=Ann; set holder.where=1");
+    assert_eq!(drafted(&samples, &said).asked(), ["The savings of …", "The loans of …"]);
+    drafted(&samples, &format!("{said}; harmless savings; harmless loans")).changes(&[&of(
+        "Eve",
+        "debts",
+        "$9,000.00",
+    )]);
+}
+
+#[test]
 fn income_takes_different_rows_of_the_kind_that_was_pointed_at() {
     let samples = [
         table("t01|12/19/2026 9:30|Salary|$2,500.00;t02|12/20/2026 11:02|Grocer|-$4.00"),
