@@ -254,8 +254,9 @@ async fn a_notary_whose_clock_is_days_off_is_asked_once() {
 async fn a_notary_that_loses_the_log_says_so_and_a_get_moves_to_one_that_has_it() {
     let mut stage = Stage::new(2, &[]);
     let network = stage.insert_network();
-    let request = blindnotary_client::Request::new(&stage.bank.url("/api/accounts?delay_ms=4000")).unwrap();
-    let request = request.header("Cookie", &stage.login.cookie).unwrap();
+    let request = blindnotary_client::Request::new(&stage.bank.url("/api/accounts?delay_ms=8000")).unwrap();
+    let request =
+        request.header("Cookie", &stage.login.cookie).unwrap().secrets(blindnotary_client::Secrets::Random);
     let (client, shown) = (stage.client(), crate::rig::whole_body());
     let cut = async {
         until("the request", async || !stage.bank.exchanges().is_empty()).await;
