@@ -278,6 +278,11 @@ test("a borrower sees each edit before sharing, and an officer's one press decid
   const edit = /has "⚓ Harbor Savings" in place of "Harbor Bank"/i;
   assert.match(await see(flow, "isn't quite as Ledgerlight expects"), edit);
   await look(flow, "review-with-edit", 520);
+  await flow.setViewport({ width: 360, height: 553 });
+  const [edits, buttons] = await Promise.all(
+    [".extras", ".actions"].map(async (it) => (await flow.$(it))!.boundingBox()),
+  );
+  assert.ok(edits!.y + edits!.height <= buttons!.y, "Share comes before an edit");
   await share();
   await see(page, "We have your details.");
 
