@@ -32,9 +32,12 @@ Under [closed JSON](closed-json.md) and [outlines](outlines.md), most early borr
 
 **A report has `changes` beside `ignored`.** Putting a sentence into `ignored` was the first try. It broke programs that pass that list to `Amendment::sign`, and had no room for a server's key.
 
+**The buttons of a review don't stick to the window's edge if it has changes.** A screenshot at a phone's size showed Share lying over the only edit, while every test that read the page's text passed.
+
 ## Not done
 
 - The command and the service keep no proofs, so their caller verifies waiting ones again.
 - `template revise` writes `{value}` for a text or a number, which in a template also takes `true`, `false` and `null`. It says so before it asks.
 - The Python and Kotlin packages list changes and take amendments, but sign none.
+- Listing accepted edits applies each to its outline anew. That was never timed with many edits of a large outline.
 - Nobody who didn't write this has tried to get a harmful edit accepted.

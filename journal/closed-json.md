@@ -37,6 +37,5 @@ A wrong guess: changes could be applied in the order of their names. One row wit
 ## Not done
 
 - CSV, words anywhere in a memo, and texts as inputs.
-- The demo and the example still have templates of version 3.
 - The share of honest customers who get `changed` has been measured on no real application.
 - A key that is new in many sorts takes several of the 32 changes.
