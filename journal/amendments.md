@@ -34,6 +34,8 @@ Under [closed JSON](closed-json.md) and [outlines](outlines.md), most early borr
 
 **The buttons of a review don't stick to the window's edge if it has changes.** A screenshot at a phone's size showed Share lying over the only edit, while every test that read the page's text passed.
 
+Eight guards were broken on purpose in one build, and each test in `proof/src/tests/shaped/amendments.rs` then failed. Against nginx, a bank that gained `Via` and one that renewed a wildcard certificate each gave a valid proof after one amendment.
+
 ## Not done
 
 - The command and the service keep no proofs, so their caller verifies waiting ones again.
