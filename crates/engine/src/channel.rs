@@ -50,13 +50,6 @@ impl Unsent {
     }
 }
 
-fn frame(lane: u16, payload: &[u8]) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(HEADROOM + size_of_val(&lane) + payload.len());
-    frame.extend(lane.to_be_bytes());
-    frame.extend_from_slice(payload);
-    frame
-}
-
 /// One party's end of the traffic.
 pub struct Channel {
     outbox: Vec<u8>,
@@ -76,8 +69,6 @@ pub struct Channel {
     pace: Pace,
     /// Bulk that this flight carries whatever the pace.
     granted: usize,
-    /// Whether every parcel leaves at once, and messages overtake it.
-    is_continuous: bool,
 }
 
 impl Channel {
@@ -96,7 +87,6 @@ impl Channel {
             spoke: false,
             pace,
             granted: 0,
-            is_continuous: false,
         }
     }
 
@@ -118,12 +108,6 @@ impl Channel {
         self.send_bulk(link, Pace { early: size, late: size }).await?;
         self.granted = size - self.flight;
         Ok(())
-    }
-
-    /// Hands the link every parcel as soon as a flight leaves, for messages to overtake. That keeps a far path's window
-    /// growing, but on a near one each message waits behind a full buffer.
-    pub fn continuous(self) -> Self {
-        Self { is_continuous: true, ..self }
     }
 
     /// Changes the sizes to which flights are topped up.
@@ -298,11 +282,6 @@ impl Channel {
 
     /// Sends from the first parcels until the flight has the size that `pace` gives the next one.
     async fn send_bulk(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
-        while let Some(parcel) = self.unsent.pop_front_if(|_| self.is_continuous) {
-            for payload in parcel.bytes.chunks(MAX_PAYLOAD) {
-                link.send_behind(frame(parcel.lane, payload)).await?;
-            }
-        }
         while let Some(size) =
             self.unsent.front().map(|next| if next.is_early { pace.early } else { pace.late })
             && let Some(mut parcel) = self.unsent.pop_front_if(|_| self.flight < size)
@@ -320,7 +299,10 @@ impl Channel {
 
     async fn transmit(&mut self, link: &mut impl Link, lane: u16, bytes: &[u8]) -> Result<(), Error> {
         for payload in bytes.chunks(MAX_PAYLOAD) {
-            link.send(frame(lane, payload)).await?;
+            let mut frame = Vec::with_capacity(HEADROOM + size_of_val(&lane) + payload.len());
+            frame.extend(lane.to_be_bytes());
+            frame.extend_from_slice(payload);
+            link.send(frame).await?;
         }
         self.flight += bytes.len();
         self.spoke |= !bytes.is_empty();

@@ -33,7 +33,6 @@ pub(crate) fn channel(role: Role, plan: Plan) -> Channel {
     let upload = 6144 + 3 * plan.request_capacity();
     match role {
         Role::Borrower => Channel::new(bytes * 3 / 2, Pace { early: upload, late: upload }),
-        Role::Notary if plan.is_chained() => Channel::new(bytes / 6, plan.pace()).continuous(),
         Role::Notary => Channel::new(bytes / 6, plan.pace()),
     }
 }
