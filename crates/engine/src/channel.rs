@@ -31,6 +31,15 @@ pub struct Pace {
     pub early: usize,
     /// With the others, which later round trips can carry too.
     pub late: usize,
+    /// With any, in a set-up's flights whose answer is already on its way, or mostly upload.
+    pub brief: usize,
+}
+
+impl Pace {
+    /// One size for every flight.
+    pub fn even(size: usize) -> Self {
+        Self { early: size, late: size, brief: size }
+    }
 }
 
 struct Unsent {
@@ -105,7 +114,7 @@ impl Channel {
     pub(super) async fn spend(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.flush(link).await?;
         let size = self.flight + self.granted;
-        self.send_bulk(link, Pace { early: size, late: size }).await?;
+        self.send_bulk(link, Pace::even(size)).await?;
         self.granted = size - self.flight;
         Ok(())
     }
@@ -131,10 +140,9 @@ impl Channel {
         self.end_flight_at(link, self.pace).await
     }
 
-    /// Ends a turn after which the other party's next message is already on its way. A whole slice would delay
-    /// the answer to that.
-    pub(crate) async fn end_brief_flight(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        self.end_flight_at(link, Pace { early: self.pace.early / 4, late: self.pace.late / 4 }).await
+    /// Ends a turn at the [brief pace](Pace::brief). A whole slice would delay this party's next message.
+    pub async fn end_brief_flight(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.end_flight_at(link, Pace::even(self.pace.brief)).await
     }
 
     /// Whether a message has arrived that has yet to be received.
@@ -253,7 +261,7 @@ impl Channel {
     /// Sends the queued messages and every posted parcel.
     pub async fn deliver_all(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.flush(link).await?;
-        self.send_bulk(link, Pace { early: usize::MAX, late: usize::MAX }).await
+        self.send_bulk(link, Pace::even(usize::MAX)).await
     }
 
     /// Sends every posted parcel and waits for every expected one.

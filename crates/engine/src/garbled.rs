@@ -102,8 +102,13 @@ impl Keyed {
 }
 
 impl Party {
-    /// Garbles a circuit ahead of its inputs, under an offset of its own.
-    pub fn garble(&mut self, circuit: &'static Circuit) -> Garbled {
+    /// Garbles a circuit ahead of its inputs, under an offset of its own. The first one's tables start to travel while
+    /// the next is garbled.
+    pub async fn garble(
+        &mut self,
+        link: &mut impl Link,
+        circuit: &'static Circuit,
+    ) -> Result<Garbled, Error> {
         let keyed = Keyed { circuit, keys: ["garbling", "colours"].map(|it| to_element(&self.hasher(it))) };
         let side = match self.role {
             Role::Notary => {
@@ -117,7 +122,8 @@ impl Party {
                 Side::Evaluator { tables: self.channel.expect(gate::tables_len(circuit.ands())) }
             }
         };
-        Garbled { keyed, side }
+        self.channel.end_brief_flight(link).await?;
+        Ok(Garbled { keyed, side })
     }
 }
 

@@ -10,6 +10,8 @@ use crate::plan::Plan;
 
 /// What both parties compute for each round trip, with the other waiting.
 const TURNAROUND: Duration = Duration::from_millis(8);
+/// About what TCP sends in its first four round trips. A far session's trees would wait behind any more.
+const FAR_OPENING: usize = 256 << 10;
 
 /// The way from a notary to a borrower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,13 +87,19 @@ impl Plan {
         let Flights { keys, cipher, .. } = self.flights();
         let each = |Leg { trips, bytes }| bytes / trips as usize;
         let evenly = each(Leg { trips: keys.trips + cipher.trips, bytes: keys.bytes + cipher.bytes });
-        Pace { early: each(keys).max(evenly), late: each(cipher).min(evenly) }
+        let late = each(cipher).min(evenly);
+        if self.is_chained() {
+            // A far path has room for more than an even share, but not before TCP's window has opened.
+            return Pace { early: each(Leg { trips: keys.trips - 1, ..keys }), late, brief: FAR_OPENING };
+        }
+        // The set-up has three flights in the time of one round trip, while the borrower uploads.
+        let early = each(Leg { trips: keys.trips + 2, ..keys }).max(evenly);
+        Pace { early, late, brief: early * 2 / 3 }
     }
 
     /// The notary's pace once the set-up's bulk has gone. All that is left is the key schedule's linear test, which
     /// doesn't grow with the request.
     pub(crate) fn settled_pace(self) -> Pace {
-        let late = Self::new(self.mode(), 0).map_or(0, |least| least.cost().traffic / 42);
-        Pace { early: late, late }
+        Pace::even(Self::new(self.mode(), 0).map_or(0, |least| least.cost().traffic / 42))
     }
 }

@@ -21,7 +21,7 @@ use crate::{v12, v13};
 pub(crate) fn demand(plan: Plan) -> Demand {
     let mode = plan.mode();
     let for_schedule = match mode.suite.version() {
-        Version::Tls12 => v12::Schedule::demand(mode),
+        Version::Tls12 => v12::demand(mode),
         Version::Tls13 => v13::Schedule::demand(plan),
     };
     KeyShare::demand(mode.group) + for_schedule + Records::demand(plan)
@@ -32,14 +32,9 @@ pub(crate) fn channel(role: Role, plan: Plan) -> Channel {
     let bytes = plan.cost().traffic;
     let upload = 6144 + 3 * plan.request_capacity();
     match role {
-        Role::Borrower => Channel::new(bytes * 3 / 2, Pace { early: upload, late: upload }),
+        Role::Borrower => Channel::new(bytes * 3 / 2, Pace::even(upload)),
         Role::Notary => Channel::new(bytes / 6, plan.pace()),
     }
-}
-
-enum Schedule {
-    Tls12(Box<v12::Schedule>),
-    Tls13(Box<v13::Schedule>),
 }
 
 /// A session whose set-up is under way.
@@ -48,7 +43,8 @@ pub(crate) struct Preparing {
     session: SessionId,
     context: [u8; 32],
     plan: Plan,
-    schedule: Schedule,
+    /// The key schedule's circuits, in order.
+    garbled: Vec<Garbled>,
 }
 
 /// A session that is ready for the server's hello.
@@ -57,7 +53,8 @@ pub(crate) struct SetUp {
     pub session: SessionId,
     pub plan: Plan,
     key_share: KeyShare,
-    schedule: Schedule,
+    /// The key schedule's circuits, in order.
+    garbled: Vec<Garbled>,
     records: PendingRecords,
 }
 
@@ -77,17 +74,19 @@ impl Preparing {
         let demand = demand(plan);
         // Every nested future keeps room for each state that it owns, so the states must be small.
         let mut connecting = Box::new(Connecting::new(link, channel, context, start, demand).await?);
-        let party = &mut connecting.party;
-        let schedule = match mode.suite.version() {
-            Version::Tls12 => Schedule::Tls12(v12::Schedule::prepare(party, mode).into()),
-            Version::Tls13 => Schedule::Tls13(v13::Schedule::prepare(party, plan).into()),
+        let circuits = match mode.suite.version() {
+            Version::Tls12 => v12::circuits(mode).to_vec(),
+            Version::Tls13 => v13::circuits(mode.group, plan.is_chained()),
         };
-        party.channel.end_flight(link).await?;
-        Ok(Self { connecting, session, context, plan, schedule })
+        let mut garbled = Vec::new();
+        for circuit in circuits {
+            garbled.push(connecting.party.garble(link, circuit).await?);
+        }
+        Ok(Self { connecting, session, context, plan, garbled })
     }
 
     pub async fn finish(self, link: &mut impl Link) -> Result<SetUp, Error> {
-        let Self { connecting, session, context, plan, schedule } = self;
+        let Self { connecting, session, context, plan, garbled } = self;
         let mut engine = Box::new(connecting.finish(link).await?);
         if !plan.folds() {
             engine.close_supply();
@@ -100,8 +99,8 @@ impl Preparing {
             records = records.start(&mut engine, link).await?;
             engine.respond(link).await?;
         }
-        engine.party.channel.end_flight(link).await?;
-        Ok(SetUp { engine, session, plan, key_share, schedule, records })
+        engine.party.channel.end_brief_flight(link).await?;
+        Ok(SetUp { engine, session, plan, key_share, garbled, records })
     }
 }
 
@@ -117,7 +116,7 @@ impl SetUp {
 
     /// Moves all the set-up's bulk now, which would otherwise share the handshake's flights.
     pub async fn settle(self, link: &mut impl Link) -> Result<Self, Error> {
-        let Self { mut engine, session, plan, key_share, mut schedule, records } = self;
+        let Self { mut engine, session, plan, key_share, mut garbled, records } = self;
         let (key_share, records) = key_share.settle(&mut engine, link, records).await?;
         let mut records = records.finish(&mut engine, link).await?;
         if plan.folds() {
@@ -126,10 +125,6 @@ impl SetUp {
         engine.party.channel.settle(link).await?;
         records.cipher.complete(&mut engine, link).await?;
         records.cipher.rest();
-        let garbled = match &mut schedule {
-            Schedule::Tls12(schedule) => &mut schedule.garbled,
-            Schedule::Tls13(schedule) => schedule.garbled.as_mut_slice(),
-        };
         garbled.iter_mut().for_each(Garbled::rest);
         engine.rest();
         if engine.party.role() == Role::Notary {
@@ -138,7 +133,7 @@ impl SetUp {
         } else {
             engine.party.channel.recv(link, 1).await?;
         }
-        Ok(Self { engine, session, plan, key_share, schedule, records: PendingRecords::Finished(records) })
+        Ok(Self { engine, session, plan, key_share, garbled, records: PendingRecords::Finished(records) })
     }
 
     /// Runs the key schedule as far as `greeting` allows.
@@ -149,29 +144,29 @@ impl SetUp {
         random_salt: [u8; 32],
         greeting: Greeting,
     ) -> Result<Greeted, Error> {
-        let Self { mut engine, session, plan, key_share, schedule, records } = self;
+        let Self { mut engine, session, plan, key_share, garbled, records } = self;
         let server_point = match &greeting {
             Greeting::Tls12 { exchange, .. } => &exchange.server_point,
             Greeting::Tls13 { server_point, .. } => server_point,
         };
         let (shares, records) = key_share.convert(&mut engine, link, &half, server_point, records).await?;
         let records = Box::new(records.commit_powers(&mut engine, link).await?);
-        match (schedule, greeting) {
-            (Schedule::Tls12(schedule), Greeting::Tls12 { exchange, request_len }) => {
-                let derived = schedule.run(&mut engine, link, shares, &exchange).await?;
+        match greeting {
+            Greeting::Tls12 { exchange, request_len } => {
+                let derived = v12::derive(&mut engine, link, garbled, shares, &exchange).await?;
                 let keying = Keying { engine, session, plan, random_salt, half, records };
                 let unchecked =
                     keying.encrypt(link, KeyExchange::Tls12(exchange), derived, request_len).await?;
                 Ok(Greeted::Tls12(unchecked.into()))
             }
-            (Schedule::Tls13(schedule), Greeting::Tls13 { server_point, hello_hash }) => {
+            Greeting::Tls13 { server_point, hello_hash } => {
+                let schedule = v13::Schedule::new(plan, garbled);
                 let (secrets, schedule) = schedule.start(&mut engine, link, shares, &hello_hash).await?;
                 let keying = Keying { engine, session, plan, random_salt, half, records };
                 Ok(Greeted::Tls13(
                     AwaitingFlight { keying, plan, schedule, server_point, hello_hash, secrets }.into(),
                 ))
             }
-            _ => unreachable!("a greeting is of the plan's version"),
         }
     }
 }

@@ -7,4 +7,4 @@ use crate::{Mode, v12};
 
 /// Each builds something now that a first session in the usual mode would build with its peer waiting.
 pub const WARM_UPS: [fn(); 3] =
-    [|| _ = v12::Schedule::demand(Mode::default()), silent::build_code, Cipher::build_tables];
+    [|| _ = v12::demand(Mode::default()), silent::build_code, Cipher::build_tables];

@@ -13,7 +13,7 @@ mod tests;
 use std::iter::repeat_n;
 
 use blindnotary_engine::circuit::{Circuit, Hash};
-use blindnotary_engine::{Demand, Engine, Garbled, Party, Role, Wires};
+use blindnotary_engine::{Demand, Engine, Garbled, Role, Wires};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::v12::{Exchange, finished_message};
 use blindnotary_tls::{Iv, Mode, Version};
@@ -28,62 +28,54 @@ const KEY_BLOCK_SEED_LEN: usize = 13 + 64;
 /// "client finished", which the handshake's hash follows.
 const FINISHED_LABEL_LEN: usize = 15;
 
-/// The garbled circuits, made ahead of the handshake.
-pub(crate) struct Schedule {
-    hash: Hash,
-    pub garbled: [Garbled; 3],
-}
-
 pub(crate) fn circuits(mode: Mode) -> [&'static Circuit; 3] {
     let hash = hash_of(mode.suite);
     [circuits::pre_master(hash, mode.group), circuits::master(hash), circuits::write_keys(hash)]
 }
 
-impl Schedule {
-    pub fn demand(mode: Mode) -> Demand {
-        let hash = hash_of(mode.suite);
-        let len = hash.digest_len();
-        let [under_pre_master, under_master] = match hash {
-            Hash::Sha256 => [3, 5],
-            Hash::Sha384 => [1, 4],
-        };
-        circuits(mode).into_iter().map(Demand::garbled).sum::<Demand>()
-            + Demand::of(Role::Borrower, 8 * len)
-            + repeat_n(proof_demand(hash, len + KEY_BLOCK_SEED_LEN), key_blocks(hash)).sum()
-            + proof_demand(hash, len + FINISHED_LABEL_LEN + len)
-            + SplitMac::demand(hash, 1, under_pre_master)
-            + SplitMac::demand(hash, key_blocks(hash), under_master)
-    }
+/// What the schedule needs of the engine.
+pub(crate) fn demand(mode: Mode) -> Demand {
+    let hash = hash_of(mode.suite);
+    let len = hash.digest_len();
+    let [under_pre_master, under_master] = match hash {
+        Hash::Sha256 => [3, 5],
+        Hash::Sha384 => [1, 4],
+    };
+    circuits(mode).into_iter().map(Demand::garbled).sum::<Demand>()
+        + Demand::of(Role::Borrower, 8 * len)
+        + repeat_n(proof_demand(hash, len + KEY_BLOCK_SEED_LEN), key_blocks(hash)).sum()
+        + proof_demand(hash, len + FINISHED_LABEL_LEN + len)
+        + SplitMac::demand(hash, 1, under_pre_master)
+        + SplitMac::demand(hash, key_blocks(hash), under_master)
+}
 
-    pub fn prepare(party: &mut Party, mode: Mode) -> Self {
-        Self { hash: hash_of(mode.suite), garbled: circuits(mode).map(|circuit| party.garble(circuit)) }
-    }
+/// Runs the schedule from the shares of the pre-master secret, and its [`circuits`], garbled.
+pub(crate) async fn derive(
+    engine: &mut Engine,
+    link: &mut impl Link,
+    garbled: Vec<Garbled>,
+    shares: Wires,
+    exchange: &Exchange,
+) -> Result<Derived, Error> {
+    let hash = hash_of(exchange.suite);
+    let Ok([pre_master, master, write_keys]) = <[_; 3]>::try_from(garbled) else {
+        unreachable!("there are three")
+    };
+    let mut mac = SplitMac::new(engine, link, hash, pre_master, shares).await?;
 
-    /// Runs the schedule from the shares of the pre-master secret.
-    pub async fn run(
-        self,
-        engine: &mut Engine,
-        link: &mut impl Link,
-        shares: Wires,
-        exchange: &Exchange,
-    ) -> Result<Derived, Error> {
-        let Self { hash, garbled: [pre_master, master, write_keys] } = self;
-        let mut mac = SplitMac::new(engine, link, hash, pre_master, shares).await?;
-
-        let seed = exchange.master_seed();
-        let a1 = mac.public(engine, link, &seed).await?;
-        let inner = mac.commit(engine, link, &[&a1[..], &seed].concat()).await?;
-        let first_block = mac.hide(engine, link, inner).await?;
-        let mut rest = Vec::new();
-        if hash.digest_len() < MASTER_LEN {
-            let a2 = mac.public(engine, link, &a1).await?;
-            rest = mac.public(engine, link, &[&a2[..], &seed].concat()).await?;
-            rest.truncate(MASTER_LEN - hash.digest_len());
-        }
-        let inputs = Wires::concat(&[mac.outer(), first_block.wires(), &engine.public(&rest)]);
-        let mac = SplitMac::new(engine, link, hash, master, inputs).await?;
-        expand(engine, link, mac, write_keys, exchange).await
+    let seed = exchange.master_seed();
+    let a1 = mac.public(engine, link, &seed).await?;
+    let inner = mac.commit(engine, link, &[&a1[..], &seed].concat()).await?;
+    let first_block = mac.hide(engine, link, inner).await?;
+    let mut rest = Vec::new();
+    if hash.digest_len() < MASTER_LEN {
+        let a2 = mac.public(engine, link, &a1).await?;
+        rest = mac.public(engine, link, &[&a2[..], &seed].concat()).await?;
+        rest.truncate(MASTER_LEN - hash.digest_len());
     }
+    let inputs = Wires::concat(&[mac.outer(), first_block.wires(), &engine.public(&rest)]);
+    let mac = SplitMac::new(engine, link, hash, master, inputs).await?;
+    expand(engine, link, mac, write_keys, exchange).await
 }
 
 /// The key block and the client's Finished, which share their round trips.

@@ -13,7 +13,7 @@ mod tests;
 use std::iter::repeat_n;
 
 use blindnotary_engine::circuit::Circuit;
-use blindnotary_engine::{Demand, Engine, Garbled, Owned, Party, Role, Wires};
+use blindnotary_engine::{Demand, Engine, Garbled, Owned, Role, Wires};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::v13::{HandshakeSecrets, Info};
 use blindnotary_tls::{Group, Iv, Version};
@@ -30,7 +30,7 @@ const KEY_LEN: usize = 16;
 pub(crate) struct Schedule {
     is_chained: bool,
     /// Those that have yet to be evaluated.
-    pub garbled: std::vec::IntoIter<Garbled>,
+    garbled: std::vec::IntoIter<Garbled>,
 }
 
 /// The schedule while the borrower reads the server's flight.
@@ -46,7 +46,7 @@ struct States {
     outer: Wires,
 }
 
-fn circuits(group: Group, is_chained: bool) -> Vec<&'static Circuit> {
+pub(crate) fn circuits(group: Group, is_chained: bool) -> Vec<&'static Circuit> {
     let first = circuits::handshake_secret(group, is_chained);
     if is_chained {
         vec![first, &NEXT_SECRET, &CLIENT_TRAFFIC_AND_KEY]
@@ -70,9 +70,8 @@ impl Schedule {
             + Demand::deferred(&SERVER_KEY)
     }
 
-    pub fn prepare(party: &mut Party, plan: Plan) -> Self {
-        let circuits = circuits(plan.mode().group, plan.is_chained());
-        let garbled: Vec<Garbled> = circuits.into_iter().map(|circuit| party.garble(circuit)).collect();
+    /// From the plan's [`circuits`], garbled.
+    pub fn new(plan: Plan, garbled: Vec<Garbled>) -> Self {
         Self { is_chained: plan.is_chained(), garbled: garbled.into_iter() }
     }
 
