@@ -114,7 +114,8 @@ impl Draft {
         let mut file = file::parse(text)?;
         if !file::has_shapes(&file) {
             return Err(Error(
-                "only versions 3 and 4 can be drafted, so run `template upgrade` first".to_owned(),
+                "`version` must be the number 3 or 4. For an earlier one, run `template upgrade` first"
+                    .to_owned(),
             ));
         }
         file["version"] = 4.into();

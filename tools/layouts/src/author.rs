@@ -325,7 +325,9 @@ impl<'a> Author<'a> {
                 })
             }
             Some("later") => true,
-            Some("unread") => rows.iter().all(|row| entry(row).is_none_or(|it| it.kind < 2)),
+            Some("unread") => {
+                rows.iter().all(|row| row.starts_with("Total") || entry(row).is_none_or(|it| it.kind < 2))
+            }
             _ => false,
         }
     }

@@ -10,7 +10,7 @@ const WIDTH: usize = 110;
 pub enum Standing {
     Counts,
     Uncounted,
-    /// The samples have it only in rows that something else keeps from counting, and so may a borrower.
+    /// The samples have it in just the rows that another variant keeps from counting. Any other row with it is an edit.
     Unknown,
 }
 

@@ -10,7 +10,7 @@ use super::{
     difference::{Answer, Scope, Variant, name},
     forms::{self, Forms, Standing},
     run::Run,
-    token::{Form, Token, characters, plain, token, tokens},
+    token::{Form, Token, characters, token, tokens},
     wording::{self, Figures, Text, customers, grouped},
     write::{Place, Writer},
 };
@@ -248,13 +248,10 @@ impl<'p> Writer<'_, '_, 'p> {
     fn note_unread(&mut self, texts: &[Text], place: &Place) {
         let amounts =
             texts.iter().filter(|it| place.scope != Scope::Row && it.tokens.iter().any(Token::is_amount));
-        let shown = |text: &Text| match place.row_at(text.at).filter(|_| place.scope == Scope::Page) {
-            Some(row) => row.read(),
-            None => format!(
-                "{} ({})",
-                plain(&text.shown()),
-                place.path.rsplit(" > ").take(3).collect::<Vec<_>>().join(" < ")
-            ),
+        let shown = |text: &Text| {
+            let row = place.row_at(text.at).filter(|_| place.scope == Scope::Page);
+            let around = row.or(place.around.iter().copied().find(|it| it.has(text.at))).map(Run::read);
+            around.filter(|it| shortened(it) == *it).unwrap_or_else(|| text.shown())
         };
         self.unread.extend(amounts.map(shown));
     }

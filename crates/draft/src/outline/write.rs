@@ -10,7 +10,7 @@ use super::{
     align::{Group, Part},
     difference::{Answer, Scope, Variant, name},
     forms::{self, Forms, Standing},
-    run::{Run, attribute},
+    run::{Run, attribute, texts},
     wording::grouped,
 };
 use crate::{
@@ -29,8 +29,8 @@ pub struct Writer<'i, 'a, 'p> {
     pub customers: &'i [usize],
     /// The rows after which no others count, each as a page's index and an offset. Answers add to them.
     pub headings: BTreeSet<(usize, usize)>,
-    /// The rows and sections that an earlier pass has found not to count, and those that this one finds, with their ends.
-    pub barred: [BTreeMap<(usize, usize), usize>; 2],
+    /// For each uncounted variant, where its rows or sections start: as an earlier pass has found, and as this one does.
+    pub barred: [BTreeSet<BTreeSet<(usize, usize)>>; 2],
     /// Each page's spelling of its customer's name, once that has been found.
     pub names: BTreeMap<usize, String>,
     /// The request's `lists`.
@@ -48,6 +48,8 @@ pub struct Place<'r, 'n> {
     pub scope: Scope,
     /// The rows of the innermost list around it.
     pub rows: &'r [Run<'n>],
+    /// The innermost elements around it that have several texts.
+    pub around: &'r [Run<'n>],
     /// Whether a limit needs every row that counts.
     pub takes_all: bool,
     /// Whether a page may lack it, or have it twice.
@@ -61,7 +63,16 @@ pub struct Place<'r, 'n> {
 impl<'n> Place<'_, 'n> {
     pub fn root() -> Self {
         let (path, scope) = ("page".to_owned(), Scope::Page);
-        Self { path, scope, rows: &[], takes_all: false, is_in_group: false, is_personal: false, shown: None }
+        Self {
+            path,
+            scope,
+            rows: &[],
+            around: &[],
+            takes_all: false,
+            is_in_group: false,
+            is_personal: false,
+            shown: None,
+        }
     }
 
     pub fn step(&self, step: &str) -> Self {
@@ -116,7 +127,9 @@ impl Writer<'_, '_, '_> {
             Part::Element(runs, content) => {
                 let start = self.start_tag(runs, place)?;
                 let end = Forms::constant(runs[0].nodes[0].end.as_deref().unwrap_or_default());
-                Ok(Forms::joined(&[start, self.sequence(content, place)?, end], forms::element))
+                let around = if texts(runs[0].nodes).len() > 1 { runs } else { place.around };
+                let content = self.sequence(content, &Place { around, ..place.clone() })?;
+                Ok(Forms::joined(&[start, content, end], forms::element))
             }
             Part::Choice(parts, branches) => self.choice(parts, branches, place),
             Part::Rows(kinds) if self.marks_in(kinds[0].runs[0]).next().is_some() => {
@@ -242,23 +255,24 @@ impl Writer<'_, '_, '_> {
     ) -> Standing {
         let was_shown = place.shown.is_some_and(|run| places.iter().any(|&at| run.has(at)));
         variant.is_open = answer.is_none() && (variant.lacks_field || !is_usual && !was_shown);
-        let is_barred = |&(page, at): &(usize, usize)| {
-            self.barred[0].range((page, 0)..=(page, at)).any(|(_, &end)| at < end)
+        let rows = places.iter().filter_map(|&at| place.row_at(at)).filter(|_| place.scope != Scope::Page);
+        let rows = BTreeSet::from_iter(rows.map(|row| (row.page, row.at)));
+        // A variant that goes with an uncounted one says the same, as a row's class does.
+        let is_implied = match variant.lacks_field {
+            true => {
+                !rows.is_empty() && rows.iter().all(|row| self.barred[0].iter().any(|it| it.contains(row)))
+            }
+            false => self.barred[0].contains(&rows),
         };
-        let is_banks = variant.customers > 1 || !variant.text.contains(char::is_alphabetic);
-        if variant.is_open && is_banks && places.iter().all(is_barred) {
+        if variant.is_open && is_implied && variant.customers > 1 {
             variant.is_open = false;
-            return Standing::Unknown;
+            return if variant.lacks_field { Standing::Uncounted } else { Standing::Unknown };
         }
-        let rows = Vec::from_iter(
-            places.iter().filter_map(|&at| place.row_at(at)).filter(|_| place.scope != Scope::Page),
-        );
         if answer == Some(Answer::Later) && place.scope == Scope::Row {
-            self.headings.extend(rows.iter().map(|row| (row.page, row.at)));
+            self.headings.extend(&rows);
         }
         if matches!(answer, Some(Answer::Uncounted | Answer::Later)) {
-            self.barred[1]
-                .extend(rows.iter().filter_map(|row| Some(((row.page, row.at), row.nodes.last()?.span.end))));
+            self.barred[1].extend(Some(rows).filter(|it| !it.is_empty()));
             return Standing::Uncounted;
         }
         if variant.lacks_field { Standing::Uncounted } else { Standing::Counts }

@@ -113,7 +113,7 @@ fn an_answer_that_names_nothing_or_refuses_the_row_pointed_at_is_an_error() {
 }
 
 #[test]
-fn what_only_uncounted_rows_have_needs_no_answer_and_makes_another_row_changed() {
+fn what_goes_with_an_uncounted_text_needs_no_answer_and_makes_another_row_changed() {
     let samples = [
         table("4417|Checking|Open|$6,000.50;5120|Loan|Due|€900.00"),
         table("7733|Checking|Open|$12.00;8102|Checking|Open|$1.00;9916|Loan|Due|€70.00"),
@@ -123,6 +123,11 @@ fn what_only_uncounted_rows_have_needs_no_answer_and_makes_another_row_changed()
     outcome
         .judge(&[&table("1|Loan|Due|€1.00;2|Checking|Open|$9,000.00")], &[&table("1|Loan|Open|$9,000.00")]);
     outcome.changes(&[&table("1|Checking|Due|$9,000.00")]);
+
+    // Only some loans have this word, so it says nothing of the kind.
+    let samples =
+        samples.map(|it| it.replace("</table>", &format!("{}</table>", rows("1234|Loan|Joint|€5.00"))));
+    assert_eq!(drafted(&samples, &format!("{FUNDS}; uncounted Loan")).asked(), ["Due", "Joint"]);
 }
 
 #[test]

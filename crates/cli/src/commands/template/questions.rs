@@ -44,7 +44,7 @@ pub fn for_script(questions: &[Question]) -> String {
         Vec::from_iter(places(questions).map(|it| differences::describe(it, |_, it| it.name.clone())));
     if !places.is_empty() {
         let how = "Answer with --harmless, --personal, --uncounted and --later, which take NAME,NAME. One personal text \
-                   settles its whole place, and one uncounted text the rest of its rows.";
+                   settles its whole place, and one uncounted text the others that go with it.";
         paragraphs.push(format!("{}\n\n{}\n\n{how}", differences::MEANINGS, places.join("\n")));
     }
     let (values, texts) = (values(questions), texts(questions));
