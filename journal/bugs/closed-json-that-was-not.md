@@ -18,6 +18,7 @@ A model that wrote none of [closed JSON](../closed-json.md) drafted templates fo
 | In version 3, an object as a cursor that isn't proved | Valid with no flag | It was free, and not counted as open | The template is open |
 | `"lien": null` on the first pages, a number on one later page, and then a lien on any page | Valid | Whatever sort a later page needed was allowed without a word, and so was a new key's object under `--free rest` | The question `NAME.later` |
 | `"summary": {"loans": []}`, an amendment for `null` or for its absence, and then `"summary": {}` | Valid | A key's mark had to come an exact number of times, so an object that might not come lost all its marks. So did one in `{or}` | `changed`. Such marks may come less often, and each must still follow its object's `{` |
+| `--hold accounts.void --free rest`, to keep out rows with that key, a sample with only such rows, and then a void row | Valid | The key came up again as one of a later page, under its bare name, which `rest` freed. A generated bank showed it | A held key is never freed there |
 
 ## Open
 

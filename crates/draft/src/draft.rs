@@ -354,7 +354,9 @@ impl Draft {
                 names.iter().map(|it| it.contains(new).then(|| "(on a later page)".to_owned())),
             );
             let is_needed = needed.contains(new);
-            if !interview.may_write(name, values.iter().flatten().count()) {
+            // The author may have held this key to be missing.
+            let is_held = answers.hold.keys().any(|it| it.rsplit(['.', ':']).next() == Some(name));
+            if is_held || !interview.may_write(name, values.iter().flatten().count()) {
                 continue;
             }
             let object = self.file.pointer_mut(place).filter(|it| it.is_object());

@@ -296,6 +296,7 @@ impl<'a> Author<'a> {
             }),
             "end2" => Some(format!("fewer_than:{}", layout.sections.len() + 1)),
             "where" => first_with(&[&own.id]).or_else(|| first_with(&[&self.amount(own)])),
+            "least" => Some("0".to_owned()),
             "total" => Some(if layout.has_totals { "Total" } else { "none" }.to_owned()),
             _ if topic.starts_with("list") => first_with(&["rows of one kind"]),
             _ => None,

@@ -314,8 +314,7 @@ fn a_draft_trusts_a_length_only_if_its_author_says_that_it_counts_bytes() {
     let drafted = |anns: &str, more: &str| {
         desk.write("ann", &response(anns));
         desk.write("bob", &response("70.00,car\r\n"));
-        let debt =
-            "--amount debt=60.00 --set debt.sum_at_most=1000 --set debt.end=fewer_than:50 --set debt.list0=2";
+        let debt = "--amount debt=60.00 --set debt.sum_at_most=1000 --set debt.end=fewer_than:50 --set debt.list0=2 --set debt.least=0";
         let debt = format!("{debt} --personal {}", &anns[6..10 + usize::from(anns.contains('é'))]);
         desk.run(&format!("draft request.json -o t.json {debt} {more} --response ann --next --response bob"))
     };
@@ -450,6 +449,14 @@ fn an_amendment_is_checked_against_all_pages_together() {
     };
     amend("ann2.json").refused(1, "only some rows have");
     amend("ann1.json").ok();
+}
+
+#[test]
+fn a_key_that_is_held_to_be_missing_stays_so_though_a_sample_has_only_rows_with_it() {
+    let desk = Desk::new();
+    desk.write("bob.json", &desk.read("bob.json").unwrap().replace(r#""no""#, r#""void": true, "no""#));
+    desk.run(&format!("{DRAFT} -o t.json --hold accounts.void --free rest --keep void {CUSTOMERS}")).ok();
+    assert!(!desk.read("t.json").unwrap().contains("void"));
 }
 
 #[test]

@@ -178,8 +178,11 @@ impl Aligner<'_, '_, '_> {
 /// How well two items would share a place. They can't if it is 0.
 fn likeness(one: &Item, other: &Item) -> usize {
     let (first, second) = (one.first, other.first);
-    if one.stretch != other.stretch || matches!(one.stretch, Stretch::Sections { .. }) {
-        return 8 * usize::from(one.stretch == other.stretch);
+    if one.stretch != other.stretch
+        || matches!(one.stretch, Stretch::Sections { .. } | Stretch::Rows { has_field: true })
+    {
+        // A field's list has one place, whatever stands around it.
+        return 1000 * usize::from(one.stretch == other.stretch);
     }
     if (&first.name, &first.end) != (&second.name, &second.end) {
         return 0;

@@ -195,7 +195,7 @@ fn with_field(
         return Ok(Vec::new());
     }
     adopt_empty_sections(aligner, runs, classes, own);
-    let lists = extents(classes, row);
+    let lists = extents(classes, row, &Vec::from_iter(marks.iter().map(|it| classes[0][it.1])));
     let has_person =
         |range: &Range<usize>| marks.iter().any(|it| !it.0.is_of_row && it.1 != own && range.contains(&it.1));
     Ok(if lists[0].as_ref().is_some_and(|it| has_person(&it.0)) { Vec::new() } else { lists })
@@ -243,12 +243,18 @@ fn adopt_empty_sections(aligner: &Aligner, runs: &[Run], classes: &mut [Vec<usiz
 }
 
 /// For each run, from its first node of the class `row` to its last, with what heads or follows such rows elsewhere.
-fn extents(classes: &[Vec<usize>], row: usize) -> Vec<Option<Extent>> {
+fn extents(classes: &[Vec<usize>], row: usize, marked: &[usize]) -> Vec<Option<Extent>> {
     let extent = |classes: &[usize]| {
         Some(classes.iter().position(|&it| it == row)?..classes.iter().rposition(|&it| it == row)? + 1)
     };
     let inner = classes.iter().filter_map(|it| Some(&it[extent(it)?])).flatten();
-    let between = BTreeSet::from_iter(inner.copied().filter(|&it| it != row));
+    let mut between = BTreeSet::from_iter(inner.copied().filter(|&it| it != row));
+    // What stands under a heading in place of rows says that there are none.
+    let pairs = || classes.iter().flat_map(|it| it.windows(2));
+    let heads_rows = |class: usize| between.contains(&class) && pairs().any(|it| it == [class, row]);
+    let notices =
+        Vec::from_iter(pairs().filter(|it| heads_rows(it[0]) && !marked.contains(&it[1])).map(|it| it[1]));
+    between.extend(notices);
     let widened = |classes: &[usize]| {
         let Range { start, end } = extent(classes)?;
         let is_between = |class: &&usize| between.contains(class);

@@ -409,6 +409,19 @@ impl Writer<'_, '_, '_> {
                     self.lists.values().filter_map(|it| it["most"].as_u64()).max().filter(|_| row.has_list);
                 list = json!({"take": "some", "most": inner.unwrap_or(1)});
             }
+            let names_customer =
+                self.marks.iter().any(|it| matches!(it.pointer.kind, Kind::Name | Kind::Id) && !it.is_of_row);
+            if list["take"] == "all" && list.get("least").is_none() && !names_customer {
+                let text = format!(
+                    "The page doesn't name its customer, so one without a row for {first} could be anybody's. Does it count?"
+                );
+                let choices = [("0", "yes, it means no debts"), ("1", "no, it is refused")];
+                self.interview.answer(
+                    format!("{first}.least"),
+                    text,
+                    choices.map(|it| (it.0.to_owned(), it.1.to_owned())).into(),
+                );
+            }
             self.lists.insert(first.to_owned(), list);
             self.rows.extend(runs.iter().map(|it| (it.page, it.read())));
             marker = format!("rows {first}");

@@ -9,7 +9,8 @@ use blindnotary_template::Template;
 use crate::{HTML, Outcome, draft, head};
 
 const FUNDS: &str = "amount funds=$6,000.50; set funds.at_least=5000";
-const DEBT: &str = "amount debt=$300.50; set debt.sum_at_most=1000; set debt.end=fewer_than:9";
+const DEBT: &str =
+    "amount debt=$300.50; set debt.sum_at_most=1000; set debt.end=fewer_than:9; set debt.least=0";
 
 fn page(body: &str) -> String {
     format!(
@@ -198,6 +199,25 @@ fn rows_under_a_heading_count_only_if_that_heading_does() {
             &[&of(&[("Deposits", "1|$1.00"), ("Loans", "2|$9,000.00")]), &of(&[("Cards", "2|$9,000.00")])],
         );
     }
+}
+
+#[test]
+fn an_empty_section_may_come_first_or_last() {
+    let of = |deposits: &str, loans: &str| {
+        let section = |cells: &str| {
+            if cells.is_empty() { "<tr><td colspan=2>None</td></tr>".to_owned() } else { rows(cells) }
+        };
+        page(&format!(
+            "<table>{}{}{}{}</table>",
+            rows("Deposits"),
+            section(deposits),
+            rows("Loans"),
+            section(loans)
+        ))
+    };
+    let samples = [of("1101|$6,000.50;1202|$3.00", "1303|$7.00"), of("", "2101|$5.00"), of("3101|$1.00", "")];
+    drafted(&samples, &format!("{FUNDS}; uncounted Loans; harmless None"))
+        .judge(&[&of("1|$9,000.00", ""), &of("1|$9,000.00", "2|$1.00")], &[&of("", "2|$9,000.00")]);
 }
 
 #[test]
@@ -394,6 +414,7 @@ fn a_limit_takes_every_row_that_counts_and_names_the_amounts_that_it_leaves_out(
         of("Loan|Roof|$1.00;Loan|Boat|$2.00;Savings|Kids|$3.50", "$2.00"),
     ];
     let said = format!("{DEBT}; personal Car; uncounted Savings");
+    assert_eq!(drafted(&samples, &said.replace("; set debt.least=0", "")).asked(), ["debt.least"]);
     drafted(&samples, &said).doubts("debt.unread", "Card");
     drafted(&samples, &format!("{said}; free debt.unread")).judge(
         &[&of("Savings|Loan|$9,000.00;Loan|x|$1,000.00", "$1.00")],
