@@ -179,6 +179,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A flood by many tenants](many-tenants.md) | Current |
 | [A default for the link's rate, in place of discovering it](link-default.md) | Current |
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
+| [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
 | [The date rides on the append](date-on-the-append.md) | Current |
 
 ## The log

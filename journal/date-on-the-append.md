@@ -35,3 +35,5 @@ Both need most replicas' clocks to be wrong at once.
 ## Tests
 
 `crates/log/tests/cluster/dates.rs` has a late request, a lost answer with a new leader and a leap, and a seat of unknown level. The judge's own test drops and raises the signed time. `crates/cli/tests/notary/clocks.rs` pauses a real notary's machine before its id is confirmed, and before its commitment.
+
+Real replicas of 0.5.0 were also upgraded one by one, once and by hand, under new notaries. Proofs verified at each step, the level rose to 8 only with the fifth, and notaries of 0.5.0 then still served. We didn't time the saved round trip by itself.

@@ -826,7 +826,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A test of a frozen relay saw no second attempt](test-froze-the-wrong-relay.md)
 - [WebKit now and then called an honest ask untrusted](webkit-corrupts-locals.md)
 - [The fault tester's fleet never came up](test-killed-a-log-that-was-too-new.md)
-- [The link's window worked only on its tests' seed (partly open)](link-tests-fit-their-seed.md)
+- [The link's window worked only on its tests' seed](link-tests-fit-their-seed.md)
 - [No test tried some guards of towers, folds, AES-256, pauses and P-384](protocol-guards-untested.md)
 - [Some flipped bits in the borrower's S-box parcel went unnoticed](sbox-parcel-flips-unnoticed.md)
 - [The log's tests left three rules unchecked](simulation-checked-too-little.md)

@@ -1,5 +1,7 @@
 # A flood's first sessions overfill a narrow link (partly open)
 
+A notary [no longer discovers its link's rate](../link-default.md). What is open is a link that is slower than its setting.
+
 **Found by** the simulation of a notary's link.
 
 **How it shows.** A notary with eight threads, a link of 60 Mbit/s and no `bandwidth_mbit` met a sudden flood. It admitted some 80

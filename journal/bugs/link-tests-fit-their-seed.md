@@ -1,4 +1,6 @@
-# The link's window worked only on its tests' seed (open)
+# The link's window worked only on its tests' seed
+
+The window [is gone](../link-default.md), and these faults with it.
 
 **Found by** a model that reran the link's tests on other seeds. [link-window.md](../link-window.md) lists the symptoms.
 

@@ -21,6 +21,8 @@ from pathlib import Path
 from typing import Any
 
 CLONE_NEWNET = 0x40000000
+# What a notary assumes unless it is told. `cluster up` would tell it far more.
+DEFAULT_MBIT = 1000
 QUEUE_SECONDS = 0.05
 SPAN_SECONDS = 5
 
@@ -127,8 +129,8 @@ def main() -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         fleet = ["cluster", "up", f"--dir={folder}", f"--notaries={options.notaries}"]
         fleet.append(f"--notary-setting=threads={options.threads}")
-        if options.stated:
-            fleet.append(f"--notary-setting=bandwidth_mbit={round(options.mbit)}")
+        told = round(options.mbit) if options.stated else DEFAULT_MBIT
+        fleet.append(f"--notary-setting=bandwidth_mbit={told}")
         cluster = stack.enter_context(serving(options.programs / "blindnotary", *fleet))
         stack.enter_context(
             serving(

@@ -21,7 +21,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::connection::Connection;
-use crate::notary::{Notary, Path, Stretch};
+use crate::notary::{Notary, OTHER_ROUND_TRIPS, Path, STEPS, Stretch};
 use crate::report::Visit;
 use crate::world::{self, Agenda, Fleet};
 
@@ -300,6 +300,7 @@ impl Borrower {
         let mut path = path(self.visit, id, fleet);
         if let Ok(tables) = Plan::new(self.plan.mode(), self.plan.request_capacity()) {
             path.own_time += self.plan.round_trips().saturating_sub(tables.round_trips()) * path.round_trip;
+            path.trips_in_a_step *= f64::from(tables.round_trips() - OTHER_ROUND_TRIPS) / f64::from(STEPS);
         }
         self.connection(contact.link).slot = Some(fleet.notaries[id].ask(request, contact, path, agenda));
         machine::Event::Tick
@@ -325,6 +326,7 @@ fn path(visit: Visit, notary: usize, fleet: &Fleet) -> Path {
     Path {
         round_trip: fleet.round_trip(visit.region, notary) + delay,
         rate,
+        trips_in_a_step: fleet.scenario.slow_start,
         own_time: fleet.scenario.own_time,
     }
 }

@@ -27,8 +27,8 @@ pub(crate) const SET_UP_STEPS: u32 = 5;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(25);
 /// The part of a session's processor time that the kernel takes for its bytes.
 const KERNEL_WORK: f64 = 0.5;
-/// How many times over the way to another region counts in a step, since TCP takes round trips to reach its speed.
-const SLOW_START: f64 = 1.4;
+/// A session's round trips outside its steps: two for the dial, and the hello, the commitment and the attestation.
+pub(crate) const OTHER_ROUND_TRIPS: u32 = 5;
 /// The part of a core's deviation from its usual speed that is left after a second, and the most that is added.
 const DRIFT: (f64, f64) = (0.9, 0.07);
 
@@ -58,6 +58,8 @@ pub(crate) struct Path {
     pub round_trip: Duration,
     /// The bytes a second that the borrower can receive.
     pub rate: f64,
+    /// How many times the way to another region counts in each step.
+    pub trips_in_a_step: f64,
     /// What the borrower adds to the steps.
     pub own_time: Duration,
 }
@@ -353,7 +355,7 @@ impl Notary {
         self.link_busy_until = self.link_busy_until.max(agenda.now) + time_at(self.link_rate);
         let receiving = time_at(session.path.rate);
         // Bytes stream ahead of the answers, so the slowest of the three sets a step's length.
-        let answer = ACCESS + (session.path.round_trip - ACCESS).mul_f64(SLOW_START);
+        let answer = ACCESS + (session.path.round_trip - ACCESS).mul_f64(session.path.trips_in_a_step);
         let answer = if session.is_prepared { answer * SET_UP_STEPS / STEPS } else { answer };
         let done = self.link_busy_until.max(agenda.now + answer.max(receiving));
         session.flight = agenda.now..done;

@@ -37,6 +37,10 @@ pub struct Scenario {
     /// The processor time of a TLS handshake and a greeting
     #[arg(long, value_parser = parse_duration, default_value = "1900us", help_heading = "Fleet")]
     pub greeting: Duration,
+    /// How many times over the way to another region counts during the download, since TCP takes round trips to reach its
+    /// speed. For `bench`'s ideal links it is 1
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.5, value_parser = positive, help_heading = "Fleet")]
+    pub slow_start: f64,
     /// The time of a session's two appends to the log together
     #[arg(long, value_parser = parse_duration, default_value = "450ms", help_heading = "Fleet")]
     pub appends: Duration,

@@ -96,10 +96,15 @@ fn a_flood_costs_little_goodput() {
 #[test]
 #[should_panic(expected = "waited over 5 s")]
 fn known_issue_near_capacity_a_lost_notary_costs_over_five_seconds() {
-    let report = run(&format!("{THREE_REGIONS} --rate 52 --freeze 1 --silent-for 8s --duration 40s"));
-    let all = report.of(|_| true);
-    assert_eq!(all.failed, 0.0, "{report}");
-    assert!(all.longest <= 5.0, "a borrower waited over 5 s\n{report}");
+    // The longest wait is 4.8 to 5.8 s, so one seed alone says little.
+    for seed in 1..=8 {
+        let report = run(&format!(
+            "{THREE_REGIONS} --rate 52 --freeze 1 --silent-for 8s --duration 40s --seed {seed}"
+        ));
+        let all = report.of(|_| true);
+        assert_eq!(all.failed, 0.0, "{report}");
+        assert!(all.longest <= 5.0, "a borrower waited over 5 s\n{report}");
+    }
 }
 
 #[test]
