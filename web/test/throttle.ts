@@ -5,20 +5,20 @@ import { Worker } from "node:worker_threads";
 
 /** It has a thread to itself, since Node's timers are too coarse. */
 const DUTY_CYCLE = `
-  const { group, factor, stopped } = require("node:worker_threads").workerData;
+  const { groups, factor, stopped } = require("node:worker_threads").workerData;
   while (!Atomics.load(stopped, 0)) {
     const resumed = performance.now();
     Atomics.wait(stopped, 0, 0, 1);
-    process.kill(-group, "SIGSTOP");
+    for (const group of groups) process.kill(-group, "SIGSTOP");
     Atomics.wait(stopped, 0, 0, (factor - 1) * (performance.now() - resumed));
-    process.kill(-group, "SIGCONT");
+    for (const group of groups) process.kill(-group, "SIGCONT");
   }`;
 
-/** While `work` runs, the processes of `group` get only one millisecond in every `factor`. */
-export async function throttled<T>(group: number, factor: number, work: () => Promise<T>): Promise<T> {
+/** While `work` runs, the processes of these groups get only one millisecond in every `factor`. */
+export async function throttled<T>(groups: number | number[], factor: number, work: () => Promise<T>): Promise<T> {
   if (factor === 1) return work();
   const stopped = new Int32Array(new SharedArrayBuffer(4));
-  const cycle = new Worker(DUTY_CYCLE, { eval: true, execArgv: [], workerData: { group, factor, stopped } });
+  const cycle = new Worker(DUTY_CYCLE, { eval: true, execArgv: [], workerData: { groups: [groups].flat(), factor, stopped } });
   await once(cycle, "online");
   try {
     return await work();

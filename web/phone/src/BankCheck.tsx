@@ -5,9 +5,10 @@ import { type ReactElement, type Ref, useEffect, useImperativeHandle, useState }
 import { AppState, View } from "react-native";
 
 import { BankPage } from "./BankPage";
-import { ERRAND_PAGE, PROVER_PAGE } from "./generated";
+import { ERRAND_PAGE } from "./generated";
 import { type Check, Host, type State } from "./host";
-import { OWN_ORIGIN, Unseen } from "./Page";
+import { Unseen } from "./Page";
+import { Prover } from "./Prover";
 import { breakdown, Busy, Screen } from "./Screen";
 import { Layer, styles } from "./styles";
 
@@ -31,15 +32,7 @@ export function BankCheck({ ref, ...check }: Check & { ref?: Ref<BankCheckHandle
   const shown = broken === undefined ? screen : breakdown(broken);
   return (
     <View style={styles.fill}>
-      {broken === undefined && (
-        <Unseen
-          html={PROVER_PAGE}
-          origin={OWN_ORIGIN}
-          attach={(view) => void (host.prover = view)}
-          hear={(text) => host.hearProver(text)}
-          onGone={() => host.breakDown("The phone stopped the check, perhaps for lack of memory.")}
-        />
-      )}
+      {broken === undefined && <Prover host={host} />}
       {errands.map((page) => (
         <Unseen
           key={page.key}

@@ -21,8 +21,8 @@ import {
   wipeAndroidsStorage,
   wipeCookiesExcept,
 } from "./device";
-import { ErrandPage, type Handle } from "./errands";
-import { type FromProver, originOf, telling } from "./messages";
+import { ErrandPage } from "./errands";
+import { type FromProver, originOf } from "./messages";
 import { Reports } from "./reports";
 
 /** One ask, and what to do with its answer. */
@@ -51,7 +51,7 @@ export interface State {
 
 export class Host {
   state: State = { isBankInFront: false, errands: [] };
-  prover: Handle | null = null;
+  tellProver: (message: FlowStart | FlowEvent) => void = () => {};
   /** The events that came before the flow began. */
   #early: FlowEvent[] | undefined = [];
   #visited = new Set<string>();
@@ -64,7 +64,7 @@ export class Host {
 
   tell(event: FlowEvent): void {
     if (this.#early) this.#early.push(event);
-    else this.prover?.injectJavaScript(telling(event));
+    else this.tellProver(event);
   }
 
   hearProver(text: string): void {
@@ -125,7 +125,7 @@ export class Host {
     this.#visited = new Set(await load("visited"));
     const stored = { counts: await loadCounts(), parcels: await loadParcels() };
     const start: FlowStart = { host: "app", settings, asked: { signed, origin }, ...stored };
-    for (const message of [start, ...this.#early!]) this.prover?.injectJavaScript(telling(message));
+    for (const message of [start, ...this.#early!]) this.tellProver(message);
     this.#early = undefined;
   }
 

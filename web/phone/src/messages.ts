@@ -3,7 +3,7 @@
 import type { BodyFilter, FlowAction, SeenRequest } from "blindnotary/host";
 import type { SignedAsk } from "blindnotary/page";
 
-/** React Native has no secure random numbers, so each action brings a new secret from the prover's WebView. */
+/** React Native has no secure random numbers, so each action brings a new secret from the prover. */
 export type FromProver = { ready: true } | { action: FlowAction; secret: string } | { broken: string };
 
 /** What the script in the bank's pages is given. */

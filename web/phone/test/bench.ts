@@ -1,7 +1,9 @@
 // Times the example's app on a slow phone: TLS 1.3 and a request of 4 KB, in Chromium with every thread slowed.
-// The notaries and the relay are behind the shaped link. Each run has a new browser.
+// The notaries and the relay are behind the shaped link. Each run has a new browser. With `--native` the prover is the
+// native library on a JVM that is slowed alike, and the bank is behind the link.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:https";
 import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -13,6 +15,7 @@ import { peaks } from "../../test/peaks.js";
 import { listen, start, startDemo, stopAll, until } from "../../test/stage.js";
 import { throttled } from "../../test/throttle.js";
 import { chromium } from "./chromium.js";
+import { Jvm } from "./jvm.js";
 import { Phone, press, see } from "./phone.js";
 
 const { values: flags } = parseArgs({
@@ -24,10 +27,13 @@ const { values: flags } = parseArgs({
     cookie: { type: "string", default: "3900" },
     /** The template's word on that, if it has one. */
     "usual-length": { type: "string" },
+    native: { type: "boolean", default: false },
+    /** How long the borrower takes to log in, with the bank's check. */
+    "login-ms": { type: "string", default: "10000" },
     slowdown: { type: "string", default: "4" },
   },
 });
-const LOGIN_MS = 10_000;
+const LOGIN_MS = Number(flags["login-ms"]);
 const COOKIE_BYTES = Number(flags.cookie);
 const CHECK_MS = 1500;
 const ROUND_TRIP_MS = Number(flags.link.split("/")[2]);
@@ -45,17 +51,21 @@ const server = createServer({ ...identity, minVersion: "TLSv1.3" }, ({ method, u
     response.setHeader("Set-Cookie", `id=${crypto.randomUUID().padEnd(COOKIE_BYTES, "x")}; Secure; HttpOnly`);
     response.end('<script>fetch("/me")</script>');
   }
-  // The WebView's own requests don't pass the link, so they wait out its round trip here.
-  setTimeout(answer, (method === "POST" ? CHECK_MS : 0) + (headers["sec-fetch-site"] ? ROUND_TRIP_MS : 0));
+  // A WebView's request that hasn't passed the link waits out its round trip here.
+  const trip = headers["sec-fetch-site"] && !flags.native ? ROUND_TRIP_MS : 0;
+  setTimeout(answer, (method === "POST" ? CHECK_MS : 0) + trip);
 });
-const site = `harbor.test:${await listen(server)}`;
+const port = await listen(server);
 const shaper = start(
   "examples/shape",
   flags.link,
-  new URL(await startRelay(demo, [site])).host,
+  `127.0.0.1:${port}`,
+  new URL(await startRelay(demo, [`harbor.test:${port}`])).host,
   ...demo.notaries.map((it) => it.replace(/^ws:\/\/|\/$/g, "")),
 );
-const [relay, ...notaries] = (await shaper.next<string[]>()).map((address) => `ws://${address}`);
+const [shapedBank, relay, ...notaries] = (await shaper.next<string[]>()).map((address) => `ws://${address}`);
+const bankPort = flags.native ? Number(new URL(shapedBank!).port) : port;
+const site = `harbor.test:${bankPort}`;
 const request = { url: `https://${site}/me`, headers: { Cookie: "id={{id}}" }, ...NAME_PAGE };
 const holes = flags["usual-length"] && { id: { usual_length: Number(flags["usual-length"]) } };
 const template = market.sign({ login: `https://${site}/`, holes, requests: [request] });
@@ -67,17 +77,18 @@ async function downloaded(): Promise<number> {
 
 async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string> {
   const before = await downloaded();
-  const phone = new Phone(engine, demo);
+  const phone = new Phone(engine, demo, flags.native ? () => new Jvm([bankPort]) : undefined);
   const page = await phone.launch(market.origin);
-  const signed = await market.ask(template, { relays: [relay!], notaries: notaries.map(byName) });
+  const signed = await market.ask(template, { relays: [relay!], notaries: flags.native ? notaries : notaries.map(byName) });
   await until("the page's script", () => page.evaluate("'requestProof' in window"));
   await page.evaluate(`void requestProof(${JSON.stringify(signed)}).then((it) => (window.answer = it.status))`);
   const { driver } = engine.browser;
-  const waited = await throttled(driver.process()!.pid!, Number(flags.slowdown), async () => {
+  const groups = [driver.process()!, phone.jvm?.child].flatMap((it) => it?.pid ?? []);
+  const waited = await throttled(groups, Number(flags.slowdown), async () => {
     await phone.choose("Agree and log in");
     const bank = await phone.view(`https://${site}`);
     await see(bank, "Log in");
-    await sleep(LOGIN_MS - CHECK_MS);
+    await sleep(Math.max(LOGIN_MS - CHECK_MS, 0));
     await press(bank, "Log in");
     await see(phone.app, REVIEW);
     return (performance.now() - loggedInAt) / 1000;
@@ -86,8 +97,11 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
   await press(phone.app, "Details");
   await see(phone.app, "Notary:");
   const sizes = (await peaks(engine.browser)).map((it) => `${it.mebibytes}${it.hasWorker ? " (the prover)" : ""}`);
+  const status = phone.jvm && readFileSync(`/proc/${phone.jvm.child.pid}/status`, "utf8");
+  if (status) sizes.push(`${Math.round(Number(/VmHWM:\s*(\d+)/.exec(status)![1]) / 1024)} (the JVM)`);
   await phone.choose("Share");
   assert.equal(await until("the answer", () => page.evaluate("window.answer")), "shared");
+  await phone.kill();
   const megabytes = ((await downloaded()) - before) / 1e6;
   const memory = `peak of each page's process ${sizes.join(", ")} MiB`;
   return `review after ${waited.toFixed(2)} s; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;

@@ -8,6 +8,7 @@ import { build, type Plugin } from "esbuild";
 import { type Demo, until } from "../../test/stage.js";
 import { telling } from "../src/messages.js";
 import type { Cookie, Engine, Source, View } from "./engine.js";
+import type { Jvm } from "./jvm.js";
 
 const root = join(import.meta.dirname, "..");
 const NATIVE: Record<string, string> = {
@@ -49,6 +50,8 @@ export class Phone {
   /** The app's WebViews. */
   readonly views = new Map<string, { source: Source; opened: Promise<View> }>();
   readonly disk = new Map<string, string>();
+  /** The native half of the running app, if that has the native prover. */
+  jvm: Jvm | undefined;
   #launched: Promise<View> | undefined;
   /** iOS has no stored cookie to give until the app has mounted a WebView. */
   #hasMounted = false;
@@ -56,6 +59,7 @@ export class Phone {
   constructor(
     readonly engine: Engine,
     readonly demo: Demo,
+    public startJvm?: () => Jvm,
   ) {}
 
   /** Starts the app on the marketplace at `url`, and resolves with that page. */
@@ -63,9 +67,11 @@ export class Phone {
     const { templateKeys } = JSON.parse(this.demo.read("extension.json")) as { templateKeys: string[] };
     const trusted = { trust: [this.demo.read("trust.json")], templateKeys, testAuthority: this.demo.read("ca.pem") };
     const settings = { name: "Ledgerlight", ...trusted, fleetSites: ["127.0.0.1", "fleet.test"], readableSites: [] };
+    this.jvm = this.startJvm?.();
     const html = `<!doctype html><meta charset="utf-8"><meta name="viewport" content="width=device-width">
       <body style="margin: 0"><main style="display: flex; height: 100vh"></main>
-      <script>const MARKETPLACE = ${JSON.stringify({ url, settings, version: "1.0" })}; ${(await bundled).outputFiles[0]!.text}</script>`;
+      <script>const HAS_NATIVE_PROVER = ${!!this.jvm};
+      const MARKETPLACE = ${JSON.stringify({ url, settings, version: "1.0" })}; ${(await bundled).outputFiles[0]!.text}</script>`;
     const launched: Promise<View> = this.engine.open({ html, baseUrl: "http://app.localhost/" }, ({ data }) => {
       if (!data || this.#launched !== launched) return;
       const { from, name, args } = JSON.parse(data) as { from: string; name: string; args: never[] };
@@ -85,6 +91,7 @@ export class Phone {
   async kill(): Promise<void> {
     this.#launched = undefined;
     this.#hasMounted = false;
+    this.jvm?.child.kill("SIGKILL");
     await this.app.remove();
     for (const id of [...this.views.keys()]) await this.#remove(id);
   }
@@ -137,6 +144,7 @@ export class Phone {
     clearAll: () => this.engine.clearCookies(),
     clearCache: () => this.engine.clearCache(),
     deleteBrowsingData: () => this.engine.deleteBrowsingData?.() ?? true,
+    prover: (name: string, ...args: string[]) => this.jvm!.call(name, ...args),
     getItem: (key: string) => this.disk.get(key) ?? null,
     setItem: (key: string, value: string) => void this.disk.set(key, value),
   };

@@ -8,9 +8,11 @@ import { verify } from "blindnotary";
 import { LOAN, Market, NAME_PAGE, REVIEW } from "../../test/market.js";
 import { type Demo, startDemo, stopAll, until } from "../../test/stage.js";
 import type { Engine, View } from "./engine.js";
+import { Jvm } from "./jvm.js";
 import { fill, look, Phone, press, see, tryPress } from "./phone.js";
 
-export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): void {
+export function story(engine: string, launch: (demo: Demo) => Promise<Engine>, isNative = false): void {
+  const brand = isNative ? "native" : engine;
   let demo: Demo;
   let market: Market;
   let phone: Phone;
@@ -18,7 +20,8 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
   before(async () => {
     demo = await startDemo();
     market = await Market.start(demo);
-    phone = new Phone(await launch(demo), demo);
+    const ports = [demo.port, market.site.split(":")[1]].map(Number);
+    phone = new Phone(await launch(demo), demo, isNative ? () => new Jvm(ports) : undefined);
   });
   afterEach(async () => {
     await phone.kill();
@@ -32,6 +35,8 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
     await see(phone.app, REVIEW);
     await until("the proof to be shared", () => isShared() || tryPress(phone.app, "Share").then(() => false));
   }
+
+  const hasProversPage = () => [...phone.views.values()].some(({ source }) => source.html?.includes('class="module"'));
 
   async function ask(page: View, template: string): Promise<void> {
     await until("the page's script", () => page.evaluate("'requestProof' in window"));
@@ -52,6 +57,7 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
       await fill(ledgerlight, "#applicant", applicant);
       await press(ledgerlight, "Confirm with my bank");
       await see(phone.app, "it can read what you type there, and your login");
+      assert.equal(hasProversPage(), !isNative);
       await look(phone.app, `${brand}-consent`);
       await phone.choose("Agree and log in");
 
@@ -231,6 +237,17 @@ export function story(brand: string, launch: (demo: Demo) => Promise<Engine>): v
     const bank = await phone.view(`https://www.harbor.test:${demo.port}`);
     await fill(bank, "[name=user]", "ann");
     return [ledgerlight, bank];
+  }
+
+  if (isNative) {
+    test(`${brand}: a phone for which the app has no library proves in a WebView`, async (t) => {
+      t.mock.method(phone as { startJvm: () => Jvm }, "startJvm", () => new Jvm([], false));
+      const [ledgerlight, bank] = await applyAsBob();
+      assert.ok(hasProversPage());
+      await press(bank, "Log in");
+      await share(() => phone.disk.has("blindnotary.parcels"));
+      await see(ledgerlight, "We couldn't match the account's holder with your name.");
+    });
   }
 
   const isProofOnDisk = () => (phone.disk.get("blindnotary.parcels") ?? "[]") !== "[]";

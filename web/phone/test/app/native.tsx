@@ -8,6 +8,9 @@ import type { WebViewProps } from "react-native-webview";
 
 import { hear, post } from "../../page/bridge";
 import type { Handle } from "../../src/errands";
+import type { NativeProvers } from "../../src/Prover";
+
+declare const HAS_NATIVE_PROVER: boolean;
 
 const listeners = new Map<string, (value: never) => void>();
 hear<{ to: string; value: never }>(({ to, value }) => listeners.get(to)?.(value));
@@ -23,6 +26,15 @@ NativeModules.BlindnotaryWebStorage = {
     if (!(await call("deleteBrowsingData"))) throw new Error("update Android System WebView");
   },
 };
+
+if (HAS_NATIVE_PROVER) {
+  NativeModules.BlindnotaryProver = {
+    open: () => call("prover", "open"),
+    tell: (id, message) => void call("prover", "tell", id, message),
+    next: (id) => call("prover", "next", id),
+    close: (id) => void call("prover", "close", id),
+  } satisfies NativeProvers;
+}
 
 export const cookies: Partial<typeof Cookies> = {
   getCookieHeader: (url: string) => call("getCookieHeader", url),

@@ -1,0 +1,4 @@
+import { chromium } from "./chromium.js";
+import { story } from "./story.js";
+
+story("chromium", chromium, true);
