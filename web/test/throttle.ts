@@ -18,7 +18,11 @@ const DUTY_CYCLE = `
 export async function throttled<T>(groups: number | number[], factor: number, work: () => Promise<T>): Promise<T> {
   if (factor === 1) return work();
   const stopped = new Int32Array(new SharedArrayBuffer(4));
-  const cycle = new Worker(DUTY_CYCLE, { eval: true, execArgv: [], workerData: { groups: [groups].flat(), factor, stopped } });
+  const cycle = new Worker(DUTY_CYCLE, {
+    eval: true,
+    execArgv: [],
+    workerData: { groups: [groups].flat(), factor, stopped },
+  });
   await once(cycle, "online");
   try {
     return await work();

@@ -7,17 +7,17 @@ import { getRequestListener } from "@hono/node-server";
 import { BlindnotaryError, FAILURES } from "blindnotary";
 import { type Context, Hono } from "hono";
 import { basicAuth } from "hono/basic-auth";
-import { bodyLimit } from "hono/body-limit";
 import { csrf } from "hono/csrf";
 import { secureHeaders } from "hono/secure-headers";
 
 import { accept, acceptedOf } from "./amendments.js";
+import { detourRoutes } from "./detour.js";
 import { healthOf } from "./health.js";
 import { linkRoutes, outcomeOf, progressOf } from "./links.js";
 import { officerPage } from "./office.js";
 import { applyPage, installPage } from "./pages.js";
 import { retakeProofs, takeProof } from "./proofs.js";
-import { customerOf, fieldsOf, mismatchOf, openApplication, small } from "./requests.js";
+import { customerOf, fieldsOf, large, mismatchOf, openApplication, settles, small } from "./requests.js";
 import type { Site } from "./settings.js";
 import { BY_OFFICER, Store } from "./store.js";
 
@@ -25,6 +25,7 @@ const FILES = [
   ["/apply.js", "../dist/apply.js", "text/javascript"],
   ["/borrower.js", "../dist/borrower.js", "text/javascript"],
   ["/continue.js", "../dist/continue.js", "text/javascript"],
+  ["/inapp.js", "../dist/inapp.js", "text/javascript"],
   ["/blindnotary-page.js", "blindnotary/page", "text/javascript"],
   ["/style.css", "../public/style.css", "text/css"],
 ] as const;
@@ -41,12 +42,7 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     return c.json({ reference, signed: await askFor(template, reference) });
   });
 
-  // A page deletes its copy of a proof only on this header, since a proxy can answer with any status.
-  app.use("/applications/:reference/proof", async (c, next) => {
-    await next();
-    if (c.res.status < 500) c.header("Proof-Settled", "true");
-  });
-  app.post("/applications/:reference/proof", bodyLimit({ maxSize: 16 << 20 }), async (c) => {
+  app.post("/applications/:reference/proof", settles, large, async (c) => {
     const application = store.find(c.req.param("reference"));
     if (!application) return c.text("There is no such application.", 404);
     const taken = await takeProof(site, store, application, new Uint8Array(await c.req.arrayBuffer()));
@@ -77,6 +73,7 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
   });
   app.get("/outcome", (c) => c.json(progressOf(site, store, customerOf(c, site))));
   app.route("/", linkRoutes(site, store));
+  if (settings.appScheme) app.route("/", detourRoutes(site, store));
 
   app.get("/install", (c) => c.html(installPage(installers)));
   for (const { browser, zip } of installers) {

@@ -1,6 +1,6 @@
 // The script of the page where a borrower applies.
 
-import { extensionStatus } from "blindnotary/page";
+import { extensionStatus, requestProof, type RequestOptions } from "blindnotary/page";
 
 import {
   type Asked,
@@ -66,12 +66,28 @@ function resume(progress: Progress): string {
 }
 
 /** Resolves with the id of the card to show. */
-async function apply(fields: FormData): Promise<string> {
+async function apply(fields: FormData, isInApp: boolean): Promise<string> {
   const application = { applicant: fields.get("applicant") as string, bank: Number(fields.get("bank")) };
+  if (isInApp) return offerApp(await call("/detour", application));
   if (extensionStatus() !== "ready") return resume(await call<Progress>("/handover", application));
   const card = await confirmWithBank(await call<Asked>("/applications", application), owner, asking.signal);
   if (isDecision(card)) decided = { outcome: card, applicant: application.applicant };
   return card;
+}
+
+async function offerApp({ signed, app }: Asked & RequestOptions): Promise<string> {
+  const answer = await requestProof(signed, { app });
+  element<HTMLAnchorElement>("open_app").href = ("appLink" in answer && answer.appLink) || "";
+  return "app";
+}
+
+/** Takes the code with which the app has opened this page. */
+async function comeBack(): Promise<void> {
+  const code = new URLSearchParams(location.hash.slice(1)).get("back");
+  if (code === null) return;
+  history.replaceState(null, "", "/");
+  show("sending");
+  await conclude((await outwait<{ card: string }>("/detour/back", { code })).card);
 }
 
 /** The back end has the last word: another tab may have got a decision, or its reply may have been lost. */
@@ -100,7 +116,7 @@ form.onsubmit = async (event) => {
   asking = new AbortController();
   lockForm(true);
   show("asking");
-  const card = await apply(fields).catch(explain);
+  const card = await apply(fields, event.submitter?.id === "detour").catch(explain);
   lockForm(false);
   if (!asking.signal.aborted) await conclude(card);
 };
@@ -139,7 +155,10 @@ show(resume(JSON.parse(form.dataset.progress!) as Progress));
 if (extensionStatus() !== "ready") {
   button.textContent = `Get a link to finish ${IS_PHONE ? "on a computer" : "in another browser"}`;
 }
+document.getElementById("detour")?.toggleAttribute("hidden", extensionStatus() === "ready" || !IS_PHONE);
 lockForm(false);
+onhashchange = comeBack;
+void comeBack();
 
 void uploadUnsent(owner, () => show("sending")).then(async (card) => {
   if (!card) return;

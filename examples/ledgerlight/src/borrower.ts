@@ -63,7 +63,7 @@ export function pause(): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
 }
 
-async function replyOf<Reply>(response: Response): Promise<Reply> {
+export async function replyOf<Reply>(response: Response): Promise<Reply> {
   if (!response.ok) throw new (response.status < 500 ? Refusal : Error)(await response.text());
   return (await response.json()) as Reply;
 }
@@ -77,9 +77,9 @@ export async function call<Reply>(path: string, fields?: object): Promise<Reply>
 }
 
 /** Asks until the back end answers, since its silence doesn't mean that it has no news. */
-export async function outwait<Reply>(path: string): Promise<Reply> {
+export async function outwait<Reply>(path: string, fields?: object): Promise<Reply> {
   for (; ; await pause()) {
-    const reply = await call<Reply>(path).catch(() => undefined);
+    const reply = await call<Reply>(path, fields).catch(() => undefined);
     if (reply) return reply;
   }
 }
@@ -94,7 +94,7 @@ async function inOutbox<Result>(use: (outbox: Cache) => Promise<Result>): Promis
 }
 
 /** Outwaits a back end that is away, which takes no proof twice. Resolves with that back end's own answer. */
-async function upload(address: string, proof: BodyInit): Promise<Response> {
+export async function upload(address: string, proof: BodyInit): Promise<Response> {
   for (const signal = AbortSignal.timeout(UPLOAD_MS); !signal.aborted; await pause()) {
     const response = await fetch(address, { method: "POST", body: proof, signal }).catch(() => undefined);
     if (!response?.headers.has("Proof-Settled")) continue;

@@ -93,7 +93,12 @@ function script(name: string): Html {
 }
 
 /** The form holds what this customer `last` applied with. */
-export function applyPage({ banks, installers }: Site, customer: string, progress: Progress, last?: Application): Html {
+export function applyPage(
+  { settings, banks, installers }: Site,
+  customer: string,
+  progress: Progress,
+  last?: Application,
+): Html {
   const isInStore = installers.some(({ browser, store }) => browser === "firefox" && store);
   const option = ({ title, template }: Bank, index: number): Html =>
     html`<option value="${index}" ${template === last?.template && "selected"}>${title}</option>`;
@@ -120,10 +125,19 @@ export function applyPage({ banks, installers }: Site, customer: string, progres
           </select>
         </label>
         <button disabled>Confirm with my bank</button>
+        ${settings.appScheme && html`<button id="detour" disabled hidden>Continue in our app</button>`}
       </form>
       <div id="outcomes" aria-live="polite">
         ${cards("phone")}
         <p class="card" id="unsupported" hidden>Apply here, then log in at your bank on a computer.</p>
+        <div class="card" id="app" hidden>
+          <b>Your application is saved.</b>
+          <p><a id="open_app">Open our app</a> to log in at your bank. It then brings you back here.</p>
+        </div>
+        <p class="card bad" id="other_browser" hidden>
+          <b>That application wasn't made in this browser, so we have deleted your details.</b> If someone sent you the
+          link, they may be trying to borrow on your account. Otherwise, please apply here.
+        </p>
         <div class="card" id="link" hidden>
           <b>Your application is saved.</b>
           <p>Open this link on your computer, in Chrome, Edge or Firefox. It works once, for 15 minutes.</p>
@@ -176,6 +190,28 @@ export function continuePage(visit: Visit): Html {
       <button id="start" hidden>Continue on this computer</button>
       <button id="confirm" hidden>Confirm with my bank</button>
       ${script("continue")}`,
+  );
+}
+
+/** Without an `applicant`, the link has ended. */
+export function detourPage(applicant?: string): Html {
+  return page(
+    "Confirm with your bank",
+    html`<h1>Confirm with your bank</h1>
+      <div class="card" id="whose" ${applicant === undefined && "hidden"}>
+        <b>This loan is for <bdi>${applicant}</bdi>.</b>
+        <p>Carry on only if you have just applied in this phone's browser.</p>
+      </div>
+      <div id="outcomes" aria-live="polite">
+        ${cards("phone")}
+        <p class="card" id="unsupported" hidden><b>This page works only in our app.</b></p>
+        <div class="card" id="held" hidden>
+          <b>Go back to your browser to finish.</b>
+          <button id="back">Open my browser</button>
+        </div>
+      </div>
+      <button id="confirm" hidden>Confirm with my bank</button>
+      ${script("inapp")}`,
   );
 }
 

@@ -24,37 +24,32 @@ export async function takeProof(
   proof: Uint8Array,
   arrived = new Date(store.now()).toISOString(),
 ): Promise<Taken> {
-  const verified = await check(site, store, asked, proof, arrived).catch((error: unknown) => {
-    if (error instanceof BlindnotaryError && error.party === "borrower") return error;
-    throw error;
-  });
-  if (verified instanceof BlindnotaryError) {
-    return { refusal: `The proof was refused: ${verified.message}.`, status: 422 };
-  }
+  const report = await verified(site, store, asked, proof, arrived);
+  if ("refusal" in report) return report;
 
   // Nothing waits from here on, so two uploads at once can't both pass.
   const application = store.find(asked.reference)!;
-  const sessions = verified.sessions.map(({ session }) => session);
+  const sessions = report.sessions.map(({ session }) => session);
   if (store.hasSeen(sessions)) return { refusal: "This proof has been used before.", status: 409 };
   if (application.isWithdrawn) return { refusal: "This application has been withdrawn.", status: 409 };
   if (store.endOf(application)) return { refusal: "This application has been decided.", status: 409 };
-  const { holder } = verified.fields;
+  const { holder } = report.fields;
   if (typeof holder !== "string") return { refusal: "The proof names no holder.", status: 422 };
   store.keepProof(application, proof);
-  const { changes = [] } = verified;
-  if (!verified.valid && changes.every(({ standing }) => standing !== "needs_template")) {
+  const { changes = [] } = report;
+  if (!report.valid && changes.every(({ standing }) => standing !== "needs_template")) {
     store.awaitAmendment(application, { changes, arrived });
     return { outcome: "changed" };
   }
   // The library's sentences say exactly what was proved.
-  const findings = verified.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
+  const findings = report.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
   const accepted = changes.filter((it) => it.standing === "accepted").map((it) => `Accepted: ${it.sentence}`);
-  const facts = [...findings.map(({ text }) => text), ...accepted, ...verified.cautions];
+  const facts = [...findings.map(({ text }) => text), ...accepted, ...report.cautions];
   // Waiting would never end, so an officer gets it.
-  const judged = verified.valid
+  const judged = report.valid
     ? judge(store, application, holder)
     : { outcome: "referred" as const, reason: NOT_VALID };
-  const decision = { ...judged, holder, facts, server: verified.server, sessions };
+  const decision = { ...judged, holder, facts, server: report.server, sessions };
   store.decide(application, decision);
   return { outcome: decision.outcome };
 }
@@ -73,6 +68,14 @@ export async function retakeProofs(site: Site, store: Store): Promise<string> {
     if ("refusal" in taken && latest.change === application.change) store.awaitAmendment(latest, undefined);
   }
   return `Decided: ${counts.decided}. Still waiting: ${counts.waiting}. No longer accepted: ${counts.refused}.`;
+}
+
+/** The report on a proof for this application, unless the proof is at fault. */
+export function verified(site: Site, store: Store, asked: Application, proof: Uint8Array, arrived: string) {
+  return check(site, store, asked, proof, arrived).catch((error: unknown) => {
+    if (!(error instanceof BlindnotaryError && error.party === "borrower")) throw error;
+    return { refusal: `The proof was refused: ${error.message}.`, status: 422 } as const;
+  });
 }
 
 /** Resolves with a report that isn't valid only if the bank has changed its page. */

@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 
 import type { FailureReport } from "blindnotary";
-import type { Context } from "hono";
+import type { Context, Next } from "hono";
 import { bodyLimit } from "hono/body-limit";
 import { getCookie, setCookie } from "hono/cookie";
 import { HTTPException } from "hono/http-exception";
@@ -12,6 +12,14 @@ import type { Site } from "./settings.js";
 import { type Application, isStanding, type Store } from "./store.js";
 
 export const small = bodyLimit({ maxSize: 1000 });
+
+export const large = bodyLimit({ maxSize: 16 << 20 });
+
+/** A page deletes its copy of a proof only on this header, since a proxy can answer with any status. */
+export async function settles(c: Context, next: Next): Promise<void> {
+  await next();
+  if (c.res.status < 500) c.header("Proof-Settled", "true");
+}
 
 /** A cookie stands in for your own login. */
 export function customerOf(c: Context, { settings }: Site): string {

@@ -30,6 +30,8 @@ interface Settings {
   officerPassword: string;
   /** The online key with which officers accept changes of banks' pages: Ed25519, in PEM. It must sign no template. */
   amendKey?: string;
+  /** The URL scheme of your app, if you have one. A phone's browser then offers to continue there. */
+  appScheme?: string;
   testAuthority?: string;
 }
 

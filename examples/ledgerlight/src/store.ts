@@ -16,6 +16,7 @@ import { dirname, join } from "node:path";
 
 import type { Change, FailureReport } from "blindnotary";
 
+import type { Detour } from "./detour.js";
 import type { Handover } from "./handover.js";
 import { compareNames, mayBeOnePerson } from "./names.js";
 
@@ -56,6 +57,8 @@ export interface Application {
   change?: { changes?: Change[]; arrived?: string };
   /** The link for finishing on a computer. A customer has one at most that is undecided. */
   handover?: Handover;
+  /** The link for logging in through the app. */
+  detour?: Detour;
   /** Whether any link has let another browser log in for it. */
   wasHandedOver?: boolean;
   /** Whether its applicant has given it up. No proof decides it then. */
@@ -203,6 +206,19 @@ export class Store {
   setHandover(application: Application, handover: Handover): void {
     if (handover === application.handover) return;
     this.#save({ ...application, handover, wasHandedOver: application.wasHandedOver || handover.isConfirmed });
+  }
+
+  /** Holds this `proof` in place of any earlier one. That one's code ends first, so that a crash can't pair them. */
+  setDetour(application: Application, detour: Detour | undefined, proof?: Uint8Array): void {
+    const file = `${application.reference}.held`;
+    this.#save({ ...application, detour: detour && { ...detour, held: undefined } });
+    if (!proof) return rmSync(join(this.folder, file), { force: true });
+    this.#replace(file, proof);
+    this.#save({ ...application, detour });
+  }
+
+  heldProofOf({ reference }: Application): Uint8Array {
+    return readFileSync(join(this.folder, `${reference}.held`));
   }
 
   /** The decision that has ended an application: its own, or its customer's loan under another reference. */

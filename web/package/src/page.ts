@@ -8,7 +8,7 @@ export type { SignedAsk };
 /**
  * - `ready`: the marketplace's extension is there.
  * - `not_installed`, `outdated`: offer to install or update it.
- * - `unsupported`: this browser can't run it, so offer to carry on at a desktop.
+ * - `unsupported`: this browser can't run it, so offer your app, or to carry on at a desktop.
  */
 export type ExtensionStatus = "ready" | "not_installed" | "outdated" | "unsupported";
 
@@ -41,7 +41,7 @@ export interface FailureReport {
 export type Answer =
   | { status: "shared"; proof: Uint8Array<ArrayBuffer> }
   | { status: "not_shared"; report?: FailureReport }
-  | { status: Exclude<ExtensionStatus, "ready"> };
+  | { status: Exclude<ExtensionStatus, "ready">; appLink?: string };
 
 export interface RequestOptions {
   /** The oldest build of the marketplace's extension that will do, such as "1.2". */
@@ -53,6 +53,11 @@ export interface RequestOptions {
    * If this rejects, so does `requestProof`, and an app answers the application's next ask with its copy.
    */
   deliver?: (proof: Uint8Array<ArrayBuffer>) => Promise<unknown>;
+  /**
+   * The URL scheme that your app has registered, and your page that asks for this application's proof there. Without
+   * the extension, the answer then has an `appLink`. Anyone can forward it, so see `returnToBrowser`.
+   */
+  app?: { scheme: string; page: string };
 }
 
 /** The events on `document` that page and extension exchange. Each one's detail is JSON text. */
@@ -63,6 +68,7 @@ export const EVENTS = {
   answer: "blindnotary:answer",
   cancel: "blindnotary:cancel",
   delivered: "blindnotary:delivered",
+  leave: "blindnotary:leave",
 } as const;
 
 /** The version of those events. */
@@ -85,7 +91,7 @@ export async function requestProof(signed: SignedAsk, options: RequestOptions = 
     throw new TypeError("requestProof takes the { ask, ticket } that signAsk returns");
   }
   const status = extensionStatus(options);
-  if (status !== "ready") return { status };
+  if (status !== "ready") return { status, ...(options.app && { appLink: linkTo(options.app) }) };
   if (options.signal?.aborted) return { status: "not_shared" };
   const id = crypto.randomUUID();
   const answer = await ask(id, signed, options);
@@ -98,6 +104,18 @@ export async function requestProof(signed: SignedAsk, options: RequestOptions = 
   }
   tell(EVENTS.delivered, { id });
   return answer;
+}
+
+function linkTo({ scheme, page }: NonNullable<RequestOptions["app"]>): string {
+  return `${scheme}://blindnotary?page=${encodeURIComponent(new URL(page, location.href).href)}`;
+}
+
+/**
+ * In your app, opens this page of yours in the phone's browser. Put a new code in its address, and let a proof that came
+ * by an `appLink` count only once the browser that applied has sent that code.
+ */
+export function returnToBrowser(page: string): void {
+  tell(EVENTS.leave, { url: new URL(page, location.href).href });
 }
 
 function ask(

@@ -24,6 +24,7 @@ if (location.origin === given.origin && !window.blindnotaryHear) {
     if (asks.delete(id)) post<FromMarketplace>({ type: "cancel", id });
   });
   listen<{ id: string }>(EVENTS.delivered, ({ id }) => confirm(id));
+  listen<{ url: string }>(EVENTS.leave, ({ url }) => post<FromMarketplace>({ type: "leave", id: "", url }));
   addEventListener("pagehide", () => {
     for (const [id, { stage }] of asks) if (stage !== "got") post<FromMarketplace>({ type: "gone", id });
   });

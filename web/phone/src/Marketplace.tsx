@@ -1,14 +1,14 @@
 // A marketplace's own site in an app, where its `requestProof` works as it does with the extension.
 
 import type { Delivery, HostSettings } from "blindnotary/host";
-import { type ReactElement, useMemo, useRef, useState } from "react";
-import { Text, View } from "react-native";
+import { type ReactElement, useEffect, useMemo, useRef, useState } from "react";
+import { Linking, Text, View } from "react-native";
 import type { WebView } from "react-native-webview";
 
 import { BankCheck, type BankCheckHandle } from "./BankCheck";
 import { wipeLeftovers } from "./device";
 import { ERRAND_PAGE, MARKETPLACE_SCRIPT } from "./generated";
-import { type FromMarketplace, originOf, telling, withGiven } from "./messages";
+import { type FromMarketplace, linkedPage, originOf, telling, withGiven } from "./messages";
 import { OWN_ORIGIN, Page, Unseen } from "./Page";
 import { Layer, styles } from "./styles";
 
@@ -33,7 +33,8 @@ export function Marketplace({ url, settings, version }: MarketplaceProps): React
   const onReceipt = useRef<() => void>(undefined);
   // The first is under way. A second waits for it to wipe its login.
   const [[ask], setAsks] = useState<(FromMarketplace & { type: "ask" })[]>([]);
-  const source = useMemo(() => ({ uri: url }), [url]);
+  const linked = useLinkedPage(origin);
+  const source = useMemo(() => linked ?? { uri: url }, [linked, url]);
   const script = withGiven(MARKETPLACE_SCRIPT, { origin, version });
   const [isClean, setClean] = useState(false);
   /** Whether the last check's proof is still on this device. */
@@ -48,10 +49,16 @@ export function Marketplace({ url, settings, version }: MarketplaceProps): React
 
   function hear(text: string, sender: string): void {
     const message = originOf(sender) === origin ? parse(text) : undefined;
+    if (message?.type === "leave") return leaveFor(message.url);
     if (message?.type === "ask") setAsks((asks) => [...asks.slice(0, 1), message]);
     else if (!message || message.id !== ask?.id) return;
     if (message.type === "got") onReceipt.current?.();
     else check.current?.withdraw();
+  }
+
+  function leaveFor(page: string): void {
+    // The page keeps a button for a second try.
+    if (originOf(page) === origin) Linking.openURL(page).catch(() => {});
   }
 
   function answer(id: string, delivery?: Delivery): void {
@@ -115,6 +122,21 @@ export function Marketplace({ url, settings, version }: MarketplaceProps): React
       )}
     </View>
   );
+}
+
+/** The last page of the site that a link has opened the app on. */
+function useLinkedPage(origin: string): { uri: string } | undefined {
+  const [linked, setLinked] = useState<{ uri: string }>();
+  useEffect(() => {
+    function follow(link: string | null): void {
+      const uri = linkedPage(link, origin);
+      if (uri) setLinked({ uri });
+    }
+    Linking.getInitialURL().then(follow, () => {});
+    const links = Linking.addEventListener("url", ({ url }) => follow(url));
+    return () => links.remove();
+  }, [origin]);
+  return linked;
 }
 
 /** The site may use the bridge for messages of its own. */

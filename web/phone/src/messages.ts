@@ -24,11 +24,23 @@ export type Report =
 export type Errand = { type: "fetch"; request: SeenRequest; timeoutMs: number } | { type: "wipe" };
 
 export type FromMarketplace =
-  { type: "ask"; id: string; signed: SignedAsk } | { type: "cancel" | "gone" | "got"; id: string };
+  | { type: "ask"; id: string; signed: SignedAsk }
+  | { type: "leave"; id: string; url: string }
+  | { type: "cancel" | "gone" | "got"; id: string };
 
 /** The origin of a web address. React Native's `URL` doesn't parse as browsers do, so only plain hosts pass. */
 export function originOf(url: string): string | undefined {
   return /^https?:\/\/[a-z0-9._-]+(:\d+)?(?=[/?#]|$)/.exec(url)?.[0];
+}
+
+/** The page at `origin` that an `appLink` of `requestProof` names, if `link` is one. */
+export function linkedPage(link: string | null, origin: string): string | undefined {
+  const [, encoded = ""] = /^[a-z0-9+.-]+:\/\/blindnotary\/?\?page=([^&#]*)$/.exec(link ?? "") ?? [];
+  try {
+    return [decodeURIComponent(encoded)].find((page) => originOf(page) === origin);
+  } catch {
+    return undefined;
+  }
 }
 
 /** Which of `sites` an HTTPS address is on. */

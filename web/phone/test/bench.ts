@@ -79,7 +79,10 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
   const before = await downloaded();
   const phone = new Phone(engine, demo, flags.native ? () => new Jvm([bankPort]) : undefined);
   const page = await phone.launch(market.origin);
-  const signed = await market.ask(template, { relays: [relay!], notaries: flags.native ? notaries : notaries.map(byName) });
+  const signed = await market.ask(template, {
+    relays: [relay!],
+    notaries: flags.native ? notaries : notaries.map(byName),
+  });
   await until("the page's script", () => page.evaluate("'requestProof' in window"));
   await page.evaluate(`void requestProof(${JSON.stringify(signed)}).then((it) => (window.answer = it.status))`);
   const { driver } = engine.browser;

@@ -23,6 +23,8 @@ export class Jvm {
     this.child = spawn("java", args, { stdio: ["pipe", "pipe", "inherit"], detached: true });
     this.child.stdin.on("error", () => {});
     createInterface(this.child.stdout).on("line", (line) => {
+      // Its last line may be cut short.
+      if (this.child.killed) return;
       const { call, value } = JSON.parse(line) as { call: number; value: unknown };
       this.#answers.get(call)!(value);
     });

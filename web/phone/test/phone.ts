@@ -50,6 +50,9 @@ export class Phone {
   /** The app's WebViews. */
   readonly views = new Map<string, { source: Source; opened: Promise<View> }>();
   readonly disk = new Map<string, string>();
+  /** What the app has opened in the phone's browser. */
+  readonly browsed: string[] = [];
+  #link: string | null = null;
   /** The native half of the running app, if that has the native prover. */
   jvm: Jvm | undefined;
   #launched: Promise<View> | undefined;
@@ -62,8 +65,9 @@ export class Phone {
     public startJvm?: () => Jvm,
   ) {}
 
-  /** Starts the app on the marketplace at `url`, and resolves with that page. */
-  async launch(url: string): Promise<View> {
+  /** Starts the app on the marketplace at `url`, perhaps by a `link`, and resolves with its first page. */
+  async launch(url: string, link: string | null = null): Promise<View> {
+    this.#link = link;
     const { templateKeys } = JSON.parse(this.demo.read("extension.json")) as { templateKeys: string[] };
     const trusted = { trust: [this.demo.read("trust.json")], templateKeys, testAuthority: this.demo.read("ca.pem") };
     const settings = { name: "Ledgerlight", ...trusted, fleetSites: ["127.0.0.1", "fleet.test"], readableSites: [] };
@@ -145,6 +149,8 @@ export class Phone {
     clearCache: () => this.engine.clearCache(),
     deleteBrowsingData: () => this.engine.deleteBrowsingData?.() ?? true,
     prover: (name: string, ...args: string[]) => this.jvm!.call(name, ...args),
+    getInitialURL: () => this.#link,
+    openURL: (url: string) => void this.browsed.push(url),
     getItem: (key: string) => this.disk.get(key) ?? null,
     setItem: (key: string, value: string) => void this.disk.set(key, value),
   };

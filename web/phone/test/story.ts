@@ -239,6 +239,33 @@ export function story(engine: string, launch: (demo: Demo) => Promise<Engine>, i
     return [ledgerlight, bank];
   }
 
+  test(`${brand}: an application in the phone's browser goes through the app, and is decided in that browser`, async () => {
+    // The browser has cookies of its own.
+    const browser = await launch(demo);
+    try {
+      const tab = await browser.open({ uri: demo.marketplace }, () => {});
+      await fill(tab, "#applicant", "Eve Evans");
+      await press(tab, "Continue in our app");
+      await see(tab, "Open our app");
+      await look(tab, `${brand}-link`);
+      const link = String(await tab.evaluate("document.getElementById('open_app').href"));
+      await phone.launch(demo.marketplace, link.replace(/127\.0\.0\.1|localhost/, "harbor.test"));
+      assert.ok([...phone.views.values()].every(({ source }) => !source.uri?.includes("harbor.test")));
+      await phone.tell("url", { url: link });
+      await press(await phone.view(new URL("/detour", demo.marketplace).href), "Confirm with my bank");
+      await phone.choose("Agree and log in");
+      const bank = await phone.view(`https://www.harbor.test:${demo.port}`);
+      await fill(bank, "[name=user]", "eve");
+      await press(bank, "Log in");
+      await share(() => phone.browsed.length > 0);
+      const back = await browser.open({ uri: phone.browsed.pop() }, () => {});
+      await see(back, "Your loan is approved.");
+      assert.equal(await back.evaluate("location.hash"), "");
+    } finally {
+      await browser.stop();
+    }
+  });
+
   if (isNative) {
     test(`${brand}: a phone for which the app has no library proves in a WebView`, async (t) => {
       t.mock.method(phone as { startJvm: () => Jvm }, "startJvm", () => new Jvm([], false));

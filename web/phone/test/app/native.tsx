@@ -3,7 +3,7 @@
 
 import type Cookies from "@preeternal/react-native-cookie-manager";
 import { type ReactElement, type Ref, useEffect, useId, useImperativeHandle, useRef } from "react";
-import { NativeModules } from "react-native";
+import { Linking, NativeModules } from "react-native";
 import type { WebViewProps } from "react-native-webview";
 
 import { hear, post } from "../../page/bridge";
@@ -26,6 +26,15 @@ NativeModules.BlindnotaryWebStorage = {
     if (!(await call("deleteBrowsingData"))) throw new Error("update Android System WebView");
   },
 };
+
+Object.assign(Linking, {
+  getInitialURL: () => call("getInitialURL"),
+  openURL: (url: string) => call("openURL", url),
+  addEventListener(_: "url", listener: (event: { url: string }) => void) {
+    listeners.set("url", listener);
+    return { remove: () => listeners.set("url", () => {}) };
+  },
+});
 
 if (HAS_NATIVE_PROVER) {
   NativeModules.BlindnotaryProver = {

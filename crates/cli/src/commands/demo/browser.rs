@@ -71,6 +71,7 @@ pub async fn serve(dir: &Path, output: &Output) -> Result<(), Failure> {
         "install": { "chromium": "extension/chromium-1.0.zip", "firefox": "extension/firefox-1.0.zip" },
         "data": "applications",
         "officerPassword": PASSWORD,
+        "appScheme": "ledgerlight",
         "amendKey": "amend.key",
         "testAuthority": "ca.pem",
     });
