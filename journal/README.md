@@ -142,6 +142,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [One flow, for the extension and for apps](one-flow.md) | Current |
 | [From a phone to a computer](phone-handover.md) | Current |
 | [Hosting the flow in React Native, with no native code](react-native-host.md) | Current |
+| [The native prover in React Native](native-prover-in-apps.md) | Current |
 | [Templates of version 3 in browsers, and whole documents](shapes-in-browsers.md) | Current |
 | [The flow in native apps](native-flow.md) | Current |
 | [A slow phone's wait, memory and module](slow-phones.md) | Current |

@@ -22,3 +22,19 @@ The example takes the name from a form, so a fraudster can type the victim's. A 
 ## Tests
 
 The rules take the time as an argument, and `decisions.test.ts` moves it over plain HTTP: the limits take 0.1 s to test. One journey in Chromium covers the screens. The phone is emulated, by its size, touch and User-Agent.
+
+## From a phone's browser to the app
+
+A link that opens the app has the same weakness as one to a computer. But here both ends are on one device, so the way back can be a check that no person takes part in.
+
+| Option | Verdict |
+|---|---|
+| The app's proof decides the application | One tap by the victim is enough |
+| A code that the borrower types | The victim can be talked into sending it, so each such loan needs an officer |
+| Compare the two ends' IP addresses | Carriers put thousands behind one, and a relay gives a browser another |
+| The proof returns in the link | It has a megabyte |
+| **The back end holds the proof. The app carries a code to its own phone's browser, which must be the one that applied** | Chosen, as in OAuth's redirect. No officer is needed |
+
+The first browser that shows the code spends it, so a victim has nothing left to pass on. That costs an honest borrower who applied in a private tab, or outside their default browser, a second login. Keeping the proof for them would give the fraudster a reason to ask for the address.
+
+The fraudster's page doesn't change while a proof is held, so they don't learn that a bound was met. They can replace a held proof with their own, which only spoils their own application.

@@ -46,9 +46,7 @@ export async function takeProof(
   const accepted = changes.filter((it) => it.standing === "accepted").map((it) => `Accepted: ${it.sentence}`);
   const facts = [...findings.map(({ text }) => text), ...accepted, ...report.cautions];
   // Waiting would never end, so an officer gets it.
-  const judged = report.valid
-    ? judge(store, application, holder)
-    : { outcome: "referred" as const, reason: NOT_VALID };
+  const judged = report.valid ? judge(store, application, holder) : { outcome: "referred" as const, reason: NOT_VALID };
   const decision = { ...judged, holder, facts, server: report.server, sessions };
   store.decide(application, decision);
   return { outcome: decision.outcome };
