@@ -424,6 +424,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 ## Where a response ends
 
+- [A POST whose run is killed](a-killed-post.md)
 - [Our own download cost a POST its marker](download-delays-the-rehearsal.md)
 - [A KeyUpdate before the page took 60 s to be refused](key-update-refused-late.md)
 - [A memo forged the next response of a shared session](memo-forges-the-next-response.md)

@@ -29,11 +29,14 @@ impl Stage {
 
     /// Kills a run once the log has its attestation, which never reaches it. Returns the capture that it left.
     async fn kill_before_the_attestation(&self, start: impl FnOnce(&[&str]) -> Child) -> String {
-        let (lossy, _) = self.losing_last_reply(0);
-        // Nor can it look the attestation up.
-        let only_once =
-            tap(lossy.parse().unwrap(), |it| if it.connection == 0 { Fate::Pass } else { Fate::Cut });
-        let mut run = start(&["--notary", &only_once]);
+        let folder = self.cluster.path("blindnotary");
+        // The capture must be there before the last message leaves. From then on the run hears no notary.
+        let lossy = tap(self.notary(0), move |chunk| {
+            let mut files = fs::read_dir(&folder).into_iter().flatten().flatten();
+            let is_kept = files.any(|file| file.path().extension().is_some_and(|it| it == "capture"));
+            if is_kept && !chunk.from_client { Fate::Lose } else { Fate::Pass }
+        });
+        let mut run = start(&["--notary", &lossy]);
         until("the attestation", async || self.entries().iter().any(|it| it["kind"] == "attestation")).await;
         run.kill().unwrap();
         assert!(!run.wait().unwrap().success());
@@ -52,7 +55,7 @@ fn report_of(run: Child) -> Value {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_post_that_is_killed_before_its_attestation_comes_is_proved_from_the_log() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let capture = stage.kill_before_the_attestation(|flags| stage.start_post("/api/accounts", flags)).await;
     let disclose = ["disclose", &capture, "-o", "page.proof", "--reveal", BALANCE];
     stage.run(&disclose).ok();
@@ -68,7 +71,7 @@ async fn a_post_that_is_killed_before_its_attestation_comes_is_proved_from_the_l
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_templates_killed_run_is_proved_from_the_log_under_its_template() {
-    let stage = Stage::new(1, &[]);
+    let stage = Stage::simulated(1, &[]);
     let headers = json!({ "Authorization": "Bearer {{token}}" });
     let request = json!({ "url": stage.bank.api_url("/v2/me"), "headers": headers, "repeatable": false });
     stage.write("template.json", &crate::template::showing_name(request).to_string());
