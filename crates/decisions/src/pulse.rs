@@ -35,6 +35,10 @@ pub struct Pulse {
     is_bare: bool,
     /// Whether the session is in a step that downloads much.
     pub expects_bulk: bool,
+    /// Whether a dial to another notary is unanswered. Silence on both is likely the borrower's own link's.
+    pub is_dialling: bool,
+    /// The part of the present silence that such a dial has shared.
+    shared: Duration,
     seen: Traffic,
     at: Duration,
     heard_at: Duration,
@@ -57,7 +61,12 @@ impl Pulse {
     /// spare. `patience` stretches the limit.
     pub fn is_gone(&self, dial_time: Duration, patience: u32, is_irreplaceable: bool) -> bool {
         let usual = (SILENCE + dial_time.min(SILENCE)) * patience;
-        self.silent >= if is_irreplaceable { LAST_SILENCE } else { usual.min(LAST_SILENCE) }
+        self.silent >= LAST_SILENCE || (!is_irreplaceable && self.silent - self.shared >= usual)
+    }
+
+    /// Whether bytes have come here while the `other` connection was silent, which shows that the borrower's link works.
+    pub fn has_outlasted(&self, other: &Self) -> bool {
+        self.heard_at >= other.heard_at + DOUBT
     }
 
     /// Whether the session has lagged for long enough to be given up, at a notary that announced this `queue`. One that
@@ -75,8 +84,10 @@ impl Pulse {
         let explained = Duration::from_secs_f64(bytes as f64 / LEAST_RATE)
             + round_trip * (traffic.round_trips - self.seen.round_trips);
         self.silent = if bytes == 0 { self.silent + waited } else { Duration::ZERO };
-        self.behind =
-            if self.expects_bulk { (self.behind + waited).saturating_sub(explained) } else { Duration::ZERO };
+        let shared = if self.is_dialling && self.silent >= DOUBT { waited } else { Duration::ZERO };
+        self.shared = if bytes == 0 { self.shared + shared } else { Duration::ZERO };
+        let behind = (self.behind + waited - shared).saturating_sub(explained);
+        self.behind = if self.expects_bulk { behind } else { Duration::ZERO };
         if !traffic.waiting || now - self.at > GLANCE * 2 {
             self.listening_since = now;
         }

@@ -76,6 +76,20 @@ async fn a_notary_that_speaks_again_keeps_its_session() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_silence_that_a_spares_dial_shares_is_not_held_against_the_notary() {
+    let stage = Stage::new(2, &[]);
+    let (client, puppet) = stage.puppet(stage.both_notaries(), "waiting", |world| {
+        silence_the_first(world);
+        world.notary_dials = Some(1);
+    });
+    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+    show.until("the commitment", |world| world.has("attesting")).await;
+    show.advance(4000).await;
+    puppet.change(|world| world.lines[0].held = false);
+    assert_eq!(show.finish().await.unwrap().stats.attempts, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_silent_relay_gets_a_spare_and_a_slow_bank_behind_a_live_one_does_not() {
     let stage = Stage::new(2, &[]);
     let (client, puppet) =

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use self::{
     access::Access,
     lookup::Sought,
-    notary::{Notary, Phase},
+    notary::{Dials, Notary, Phase},
     turns::{Turn, Turns},
 };
 use crate::context::Context;
@@ -34,6 +34,7 @@ pub struct Fleet {
     pub access: Arc<Access>,
     pub meter: Arc<Meter>,
     pub turns: Turns,
+    dials: Dials,
 }
 
 /// Why a notary didn't give what it was asked for.
@@ -83,7 +84,7 @@ impl<P: Platform> Admitted<P> {
 
 impl Fleet {
     pub fn new(access: Arc<Access>, turns: Turns) -> Self {
-        Self { access, meter: Arc::default(), turns }
+        Self { access, meter: Arc::default(), turns, dials: Dials::default() }
     }
 
     /// Dials an address. One that only a notary has named must be within the borrower's [`Reach`](reach::Reach).
@@ -99,9 +100,14 @@ impl Fleet {
             resolved.lock().extend(ip);
             is_listed || reach.allows(address, ip)
         };
-        let dialled =
-            Notary::dial(&context.platform, &self.access, [&self.meter, &context.meter], address, allowed)
-                .await?;
+        let dialled = Notary::dial(
+            &context.platform,
+            &self.access,
+            ([&self.meter, &context.meter], &self.dials),
+            address,
+            allowed,
+        )
+        .await?;
         if is_listed {
             reach.note(resolved.into_inner());
         }

@@ -5,7 +5,7 @@ use std::{
     net::IpAddr,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -67,6 +67,26 @@ impl Phase {
     }
 }
 
+/// Counts one fetch's dials that have yet to be answered. Clones share the count.
+#[derive(Clone, Default)]
+pub struct Dials(Arc<AtomicUsize>);
+
+/// Lasts as long as one of them.
+struct Dialling<'a>(&'a Dials);
+
+impl Dials {
+    fn begin(&self) -> Dialling<'_> {
+        self.0.fetch_add(1, Relaxed);
+        Dialling(self)
+    }
+}
+
+impl Drop for Dialling<'_> {
+    fn drop(&mut self) {
+        self.0.0.fetch_sub(1, Relaxed);
+    }
+}
+
 /// A notary that has proved its name and sent its greeting.
 pub struct Notary<P: Platform> {
     pub address: String,
@@ -79,6 +99,7 @@ pub struct Notary<P: Platform> {
     pub patience: u32,
     pulse: Mutex<Pulse>,
     irreplaceable: AtomicBool,
+    dials: Dials,
     platform: Arc<P>,
 }
 
@@ -87,7 +108,7 @@ impl<P: Platform> Notary<P> {
     pub async fn dial(
         platform: &Arc<P>,
         Access { connector, revoked, .. }: &Access,
-        meters: [&Arc<Meter>; 2],
+        (meters, dials): ([&Arc<Meter>; 2], &Dials),
         address: &str,
         allowed: impl Fn(Option<IpAddr>) -> bool,
     ) -> Result<(Self, Reply), DialError> {
@@ -106,7 +127,7 @@ impl<P: Platform> Notary<P> {
                 &format_args!("{cause}; update this program, or list notaries of its release"),
             )
         };
-        let started = platform.now();
+        let (started, _dialling) = (platform.now(), dials.begin());
         let greet = async {
             let stream =
                 platform.dial_notary_if(address, allowed).await.map_err(|error| unreachable(&error, true))?;
@@ -148,6 +169,7 @@ impl<P: Platform> Notary<P> {
                         patience: 1,
                         pulse: Mutex::default(),
                         irreplaceable: false.into(),
+                        dials: dials.clone(),
                         platform: platform.clone(),
                     };
                     Ok((notary, Reply::of(certificate.name(), greeting)))
@@ -251,6 +273,7 @@ impl<P: Platform> Notary<P> {
     /// The pulse as of now, at which `phase` begins, if one does.
     fn pulse(&self, phase: Option<Phase>) -> Pulse {
         let mut pulse = self.pulse.lock();
+        pulse.is_dialling = self.dials.0.load(Relaxed) > 0;
         pulse.observe(self.platform.now(), self.link.traffic(), self.dial_time / 2);
         pulse.expects_bulk = phase.map_or(pulse.expects_bulk, |phase| phase.has_bulk);
         *pulse

@@ -5,7 +5,8 @@
 //! session has ended, and is dropped if the first one recovers.
 //!
 //! The spare is also the test of the borrower's own link. If that is the slow part, the spare's dial or its
-//! download is slow too, and the spare is dropped before it has taken much from the first session.
+//! download is slow too, and the spare is dropped before it has taken much from the first session. If the link
+//! pauses, the spare is as silent as the first session, and that silence counts against neither.
 
 use std::{
     task::{Poll, ready},
@@ -28,8 +29,6 @@ use crate::{
 
 /// For each spare that one session may get, how many times the usual evidence it takes.
 const PATIENCE: [u32; 3] = [1, 2, 4];
-/// How many doubts may end before their dial does, and so at almost no cost, without using up a spare.
-const FREE_DOUBTS: u32 = 3;
 /// The round trips from a set-up's end to a session's.
 const ROUND_TRIPS_LEFT: u32 = 22;
 /// How many times faster a spare must download. Two sessions that share one slow link differ by less.
@@ -42,7 +41,6 @@ pub struct Cover {
     earlier_rate: f64,
     /// What is left of [`PATIENCE`].
     patiences: &'static [u32],
-    free_doubts: u32,
     phase: Phase,
 }
 
@@ -71,14 +69,20 @@ impl Cover {
             earlier_rate: 0.0,
             // A spare could take the notary that another fetch of the same request needs.
             patiences: if state.roster.siblings.is_some() { &[] } else { &PATIENCE },
-            free_doubts: FREE_DOUBTS,
             phase: Phase::Watching,
         }
     }
 
     /// For as long as the first session runs.
     pub fn step(&mut self, state: &mut State, mut event: &Event) {
-        while let Poll::Ready(phase) = self.advance(state, event) {
+        loop {
+            let minded_speed = minds_speed(state);
+            let phase = self.advance(state, event);
+            // A spare that has only shown up the borrower's own link mustn't delay the next doubt, which may be of silence.
+            if minded_speed && !minds_speed(state) {
+                self.patiences = &PATIENCE;
+            }
+            let Poll::Ready(phase) = phase else { break };
             self.phase = phase;
             event = &Event::Tick;
         }
@@ -109,7 +113,8 @@ impl Cover {
 
     /// The next phase, if this one is over.
     fn advance(&mut self, state: &mut State, event: &Event) -> Poll<Phase> {
-        let (first, needs_no_spare) = (self.first, self.needs_no_spare(state));
+        let (first, needs_no_spare) = (self.first, self.needs_no_spare(state, minds_speed(state)));
+        let is_heard = self.needs_no_spare(state, false);
         Poll::Ready(match &mut self.phase {
             Phase::Watching => {
                 let Some(doubt) = self.doubt(state) else { return Poll::Pending };
@@ -120,12 +125,9 @@ impl Cover {
                 Phase::Dialling(Finding::new(Purpose::Spare, Duration::ZERO), doubt)
             }
             // The dial takes two round trips, which gives a heartbeat that is merely late its time.
-            Phase::Dialling(finding, _) if needs_no_spare => {
+            // One that a pause of the link has held up says nothing of speed, so that doubt must begin afresh.
+            Phase::Dialling(finding, doubt) if needs_no_spare || (*doubt == Doubt::Silent && is_heard) => {
                 finding.hang_up(state);
-                match self.free_doubts {
-                    0 => self.patiences = &self.patiences[1..],
-                    _ => self.free_doubts -= 1,
-                }
                 Phase::Watching
             }
             Phase::Dialling(finding, doubt) => {
@@ -147,6 +149,7 @@ impl Cover {
             Phase::Comparing(comparison) => {
                 let spare = &mut comparison.spare;
                 spare.step(state, event);
+                spare.race(state, first, is_heard);
                 let is_no_better = spare.doubt == Doubt::Slow && matches!(spare.set_up, Some(Err(_)));
                 if !needs_no_spare && !is_no_better {
                     comparison.judge(state, first, self.earlier_rate);
@@ -168,10 +171,9 @@ impl Cover {
     }
 
     /// Whether the session has recovered, or can't be replaced any more.
-    fn needs_no_spare(&self, state: &State) -> bool {
+    fn needs_no_spare(&self, state: &State, minds_speed: bool) -> bool {
         let peer = &state[self.first];
-        peer.health.relay_unheard < DOUBT
-            && (peer.is_well(minds_speed(state)) || peer.health.is_irreplaceable)
+        peer.health.relay_unheard < DOUBT && (peer.is_well(minds_speed) || peer.health.is_irreplaceable)
     }
 
     /// Asks the `other` notary for a spare. A queue on the borrower's own link has held up its dial, and one on the
@@ -179,12 +181,15 @@ impl Cover {
     fn ask(&self, state: &mut State, other: Link, doubt: Doubt) -> Phase {
         let (first, second) = (&state[self.first], &state[other]);
         let plan = first.plan();
-        let has_queued = second.region == first.region && second.dial_time > first.dial_time * 2 + GLANCE * 2;
+        let idle = if second.region == first.region { first.dial_time } else { second.dial_time };
+        let has_queued = second.dial_time > idle * 3 / 2 + GLANCE * 2;
         if doubt == Doubt::Slow && has_queued {
             state.roster.memory.blame_own_link(state.now);
             state.close(other);
             return Phase::Watching;
         }
+        // Or the queue on the way would buy the spare more time to be slow in.
+        state[other].idle_dial_time = idle.min(state[other].dial_time);
         // A notary that has been heard again is only slow. It may be busy, and then so may the fleet be.
         let doubt = self.doubt(state).unwrap_or(Doubt::Slow);
         Phase::Asking(Asking::new(state, other, plan, doubt == Doubt::Slow), doubt)
@@ -213,7 +218,8 @@ impl Comparison {
         let peer = &state[first];
         let rate = self.since.rate(peer, state.now);
         let is_outrun = spares_rate > rate * CLEARLY_FASTER && peer.bytes_left() / rate > spare_needs;
-        self.has_won = peer.is_long_silent() || (peer.is_far_behind() && is_outrun);
+        let is_alone = state[self.spare.link].health.pulse.has_outlasted(&peer.health.pulse);
+        self.has_won = (peer.is_long_silent() && is_alone) || (peer.is_far_behind() && is_outrun);
         if self.has_won {
             state.act(Action::GiveUp(first, peer.outrun()));
         }

@@ -34,6 +34,8 @@ pub struct Peer {
     pub region: Option<String>,
     /// From dialling to the greeting: two round trips.
     pub dial_time: Duration,
+    /// What that would take if nothing were queued on the way.
+    pub idle_dial_time: Duration,
     /// The wait that the load in its greeting announced.
     queue: Duration,
     /// By how much to stretch the silence that is put up with.
@@ -56,6 +58,7 @@ impl Peer {
         self.name = reply.name.clone();
         self.region = reply.region.clone();
         self.dial_time = now - self.dialled;
+        self.idle_dial_time = self.dial_time;
         self.queue = reply.load.min(Load::FULL).wait();
     }
 
@@ -76,7 +79,7 @@ impl Peer {
             return Some(Doubt::Silent);
         }
         // A new connection takes a few round trips to reach its speed.
-        let delay = self.dial_time.clamp(GLANCE, SILENCE) * 2;
+        let delay = self.idle_dial_time.clamp(GLANCE, SILENCE) * 2;
         (minds_speed && pulse.behind >= (DOUBT + delay + self.queue) * patience).then_some(Doubt::Slow)
     }
 

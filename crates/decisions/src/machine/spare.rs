@@ -8,14 +8,12 @@ use super::{
     peer::Doubt,
     state::State,
 };
-use crate::{Error, login::budget::Stage, pulse::GLANCE};
+use crate::{Error, login::budget::Stage};
 
 pub struct Spare {
     pub link: Link,
     /// What seemed to be wrong with the first session.
     pub doubt: Doubt,
-    /// Whether it is given up if it is slow itself.
-    must_be_fast: bool,
     /// How its set-up ended.
     pub set_up: Option<Result<(), Error>>,
 }
@@ -23,7 +21,7 @@ pub struct Spare {
 impl Spare {
     pub fn new(state: &mut State, link: Link, doubt: Doubt) -> Self {
         state.act(Action::Work(link, Work::SetUp));
-        Self { link, doubt, must_be_fast: doubt == Doubt::Slow, set_up: None }
+        Self { link, doubt, set_up: None }
     }
 
     /// Follows its set-up.
@@ -38,16 +36,21 @@ impl Spare {
                 state.act(Action::Leave(*link));
                 self.set_up = Some(Err(error.clone()));
             }
-            _ if self.must_be_fast => self.check_speed(state),
             _ => {}
         }
     }
 
-    /// Two slow notaries show that the borrower's own link is the slow part.
-    fn check_speed(&mut self, state: &mut State) {
-        let Some(doubt) = state[self.link].doubt(1, true) else { return state.wake_at(state.now + GLANCE) };
-        self.must_be_fast = false;
-        if doubt == Doubt::Slow {
+    /// Gives the spare up if it does no better than the `first` session, whose notary is alive if it `is_heard`. Two
+    /// notaries that are slow, or silent together, show that the borrower's own link is the weak part.
+    pub fn race(&mut self, state: &mut State, first: Link, is_heard: bool) {
+        if is_heard {
+            self.doubt = Doubt::Slow;
+        }
+        let is_weak = match state[self.link].doubt(1, true) {
+            Some(Doubt::Silent) => state[first].doubt(1, false).is_some() && !state[first].health.is_broken,
+            doubt => doubt.is_some(),
+        };
+        if self.doubt == Doubt::Slow && self.set_up.is_none() && is_weak {
             state.roster.memory.blame_own_link(state.now);
             state.act(Action::GiveUp(self.link, state[self.link].outrun()));
         }

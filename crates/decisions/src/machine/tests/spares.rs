@@ -86,6 +86,25 @@ fn a_borrower_whose_own_link_is_slow_keeps_its_notary() {
 }
 
 #[test]
+fn a_borrower_whose_own_link_pauses_keeps_its_notary_and_downloads_one_set_up() {
+    for (link_mbit, pause) in [(2, 400), (2, 900), (6, 900), (6, 3000), (10, 2000), (12, 4000)] {
+        let world = Scene { link_mbit, pause: ms(pause), ..Scene::new(3) }.play();
+        let spares: u64 = world.sessions()[1..].iter().map(|spare| spare.bytes).sum();
+        assert!(spares < 500_000, "{spares} bytes at {link_mbit} Mbit/s with pauses of {pause} ms");
+        assert_eq!((world.outcome.is_ok(), world.senders(), world.setbacks.len()), (true, vec![0], 0));
+    }
+}
+
+#[test]
+fn a_frozen_notary_is_left_as_soon_after_many_pauses_as_after_none() {
+    let scene = Scene { link_mbit: 2, pause: ms(900), ..Scene::new(3) };
+    let world = scene.fault(0, RequestSent, Freeze(NEVER)).play();
+    let first = world.sessions()[0];
+    assert!(first.struck.unwrap() > ms(25_000) && first.closed.unwrap() < first.struck.unwrap() + ms(2100));
+    assert_eq!((world.outcome.is_ok(), world.setbacks), (true, vec!["notary_silent"]));
+}
+
+#[test]
 fn a_silent_relay_gets_a_spare_and_costs_the_login_nothing() {
     let world = Scene::new(2).fault(0, RequestSent, RelayFreezes).play();
     let [first, spare] = world.sessions()[..] else { panic!("two sessions") };

@@ -18,6 +18,8 @@ use crate::{
     pulse::DOUBT,
 };
 
+const PERIOD: Duration = ms(5000);
+
 /// What a test sets up.
 #[derive(Clone, Debug)]
 pub struct Scene {
@@ -27,6 +29,8 @@ pub struct Scene {
     /// Whether the list names regions. Notaries that are equally far share one.
     pub has_regions: bool,
     pub link_mbit: u64,
+    /// How long the borrower's link pauses, at the end of every [`PERIOD`].
+    pub pause: Duration,
     pub demand: Demand,
     /// The sessions that the login lost in earlier calls.
     pub spent: u32,
@@ -86,6 +90,7 @@ impl Scene {
             seed: None,
             has_regions: false,
             link_mbit: 100,
+            pause: Duration::ZERO,
             demand,
             spent: 0,
             login: None,
@@ -271,7 +276,15 @@ impl World {
         let downloads = self.sessions.values().filter(|it| it.downloads()).count().max(1) as u64;
         let (share, repeatable) =
             (self.scene.link_mbit.div_ceil(downloads), self.scene.demand.only_once.is_none());
+        let is_paused = ms((self.now.as_millis() % PERIOD.as_millis()) as u64) + self.scene.pause >= PERIOD;
+        let is_dial = |event: &Event| matches!(event, Event::Greeted(..) | Event::DialFailed { .. });
+        let is_dialling = self.due.iter().any(|(.., event)| is_dial(event));
+        self.due.iter_mut().filter(|(at, ..)| is_paused && *at >= self.now).for_each(|(at, ..)| *at += STEP);
         for (&link, session) in self.sessions.iter_mut().filter(|(_, it)| it.closed.is_none()) {
+            session.health.pulse.is_dialling = is_dialling;
+            if is_paused {
+                session.thaws = session.thaws.max(self.now + STEP);
+            }
             if let Some(event) = session.step(link, self.now, share, repeatable) {
                 session.stop();
                 self.due.push_back((self.now, Some(link), event));
