@@ -104,9 +104,14 @@ impl Survey {
     /// Terms that will most likely do, if the server has shown that it needs TLS 1.3. RFC 8446 has every server
     /// implement that suite and group.
     pub fn likely(&self) -> Option<Terms> {
+        if let [refusal] = &self.refusals[..] { Self::pointed_to(refusal) } else { None }
+    }
+
+    /// The [likely](Self::likely) terms of a server whose only `refusal` so far is this.
+    pub fn pointed_to(refusal: &Error) -> Option<Terms> {
         let needs_tls13 = matches!(
-            self.refusals[..],
-            [Error::Lacks(Lack::UncachedSession) | Error::Refused(_, Some(Alert::PROTOCOL_VERSION))]
+            refusal,
+            Error::Lacks(Lack::UncachedSession) | Error::Refused(_, Some(Alert::PROTOCOL_VERSION))
         );
         needs_tls13.then(|| Mode { suite: Suite::Tls13Aes128, group: Group::P256 }.into())
     }

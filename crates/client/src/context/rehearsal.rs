@@ -3,7 +3,7 @@
 //! The borrower rehearses over an ordinary connection, with `HEAD /` in the place of a real request and the
 //! [`marker`](blindnotary_proof::marker) behind it. Nothing in the outcome depends on a login or a page.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use blindnotary_decisions::{
     Error,
@@ -16,7 +16,16 @@ use blindnotary_proof::{Completeness, Pipeline, completeness_of_each, marker, wi
 use blindnotary_tls::Plaintext;
 use blindnotary_transport::{
     Platform,
-    server::{Target, direct::Answering, habits::Habits},
+    platform::{output, race},
+    server::{
+        Target,
+        direct::{Answering, Direct},
+        habits::Habits,
+    },
+};
+use futures::{
+    FutureExt,
+    future::{join, maybe_done},
 };
 
 use crate::context::Context;
@@ -29,6 +38,20 @@ const FIRST_ANSWER: Duration = Duration::from_secs(2);
 const SECOND_ANSWER: Duration = Duration::from_secs(2);
 /// How long after a rehearsal a request may leave that can't be sent again.
 pub const REST: Duration = Duration::from_secs(1);
+
+/// How long after its answer a server gets to close before another connection is begun, and how much longer at the least
+/// before that is used. One that closes later only gets two more requests.
+const PROMPT_CLOSE: Duration = Duration::from_millis(20);
+const LATE_CLOSE: Duration = Duration::from_millis(60);
+
+/// What a server does after a lone request that asks it to close.
+enum Lone<'a, P: Platform> {
+    /// It doesn't answer in time.
+    Late,
+    Closes,
+    /// With the next connection to it, if that has been made.
+    StaysOpen(Option<Box<Direct<'a, P>>>),
+}
 
 impl<P: Platform> Context<P> {
     /// The server's habits: as remembered, or else from a rehearsal. If that fails, a session will say why.
@@ -50,33 +73,32 @@ impl<P: Platform> Context<P> {
             return known;
         }
         let found = async {
-            if is_lone {
-                match self
-                    .within_idle(REHEARSAL, Box::pin(self.ask_to_close(target)))
-                    .await
-                    .transpose()?
-                    .flatten()
-                {
-                    None => return Ok(Habits::Unknown),
-                    Some(End::Closed) => return Ok(Habits::ClosesAlone),
-                    Some(End::Quiet) => {}
-                }
-            }
-            self.within_idle(REHEARSAL, Box::pin(self.rehearse(target))).await.unwrap_or(Ok(Habits::Unknown))
+            let lone =
+                async { if is_lone { self.ask_to_close(target).await } else { Ok(Lone::StaysOpen(None)) } };
+            let rehearsal = match self.within_idle(REHEARSAL, Box::pin(lone)).await.transpose()? {
+                None | Some(Lone::Late) => return Ok(Habits::Unknown),
+                Some(Lone::Closes) => return Ok(Habits::ClosesAlone),
+                Some(Lone::StaysOpen(next)) => self.rehearse(target, next),
+            };
+            self.within_idle(REHEARSAL, Box::pin(rehearsal)).await.unwrap_or(Ok(Habits::Unknown))
         };
         let found = found.await;
-        habits.rehearsed = Some(self.platform.now());
+        if !matches!(found, Ok(Habits::ClosesAlone | Habits::Closes | Habits::StaysOpen { .. })) {
+            self.note_request(target);
+        }
         // A connection that failed says nothing about the server.
         found.map_or(Habits::OneAtATime, |found| habits.note(found, self.platform.now()))
     }
 
-    /// Waits until the last rehearsal no longer counts against a limit on requests a second.
-    pub async fn rest_after_rehearsal(&self, target: Target<'_>) {
-        let rehearsed = self.surveys.notes(target).habits.try_lock().and_then(|habits| habits.rehearsed);
-        let left = rehearsed.map(|at| (at + self.rest).saturating_sub(self.platform.now()));
-        if let Some(left) = left.filter(|left| !left.is_zero()) {
-            self.platform.sleep(left).await;
-        }
+    /// How long the last rehearsal still counts against a limit on requests a second, if it does.
+    pub fn rest_left(&self, target: Target<'_>) -> Option<Duration> {
+        let rehearsed = (*self.surveys.notes(target).rehearsed.lock())?;
+        (rehearsed + self.rest).checked_sub(self.platform.now()).filter(|left| !left.is_zero())
+    }
+
+    /// The server has counted every request of a rehearsal by now.
+    fn note_request(&self, target: Target<'_>) {
+        *self.surveys.notes(target).rehearsed.lock() = Some(self.platform.now());
     }
 
     /// The server's habits, if they are remembered.
@@ -85,27 +107,46 @@ impl<P: Platform> Context<P> {
     }
 
     /// Sends a `record` of requests, and waits for the first answer to begin. There is no result if that is late.
-    async fn begin(&self, target: Target<'_>, record: &[u8]) -> Result<Option<Answering<'_, P>>, Error> {
-        let direct = self.connect_directly(target).await?;
+    async fn begin<'a>(
+        &self,
+        direct: Direct<'a, P>,
+        record: &[u8],
+    ) -> Result<Option<Answering<'a, P>>, Error> {
         let patience = FIRST_ANSWER + 2 * direct.server.round_trip;
         let mut answering = direct.send(record).await?;
         let begins = answering.response.read(Expectation::AT_ONCE, |_| {});
         Ok(self.within_idle(patience, begins).await.transpose()?.map(|_| answering))
     }
 
-    /// How the server ends its answer to a lone request that asks it to close, unless that answer is late.
-    async fn ask_to_close(&self, target: Target<'_>) -> Result<Option<End>, Error> {
+    /// What the server does after a lone request that asks it to close.
+    async fn ask_to_close(&self, target: Target<'_>) -> Result<Lone<'_, P>, Error> {
         let request = marker(&target.authority());
-        let Some(mut answering) = self.begin(target, request.as_bytes()).await? else { return Ok(None) };
-        let end = answering.response.await_close().await?;
+        let direct = self.connect_directly(target).await?;
+        let Some(mut answering) = self.begin(direct, request.as_bytes()).await? else {
+            return Ok(Lone::Late);
+        };
+        self.note_request(target);
+        // A close follows its answer at once, so the time that another handshake takes is long enough to wait for it.
+        let mut next = pin!(maybe_done(async {
+            self.platform.sleep(PROMPT_CLOSE).await;
+            let (direct, ()) = join(self.connect_directly(target), self.platform.sleep(LATE_CLOSE)).await;
+            direct.ok()
+        }));
+        let end = race(answering.response.await_close(), next.as_mut().map(|()| Ok(End::Quiet))).await?;
         self.count_tickets(target, &answering);
-        Ok(Some(end))
+        drop(answering);
+        Ok(if end == End::Closed { Lone::Closes } else { Lone::StaysOpen(output(next).await.map(Box::new)) })
     }
 
-    async fn rehearse(&self, target: Target<'_>) -> Result<Habits, Error> {
+    /// Sends two requests together, over the connection that is `ready` or a new one.
+    async fn rehearse(&self, target: Target<'_>, ready: Option<Box<Direct<'_, P>>>) -> Result<Habits, Error> {
         let record = with_marker(marker(&target.authority()).as_bytes())?;
-        let Some(mut answering) = self.begin(target, &record).await? else { return Ok(Habits::Unknown) };
-        let habits = self.observe(&mut answering, &Pipeline::of(&record)?).await;
+        let direct = match ready {
+            Some(direct) => *direct,
+            None => self.connect_directly(target).await?,
+        };
+        let Some(mut answering) = self.begin(direct, &record).await? else { return Ok(Habits::Unknown) };
+        let habits = self.observe(target, &mut answering, &Pipeline::of(&record)?).await;
         self.count_tickets(target, &answering);
         habits
     }
@@ -128,7 +169,12 @@ impl<P: Platform> Context<P> {
     }
 
     /// Reads the rest of a rehearsal's answers.
-    async fn observe(&self, answering: &mut Answering<'_, P>, pipeline: &Pipeline) -> Result<Habits, Error> {
+    async fn observe(
+        &self,
+        target: Target<'_>,
+        answering: &mut Answering<'_, P>,
+        pipeline: &Pipeline,
+    ) -> Result<Habits, Error> {
         let mut answers = answering.plaintext()?;
         if !is_whole(&answers, pipeline) {
             let patience = 2 * (self.platform.now() - answering.response.began) + SECOND_ANSWER;
@@ -140,6 +186,7 @@ impl<P: Platform> Context<P> {
         if !is_whole(&answers, pipeline) {
             return Ok(Habits::OneAtATime);
         }
+        self.note_request(target);
         let end = answering.response.await_close().await?;
         let records = answering.response.collector.records();
         let found =

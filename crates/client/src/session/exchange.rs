@@ -16,12 +16,14 @@ use blindnotary_transport::{
     platform::{on_heap, random},
     server::{Server, response::Response},
 };
+use futures::FutureExt;
 
 use super::{
     Sending, Session,
     handshake::{Keyed, SentRecords},
     ready,
 };
+use crate::fleet::notary::Phase;
 
 /// How a response ended, in a session that goes on to commit to it.
 pub enum Ending {
@@ -54,6 +56,17 @@ pub struct Breakdown {
 }
 
 impl<'a, P: Platform> Session<'a, P> {
+    /// Holds back a request that can't be repeated, until its rehearsal no longer counts against a rate limit.
+    pub(super) async fn rest(&self) -> Result<(), Error> {
+        let Self { context, admitted, order, .. } = *self;
+        match context.rest_left(order.target(context)).filter(|_| !order.repeatable) {
+            Some(left) => {
+                admitted.notary.beside(Phase::HANDSHAKE, context.platform.sleep(left).map(Ok)).await
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Sends the request, and collects the response until it seems to have ended.
     pub(super) async fn exchange(
         &self,

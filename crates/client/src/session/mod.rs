@@ -63,6 +63,7 @@ impl<'a, P: Platform> Session<'a, P> {
 
         // Check the notary, encrypt the request with it, and collect the encrypted response.
         let (sent, records) = on_heap(|| self.seal(&mut keyed, sealer, sending.record)).await?;
+        self.rest().await?;
         let _in_flight = self.context.stopping.admit(self.order.repeatable).await;
         let exchange = on_heap(|| self.exchange(keyed, (&sending, &records), tickets, &mut exposure));
         let (response, ending) = match exchange.await {

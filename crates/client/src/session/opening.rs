@@ -24,7 +24,7 @@ use crate::{context::rehearsal::REHEARSAL, fleet::notary::Phase};
 /// How long a session keeps its server waiting for a rehearsal to end. It downloads nothing meanwhile, so the link
 /// drains. Without a rehearsal it sends no marker.
 const REHEARSAL_GRACE: Duration = REHEARSAL.saturating_mul(2);
-/// More than that grace and the rest after it, and less than the silence at which a notary drops a session.
+/// More than that grace, and less than the silence at which a notary drops a session.
 const SUSPENDED: Duration = Duration::from_secs(12);
 
 /// A session that has its keys, and knows what it will send.
@@ -85,9 +85,6 @@ impl<'a, P: Platform> Session<'a, P> {
             Some(_) => within(&*context.platform, REHEARSAL_GRACE, order.habits(context)).await,
             None => None,
         };
-        if !order.repeatable {
-            context.rest_after_rehearsal(order.target(context)).await;
-        }
         let answer = habits.and_then(Habits::marker_answer);
         let marked = marked.filter(|_| answer.is_some());
         Sending {

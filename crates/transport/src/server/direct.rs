@@ -46,17 +46,21 @@ impl Target<'_> {
         surveys: &Surveys,
         time_ms: u64,
     ) -> Result<Direct<'p, P>, Error> {
-        let terms = match self.only_tls13 || surveys.has_heard_from(*self) {
+        let mut terms = match self.only_tls13 || surveys.has_heard_from(*self) {
             true => surveys.terms(platform, *self).await?,
             false => Terms::default(),
         };
-        match self.shake_hands(platform, terms, time_ms).await? {
-            Err(error) if refuses_terms(&error) => {
-                let terms = surveys.after_refusal(platform, *self, terms).await?;
-                Ok(self.shake_hands(platform, terms, time_ms).await??)
-            }
-            said => Ok(said.inspect(|_| surveys.note_terms(*self, terms))?),
+        let mut said = self.shake_hands(platform, terms, time_ms).await?;
+        // The refusal may point to other terms, which spares the wait for the survey's second round.
+        if let Some(likely) = said.as_ref().err().and_then(tls::Survey::pointed_to).filter(|&it| it != terms)
+        {
+            (terms, said) = (likely, self.shake_hands(platform, likely, time_ms).await?);
         }
+        if said.as_ref().is_err_and(refuses_terms) {
+            terms = surveys.after_refusal(platform, *self, terms).await?;
+            said = self.shake_hands(platform, terms, time_ms).await?;
+        }
+        Ok(said.inspect(|_| surveys.note_terms(*self, terms))?)
     }
 
     /// Dials the server, and does a handshake on these `terms`.

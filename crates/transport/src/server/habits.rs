@@ -53,8 +53,6 @@ pub struct Remembered {
     known: Option<(Habits, Duration)>,
     /// Whether the last rehearsal ran out of time.
     was_late: bool,
-    /// When the last rehearsal ended.
-    pub rehearsed: Option<Duration>,
 }
 
 impl Remembered {

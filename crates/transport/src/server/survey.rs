@@ -43,6 +43,8 @@ pub struct Notes {
     surveying: lock::Mutex<()>,
     /// Held during a rehearsal, for the same reason.
     pub habits: lock::Mutex<Remembered>,
+    /// When the last rehearsal's requests had all been answered, or it gave up.
+    pub rehearsed: Mutex<Option<Duration>>,
     /// With the time until which they hold.
     pub tickets: Mutex<(TicketLengths, Duration)>,
     /// Held during the handshake that shows them. It has the time until which no other is needed.
