@@ -5,6 +5,7 @@
 
 pub mod choice;
 pub mod claims;
+pub mod distance;
 pub mod ending;
 pub mod error;
 pub mod login;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use crate::rig::Stage;
+use crate::tap::{Fate, tap};
 
 /// The least that a server is known to allow a handshake.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(10);
@@ -103,9 +104,7 @@ async fn tls13_dials_at_admission_and_after_a_slow_set_up_again_with_another_ran
     let mut show = puppet.show(stage.prove_with(&client, stage.request().only_tls13()));
     show.until("the hello", |world| world.has("handshake") && world.greetings == world.server_dials).await;
     let before = puppet.world().server_dials;
-    puppet.change(|world| world.now += Duration::from_secs(3));
-    show.until("the hang-up", |world| world.hung_up.len() == before).await;
-    puppet.change(|world| world.lines[0].held = false);
+    puppet.change(|world| (world.lines[0].held, world.byte_time) = (false, Duration::from_micros(4)));
     assert_eq!(show.finish().await.unwrap().stats.attempts, 1);
 
     let world = puppet.world();
@@ -118,4 +117,25 @@ async fn tls13_dials_at_admission_and_after_a_slow_set_up_again_with_another_ran
     let shares = Vec::from_iter(shares);
     assert_eq!(randoms.collect::<HashSet<_>>().len(), world.server_dials);
     assert!(shares.len() >= 2 && shares.iter().collect::<HashSet<_>>().len() == shares.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_bank_is_dialled_with_the_notarys_hello_and_greeted_only_after_its_answer() {
+    let stage = Stage::new(1, &[]);
+    let (open, gate) = std::sync::mpsc::channel::<()>();
+    let notary = tap(stage.notary(0), move |chunk| {
+        const LONGER_THAN_FINISHED: usize = 150;
+        if chunk.from_client && chunk.turn > 0 && chunk.length > LONGER_THAN_FINISHED {
+            _ = gate.recv();
+        }
+        Fate::Pass
+    });
+    let (client, puppet) = stage.puppet(vec![notary], "", |_| {});
+    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+    // The survey's connection, and the session's.
+    show.until("the dial", |world| (world.server_dials, world.greetings) == (2, 1)).await;
+    assert!(!puppet.world().has("preparing"));
+    drop(open);
+    stage.assert_shows_balance(&show.finish().await.unwrap());
+    assert_eq!(puppet.world().server_dials, 2);
 }

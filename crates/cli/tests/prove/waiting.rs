@@ -73,19 +73,6 @@ impl Stage {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_slow_set_up_hangs_up_on_the_bank_without_waiting_for_its_own_end() {
-    let stage = Stage::new(1, &[]);
-    let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", hold_notary);
-    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
-    show.until("the hellos", |world| world.hung_up.len() == 1 && stage.bank.client_randoms().len() == 2)
-        .await;
-    puppet.change(skip(3));
-    show.until("the hang-up", |world| world.hung_up.len() == 2).await;
-    puppet.change(|world| world.lines[0].held = false);
-    assert_eq!(show.finish().await.unwrap().stats.attempts, 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_notary_that_stalls_the_handshake_is_left_before_the_banks_thirty_seconds() {
     let stage = Stage::new(1, &[]);
     let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", hold_notary);

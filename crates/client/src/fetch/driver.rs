@@ -9,7 +9,7 @@ use std::{
 };
 
 use blindnotary_decisions::{
-    Error,
+    Error, distance,
     machine::{Action, Ending, Event, Link, Machine, Notice, Planning, Work},
 };
 use blindnotary_session::borrower::Proposal;
@@ -25,7 +25,7 @@ use crate::{
     context::Context,
     fleet::{Fleet, lookup::Wanted, notary::Notary},
     progress::Progress,
-    session::{Served, Start},
+    session::{Early, Served, Start},
 };
 
 pub type Sessions<'a, P> = BTreeMap<Link, Arc<Held<'a, P>>>;
@@ -39,6 +39,7 @@ enum Key {
     Rehearsal,
     Link(Link),
     Submission(Link),
+    EarlyDial,
     Proposal,
     Survey,
 }
@@ -53,6 +54,8 @@ pub struct Driver<'a, 'b, P: Platform> {
     /// One that no notary has seen.
     proposal: Option<Box<Proposal>>,
     surveyed: Surveyed,
+    /// The server's connection that was opened with the first hello.
+    early: Option<Arc<Early<P>>>,
     wanted: Option<Wanted>,
     /// The answer, and the round trips of its session.
     served: Option<(Served, u32)>,
@@ -91,8 +94,8 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
         goal: &'b Goal<'b>,
         sessions: &'b mut Sessions<'a, P>,
     ) -> Self {
-        let (greeted, chosen, proposal, surveyed, wanted, served) = Default::default();
-        Self { context, fleet, goal, greeted, chosen, sessions, proposal, surveyed, wanted, served }
+        let (greeted, chosen, proposal, surveyed, early, wanted, served) = Default::default();
+        Self { context, fleet, goal, greeted, chosen, sessions, proposal, surveyed, early, wanted, served }
     }
 
     /// Sees the machine's task through. `news` is what happens unasked, and comes ahead of any job's result.
@@ -185,6 +188,11 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
             }
             Action::Hello { link, plan, priority } => {
                 let chosen = self.chosen.remove(&link).expect(IS_CHOSEN);
+                // Only once, so that a fleet's refusals don't reach the server. A spare meets no server.
+                if matches!(goal, Goal::Fetch { .. }) && self.early.is_none() && self.sessions.is_empty() {
+                    jobs.start(Key::EarlyDial, Job::DialEarly(self.early.insert(Arc::default()).clone()));
+                }
+                let plan = distance::fit(plan, chosen.0.round_trip, goal.server_round_trip(context));
                 let proposal = self.proposal.take().filter(|it| it.plan() == plan);
                 let proposal = proposal.unwrap_or_else(|| Proposal::new(plan).into());
                 jobs.start(Key::Link(link), Job::Hello(link, chosen, proposal, priority));
@@ -233,7 +241,10 @@ impl<'a, 'b, P: Platform> Driver<'a, 'b, P> {
                 Event::Turn(link, refused)
             }
             Done::Admitted(link, admitted, proposal) => {
-                self.sessions.insert(link, Held::new(*admitted, Start::Cold(*proposal)));
+                self.sessions.insert(
+                    link,
+                    Held::new(*admitted, Start::Cold(*proposal), self.early.clone().unwrap_or_default()),
+                );
                 Event::Admitted(link)
             }
             Done::Wanted(wanted) => Event::AttestationLate(self.wanted.insert(wanted).until),

@@ -60,6 +60,14 @@ impl<'a> Goal<'a> {
         }
     }
 
+    /// The round trip to the server, if a survey has shown it.
+    pub fn server_round_trip<P>(&self, context: &'a Context<P>) -> Option<Duration> {
+        match self {
+            Self::Prepare => None,
+            _ => *context.surveys.notes(self.target(context)).round_trip.lock(),
+        }
+    }
+
     /// The plan of a session for a server that takes these terms.
     pub fn plan<P: Platform>(&self, context: &'a Context<P>, terms: Terms) -> Result<Plan, Error> {
         let plan = match self {

@@ -27,7 +27,7 @@ use crate::{
         notary::Notary,
         turns::Turn,
     },
-    session::{Outcome, Served},
+    session::{Early, Outcome, Served},
 };
 
 /// Where a survey of the server leaves its result.
@@ -44,6 +44,7 @@ pub enum Job<'a, P: Platform> {
     Submission,
     Rehearse,
     Survey(Surveyed),
+    DialEarly(Arc<Early<P>>),
     Confirm(Plan, Surveyed),
     PlanForCertain,
     Propose(Plan),
@@ -86,6 +87,10 @@ impl<'a, P: Platform> Job<'a, P> {
             }
             Self::Survey(surveyed) => {
                 _ = surveyed.set(survey().await);
+                Event::Tick
+            }
+            Self::DialEarly(early) => {
+                early.offer(&*context.platform, goal.target(context)).await;
                 Event::Tick
             }
             Self::Confirm(guess, surveyed) => {

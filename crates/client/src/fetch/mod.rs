@@ -60,8 +60,9 @@ impl<'a, P: Platform> Fetch<'a, P> {
     /// Goes on from [`prepare`](Self::prepare), now that the login has ended.
     pub fn resume(context: &'a Context<P>, Prepared { fleet, mut machine, session }: Prepared<P>) -> Self {
         machine.end_login(context.platform.now());
-        let session =
-            session.map(|(link, admitted, state)| (link, Held::new(admitted, Start::Prepared(state))));
+        let session = session.map(|(link, admitted, state)| {
+            (link, Held::new(admitted, Start::Prepared(state), Arc::default()))
+        });
         Self { context, fleet, machine, sessions: Sessions::from_iter(session), round_trips: 0 }
     }
 

@@ -18,7 +18,7 @@ use super::goal::Goal;
 use crate::{
     context::Context,
     fleet::{Admitted, Fleet},
-    session::{Handshake, Order, Outcome, Session, Start},
+    session::{Early, Handshake, Order, Outcome, Session, Start},
 };
 
 /// An admitted session, as far as it has got.
@@ -27,6 +27,7 @@ pub struct Held<'a, P: Platform> {
     /// Work that can't be resumed takes this out, so a session that was cancelled never goes on.
     pub start: lock::Mutex<Option<Start<'a, P>>>,
     pub relay: Arc<RelayWatch>,
+    early: Arc<Early<P>>,
 }
 
 /// What came of some work, if no party failed.
@@ -37,8 +38,8 @@ pub enum Worked {
 }
 
 impl<'a, P: Platform> Held<'a, P> {
-    pub fn new(admitted: Admitted<P>, start: Start<'a, P>) -> Arc<Self> {
-        Arc::new(Self { admitted, start: Some(start).into(), relay: Arc::default() })
+    pub fn new(admitted: Admitted<P>, start: Start<'a, P>, early: Arc<Early<P>>) -> Arc<Self> {
+        Arc::new(Self { admitted, start: Some(start).into(), relay: Arc::default(), early })
     }
 
     /// Answers the notary's heartbeats, if no work does. That is so for a spare that is set up.
@@ -78,8 +79,13 @@ impl<'a, P: Platform> Held<'a, P> {
                     Some(Start::Prepared(on_heap(|| admitted.complete(*prepared)).await?.into()))
                 }
                 (Work::Handshake(permit), Start::Prepared(prepared)) => {
-                    let handshake =
-                        Handshake { context, admitted, target: goal.target(context), request_len: None };
+                    let handshake = Handshake {
+                        context,
+                        admitted,
+                        target: goal.target(context),
+                        early: None,
+                        request_len: None,
+                    };
                     let ready = on_heap(|| handshake.make_ready(*prepared, permit)).await?;
                     ready.map(|ready| Start::Ready(ready.into()))
                 }
@@ -128,8 +134,18 @@ impl<'a, P: Platform> Held<'a, P> {
     ) -> Result<Outcome, Error> {
         let Goal::Fetch { order, lookups } = goal else { unreachable!("only a fetch runs a session") };
         let Self { admitted, relay, .. } = self;
-        let session =
-            Session { context, fleet, lookups, admitted, relay, order, expectation, is_last, may_be_excused };
+        let session = Session {
+            context,
+            fleet,
+            lookups,
+            early: &self.early,
+            admitted,
+            relay,
+            order,
+            expectation,
+            is_last,
+            may_be_excused,
+        };
         let stage = permit.view();
         let guess = matches!(start, Start::Cold(_)).then(|| start.plan().mode());
         // A wrong guess is left at the server's first refusal, so that its download doesn't hold up the survey.

@@ -39,6 +39,8 @@ use super::access::Access;
 
 /// How long a server is kept waiting for the request, from the connection on. A bank allows 30 s.
 const SERVERS_WAIT: Duration = Duration::from_secs(28);
+/// A connection that is made sooner than this may end at a proxy.
+const NEARBY: Duration = Duration::from_millis(20);
 /// How far a session's time may be from this machine's: more than a wrong time zone explains.
 const MAX_SKEW_HOURS: u64 = 24;
 
@@ -94,6 +96,8 @@ pub struct Notary<P: Platform> {
     pub name: String,
     /// From dialling to the greeting: two round trips.
     pub dial_time: Duration,
+    /// The shorter of the two, since a loss or a pause seldom holds up both.
+    pub round_trip: Duration,
     pub link: Connection<TlsStream<Metered<P::Stream>>>,
     /// By how much to stretch the silence that is put up with.
     pub patience: u32,
@@ -131,6 +135,7 @@ impl<P: Platform> Notary<P> {
         let greet = async {
             let stream =
                 platform.dial_notary_if(address, allowed).await.map_err(|error| unreachable(&error, true))?;
+            let connected = platform.now();
             let private = "another notary named it, and it may be in a private network";
             let stream = stream.ok_or_else(|| failure(Kind::PrivateAddress, false, &private))?;
             let stream = connector.connect(tls::server_name(), Meter::wrap(meters, stream)).await.map_err(
@@ -161,10 +166,13 @@ impl<P: Platform> Notary<P> {
                     Err(other_version(&cause))
                 }
                 Ok(Message::Greeting(greeting)) => {
+                    let (first, second) = (connected - started, platform.now() - connected);
                     let notary = Self {
                         address: address.to_owned(),
                         name: certificate.name().to_owned(),
-                        dial_time: platform.now() - started,
+                        dial_time: first + second,
+                        // A proxy nearby takes the connection at once, and both round trips then follow.
+                        round_trip: if first < NEARBY { second / 2 } else { first.min(second) },
                         link,
                         patience: 1,
                         pulse: Mutex::default(),

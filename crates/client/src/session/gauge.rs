@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-/// Steps that took longer than this have used too much of a connected server's patience.
-pub const SLOW_SETUP: Duration = Duration::from_millis(1500);
-/// The longest forecast for which the bulk travels with the handshake. Some servers allow that only 10 s.
+use blindnotary_session::Plan;
+
+/// The longest that a server is kept from its dial to the request, if that can be helped. Some allow only 10 s.
 const LONGEST_WAIT: Duration = Duration::from_secs(9);
-/// The round trips from the dial to the request that pass beside the download, in the mode that has most.
-const ROUND_TRIPS_BESIDE: u32 = 24;
-/// Those in which nothing is downloaded.
+/// The round trips of a cold proof that come before the key exchange, or after the request.
+const ROUND_TRIPS_OUTSIDE: u32 = 7;
+/// Those from a dial to the request in which nothing is downloaded.
 const ROUND_TRIPS_ALONE: u32 = 4;
 
 /// What to do once the set-up's steps are over.
@@ -22,79 +22,71 @@ pub enum Course {
     Complete,
 }
 
-/// The link as the set-up's steps found it.
-#[derive(Clone, Copy)]
-pub struct Gauge {
-    /// How long the steps ran.
-    pub steps: Duration,
-    /// Since the notary could start to send. Bytes may have piled up before the steps began to read them.
-    pub download: Duration,
-    /// The bytes that came in that time.
-    pub received: u64,
-    /// The bytes that the whole session downloads.
-    pub expected: u64,
-    pub round_trip: Duration,
-}
+/// The bytes that had come from the notary, at times during the set-up's steps.
+#[derive(Default)]
+pub struct Gauge(Vec<(Duration, u64)>);
 
 impl Gauge {
-    pub fn course(self) -> Course {
-        if self.steps <= SLOW_SETUP {
-            Course::CarryOn
-        } else if self.forecast() <= LONGEST_WAIT {
-            Course::Redial
-        } else {
-            Course::Complete
-        }
+    pub fn note(&mut self, now: Duration, received: u64) {
+        self.0.push((now, received));
     }
 
-    /// From a dial now to the request. The steps have a greater share of the upload than of the download, so
-    /// a weak uplink makes this too long, as slow start does.
-    fn forecast(self) -> Duration {
-        let rest = self.expected.saturating_sub(self.received) as f64 / self.received.max(1) as f64;
-        self.download.mul_f64(rest).max(self.round_trip * ROUND_TRIPS_BESIDE)
-            + self.round_trip * ROUND_TRIPS_ALONE
+    /// For a session whose server has been connected for all of the steps.
+    pub fn course(&self, plan: Plan, round_trip: Duration) -> Course {
+        let (Some(&(began, _)), Some(&(now, received))) = (self.0.first(), self.0.last()) else {
+            return Course::CarryOn;
+        };
+        // The first half of the bytes shows only TCP's slow start.
+        let (since, earlier) = self.0.iter().rfind(|it| it.1 <= received / 2).copied().unwrap_or((began, 0));
+        let left = (plan.cost().traffic as u64).saturating_sub(received);
+        let download = (now - since).mul_f64(left as f64 / (received - earlier).max(1) as f64);
+        let round_trips = round_trip * (plan.round_trips() - ROUND_TRIPS_OUTSIDE);
+        let forecast = download.max(round_trips) + round_trip * ROUND_TRIPS_ALONE;
+        if now - began + forecast <= LONGEST_WAIT {
+            Course::CarryOn
+        } else if forecast <= LONGEST_WAIT {
+            Course::Redial
+        } else if download > round_trips {
+            Course::Complete
+        } else {
+            Course::CarryOn
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use blindnotary_session::Mode;
+
     use super::*;
 
-    const MS: Duration = Duration::from_millis(1);
-
-    /// An 8 KB request on 2/10/100.
-    const WEAK: Gauge = Gauge {
-        steps: Duration::from_millis(2700),
-        download: Duration::from_millis(2700),
-        received: 3_120_000,
-        expected: 12_570_000,
-        round_trip: Duration::from_millis(100),
-    };
+    /// After steps that bring a fifth of the download, over a link with slow start.
+    fn course(mbit: f64, round_trip_ms: u64) -> Course {
+        let (plan, step) = (Plan::cold(Mode::default(), 8192).unwrap(), Duration::from_millis(5));
+        let round_trip = Duration::from_millis(round_trip_ms);
+        let (mut gauge, mut now, mut received) = (Gauge::default(), Duration::ZERO, 0.0);
+        while received < plan.cost().traffic as f64 / 5.0 {
+            gauge.note(now, received as u64);
+            let window = 14_600.0 * 2.9_f64.powf(now.div_duration_f64(round_trip));
+            received += (mbit * 125e3).min(window / round_trip.as_secs_f64()) * step.as_secs_f64();
+            now += step;
+        }
+        gauge.course(plan, round_trip)
+    }
 
     #[test]
     fn only_a_link_that_would_keep_the_server_too_long_completes_the_set_up_first() {
-        assert_eq!(Gauge { steps: SLOW_SETUP, download: SLOW_SETUP, ..WEAK }.course(), Course::CarryOn);
-        assert_eq!(WEAK.course(), Course::Redial);
-        assert_eq!(Gauge { steps: 2900 * MS, download: 2900 * MS, ..WEAK }.course(), Course::Complete);
-        assert_eq!(Gauge { expected: 14_000_000, ..WEAK }.course(), Course::Complete);
+        let seconds =
+            |seconds: f64| Plan::cold(Mode::default(), 8192).unwrap().cost().traffic as f64 / 125e3 / seconds;
+        let courses = [6.0, 10.0, 12.0].map(|all| course(seconds(all), 50));
+        assert_eq!(courses, [Course::CarryOn, Course::Redial, Course::Complete]);
     }
 
     #[test]
-    fn round_trips_count_beside_the_download_and_after_it() {
-        assert_eq!(Gauge { round_trip: 250 * MS, ..WEAK }.course(), Course::Complete);
-        let little_left = Gauge { expected: 2 * WEAK.received, ..WEAK };
-        assert_eq!(Gauge { round_trip: 300 * MS, ..little_left }.course(), Course::Redial);
-        assert_eq!(Gauge { round_trip: 350 * MS, ..little_left }.course(), Course::Complete);
-    }
-
-    #[test]
-    fn bytes_that_piled_up_before_the_steps_do_not_make_the_link_look_faster() {
-        assert_eq!(Gauge { download: 5000 * MS, ..WEAK }.course(), Course::Complete);
-    }
-
-    #[test]
-    fn any_count_of_bytes_gives_a_course() {
-        assert_eq!(Gauge { received: 0, ..WEAK }.course(), Course::Complete);
-        assert_eq!(Gauge { received: 2 * WEAK.expected, ..WEAK }.course(), Course::Redial);
+    fn slow_start_and_distance_are_not_taken_for_a_slow_link() {
+        for round_trip_ms in [40, 150, 240, 900] {
+            assert_eq!(course(100.0, round_trip_ms), Course::CarryOn, "{round_trip_ms} ms");
+        }
+        assert_eq!(course(4.0, 240), Course::Complete);
     }
 }

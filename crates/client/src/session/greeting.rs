@@ -10,9 +10,10 @@ use blindnotary_transport::{
     platform::on_heap,
     server::{ClientHello, Greeting, Said, Server, direct::refuses_terms},
 };
+use futures::future::OptionFuture;
 
 use super::{
-    Start,
+    Early, Start,
     handshake::{Greeted, Handshake},
     set_up::Dialling,
 };
@@ -103,7 +104,14 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
             let client = point.client_values();
             let hello =
                 ClientHello { terms, random: client.random(), share: client.point().clone(), time_ms };
-            let wait = match self.target.greet(platform, hello).await {
+            let greeting = async {
+                let stream = match OptionFuture::from(self.early.map(Early::take)).await.flatten() {
+                    Some(dialled) => dialled,
+                    None => self.target.connect(platform).await,
+                };
+                self.target.greet(platform, stream?, hello).await
+            };
+            let wait = match greeting.await {
                 Ok(said) => return Ok(said.map(|(server, greeting)| (server, greeting, client))),
                 Err(error) => self.wait_for_relays(&error).filter(|_| !is_ahead).ok_or(error)?,
             };

@@ -10,7 +10,7 @@ use blindnotary_transport::{
 };
 use futures::FutureExt;
 
-use super::Session;
+use super::{Early, Session};
 use crate::{
     context::Context,
     fleet::{Admitted, notary::Phase},
@@ -22,6 +22,7 @@ pub struct Handshake<'a, 'b, P: Platform> {
     pub context: &'a Context<P>,
     pub admitted: &'b Admitted<P>,
     pub target: Target<'b>,
+    pub early: Option<&'b Early<P>>,
     /// None for a session that will pause for its request.
     pub request_len: Option<usize>,
 }

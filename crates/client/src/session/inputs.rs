@@ -10,7 +10,7 @@ use futures::channel::mpsc;
 use crate::{
     context::Context,
     fleet::{Admitted, Fleet, lookup::Wanted},
-    session::Order,
+    session::{Early, Order},
 };
 
 /// One attempt at an order, with the notary that admitted it.
@@ -22,6 +22,7 @@ pub struct Session<'a, P: Platform> {
     pub admitted: &'a Admitted<P>,
     /// Watches the relay while the response is awaited, if the request may be sent again.
     pub relay: &'a Arc<RelayWatch>,
+    pub early: &'a Early<P>,
     pub order: &'a Order<'a>,
     pub expectation: Expectation,
     /// Whether no other session may follow, should this one fail once a guess was possible.

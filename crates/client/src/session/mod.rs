@@ -5,6 +5,7 @@
 
 mod attestation;
 mod commitment;
+mod early;
 mod exchange;
 mod gauge;
 mod greeting;
@@ -27,6 +28,7 @@ use self::{
     attestation::recording, commitment::Contents, handshake::Sealer, inputs::Sending, opening::Opening,
 };
 pub use self::{
+    early::Early,
     handshake::Handshake,
     inputs::Session,
     order::Order,

@@ -55,7 +55,13 @@ impl<'a, P: Platform> Session<'a, P> {
             let (keyed, sealer) = ready.resume();
             return Ok(Some(Opening { keyed, sealer, sending, exposure: self.expose(permit) }));
         }
-        let handshake = Handshake { context, admitted, target: order.target(context), request_len: None };
+        let handshake = Handshake {
+            context,
+            admitted,
+            target: order.target(context),
+            early: Some(self.early),
+            request_len: None,
+        };
         let Some(greeted) = on_heap(|| handshake.greet_server(start, false)).await? else { return Ok(None) };
         let sending = self.choose_unless_dropped(capacity).await?;
         let handshake = Handshake { request_len: Some(sending.record.len()), ..handshake };

@@ -1,17 +1,21 @@
 //! The set-up: the part of a session that needs no server and no request.
 
-use std::{future::pending, pin::pin, time::Duration};
+use std::{
+    future::{pending, poll_fn},
+    pin::pin,
+    time::Duration,
+};
 
 use blindnotary_decisions::Error;
 use blindnotary_session::{Plan, borrower};
 use blindnotary_transport::{
     Platform,
-    platform::{output, race, within},
+    platform::{output, race},
 };
 use futures::future::maybe_done;
 
 use super::{
-    gauge::{Course, Gauge, SLOW_SETUP},
+    gauge::{Course, Gauge},
     ready::Ready,
 };
 use crate::{
@@ -98,24 +102,18 @@ impl<P: Platform> Admitted<P> {
         begun: Begun,
     ) -> Result<(borrower::Prepared, Course), Error> {
         let notary = &self.notary;
-        let started = context.platform.now();
-        let before = notary.link.traffic().received;
-        let prepared = notary.step(Phase::SETUP, begun.preparing.finish(&mut notary.link.clone())).await?;
-        // A slow link shows itself better in one more round trip, which costs it little.
-        let prepared = if context.platform.now() - started > SLOW_SETUP / 3 + notary.dial_time {
-            notary.step(Phase::SETUP, prepared.confirm(&mut notary.link.clone())).await?
-        } else {
-            prepared
-        };
-        let now = context.platform.now();
-        let gauge = Gauge {
-            steps: now - started,
-            download: now - begun.at,
-            received: notary.link.traffic().received - before,
-            expected: prepared.plan().cost().traffic as u64,
-            round_trip: notary.dial_time / 2,
-        };
-        Ok((prepared, gauge.course()))
+        let (mut gauge, mut link) = (Gauge::default(), notary.link.clone());
+        // Bytes may have piled up since the notary could start to send.
+        gauge.note(begun.at, 0);
+        let mut steps = pin!(notary.step(Phase::SETUP, begun.preparing.finish(&mut link)));
+        let gauged = poll_fn(|waker| {
+            let outcome = steps.as_mut().poll(waker);
+            gauge.note(context.platform.now(), notary.link.traffic().received);
+            outcome
+        });
+        let prepared = gauged.await?;
+        let course = gauge.course(prepared.plan(), notary.round_trip);
+        Ok((prepared, course))
     }
 
     /// Does what `course` puts before the next dial.
@@ -125,7 +123,11 @@ impl<P: Platform> Admitted<P> {
         prepared: borrower::Prepared,
     ) -> Result<borrower::Prepared, Error> {
         match course {
-            Course::CarryOn | Course::Redial => Ok(prepared),
+            Course::CarryOn => Ok(prepared),
+            // This sets off more of the bulk, which then travels during the dial.
+            Course::Redial => {
+                self.notary.step(Phase::SETUP, prepared.confirm(&mut self.notary.link.clone())).await
+            }
             Course::Complete => self.complete(prepared).await,
         }
     }
@@ -166,9 +168,9 @@ impl<P: Platform> Admitted<P> {
                 pending().await
             }
         };
-        let is_quick = within(&*context.platform, SLOW_SETUP, race(fails, set_up.as_mut())).await.is_some();
+        race(fails, set_up.as_mut()).await;
         let said = match set_up.as_mut().output_mut() {
-            None if is_quick => Some(output(greeting.as_mut()).await?),
+            None => Some(output(greeting.as_mut()).await?),
             Some(Ok((_, Course::CarryOn))) => {
                 Some(self.notary.beside(Phase::HANDSHAKE, output(greeting.as_mut())).await?)
             }

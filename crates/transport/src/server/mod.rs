@@ -112,13 +112,14 @@ impl Target<'_> {
         }
     }
 
-    /// Dials the server, sends a hello, and checks as much of its answer as needs no secret.
+    /// Sends a hello on a new connection, and checks as much of its answer as needs no secret.
     pub async fn greet<'a, P: Platform>(
         &self,
         platform: &'a P,
+        stream: P::Stream,
         ClientHello { terms, random, share, time_ms }: ClientHello,
     ) -> Result<Said<(Server<'a, P>, Greeting)>, Error> {
-        let mut server = Server::new(platform, self.connect(platform).await?);
+        let mut server = Server::new(platform, stream);
         self.in_time(platform, async {
             let said = match terms.mode.suite.version() {
                 Version::Tls12 => {
@@ -176,7 +177,8 @@ impl Target<'_> {
         within(platform, GREETING, work).await.unwrap_or_else(late)
     }
 
-    async fn connect<P: Platform>(&self, platform: &P) -> Result<P::Stream, Error> {
+    /// Opens a connection, and sends nothing.
+    pub async fn connect<P: Platform>(&self, platform: &P) -> Result<P::Stream, Error> {
         let dial = platform.dial_server(self.locate(platform).await?);
         self.in_time(platform, async { dial.await.map_err(|error| self.unreachable("connect to", &error)) })
             .await

@@ -39,6 +39,8 @@ pub struct Surveys(Mutex<HashMap<Key, Arc<Notes>>>);
 #[derive(Default)]
 pub struct Notes {
     finding: Watched<Option<Finding>>,
+    /// How long it took to answer a survey's first hello.
+    pub round_trip: Mutex<Option<Duration>>,
     /// Held during a survey, so that others wait for its result and start none of their own.
     surveying: lock::Mutex<()>,
     /// Held during a rehearsal, for the same reason.
@@ -208,7 +210,8 @@ impl Surveys {
         let mut inquiries = survey.inquiries(random);
         let began = platform.now();
         let server = Server::new(platform, target.connect(platform).await?);
-        target.in_time(platform, ask(server, &mut inquiries[0])).await?;
+        let round_trip = target.in_time(platform, ask(server, &mut inquiries[0])).await?;
+        *self.notes(target).round_trip.lock() = Some(round_trip);
         // Any longer went on waiting for a relay.
         let took = (platform.now() - began).min(GREETING);
         let (limit, spacing) = (patience.max(4 * took), SPACING + took.min(INQUIRY));
@@ -236,7 +239,11 @@ impl Surveys {
     }
 }
 
-async fn ask(mut server: Server<'_, impl Platform>, inquiry: &mut Inquiry) -> Result<(), Error> {
+/// Returns how long the answer took to begin.
+async fn ask(mut server: Server<'_, impl Platform>, inquiry: &mut Inquiry) -> Result<Duration, Error> {
     let hello = inquiry.hello().to_vec();
-    server.converse(hello, |bytes, _| Ok(bytes.is_empty() || inquiry.read(bytes))).await.map(drop)
+    server
+        .converse(hello, |bytes, _| Ok(bytes.is_empty() || inquiry.read(bytes)))
+        .await
+        .map(|_| server.round_trip)
 }
