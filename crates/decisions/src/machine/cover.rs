@@ -218,8 +218,7 @@ impl Comparison {
         let peer = &state[first];
         let rate = self.since.rate(peer, state.now);
         let is_outrun = spares_rate > rate * CLEARLY_FASTER && peer.bytes_left() / rate > spare_needs;
-        let is_alone = state[self.spare.link].health.pulse.has_outlasted(&peer.health.pulse);
-        self.has_won = (peer.is_long_silent() && is_alone) || (peer.is_far_behind() && is_outrun);
+        self.has_won = peer.is_long_silent(&state[self.spare.link]) || (peer.is_far_behind() && is_outrun);
         if self.has_won {
             state.act(Action::GiveUp(first, peer.outrun()));
         }

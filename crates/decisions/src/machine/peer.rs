@@ -89,10 +89,11 @@ impl Peer {
         pulse.unheard < DOUBT && (pulse.behind < DOUBT || !minds_speed) && !is_broken && !pulse.lacks_log()
     }
 
-    /// Whether it has lost the log, or been silent for long enough, to be given up for a spare that is set up.
-    pub fn is_long_silent(&self) -> bool {
+    /// Whether it has lost the log, or been silent for long enough, to be given up for a `spare` that is set up.
+    pub fn is_long_silent(&self, spare: &Self) -> bool {
         let Health { pulse, is_irreplaceable, .. } = self.health;
-        (pulse.unheard >= ENOUGH * self.patience || pulse.lacks_log()) && !is_irreplaceable
+        let is_silent = pulse.unheard >= ENOUGH * self.patience && spare.health.pulse.has_outlasted(&pulse);
+        (is_silent || pulse.lacks_log()) && !is_irreplaceable
     }
 
     /// Whether the session has lagged for long enough to be given up for a faster one.
