@@ -105,15 +105,30 @@ impl<P: Platform> Admitted<P> {
         let (mut gauge, mut link) = (Gauge::default(), notary.link.clone());
         // Bytes may have piled up since the notary could start to send.
         gauge.note(begun.at, 0);
-        let mut steps = pin!(notary.step(Phase::SETUP, begun.preparing.finish(&mut link)));
-        let gauged = poll_fn(|waker| {
-            let outcome = steps.as_mut().poll(waker);
-            gauge.note(context.platform.now(), notary.link.traffic().received);
-            outcome
-        });
-        let prepared = gauged.await?;
+        let prepared = self.gauged(context, &mut gauge, begun.preparing.finish(&mut link)).await?;
+        if gauge.course(prepared.plan(), notary.round_trip) == Course::CarryOn {
+            return Ok((prepared, Course::CarryOn));
+        }
+        // One more step brings more of the bulk, so that what is left may fit the patience of a new connection.
+        let prepared = self.gauged(context, &mut gauge, prepared.confirm(&mut link)).await?;
         let course = gauge.course(prepared.plan(), notary.round_trip);
         Ok((prepared, course))
+    }
+
+    /// Runs a `step` of the set-up, and tells the `gauge` how its bytes come.
+    async fn gauged<T>(
+        &self,
+        context: &Context<P>,
+        gauge: &mut Gauge,
+        step: impl Future<Output = Result<T, borrower::Failure>>,
+    ) -> Result<T, Error> {
+        let mut step = pin!(self.notary.step(Phase::SETUP, step));
+        poll_fn(|waker| {
+            let outcome = step.as_mut().poll(waker);
+            gauge.note(context.platform.now(), self.notary.link.traffic().received);
+            outcome
+        })
+        .await
     }
 
     /// Does what `course` puts before the next dial.
@@ -123,11 +138,7 @@ impl<P: Platform> Admitted<P> {
         prepared: borrower::Prepared,
     ) -> Result<borrower::Prepared, Error> {
         match course {
-            Course::CarryOn => Ok(prepared),
-            // This sets off more of the bulk, which then travels during the dial.
-            Course::Redial => {
-                self.notary.step(Phase::SETUP, prepared.confirm(&mut self.notary.link.clone())).await
-            }
+            Course::CarryOn | Course::Redial => Ok(prepared),
             Course::Complete => self.complete(prepared).await,
         }
     }
