@@ -108,6 +108,10 @@ def run(bench: Path, programs: Path, more: list[str], arguments: str) -> dict[st
     command += ["--binary", programs / "blindnotary", *more]
     command += [word for word in words if word != "--tls12"]
     command += [] if "--tls12" in words else ["--only", "tls13"]
+    if "--template" in words and b"outline" not in subprocess.check_output(
+        [programs / "blindnotary", "template", "schema"]
+    ):
+        command += ["--template-version", "3"]
     output = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
     if not output:
         raise SystemExit(f"bench failed: {arguments}")

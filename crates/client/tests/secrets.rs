@@ -147,7 +147,7 @@ fn a_login_outside_the_headers_is_recognised_beside_a_header_that_changes() {
             "content_type": "application/json",
             "json": { "name": "{name}" }
         });
-        let template = json!({ "version": 3, "requests": [own], "fields": { "name": { "type": "name" } } });
+        let template = json!({ "version": 4, "requests": [own], "fields": { "name": { "type": "name" } } });
         let template = Template::parse(&template.to_string()).unwrap();
         let (mut values, cookies) = (Values::default(), COOKIES.replace("TOKEN", other));
         request("/?t=TOKEN&month=3", &[number, &cookies]).give_values(&template, &mut values).unwrap();

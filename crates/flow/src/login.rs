@@ -4,7 +4,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_client::{ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, Choices, check_sending, login_parts};
 use blindnotary_template::{
     Observed, Template, Values,
-    shape::{self, Fault, Unmet},
+    shape::{self, Fault, Peek, Unmet},
 };
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
@@ -73,11 +73,14 @@ pub fn has_fields(template: &Template, index: usize, headers: &[(String, String)
     let request = template.request(index);
     let Some(shape) = template.shape() else { return false };
     let head = head_of(request.status(), headers, body.len());
-    // Units leave the rest of a page free, so only a row tells the bank's HTML from its login form.
-    let needs_row = request.page_type().is_some_and(|it| it.to_ascii_lowercase().contains("html"));
+    // Edits can make a login form fit an outline, but can't give it a row.
+    let has_all = |peek: &Peek| {
+        shape.fields().all(|it| !it.requests.contains(&index) || peek.fields.contains_key(&it.name))
+    };
+    let is_html = request.page_type().is_some_and(|it| it.to_ascii_lowercase().contains("html"));
     match shape.without_tests().peek(index, &shape::Page { head: head.as_bytes(), body, cursor: b"" }) {
-        Ok(peek) => !needs_row || !peek.fields.is_empty(),
-        Err(Unmet::At { fault: Fault::NoRow, .. }) => !needs_row,
+        Ok(peek) => peek.new_names.iter().all(|it| it.edit().is_none()) || has_all(&peek),
+        Err(Unmet::At { fault: Fault::NoRow, .. }) => !is_html,
         Err(unmet) => {
             matches!(unmet, Unmet::NewNames(_) | Unmet::At { fault: Fault::Test | Fault::Total, .. })
         }

@@ -19,7 +19,7 @@ fn template(mut requests: Value, holes: Value) -> Template {
     }
     let fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}});
     let template =
-        json!({"version": 3, "link": "id", "holes": holes, "requests": requests, "fields": fields});
+        json!({"version": 4, "link": "id", "holes": holes, "requests": requests, "fields": fields});
     Template::parse(&template.to_string()).unwrap()
 }
 
@@ -302,7 +302,7 @@ fn by_cursor(key: &str, posted: &str, own: &str, alphabet: &str) -> Template {
     request["json"] = json!({"id": "{id}", "next": "{next}", "rows": [{"tx": "{tx}"}]});
     request["lists"] = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
     let fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}, "tx": {"type": "id"}});
-    let template = json!({"version": 3, "link": "id", "requests": [request], "fields": fields,
+    let template = json!({"version": 4, "link": "id", "requests": [request], "fields": fields,
         "holes": {"next": {"alphabet": alphabet}}});
     Template::parse(&template.to_string()).unwrap()
 }
@@ -324,7 +324,7 @@ fn a_hole_at_an_own_key_carries_no_word_that_a_page_has_echoed() {
         requests[1]["no_uploads"] = true.into();
         let fields = json!({"id": {"type": "id", "pattern": "c-[0-9]{5,}"}, "q": {"type": "id"}});
         let template =
-            json!({"version": 3, "link": "id", "holes": holes, "requests": requests, "fields": fields});
+            json!({"version": 4, "link": "id", "holes": holes, "requests": requests, "fields": fields});
         is_body_sent(&Template::parse(&template.to_string()).unwrap(), r#"{"n":1}"#, &[])
     };
     assert!(!is_echo_sent(json!({})));

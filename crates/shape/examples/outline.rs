@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for path in std::env::args().skip(1) {
         let page = std::fs::read(&path)?;
         let measured = draft(&page, true, Charset::UTF_8, &[]).map_err(Box::from).and_then(|lines| {
-            measure(&path, &json!({"requests": [{"content_type": "text/html", "outline": lines}]}), &page)
+            measure(&path, &json!({"version": 4, "requests": [{"content_type": "text/html", "outline": lines}]}), &page)
         });
         measured.unwrap_or_else(|error| println!("{path}: {error}"));
     }
@@ -134,5 +134,10 @@ fn measure(title: &str, text: &Value, body: &[u8]) -> Result<(), Box<dyn Error>>
     let (edits, aligning) = least(|| shape.find_edits(&pages))?;
     let (_, editing) = least(|| shape.edited(&edits))?;
     println!("  {} edits found in {aligning:.0?}, and applied in {editing:.0?}", edits.len());
+
+    let broken = changed.replace("Welcome, Zoë Marsh", "<b>Zoë Marsh</b>");
+    let pages = [vec![Page { head: HEAD, body: broken.as_bytes(), cursor: &[] }]];
+    let (refusal, refusing) = least(|| Ok::<_, String>(shape.pick(&pages).err().map(|it| it.kind())))?;
+    println!("  with its name moved, {refusal:?} in {refusing:.0?}");
     Ok(())
 }

@@ -41,6 +41,9 @@ pub struct Args {
     #[arg(long, value_name = "REQUESTS", value_parser = clap::value_parser!(u8).range(2..=16), help_heading = "Work",
         conflicts_with_all = ["mixed", "methods", "page", "format", "reveal"])]
     pub template: Option<u8>,
+    /// The template's version. A --binary of release 0.5.0 needs 3
+    #[arg(long, default_value_t = 4, requires = "template", help_heading = "Work")]
+    pub template_version: u8,
     /// The template's other requests need a value from the first one's response
     #[arg(long, requires = "template", help_heading = "Work")]
     pub dependent: bool,

@@ -30,6 +30,7 @@ impl TemplateJob {
         port: u16,
         delay: Duration,
     ) -> Result<Self> {
+        let free = if args.template_version < 4 { "{any}" } else { "{value}" };
         let request = |index: usize, padding: usize| {
             let path = if index == 0 { "me" } else { "customers/{{customer}}/accounts" };
             let query = format!(
@@ -39,14 +40,14 @@ impl TemplateJob {
                 work.end.query()
             );
             let shown = format!("{{shown{index}}}");
-            let account = json!({"number": "{any}", "type": "CHECKING", "currency": shown, "balance": "{any}",
-                "cents": "{any}", "limit": "{any}"});
+            let account = json!({"number": free, "type": "CHECKING", "currency": shown, "balance": free,
+                "cents": free, "limit": free});
             let mut request = json!({
                 "url": format!("https://api.{}:{port}/v2/{path}?{query}", harbor::HOST),
                 "headers": {"Authorization": "Bearer {{token}}", "Cookie": "prefs={{prefs}}"},
                 "refuses_others": index > 0,
                 "content_type": "application/json",
-                "json": {"id": "{customer}", "name": shown, "email": "{any}", "visit": "{any}"},
+                "json": {"id": "{customer}", "name": shown, "email": free, "visit": free},
             });
             if index > 0 {
                 request["json"] = json!({"customer": "{customer}", "accounts": [account]});
@@ -62,7 +63,7 @@ impl TemplateJob {
             let mut fields = Value::from_iter(shown);
             fields["customer"] = json!({"type": "id", "pattern": "c-[0-9]{10}", "unique": true});
             Template::parse(
-                &json!({"version": 3, "link": "customer", "holes": holes, "requests": requests, "fields": fields}).to_string(),
+                &json!({"version": args.template_version, "link": "customer", "holes": holes, "requests": requests, "fields": fields}).to_string(),
             )
         };
         let vars =

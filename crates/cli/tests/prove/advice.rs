@@ -71,7 +71,7 @@ fn a_trial_that_fails_after_a_request_that_must_not_be_sent_twice_says_so() {
         };
         let requests =
             [request("/v2/me", "id", repeatable), request("/v2/statement?cut=9", "customer", true)];
-        let template = serde_json::json!({"version": 3, "link": "owner", "requests": requests, "fields": {"owner": {"type": "id", "pattern": "c-[0-9]{10}"}}});
+        let template = serde_json::json!({"version": 4, "link": "owner", "requests": requests, "fields": {"owner": {"type": "id", "pattern": "c-[0-9]{10}"}}});
         stage.write("template.json", &template.to_string());
         let (token, host) = (stage.token_flag(), "harbor.test");
         let own = ["template", "try", "template.json", "--cacert", "ca.pem", "--resolve", &resolve];
@@ -235,7 +235,7 @@ fn a_post_that_ends_in_a_hidden_field_is_proved_though_the_server_hangs_up() {
         "url": stage.bank.api_url("/v2/me?end=fin"),
         "headers": { "Authorization": "Bearer {{token}}" },
         "repeatable": false,
-        "json": { "id": "{any}", "name": "{name}", "email": "{any}", "visit": "{visit}" }
+        "json": { "id": "{skip}", "name": "{name}", "email": "{skip}", "visit": "{visit}" }
     });
     let mut template = crate::template::showing_name(request);
     template["fields"]["visit"] = json!({ "type": "id" });

@@ -15,11 +15,11 @@ fn a_csv_is_fetched_once_however_its_server_ends() {
     ] {
         stage.change_bank(&format!("--key p256 {flags}"));
         let request = json!({"url": stage.bank.url("/rates.csv"), "repeatable": is_repeatable, "content_type": "text/csv",
-            "csv": {"columns": ["Account", "Rate"], "row": ["Savings", "{rate}"], "take": "some", "most": 1}});
+            "outline": ["<tr><td>Account</td><td>Rate</td></tr><tr><td>Savings</td><td>{rate}</td></tr>"]});
         let fields = json!({"rate": {"type": "amount", "like": "1234.56", "at_least": "2"}});
         stage.write(
             "template.json",
-            &json!({"version": 3, "requests": [request], "fields": fields}).to_string(),
+            &json!({"version": 4, "requests": [request], "fields": fields}).to_string(),
         );
         let once = format!("GET {}", stage.bank.url("/rates.csv"));
         stage.prove_template(&["--allow", &once]).ok();

@@ -108,7 +108,7 @@ fn a_login_that_is_renewed_outside_the_proved_sessions_is_not_shown() {
 #[test]
 fn a_list_by_cursor_stops_at_a_page_that_no_proof_can_have() {
     let scene = Scene::new();
-    let skeleton = json!({"id": "{owner}", "name": "{holder}", "next": "{next}", "notes": "{any}",
+    let skeleton = json!({"id": "{owner}", "name": "{holder}", "next": "{next}", "notes": "{skip}",
         "rows": [{"id": "{tx}", "pay": "{pay}"}]});
     let pages = json!({"most": 3, "cursor": "next", "url": scene.site.url("/tx?c={{next}}")});
     let body = |next, notes: usize| {
@@ -174,7 +174,7 @@ async fn a_login_that_may_have_been_renewed_in_a_failed_session_is_not_shown() {
 async fn after_a_failed_session(memo: &'static str) -> Result<(), blindnotary_client::Error> {
     let stage = Stage::new(2, &[]);
     let scene = Scene { site: Site::start(&stage), stage };
-    let skeleton = json!({"id": "{owner}", "name": "{holder}", "memo": "{memo}", "key": "{any}"});
+    let skeleton = json!({"id": "{owner}", "name": "{holder}", "memo": "{memo}", "key": "{skip}"});
     scene.write(
         json!([scene.request("/me", json!({"json": skeleton}))]),
         json!({"memo": {"type": "text", "show": true}}),

@@ -185,7 +185,7 @@ async fn a_pin_in_a_visited_path_gets_one_session_whatever_a_response_is_said_to
     let stage = Stage::simulated(1, &[]);
     let request = json!({"url": stage.bank.api_url("/v2/customers/{{pin}}/accounts?cut=9"), "no_uploads": true,
         "headers": {"Authorization": "Bearer {{token}}"}, "content_type": "application/json", "json": {"pin": "{pin}"}});
-    let template = json!({"version": 3, "requests": [request], "fields": {"pin": {"type": "id"}}});
+    let template = json!({"version": 4, "requests": [request], "fields": {"pin": {"type": "id"}}});
     let page = Request::new(&stage.bank.api_url(&format!("/v2/customers/{}/accounts", stage.login.customer)))
         .unwrap();
     let page = page.header("Authorization", format!("Bearer {}", stage.login.token)).unwrap();
@@ -227,10 +227,11 @@ fn a_pasted_cookie_goes_only_to_its_own_host_and_port_in_whatever_form_it_is_giv
     let stage = Stage::simulated(1, &[]);
     let (cookie, own) = (&stage.login.cookie, stage.bank.url("/api/accounts"));
     let other_bank = harbor::Bank::start(harbor::Options::default()).unwrap();
-    let account = json!({ "number": "{number}", "type": "{any}", "currency": "{any}", "balance": "{any}" });
+    let account =
+        json!({ "number": "{number}", "type": "{skip}", "currency": "{skip}", "balance": "{skip}" });
     let request = |url: &str| {
         json!({ "url": url, "headers": { "Cookie": "session={{session}}" }, "content_type": "application/json",
-            "json": { "name": "{any}", "branch": "{any}", "accounts": [account, "{any}"], "transactions": "{any}" } })
+            "json": { "name": "{skip}", "branch": "{skip}", "accounts": [account, "{skip}"], "transactions": "{skip}" } })
     };
     let fields = json!({ "number": { "type": "id", "pattern": "HS-[0-9]{5,}" } });
     let resolve = other_bank.resolve();
@@ -238,7 +239,7 @@ fn a_pasted_cookie_goes_only_to_its_own_host_and_port_in_whatever_form_it_is_giv
         let requests = [request(&own), request(second)];
         stage.write(
             "template.json",
-            &json!({ "version": 3, "link": "number", "fields": fields, "requests": requests }).to_string(),
+            &json!({ "version": 4, "link": "number", "fields": fields, "requests": requests }).to_string(),
         );
         stage.prove_template_with_only(
             &[

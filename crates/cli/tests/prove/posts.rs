@@ -235,7 +235,7 @@ fn a_templates_capture_is_set_aside_if_an_unrepeatable_page_is_refused() {
     let fields = json!({ "balance": { "type": "amount", "like": "1234.56", "at_least": "5000" } });
     stage.write(
         "template.json",
-        &json!({ "version": 3, "fields": fields, "requests": [request] }).to_string(),
+        &json!({ "version": 4, "fields": fields, "requests": [request] }).to_string(),
     );
     let (resolve, session) = (format!("*:{}:127.0.0.1", site.port), &stage.login.cookie);
     for (page, code, captures) in

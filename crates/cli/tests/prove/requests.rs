@@ -52,7 +52,7 @@ impl Scene {
         let usual =
             json!({"owner": {"type": "id", "pattern": "[0-9]{8}"}, "holder": {"type": "name", "show": true}});
         let template =
-            json!({"version": 3, "link": "owner", "requests": requests, "fields": with(usual, fields)});
+            json!({"version": 4, "link": "owner", "requests": requests, "fields": with(usual, fields)});
         self.stage.write("template.json", &with(template, top).to_string());
     }
 
@@ -380,7 +380,7 @@ fn the_pages_that_are_fetched_dont_depend_on_the_tests() {
     let scene = Scene::new();
     let request = |target: &str, changes: Value| {
         let skeleton = json!({"id": "{owner}", "name": "{holder}", "funds": "{funds}", "rows": [{"id": "{tx}", "pay": "{pay}"}],
-            "next": if changes["pages"].is_object() { "{next}" } else { "{any}" }});
+            "next": if changes["pages"].is_object() { "{next}" } else { "{skip}" }});
         let lists = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
         json!([scene.request(target, with(json!({"json": skeleton, "lists": lists}), changes))])
     };
@@ -548,11 +548,13 @@ fn a_redirect_is_answered_with_advice_that_a_template_can_follow() {
 fn an_empty_page_ends_a_list_whose_link_is_only_in_rows_of_markup() {
     testbed::clock::simulate();
     let scene = Scene::new();
-    let row = "<tr><td>{owner}</td><td>{tx}</td><td>{pay}</td></tr>";
+    let rows =
+        "{rows pay}<tr><td>{owner}</td><td>{tx}</td><td>{pay}</td></tr>{or}<tr><td>No items</td></tr>{end}";
     let mut list = scene.request(
         "/tx?p={{page}}",
         json!({"pages": 3, "content_type": "text/html",
-        "markup": [{"row": row, "take": "some", "most": 3, "distinct": "tx"}]}),
+        "outline": ["<html><table>", rows, "</table></html>"],
+        "lists": {"pay": {"take": "some", "most": 3, "distinct": "tx"}}}),
     );
     list.as_object_mut().unwrap().remove("json");
     let fields =

@@ -1,4 +1,4 @@
-//! Templates of version 3, from `prove` to `verify`.
+//! Templates of JSON, from `prove` to `verify`.
 
 use blindnotary_client::Template;
 use blindnotary_proof::Amendment;
@@ -15,12 +15,12 @@ impl Stage {
 
     /// A template for salaries that total at least `least`. Each of the bank's five pages has 5,000.
     fn income(&self, query: &str, pages: Value, least: &str) -> Value {
-        let row = json!({"id": "{tx}", "on": "{day}", "code": "{kind}", "amount": "{pay}", "memo": "{any}"});
-        let skeleton = json!({"name": "{holder}", "customer": "{owner}", "currency": "USD", "next": "{any}", "rows": [row]});
+        let row = json!({"id": "{tx}", "on": "{day}", "code": "{kind}", "amount": "{pay}", "memo": "{skip}"});
+        let skeleton = json!({"name": "{holder}", "customer": "{owner}", "currency": "USD", "next": "{value}", "rows": [row]});
         let mut request = self.api_request(&format!("statement?{query}"), skeleton);
         request["pages"] = pages;
         request["lists"] = json!({"/rows": {"take": "some", "most": 12, "distinct": "tx"}});
-        json!({"version": 3, "holes": {"token": "random"}, "link": "owner", "requests": [request], "fields": {
+        json!({"version": 4, "holes": {"token": "random"}, "link": "owner", "requests": [request], "fields": {
             "holder": {"type": "name", "show": true},
             "owner": {"type": "id", "pattern": "c-[0-9]{10}"}, "tx": {"type": "id", "longest": 8},
             "day": {"type": "date", "like": "2026-12-31", "from": "2026-01-01"},
@@ -93,14 +93,14 @@ fn a_whole_statement_is_read_by_its_cursors() {
 #[test]
 fn a_field_fills_a_later_request_in_one_session_or_through_two_notaries() {
     let stage = Stage::simulated(2, &[]);
-    let me = json!({"id": "{owner}", "name": "{holder}", "email": "{any}", "visit": "{any}"});
-    let account = json!({"number": "{any}", "type": "CHECKING", "currency": "USD", "balance": "{funds}",
-        "cents": "{any}", "limit": "{any}"});
+    let me = json!({"id": "{owner}", "name": "{holder}", "email": "{skip}", "visit": "{skip}"});
+    let account = json!({"number": "{skip}", "type": "CHECKING", "currency": "USD", "balance": "{funds}",
+        "cents": "{skip}", "limit": "{skip}"});
     let mut accounts = stage
         .api_request("customers/{{owner}}/accounts", json!({"customer": "{owner}", "accounts": [account]}));
     accounts["lists"] = json!({"/accounts": {"take": "some", "most": 1}});
     accounts["refuses_others"] = true.into();
-    let mut template = json!({"version": 3, "link": "owner", "requests": [stage.api_request("me", me), accounts],
+    let mut template = json!({"version": 4, "link": "owner", "requests": [stage.api_request("me", me), accounts],
         "fields": {"owner": {"type": "id", "pattern": "c-[0-9]{10}"}, "holder": {"type": "name", "show": true},
             "funds": {"type": "amount", "like": "$1,234.56", "at_least": "5000"}}});
     assert_eq!(stage.sessions_and_pages(&template), (1, 2));
@@ -113,15 +113,15 @@ fn a_changed_page_is_proved_with_consent_and_amended_and_a_broken_one_is_reporte
     let stage = Stage::simulated(1, &[]);
     let author = SecretKey::generate();
     let template = |skeleton| {
-        json!({"version": 3, "requests": [stage.api_request("me", skeleton)],
+        json!({"version": 4, "requests": [stage.api_request("me", skeleton)],
             "fields": {"holder": {"type": "name", "show": true}}})
     };
-    let lacking_a_key = template(json!({"id": "{any}", "name": "{holder}", "email": "{any}"}));
+    let lacking_a_key = template(json!({"id": "{skip}", "name": "{holder}", "email": "{skip}"}));
     let signed = Template::parse(&lacking_a_key.to_string()).unwrap().signed(&author);
     stage.write("template.json", &signed.to_json());
     let refusal = stage
         .prove_template_unagreed(&["--var", &stage.token_flag(), "--keep", "kept"])
-        .refused(1, "\"visit\"");
+        .refused(1, "\"visit:{value}\"");
     let digest = &refusal["message"].as_str().unwrap().split("--agree ").nth(1).unwrap()[..16];
     stage.run(&["disclose", "kept", "-o", "page.proof", "--agree", digest]).ok();
 
@@ -137,7 +137,7 @@ fn a_changed_page_is_proved_with_consent_and_amended_and_a_broken_one_is_reporte
     check_service_takes_amendment(&stage);
 
     let renamed =
-        template(json!({"id": "{any}", "full_name": "{holder}", "email": "{any}", "visit": "{any}"}));
+        template(json!({"id": "{skip}", "full_name": "{holder}", "email": "{skip}", "visit": "{skip}"}));
     let hash = hex::encode(Template::parse(&renamed.to_string()).unwrap().signed_hash());
     let report = stage.prove_shape(&renamed).json(1)["mismatch"].take();
     assert_eq!(
@@ -154,7 +154,7 @@ fn check_service_takes_amendment(stage: &Stage) {
     for name in ["templates/harbor.v3.json", "templates/other.json"] {
         std::fs::copy(at("template.json"), at(name)).unwrap();
     }
-    let flags = "--trust trust.json --cacert ca.pem --templates templates --allow-open-template".split(' ');
+    let flags = "--trust trust.json --cacert ca.pem --templates templates".split(' ');
     let service =
         testbed::Verifier::start(env!("CARGO_BIN_EXE_blindnotary"), stage.cluster.dir(), flags).unwrap();
     let bind = stage.verify_template(&["--inspect"]).ok()["bind"].as_str().unwrap().replace(' ', "+");

@@ -150,7 +150,7 @@ async fn an_ordinary_connection_ends_at_a_changed_record_whatever_its_first_byte
             Fate::Pass
         });
         let port = bank.rsplit_once(':').unwrap().1.parse().unwrap();
-        let template = json!({ "version": 3, "fields": { "holder": { "type": "name" } }, "requests": [{
+        let template = json!({ "version": 4, "fields": { "holder": { "type": "name" } }, "requests": [{
             "url": format!("https://api.harbor.test:{port}/v2/me"),
             "headers": { "Authorization": "Bearer {{token}}" },
             "repeatable": false,

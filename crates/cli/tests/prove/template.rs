@@ -59,13 +59,8 @@ impl Stage {
 
     pub fn verify_template(&self, flags: &[&str]) -> Ran {
         self.run(
-            &[
-                &["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem"][..],
-                &["--allow-open-template"],
-                &BIND,
-                flags,
-            ]
-            .concat(),
+            &[&["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem"][..], &BIND, flags]
+                .concat(),
         )
     }
 
@@ -83,12 +78,12 @@ impl Stage {
 
 /// A template of one `request`, which shows the name on its page unless it has a skeleton of its own.
 pub fn showing_name(mut request: Value) -> Value {
-    let free = ["id", "email", "visit", "branch", "accounts", "transactions"].map(|key| (key, "{any}"));
+    let free = ["id", "email", "visit", "branch", "accounts", "transactions"].map(|key| (key, "{skip}"));
     if request["json"].is_null() {
         request["json"] = free.into_iter().chain([("name", "{name}")]).collect();
     }
     (request["content_type"], request["no_uploads"]) = ("application/json".into(), true.into());
-    json!({"version": 3, "requests": [request], "fields": {"name": {"type": "name", "show": true}}})
+    json!({"version": 4, "requests": [request], "fields": {"name": {"type": "name", "show": true}}})
 }
 
 /// Those of a borrower who has named the bank, and lets the template read there.
@@ -382,7 +377,7 @@ fn a_post_is_sent_only_if_the_borrower_allows_it() {
     let request = json!({
         "method": "POST", "url": stage.bank.api_url("/graphql?a=b"), "body": query.to_string(), "repeatable": true,
         "headers": {"Authorization": "Bearer {{token}}", "Content-Type": "application/json"},
-        "json": {"data": {"customer": {"name": "{name}", "id": "{any}", "email": "{any}", "accounts": "{any}"}}}
+        "json": {"data": {"customer": {"name": "{name}", "id": "{skip}", "email": "{skip}", "accounts": "{skip}"}}}
     });
     stage.write("template.json", &showing_name(request).to_string());
     stage

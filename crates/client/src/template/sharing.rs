@@ -163,7 +163,7 @@ mod tests {
         if requests[0]["json"]["account"].is_string() {
             fields["account"] = json!({"type": "id"});
         }
-        let text = json!({"version": 3, "link": "id", "requests": requests, "fields": fields}).to_string();
+        let text = json!({"version": 4, "link": "id", "requests": requests, "fields": fields}).to_string();
         let template = Template::parse(&text).unwrap();
         let sharing = Sharing::new(&template, |name| name == "token");
         let habits = if pipelines { Habits::Closes } else { Habits::OneAtATime };
@@ -185,7 +185,7 @@ mod tests {
         assert_eq!(arrange(&requests, true, 600), (vec![vec![0, 3, 4], vec![1], vec![2]], vec![]));
         assert_eq!(arrange(&requests, true, 8192).0, [vec![0, 3], vec![1], vec![2], vec![4]]);
         assert_eq!(arrange(&requests, false, 600).0.len(), 5);
-        let alike = json!({"json": {"page": "{any}", "id": "{id}"}});
+        let alike = json!({"json": {"page": "{skip}", "id": "{id}"}});
         assert_eq!(arrange(&[requests[0].clone(), request("a.test/2", None, alike)], true, 600).0.len(), 2);
     }
 

@@ -96,7 +96,7 @@ fn a_template_of_an_older_version_is_refused_before_the_login() {
 fn a_template_needs_a_login_page() {
     is_refused(
         start(
-            &json!({ "version": 3, "requests": [me(json!({}))], "fields": { "name": { "type": "name" } } }),
+            &json!({ "version": 4, "requests": [me(json!({}))], "fields": { "name": { "type": "name" } } }),
         ),
         "no https address under `login`",
     );
@@ -114,7 +114,7 @@ fn a_template_cant_show_a_headers_or_a_cookies_hole() {
 #[test]
 fn no_template_can_show_the_response_or_a_new_cookie() {
     for page in
-        [json!({ "select": "response" }), json!({ "json": "{any}", "head": { "Set-Cookie": "{name}" } })]
+        [json!({ "select": "response" }), json!({ "json": "{skip}", "head": { "Set-Cookie": "{name}" } })]
     {
         let all = template(page);
         is_refused(start_at(all.to_string(), START_MS), "template is invalid");
@@ -127,22 +127,6 @@ fn consent_shows_the_lenders_value_unless_that_is_beyond_the_signed_range() {
     sim.is_at(ScreenKind::Consent).says("Only that it totals at least 9,010.00").says(", not the amount");
     sim.says("Least pay").says("9010, set by Ledgerlight").says("apply.example").says("bank.test");
     is_refused(total_of_at_least("20001"), "from 1000 to 20000");
-}
-
-#[test]
-fn consent_has_the_words_that_a_row_must_have_and_keeps_its_tags_for_the_details() {
-    let row = "<tr class='checking usd'><td>Held by {name}, of {any}</td></tr>";
-    let request = json!({
-        "url": format!("{BANK}/me"), "content_type": "text/html",
-        "markup": [{ "inside": ["<main>"], "heading": "Deposits", "row": row }]
-    });
-    let fields = json!({ "name": { "type": "name", "show": true } });
-    let template =
-        json!({ "version": 3, "login": format!("{BANK}/"), "requests": [request], "fields": fields });
-    let sim = Sim::new(start(&template));
-    let said = json!(sim.screen().blocks).to_string();
-    assert!(said.contains(r#""Deposits\nchecking usd\nHeld by\n, of""#) && !said.contains('<'), "{said}");
-    assert!(json!(sim.screen().details).to_string().contains(row));
 }
 
 #[test]

@@ -133,7 +133,7 @@ fn a_page_of_the_templates_shape_is_a_login_whether_or_not_it_passes_the_tests()
     });
     let fields = json!({ "funds": { "type": "amount", "like": "1234.56", "at_least": "5000" } });
     let template =
-        json!({ "version": 3, "login": format!("{BANK}/"), "requests": [request], "fields": fields });
+        json!({ "version": 4, "login": format!("{BANK}/"), "requests": [request], "fields": fields });
     for (body, screen) in [
         (r#"{"balance":9000.25}"#, Proving),
         (r#"{"balance":10.25}"#, Proving),
@@ -150,11 +150,15 @@ fn a_page_of_the_templates_shape_is_a_login_whether_or_not_it_passes_the_tests()
 
 #[test]
 fn a_login_form_isnt_taken_for_a_page_with_no_rows() {
-    for mut unit in [json!({}), json!({ "take": "one" }), json!({ "take": "some", "most": 1 })] {
-        unit["row"] = "<tr><td>Checking</td><td>{funds}</td></tr>".into();
-        let mut request = me(json!({ "content_type": "text/html", "markup": [unit] }));
+    for list in [json!({ "take": "one" }), json!({ "take": "some", "most": 1 })] {
+        let outline = [
+            "<html><h1>{holder}</h1><table>{rows all}<tr><td>Checking</td><td>{funds}</td></tr>{end}</table></html>",
+        ];
+        let mut request =
+            me(json!({ "content_type": "text/html", "outline": outline, "lists": { "all": list } }));
         request.as_object_mut().unwrap().remove("json");
-        let fields = json!({ "funds": { "type": "amount", "like": "1234.56", "at_least": "5000" } });
+        let funds = json!({ "type": "amount", "like": "1234.56", "at_least": "5000" });
+        let fields = json!({ "funds": funds, "holder": { "type": "name" } });
         let template = with(template(json!({})), json!({ "requests": [request], "fields": fields }));
         for (cells, screen) in [
             ("<td>Checking</td><td>9000.25</td>", Proving),
@@ -163,9 +167,10 @@ fn a_login_form_isnt_taken_for_a_page_with_no_rows() {
             ("<td>Password</td><td><input></td>", LoggingIn),
         ] {
             let mut sim = Sim::agreed(&template);
-            sim.direct = response(200, &format!("<html><table><tr>{cells}</tr></table></html>"));
+            sim.direct =
+                response(200, &format!("<html><h1>Welcome</h1><table><tr>{cells}</tr></table></html>"));
             sim.direct.as_mut().unwrap().headers[0].1 = "text/html".into();
-            assert_eq!(sim.log_in(TOKEN).screen().kind, screen, "{unit} {cells}");
+            assert_eq!(sim.log_in(TOKEN).screen().kind, screen, "{list} {cells}");
         }
     }
 }

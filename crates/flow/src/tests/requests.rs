@@ -14,7 +14,7 @@ fn shaped(top: Value, request: Value) -> Value {
         "content_type": "application/json", "json": { "name": "{name}" } });
     let fields = json!({ "name": { "type": "name", "show": true } });
     with(
-        json!({ "version": 3, "login": format!("{BANK}/"), "requests": [with(usual, request)], "fields": fields }),
+        json!({ "version": 4, "login": format!("{BANK}/"), "requests": [with(usual, request)], "fields": fields }),
         top,
     )
 }

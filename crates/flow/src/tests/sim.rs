@@ -49,7 +49,7 @@ pub fn me(changes: Value) -> Value {
 
 pub fn template(request: Value) -> Value {
     let fields = json!({ "name": { "type": "name", "show": true } });
-    json!({ "version": 3, "login": format!("{BANK}/"), "requests": [me(request)], "fields": fields })
+    json!({ "version": 4, "login": format!("{BANK}/"), "requests": [me(request)], "fields": fields })
 }
 
 /// A template for different payments that total at least `least`.

@@ -19,10 +19,9 @@ async fn the_borrowers_example_makes_a_proof_that_the_lenders_accepts() {
     stage.change_bank("--key p256 --host localhost");
     let read = |name| std::fs::read_to_string(stage.cluster.path(name)).unwrap();
     let request = json!({"url": stage.bank.url("/api/accounts"), "headers": {"Cookie": "session={{token}}"}});
-    let template = showing_name(request).to_string().replace("{name}", "{holder}").replace("{any}", "{skip}");
+    let template = showing_name(request).to_string().replace("{name}", "{holder}");
     let mut template: Value = serde_json::from_str(&template).unwrap();
     template["fields"] = json!({"holder": template["fields"]["name"]});
-    template["version"] = 4.into();
     let template = template.to_string();
 
     let token = async { stage.login.cookie.strip_prefix("session=").unwrap().to_owned() };
@@ -37,9 +36,7 @@ async fn the_borrowers_example_makes_a_proof_that_the_lenders_accepts() {
 #[test]
 fn a_lender_reads_the_holder() {
     let stage = Stage::new(1, &[]);
-    let open = stage.write_template(json!({})).to_json();
-    let template = open.replace("{any}", "{value}").replace(r#""version": 3"#, r#""version": 4"#);
-    stage.write("template.json", &template);
+    let template = stage.write_template(json!({})).to_json();
     stage.prove_template(&["--var", &stage.token_flag()]).ok();
     let proof = std::fs::read(stage.cluster.path("page.proof")).unwrap();
     let trust = std::fs::read_to_string(stage.cluster.path("trust.json")).unwrap();

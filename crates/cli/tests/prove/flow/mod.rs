@@ -76,7 +76,7 @@ impl Scene {
         let skeletons =
             String::from_iter(requests.as_array().unwrap().iter().map(|it| it["json"].to_string()));
         fields.as_object_mut().unwrap().retain(|name, _| skeletons.contains(&format!("{{{name}}}")));
-        json!({ "version": 3, "login": self.site.url("/"), "requests": requests, "fields": fields })
+        json!({ "version": 4, "login": self.site.url("/"), "requests": requests, "fields": fields })
     }
 
     /// A template of two requests, whose pages both have the same `id`.
@@ -126,7 +126,7 @@ impl Scene {
                 _ => ok(json!({ "id": "customer-7", "sum": 7 })),
             }
         });
-        let giving = json!({ "json": { "name": "{any}", "once": "{once}" } });
+        let giving = json!({ "json": { "name": "{skip}", "once": "{once}" } });
         let template = self.linked([giving, with(taking, json!({ "json": { "sum": "{sum}" } }))]);
         let mut host = self.logged_in(&template, Counts::default()).await;
         let me: Value = serde_json::from_str(&host.script("GET /me", &[], None)).unwrap();
@@ -162,7 +162,7 @@ async fn a_code_that_may_be_a_token_needs_the_borrowers_tick() {
 async fn ordinary_cookies_beside_the_login_cost_no_proof_and_only_a_shown_one_needs_a_tick() {
     let scene = Scene::new();
     scene.serve(json!({ "name": "Alexandra", "theme": "dark", "lang": "en" }));
-    let skeleton = json!({ "name": "{name}", "theme": "{any}", "lang": "en" });
+    let skeleton = json!({ "name": "{name}", "theme": "{skip}", "lang": "en" });
     let template = scene.template(json!({ "optional_cookies": ["lang", "theme", "who"], "json": skeleton }));
     for (who, needs_tick) in [("guest", false), ("Alexandra", true)] {
         let mut host = scene.logged_in(&template, Counts::default()).await;
@@ -382,7 +382,7 @@ async fn a_shape_is_asked_recognised_reviewed_and_reported() {
         "funds": { "type": "amount", "like": "1234.56", "at_least": "5000", "label": "Balance" }
     });
     let template =
-        json!({ "version": 3, "login": scene.site.url("/"), "requests": [request], "fields": fields });
+        json!({ "version": 4, "login": scene.site.url("/"), "requests": [request], "fields": fields });
     // The bank's own page never asks for `/me`, so the flow must, to tell a login from a form.
     let apply = async |page: &'static str| {
         scene.site.serve(move |_| Some((200, page.into())));

@@ -91,7 +91,7 @@ fn template(server: &Server) -> Template {
             "no_uploads": true,
             "refuses_others": target.contains("{{number}}"),
             "content_type": "application/json",
-            "json": {"number": "{number}", key: format!("{{{name}}}"), "history": "{any}"},
+            "json": {"number": "{number}", key: format!("{{{name}}}"), "history": "{skip}"},
         })
     };
     let requests = [
@@ -102,7 +102,7 @@ fn template(server: &Server) -> Template {
     let fields =
         json!({"number": {"type": "id", "pattern": "HS-[a-w]{7}"}, "first": amount, "second": amount});
     Template::parse(
-        &json!({"version": 3, "fields": fields, "link": "number", "requests": requests}).to_string(),
+        &json!({"version": 4, "fields": fields, "link": "number", "requests": requests}).to_string(),
     )
     .unwrap()
 }
