@@ -28,7 +28,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     for path in std::env::args().skip(1) {
         let page = std::fs::read(&path)?;
         let measured = draft(&page, true, Charset::UTF_8, &[]).map_err(Box::from).and_then(|lines| {
-            measure(&path, &json!({"version": 4, "requests": [{"content_type": "text/html", "outline": lines}]}), &page)
+            measure(
+                &path,
+                &json!({"version": 4, "requests": [{"content_type": "text/html", "outline": lines}]}),
+                &page,
+            )
         });
         measured.unwrap_or_else(|error| println!("{path}: {error}"));
     }
@@ -95,7 +99,7 @@ fn income(page: &str, skips_menu: bool) -> Result<Value, Box<dyn Error>> {
                       "lists": {"pay": {"take": "some", "most": 16, "distinct": "tx"}}}],
         "fields": {
             "holder": {"type": "name", "show": true}, "tx": {"type": "id"},
-            "day": {"type": "date", "like": "12/31/2026", "from": "2026-10-01"},
+            "day": {"type": "date", "like": "12/31/2026", "from": "2026-10-01", "utc_offset": "-05:00"},
             "kind": {"type": "word", "take": ["SALARY"]},
             "pay": {"type": "amount", "like": "$1,234.56", "sum_at_least": "9000"}}}))
 }

@@ -333,6 +333,8 @@ pub struct Field {
     pub longest: usize,
     /// What `longest` becomes if markup or a string's JSON has the field. By default it has room for their escapes.
     pub longest_escaped: usize,
+    /// What it becomes in an outline, where each byte of room costs every row of a proof.
+    pub longest_in_outline: usize,
     /// Whether a string's JSON has it. Its slots then get a filler for each escape's backslash, since the one before a
     /// closing quote is no part of the value.
     pub is_in_string: bool,

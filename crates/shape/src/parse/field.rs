@@ -21,6 +21,9 @@ const MAX_EPOCH: usize = 36;
 /// The first day that passes a test with only a `to`. Iran's and the Islamic calendar's years are in the 1400s.
 const EARLIEST_DAY: Date = Date::constant(1900, 1, 1);
 
+/// The bytes that escapes may add to a value of the usual width.
+const FOR_ESCAPES: usize = 24;
+
 /// Parses a field that no page has yet.
 pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, ShapeError> {
     let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
@@ -31,6 +34,9 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
     let mut object = source.object()?;
     let declared = object.needed("type")?;
     let has_from = object.members.contains_key("from");
+    let examples = String::from_iter(
+        ["like", "negative"].iter().filter_map(|&key| object.members.get(key)?.text().ok()),
+    );
     let (kind, usual, widest) = match declared.text()?.as_str() {
         "name" => (Kind::Name, 256, 256),
         "text" => (Kind::Text, 256, 256),
@@ -56,7 +62,17 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
     };
     let show = object.optional("show", Source::flag)?.unwrap_or(false);
     let longest = object.optional("longest", |it| it.number(1..=widest))?;
-    let [longest, longest_escaped] = [usual, usual + 24].map(|usual| longest.unwrap_or(usual.min(widest)));
+    let for_references = match kind {
+        Kind::Id => 0,
+        // Such a value has no run of white space, and a reference is at most 5 bytes longer than its sign.
+        Kind::Amount { .. } | Kind::Date { .. } if examples.bytes().all(|it| it.is_ascii_graphic()) => {
+            FOR_ESCAPES
+                .min(5 * examples.matches(|c: char| c.is_ascii_punctuation() && !",.-".contains(c)).count())
+        }
+        _ => FOR_ESCAPES,
+    };
+    let [longest, longest_escaped, longest_in_outline] =
+        [0, FOR_ESCAPES, for_references].map(|more| longest.unwrap_or(widest.min(usual + more)));
     let pattern = if let Kind::Id = kind { object.optional("pattern", pattern)? } else { None };
     let may_be_unique = matches!(kind, Kind::Id) && edition > Edition::V5;
     let is_unique = may_be_unique && object.optional("unique", Source::flag)?.unwrap_or(false);
@@ -70,6 +86,7 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
         show,
         longest,
         longest_escaped,
+        longest_in_outline,
         pattern,
         is_link: false,
         is_unique,

@@ -258,7 +258,8 @@ impl Shape {
         }
         field.is_in_string |= escapes == Escapes::JsonTwice && self.edition > Edition::V5;
         if escapes.is_markup() || field.is_in_string {
-            field.longest = field.longest_escaped;
+            let is_outlined = self.is_closed && !field.is_in_string;
+            field.longest = if is_outlined { field.longest_in_outline } else { field.longest_escaped };
         }
         match (&mut field.home, list) {
             (Home::Requests(requests), None) if !requests.contains(&request) => requests.push(request),
@@ -358,6 +359,7 @@ fn cursor(request: &mut Object, shape: &Shape) -> Result<Option<Cursor>, ShapeEr
         show: false,
         longest,
         longest_escaped: longest,
+        longest_in_outline: longest,
         is_in_string: false,
         pattern: None,
         is_link: false,
