@@ -1,10 +1,10 @@
 //! The prover's side: from sessions to a claim, and to the proof of it.
 
-use std::collections::BTreeSet;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use blindnotary_template::{
     Template,
-    shape::{Fields, Pick, Shown},
+    shape::{Compiled, Fields, Pick, Shown},
 };
 
 use super::{
@@ -42,8 +42,9 @@ pub(crate) fn draft(
     preview: impl FnOnce(&Contents),
 ) -> Result<Draft> {
     choices.check_picks(template)?;
-    let plan = Plan::new(template, (recordings, groups), earlier, &choices.show_credentials)?;
-    let mut reading = plan.claim.read(template)?;
+    let (plan, compiled) =
+        Plan::with_readers(template, (recordings, groups), earlier, &choices.show_credentials)?;
+    let mut reading = plan.claim.read_with(template, Some(compiled))?;
     consent::check(&mut reading.contents, (template, &plan), choices.given())?;
     reading.contents.check_documents()?;
     preview(&reading.contents);
@@ -60,6 +61,15 @@ impl Plan {
         earlier: &[Redirected],
         no_secrets: &[String],
     ) -> Result<Self> {
+        Self::with_readers(template, (recordings, groups), earlier, no_secrets).map(|(plan, _)| plan)
+    }
+
+    fn with_readers<'t>(
+        template: &'t Template,
+        (recordings, groups): (&[&Recording], &[Vec<usize>]),
+        earlier: &[Redirected],
+        no_secrets: &[String],
+    ) -> Result<(Self, Cow<'t, Compiled>)> {
         let mut secrets = SentValues::default();
         let (sessions, fetches) = sessions(template, recordings, groups, &mut secrets)?;
         let mut fetches = Vec::from_iter(fetches.into_iter().map(|pages| pages.showing(no_secrets)));
@@ -98,7 +108,7 @@ impl Plan {
             shown: shown.into_iter().map(|(name, values)| ShownField { name, values }).collect(),
             ignored: ignored.into_iter().collect(),
         };
-        Ok(Self { claim, picks, fields, secrets, uncovered, of_outlines })
+        Ok((Self { claim, picks, fields, secrets, uncovered, of_outlines }, compiled))
     }
 }
 

@@ -89,8 +89,16 @@ pub(super) fn compiled<'t>(
 impl Claim {
     /// `template` is the claim's own, as parsed.
     pub fn read(&self, template: &Template) -> Result<Reading> {
-        let declared =
-            template.shape().ok_or_else(|| malformed("the proof's template is older than its format"))?;
+        self.read_with(template, None)
+    }
+
+    /// Like [`Claim::read`], for a prover who may have [`compiled`] the claim's readers already.
+    pub(super) fn read_with<'t>(
+        &self,
+        template: &'t Template,
+        known: Option<Cow<'t, Compiled>>,
+    ) -> Result<Reading> {
+        Kind::Format.unless(template.shape().is_some(), "the proof's template is older than its format")?;
         let groups = Vec::from_iter(self.sessions.iter().map(|session| &session.requests[..]));
         let fetches = fetches(template, &groups, Kind::Format)?;
         self.check_bindings(template)?;
@@ -98,12 +106,12 @@ impl Claim {
         check_blocks(opened.iter().map(Opened::most_blocks).sum())?;
 
         let ignored = self.ignored()?;
-        let shape = declared.ignoring(&ignored).map_err(malformed)?;
-        let compiled = compiled(template, &ignored, Kind::Format)?;
+        let compiled = known.map_or_else(|| compiled(template, &ignored, Kind::Format), Ok)?;
+        let shape = compiled.shape();
         let mut reader = Reader {
             claim: self,
             template,
-            shape: &shape,
+            shape,
             compiled: &compiled,
             shown: self.shown()?,
             opened: &opened,
@@ -118,7 +126,7 @@ impl Claim {
         let Reader { mut views, findings, fields, .. } = reader;
         views.sort_by_key(|view| (template.request(view.fetch.request).origin(), view.fetch.request));
         let contents =
-            Contents::shaped(views, findings, Established::new(&shape, &fields, ignored, self.time_ms()));
+            Contents::shaped(views, findings, Established::new(shape, &fields, ignored, self.time_ms()));
         Ok(Reading { relations, contents })
     }
 }

@@ -51,6 +51,11 @@ impl Shape {
 }
 
 impl Compiled {
+    /// What it was compiled from.
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
     fn of(shape: &Shape) -> Result<Self, ReadingError> {
         let mut layout = Layout::of(shape);
         let mut bodies = Vec::new();

@@ -101,6 +101,10 @@ impl<'a> Items<'a> {
         span: Range<usize>,
         is_untaken: bool,
     ) -> Option<Vec<Filled<'t>>> {
+        // Most tokens that an aligner tries are other tags.
+        if let (Some(Piece::Bytes(first)), false) = (token.pieces().next(), token.reads == Reads::Text) {
+            self.bytes[span.clone()].starts_with(first).then_some(())?;
+        }
         let gap = || Some(&token.gap).filter(|_| token.reads == Reads::Text);
         self.fill_pieces(gap().into_iter().chain(token.pieces()).chain(gap()), span, is_untaken)
     }
@@ -164,6 +168,14 @@ impl<'a> Items<'a> {
                 at = start;
             }
             active.extend(starts.next_if_eq(&at).map(|start| (0, start)));
+            if let ([(state, _)], None, true) = (&mut active[..], starts.peek(), is_blind) {
+                // One way through bytes that end nothing is most of a script or a skip.
+                while !table.accepts(*state)
+                    && let Some(next) = self.bytes[..limit].get(at).and_then(|&byte| table.step(*state, byte))
+                {
+                    (*state, at) = (next, at + 1);
+                }
+            }
             active.sort_unstable();
             active.dedup_by_key(|(state, _)| *state);
             spans.extend(active.iter().find(|(state, _)| table.accepts(*state)).map(|&(_, start)| start..at));

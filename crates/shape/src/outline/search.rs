@@ -1,7 +1,9 @@
 //! The cheapest path through a graph that reads a whole page. It matches a page in the clear, and finds its edits.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashSet};
+use std::collections::BinaryHeap;
+
+use foldhash::HashSet;
 
 use super::Outline;
 use super::graph::{Graph, Mode, Way};
@@ -49,7 +51,7 @@ pub fn cheapest<'g, 'a, R: Copy>(
     // Each point that a move reaches, with that move and the index here of its start.
     let mut reached = vec![(Point { position: 0, item: 0 }, None)];
     let mut queue = BinaryHeap::from([(Reverse(0), 0)]);
-    let mut seen = HashSet::new();
+    let mut seen = HashSet::default();
     let mut furthest: Vec<Miss> = Vec::new();
     while let Some((Reverse(cost), index)) = queue.pop() {
         if reached.len() > MAX_STEPS {
@@ -80,8 +82,10 @@ pub fn cheapest<'g, 'a, R: Copy>(
             missed(None);
         }
         let mut add = |step, more: usize, to| {
-            queue.push((Reverse(cost + more), reached.len()));
-            reached.push((to, Some((step, index))));
+            if !seen.contains(&to) {
+                queue.push((Reverse(cost + more), reached.len()));
+                reached.push((to, Some((step, index))));
+            }
         };
         for way in &graph.positions[point.position].ways {
             let read = |token| {

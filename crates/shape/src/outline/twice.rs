@@ -3,7 +3,7 @@
 //! It runs the automaton beside itself on the same bytes, and looks for a page that both accept after they have
 //! disagreed. Rows that aren't taken keep their fields' meanings, so taking a row or leaving it is no disagreement.
 
-use std::collections::HashSet;
+use foldhash::HashSet;
 
 use super::Outline;
 use super::automaton::{Automaton, Meaning, Segment, Thread};

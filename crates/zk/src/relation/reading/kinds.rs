@@ -26,6 +26,7 @@ impl ByteSet {
     }
 
     /// Whether it has `byte`.
+    #[inline]
     pub fn contains(self, byte: u8) -> bool {
         self.0[usize::from(byte / 64)] >> (byte % 64) & 1 == 1
     }
