@@ -42,11 +42,7 @@ impl Shape {
                 ));
             }
         }
-        for request in &shape.requests {
-            if let Body::Markup(markup) = &request.body {
-                markup.check_ignored(&shape)?;
-            }
-        }
+        shape.frozen().try_for_each(|body| body.check_names(&shape))?;
         Ok(shape)
     }
 }
@@ -84,8 +80,8 @@ impl Body {
                 node.allow_change(new, &shape.end_flags)
             }
             Self::Json(node) => node.ignore(new),
-            Self::Markup(markup) => markup.ignore(new),
-            Self::Csv(_) | Self::Outline(_) | Self::Document(_) => false,
+            Self::Frozen(body) => body.ignoring(new).map(|it| *body = it).is_some(),
+            Self::Outline(_) | Self::Document(_) => false,
         }
     }
 }

@@ -6,7 +6,6 @@ use jiff::civil::Date;
 
 use crate::escapes::forms;
 use crate::language::{Body, Field, Form, Home, Kind, List, Node, Shape, Take, Word};
-use crate::markup::Dialect;
 use crate::rows::{PickedRows, Tie};
 use crate::{Edition, Escapes, Found, Value};
 
@@ -128,7 +127,7 @@ impl Shape {
         Ok(match &request.body {
             _ if !field.escapes.is_markup() => field.escapes.decode(&spelling).unwrap_or(spelling),
             // Only in CDATA can XML have an `&` without a `;`.
-            Body::Markup(markup) if markup.dialect == Dialect::Xml && !spelling.contains(';') => spelling,
+            Body::Frozen(body) if body.facts().is_xml && !spelling.contains(';') => spelling,
             Body::Outline(outline) if outline.is_xml() && !spelling.contains(';') => spelling,
             _ => blindnotary_text::unescape(spelling).into_owned(),
         })
@@ -145,11 +144,7 @@ impl Shape {
         for request in &self.requests {
             constants.extend(request.head.constants());
             constants.extend(request.body.json().into_iter().flat_map(Node::constants));
-            match &request.body {
-                Body::Markup(markup) => constants.extend(markup.constants.clone()),
-                Body::Csv(csv) => constants.extend(csv.constants.clone()),
-                Body::Json(_) | Body::Outline(_) | Body::Document(_) => {}
-            }
+            constants.extend(request.body.frozen().into_iter().flat_map(|it| it.facts().constants));
         }
         constants
     }
@@ -158,8 +153,7 @@ impl Shape {
     /// nor do a closed shape's [skips](Shape::skipped_values), which its author declared.
     pub fn unread(&self) -> Option<&'static str> {
         self.requests.iter().find_map(|request| match &request.body {
-            Body::Markup(_) => Some("the markup outside its rows"),
-            Body::Csv(_) => Some("the free cells and lines of CSV"),
+            Body::Frozen(body) => Some(body.facts().unread),
             Body::Json(node) => {
                 (!self.is_closed && node.has_free_part()).then_some("whatever JSON has at each {any}")
             }
@@ -171,8 +165,7 @@ impl Shape {
     pub fn shows_end(&self, request: usize) -> bool {
         match &self.requests[request].body {
             Body::Json(_) => true,
-            Body::Markup(markup) => markup.last_tag.is_some(),
-            Body::Csv(csv) => csv.last_line.is_some(),
+            Body::Frozen(body) => body.facts().shows_end,
             Body::Outline(outline) => outline.shows_end(),
             Body::Document(_) => false,
         }
@@ -183,9 +176,9 @@ impl Shape {
     pub fn shows_very_end(&self, request: usize) -> bool {
         match &self.requests[request].body {
             Body::Json(_) => true,
-            Body::Markup(markup) => markup.last_tag.as_deref() == Some("html"),
+            Body::Frozen(body) => body.facts().shows_very_end,
             Body::Outline(outline) => outline.shows_end(),
-            Body::Csv(_) | Body::Document(_) => false,
+            Body::Document(_) => false,
         }
     }
 
@@ -280,7 +273,7 @@ impl Node {
         has_any
     }
 
-    pub fn constants(&self) -> Vec<(String, String)> {
+    pub(crate) fn constants(&self) -> Vec<(String, String)> {
         let mut constants = Vec::new();
         self.clone().visit(&mut |node| match &node.form {
             Form::Text(text) => constants.push((node.place.clone(), format!("{text:?}"))),

@@ -2,10 +2,9 @@
 
 use blindnotary_text::Charset;
 
-use crate::language::{Body, Field, Kind, Shape};
+use crate::frozen::Facts;
+use crate::language::{Field, Kind, Shape};
 use crate::like::{DateLike, Piece};
-use crate::markup::Dialect;
-use crate::markup::language::Markup;
 use crate::{Found, ShapeError, Value, parse};
 
 /// The rules by which a shape is parsed, read and compiled. Each is named after the format of its proofs.
@@ -41,29 +40,21 @@ impl Shape {
 
     /// Whether it reads HTML, and its edition doesn't ask whether a browser shows a row.
     pub fn may_take_hidden_rows(&self) -> bool {
-        let is_html = |body: &Body| matches!(body, Body::Markup(markup) if markup.dialect == Dialect::Html);
-        self.edition == Edition::V5 && self.requests.iter().any(|request| is_html(&request.body))
+        self.edition == Edition::V5 && self.frozen().any(|it| it.facts().is_html)
     }
 
     /// Whether it refuses rows in wrappers, or amounts outside a list, which format 5 allowed.
     pub fn guards_places(&self) -> bool {
-        let guards = |it: &Markup| it.units.iter().any(|unit| unit.is_direct || unit.other_amounts.is_some());
-        self.requests.iter().any(|request| matches!(&request.body, Body::Markup(markup) if guards(markup)))
+        self.frozen().any(|it| it.facts().guards_places)
     }
 
     /// Whether its edition may have decoded a reference in this value that stood in XML's CDATA, where it is plain text.
     pub fn may_misread(&self, name: &str, found: &Found) -> bool {
-        let has_field = |body: &Body| {
-            let Body::Markup(markup @ Markup { dialect: Dialect::Xml, .. }) = body else { return false };
-            markup
-                .units
-                .iter()
-                .flat_map(|unit| unit.row.fields())
-                .any(|field| self.fields[field].name == name)
-        };
+        let has_field =
+            |facts: Facts| facts.is_xml && facts.fields.iter().any(|&it| self.fields[it].name == name);
         self.edition == Edition::V5
             && matches!(&found.value, Value::Text(text) if *text != found.spelling.replace('\0', ""))
-            && self.requests.iter().any(|request| has_field(&request.body))
+            && self.frozen().any(|it| has_field(it.facts()))
     }
 
     /// Each part of the shape whose claim may be false though its edition's readers accept the pages.
@@ -71,29 +62,11 @@ impl Shape {
         if self.edition > Edition::V5 {
             return Vec::new();
         }
-        let of_bodies = self.requests.iter().filter_map(|request| request.body.doubt());
+        let of_bodies = self.frozen().filter_map(|it| it.facts().doubt);
         let lists = self.lists.iter().enumerate().filter(|(index, _)| parse::list::needs_row(self, *index));
         let of_lists = lists.map(|(_, list)| ShapeError::new(&list.place, "the list may have had no row"));
         let of_fields = self.fields.iter().filter_map(|it| Some(ShapeError::new(&it.place, it.doubt()?)));
         of_bodies.chain(of_lists).chain(of_fields).collect()
-    }
-}
-
-impl Body {
-    fn doubt(&self) -> Option<ShapeError> {
-        let (place, cause) = match self {
-            Self::Markup(markup) if markup.takes_all() => {
-                (&markup.place, "the page may have had rows that its list of `all` left unread")
-            }
-            Self::Markup(markup) if markup.holds_tag_as_text() => {
-                (&markup.place, "an element whose name starts with no ASCII letter was read as text")
-            }
-            Self::Csv(csv) => {
-                (&csv.place, "a row may have stood under other titles, or quotes may have hidden one")
-            }
-            _ => return None,
-        };
-        Some(ShapeError::new(place, cause))
     }
 }
 

@@ -17,7 +17,8 @@ pub struct ShapeError {
 }
 
 impl ShapeError {
-    pub(crate) fn new(place: &str, cause: impl ToString) -> Self {
+    #[doc(hidden)]
+    pub fn new(place: &str, cause: impl ToString) -> Self {
         Self { place: place.to_owned(), cause: cause.to_string() }
     }
 }
@@ -72,12 +73,14 @@ impl Unmet {
         matches!(self, Self::At { fault: Fault::NoRow | Fault::Total | Fault::NoEnd, .. })
     }
 
-    pub(crate) fn at(place: &str, fault: Fault) -> Self {
+    #[doc(hidden)]
+    pub fn at(place: &str, fault: Fault) -> Self {
         Self::At { place: place.to_owned(), fault, spot: None }
     }
 
     /// Says at which byte of its page it is.
-    pub(crate) fn near(self, offset: usize) -> Self {
+    #[doc(hidden)]
+    pub fn near(self, offset: usize) -> Self {
         self.moved(|spot| spot.offset = offset)
     }
 

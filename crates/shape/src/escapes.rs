@@ -7,7 +7,7 @@ use blindnotary_text::Charset;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 
 use crate::json::unescape;
-use crate::markup::references;
+use crate::references;
 use crate::{Fault, Shape};
 
 /// How a text is escaped where it stands. Markup and CSV come with their page's charset, which formats 5 and 6 lack.
@@ -29,12 +29,14 @@ pub enum Escapes {
 
 impl Shape {
     /// How the page that is being read spells a text of markup.
-    pub(crate) fn in_markup(&self) -> Escapes {
+    #[doc(hidden)]
+    pub fn in_markup(&self) -> Escapes {
         Escapes::Markup(self.charset)
     }
 
     /// How the page that is being read spells a cell of CSV.
-    pub(crate) fn in_csv(&self) -> Escapes {
+    #[doc(hidden)]
+    pub fn in_csv(&self) -> Escapes {
         Escapes::Csv(self.charset)
     }
 }
@@ -43,7 +45,8 @@ impl Shape {
 const WIDEST: usize = 2;
 
 impl Escapes {
-    pub(crate) fn is_markup(self) -> bool {
+    #[doc(hidden)]
+    pub fn is_markup(self) -> bool {
         matches!(self, Self::Markup(_))
     }
 
@@ -54,7 +57,8 @@ impl Escapes {
     }
 
     /// The page's bytes for a `spelling`, unless a reader can't follow one of its characters in the page's charset.
-    pub(crate) fn bytes(self, spelling: &str) -> Option<Cow<'_, [u8]>> {
+    #[doc(hidden)]
+    pub fn bytes(self, spelling: &str) -> Option<Cow<'_, [u8]>> {
         let Some(charset) = self.legacy_charset() else { return Some(spelling.as_bytes().into()) };
         let is_narrow =
             |c: char| charset.encode(c.encode_utf8(&mut [0; 4])).is_some_and(|it| it.len() <= WIDEST);
@@ -62,18 +66,21 @@ impl Escapes {
     }
 
     /// How many bytes of the page a `spelling` takes.
-    pub(crate) fn width(self, spelling: &str) -> usize {
+    #[doc(hidden)]
+    pub fn width(self, spelling: &str) -> usize {
         self.bytes(spelling).map_or(spelling.len(), |bytes| bytes.len())
     }
 
     /// The spelling whose [bytes](Self::bytes) these are.
-    pub(crate) fn spelling(self, bytes: &[u8]) -> Result<Cow<'_, str>, Fault> {
+    #[doc(hidden)]
+    pub fn spelling(self, bytes: &[u8]) -> Result<Cow<'_, str>, Fault> {
         let spelling = self.legacy_charset().unwrap_or(Charset::UTF_8).decode(bytes).ok();
         spelling.filter(|it| self.bytes(it).as_deref() == Some(bytes)).ok_or(Fault::Charset)
     }
 
     /// The character that `bytes` start with, and its length.
-    pub(crate) fn first(self, bytes: &[u8]) -> Option<(char, usize)> {
+    #[doc(hidden)]
+    pub fn first(self, bytes: &[u8]) -> Option<(char, usize)> {
         (1..=bytes.len().min(4)).find_map(|len| Some((self.spelling(&bytes[..len]).ok()?.parse().ok()?, len)))
     }
 

@@ -9,33 +9,40 @@ use jiff::{civil::Date, tz::Offset};
 
 use crate::Edition;
 use crate::escapes::{Escapes, forms};
+use crate::frozen::Frozen;
 use crate::head::Head;
 use crate::like::{AmountLike, DateLike, IdPattern, Piece};
-use crate::markup::csv::Csv;
-use crate::markup::language::Markup;
 use crate::outline::Outline;
 use crate::veil::Veil;
 
 /// The pages' part of a template: a skeleton of each request's page, and its fields' types and tests.
 #[derive(Clone, Debug)]
 pub struct Shape {
-    pub(crate) edition: Edition,
+    #[doc(hidden)]
+    pub edition: Edition,
     /// Whether it [describes all of its pages](crate::closed).
     pub(crate) is_closed: bool,
-    pub(crate) requests: Vec<Request>,
+    #[doc(hidden)]
+    pub requests: Vec<Request>,
     /// In the order of their names, and then a copy of the link for each further home that it has.
-    pub(crate) fields: Vec<Field>,
-    pub(crate) lists: Vec<List>,
+    #[doc(hidden)]
+    pub fields: Vec<Field>,
+    #[doc(hidden)]
+    pub lists: Vec<List>,
     /// The places of the constants in JSON that say that a list is whole.
-    pub(crate) end_flags: Vec<String>,
+    #[doc(hidden)]
+    pub end_flags: Vec<String>,
     /// What it was parsed from.
-    pub(crate) text: Arc<serde_json::Value>,
+    #[doc(hidden)]
+    pub text: Arc<serde_json::Value>,
     /// Whether all requests send the same secrets.
     pub(crate) has_one_login: bool,
     /// Whether the interpreter compares values of JSON and headers with their constants.
-    pub(crate) has_tests: bool,
+    #[doc(hidden)]
+    pub has_tests: bool,
     /// What the interpreter must not read. Only a prover has any.
-    pub(crate) veil: Veil,
+    #[doc(hidden)]
+    pub veil: Veil,
     /// That of the request whose page is being parsed, read or compiled. Readers before format 7 know none.
     pub(crate) charset: Option<Charset>,
 }
@@ -128,8 +135,8 @@ pub struct Cursor {
 #[derive(Clone, Debug)]
 pub enum Body {
     Json(Node),
-    Markup(Markup),
-    Csv(Csv),
+    /// The `markup` or `csv` of version 3.
+    Frozen(Arc<dyn Frozen>),
     Outline(Outline),
     /// A file that is shown whole, and so isn't read.
     Document(crate::Document),
@@ -146,11 +153,7 @@ impl Body {
 
     /// The picks that a page needs outside its lists.
     pub fn picks(&self) -> usize {
-        match self {
-            Self::Markup(markup) => markup.picks(),
-            Self::Csv(csv) => csv.picks(),
-            _ => 0,
-        }
+        self.frozen().map_or(0, |it| it.facts().picks)
     }
 }
 

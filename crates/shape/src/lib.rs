@@ -38,42 +38,61 @@
 
 mod changed;
 mod closed;
-mod compile;
 mod cut;
 mod describe;
 mod document;
 mod edition;
 mod error;
-mod escapes;
 mod future;
 mod head;
-mod interpret;
 pub mod json;
-mod language;
 mod layout;
-mod like;
-pub mod markup;
 pub mod outline;
-mod parse;
-mod rows;
-mod veil;
+
+// These are public only for the frozen readers of `blindnotary-markup`, and may change in any release.
+#[doc(hidden)]
+pub mod compile;
+#[doc(hidden)]
+pub mod escapes;
+#[doc(hidden)]
+pub mod frozen;
+#[doc(hidden)]
+pub mod interpret;
+#[doc(hidden)]
+pub mod language;
+#[doc(hidden)]
+pub mod like;
+#[doc(hidden)]
+pub mod parse;
+#[doc(hidden)]
+pub mod references;
+#[doc(hidden)]
+pub mod rows;
+#[doc(hidden)]
+pub mod veil;
 
 pub use blindnotary_zk::relation::reading::Pick;
 
 pub use self::changed::fewest;
+#[doc(inline)]
 pub use self::compile::{Claim, ClaimError, Compiled, Shown};
 pub use self::cut::Cut;
 pub use self::describe::{Declared, decimal};
 pub use self::document::Document;
 pub use self::edition::Edition;
 pub use self::error::{Fault, NewName, ShapeError, Spot, Unmet};
+#[doc(inline)]
 pub use self::escapes::Escapes;
 pub use self::future::latest_day;
 pub use self::head::{Header, MAX_HELD_HEADERS, public_headers};
+#[doc(inline)]
 pub use self::interpret::{Fields, Found, Offer, Peek, Value};
+#[doc(inline)]
 pub use self::language::Shape;
 pub use self::layout::Confirmed;
+#[doc(inline)]
 pub use self::like::{IdPattern, tells_letters_apart};
+#[doc(inline)]
 pub use self::veil::{Secrets, Veiled};
 
 /// The most bytes of a shape's own text.

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use crate::language::{Body, Form, Home, Node, Shape, Take};
-use crate::markup::language::{Content, Unit};
 
 /// A row, or the rows of one list, that the borrower picks among all that fit.
 pub(crate) struct PickedRow {
@@ -14,7 +13,7 @@ pub(crate) struct PickedRow {
 
 /// How the picked rows of two fields lie to each other.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Tie {
+pub enum Tie {
     Same,
     /// The first one's row is in a list of the second one's row.
     Inside,
@@ -25,7 +24,7 @@ pub(crate) enum Tie {
 }
 
 /// All the rows that a borrower picks for a shape.
-pub(crate) struct PickedRows<'a> {
+pub struct PickedRows<'a> {
     shape: &'a Shape,
     rows: Vec<PickedRow>,
 }
@@ -36,8 +35,7 @@ impl<'a> PickedRows<'a> {
         for (request, declared) in shape.requests.iter().enumerate() {
             declared.body.json().into_iter().for_each(|node| picked.add_lists(request, node));
             match &declared.body {
-                Body::Markup(markup) => markup.units.iter().for_each(|unit| picked.add_unit(request, unit)),
-                Body::Csv(csv) => picked.add(request, csv.list, csv.fields().collect()),
+                Body::Frozen(body) => body.add_rows(shape, &mut picked, request),
                 Body::Outline(outline) => {
                     outline.fields_by_list().into_iter().for_each(|it| picked.add(request, Some(it.0), it.1));
                 }
@@ -81,36 +79,22 @@ impl<'a> PickedRows<'a> {
     }
 
     /// Adds a row of `list`, unless that takes all. A row without a list is any one that fits.
-    fn add(&mut self, request: usize, list: Option<usize>, fields: BTreeSet<usize>) {
+    pub fn add(&mut self, request: usize, list: Option<usize>, fields: BTreeSet<usize>) {
         if list.is_none_or(|list| !matches!(self.shape.lists[list].take, Take::All(_))) {
             self.rows.push(PickedRow { request, fields });
         }
     }
 
-    fn add_lists(&mut self, request: usize, node: &Node) {
+    pub fn add_lists(&mut self, request: usize, node: &Node) {
         node.clone().visit(&mut |node| {
             if let Form::Rows { list, .. } = node.form {
                 self.add(request, Some(list), fields_in(node));
             }
         });
     }
-
-    fn add_unit(&mut self, request: usize, unit: &Unit) {
-        let mut fields = BTreeSet::from_iter(unit.row.fields());
-        for part in &unit.row.parts {
-            let Content::Script(script) = &part.content else { continue };
-            self.add_lists(request, &script.json);
-            // The language lets a list take all in a script that has an id, and so takes that for the only one.
-            let is_of_list = |field: &usize| {
-                unit.row.names_its_script() && matches!(self.shape.fields[*field].home, Home::List(_))
-            };
-            fields.extend(fields_in(&script.json).into_iter().filter(|field| !is_of_list(field)));
-        }
-        self.add(request, unit.list, fields);
-    }
 }
 
-fn fields_in(node: &Node) -> BTreeSet<usize> {
+pub fn fields_in(node: &Node) -> BTreeSet<usize> {
     let mut fields = BTreeSet::new();
     node.clone().visit(&mut |node| match &node.form {
         Form::Field(field) => fields.extend([*field]),

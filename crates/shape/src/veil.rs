@@ -125,14 +125,16 @@ impl Veil {
 }
 
 impl Veiled {
-    pub(crate) fn fault(&self, is_shown: bool) -> Fault {
+    #[doc(hidden)]
+    pub fn fault(&self, is_shown: bool) -> Fault {
         Fault::Secret { secret: self.secret, is_shown }
     }
 }
 
 impl Field {
     /// Whether it is a hidden id of which a proof tells only the form, and what else it equals.
-    pub(crate) fn may_cover_secret(&self) -> bool {
+    #[doc(hidden)]
+    pub fn may_cover_secret(&self) -> bool {
         matches!(self.kind, Kind::Id) && !self.show && !self.pattern.as_ref().is_some_and(IdPattern::spells)
     }
 }

@@ -79,7 +79,7 @@ impl Template {
         let values = values.iter().map(|(name, value)| (name.clone(), Json::String(value.clone())));
         let mut members = self.signed_members();
         members.push(("values".to_owned(), Json::Object(values.collect())));
-        crate::parse::parse(&Self { members, ..self.clone() }.to_json(), self.selecting)
+        crate::parse::parse(&Self { members, ..self.clone() }.to_json(), self.frozen)
     }
 
     /// Fails unless a session may run the template at `time_ms`, in milliseconds since 1970: it hasn't expired,

@@ -13,6 +13,9 @@ use crate::{
     template::Template,
 };
 
+/// Parses a shape of version 3 in some edition.
+pub(crate) type ParseOld = fn(&str, Edition) -> Result<Shape, ShapeError>;
+
 /// A template's shape, with its readers once somebody has needed them.
 pub(crate) struct Pages {
     shape: Shape,
@@ -28,15 +31,20 @@ pub(crate) struct Pages {
 }
 
 impl Pages {
-    /// Opens any shape that a release has accepted, since stored proofs hold theirs. A new proof's must pass `check`.
+    /// With `old` it opens any shape that a release has accepted, since stored proofs hold theirs. A new proof's must pass `check`.
     pub fn parse(
         text: String,
         labels: Vec<(String, String)>,
+        old: Option<ParseOld>,
         check: impl Fn(&Shape) -> Result<(), ShapeError>,
     ) -> Result<Self, ShapeError> {
-        let (shape, fault) = match Shape::parse(&text).and_then(|shape| check(&shape).map(|()| shape)) {
+        let parsed = old.map_or_else(|| Shape::parse(&text), |parse| parse(&text, Edition::V7));
+        let (shape, fault) = match parsed.and_then(|shape| check(&shape).map(|()| shape)) {
             Ok(shape) => (shape, None),
-            Err(fault) => (Shape::parse_as(&text, Edition::V5).map_err(|_| fault.clone())?, Some(fault)),
+            Err(fault) => (
+                old.and_then(|parse| parse(&text, Edition::V5).ok()).ok_or_else(|| fault.clone())?,
+                Some(fault),
+            ),
         };
         Ok(Self { fault, ..Self::new(shape, text, labels) })
     }
@@ -75,7 +83,7 @@ impl Template {
         let pages = self.pages.as_ref()?;
         let Some(older) = pages.older.get(edition as usize) else { return Some(self.clone()) };
         let older = older.get_or_init(|| {
-            let mut shape = Shape::parse_as(&pages.text, edition).ok()?;
+            let mut shape = (self.frozen?.shape)(&pages.text, edition).ok()?;
             if edition > Edition::V5 && self.has_one_login() {
                 shape.assume_one_login();
             }

@@ -13,7 +13,7 @@ use crate::{
     inputs::{Date, Input},
     json::Json,
     pages::Pages,
-    parse::Selecting,
+    parse::Frozen,
     request::Request,
     url::Url,
     values::Values,
@@ -27,7 +27,7 @@ pub struct Template {
     pub(crate) signature: Option<(PublicKey, Signature)>,
     pub(crate) version: u8,
     /// What it was read with, to read it again with other values.
-    pub(crate) selecting: Option<&'static Selecting>,
+    pub(crate) frozen: Option<&'static Frozen>,
     pub(crate) is_strict: bool,
     pub(crate) title: Option<String>,
     pub(crate) login: Option<String>,
@@ -52,7 +52,7 @@ pub struct Template {
 }
 
 impl Template {
-    /// The version of its language: 1, 2 or 3.
+    /// The version of its language: 1 to 4.
     pub fn version(&self) -> u8 {
         self.version
     }
@@ -62,7 +62,7 @@ impl Template {
         self.is_strict
     }
 
-    /// Fails unless new sessions may run it. Versions 1 and 2 only open what is stored.
+    /// Fails unless new sessions may run it. Versions 1 to 3 only open what is stored.
     pub fn check_current(&self) -> Result<(), String> {
         check_current(self.version)
     }
@@ -203,8 +203,8 @@ pub(crate) fn longest(version: u8) -> usize {
 
 pub(crate) fn check_current(version: u8) -> Result<(), String> {
     match version {
-        old @ ..3 => Err(format!(
-            "the template is of version {old}, and new proofs need version 3 or 4. Its author makes one with \
+        old @ ..4 => Err(format!(
+            "the template is of version {old}, and new proofs need version 4. Its author makes one with \
                  `blindnotary template upgrade`"
         )),
         _ => Ok(()),

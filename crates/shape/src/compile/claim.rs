@@ -8,7 +8,7 @@ use super::layout::{Per, Rereading};
 use super::machine::Out;
 use super::{Compiled, json, lone, slot, spelling};
 use crate::head::public_values;
-use crate::language::{Body, End, Field, Home, Kind, Take};
+use crate::language::{End, Field, Home, Kind, Take};
 use crate::like::DateLike;
 use crate::{Edition, Escapes, Fields, Found, Header, Page, Pages, Pick, Shape, outline};
 
@@ -190,11 +190,7 @@ impl Compiled {
         let pairs = self.layout.copies.iter().flat_map(|copy| &copy.pairs);
         let twins = BTreeSet::from_iter(pairs.map(|(_, twin)| usize::from(twin.0)));
         let picks: usize = twins.into_iter().map(|twin| reading.fields[twin].values.end()).sum();
-        let vouched = self.shape.requests.iter().map(|request| match &request.body {
-            Body::Markup(markup) => markup.judged(&self.shape).most,
-            _ => 0,
-        });
-        let picks = picks + vouched.sum::<usize>();
+        let picks = picks + self.shape.frozen().map(|it| it.picks_in_copies(&self.shape)).sum::<usize>();
         reading.most_picks += picks.min(MAX_COUNT.saturating_sub(reading.most_picks));
     }
 

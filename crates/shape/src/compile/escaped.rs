@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::machine::{Out, Pattern};
 use crate::Escapes;
 use crate::interpret::is_letter;
-use crate::markup::references;
+use crate::references;
 
 const HEX: &str = "0123456789abcdef";
 
@@ -56,7 +56,8 @@ impl Escapes {
     }
 
     /// `text` with no escape.
-    pub(crate) fn plain(self, text: &str, out: Out) -> Pattern {
+    #[doc(hidden)]
+    pub fn plain(self, text: &str, out: Out) -> Pattern {
         self.spelled(text).map_or(Pattern::NEVER, |bytes| {
             Pattern::InTurn(bytes.into_iter().map(|byte| Pattern::byte(byte, out)).collect())
         })
@@ -81,7 +82,8 @@ impl Escapes {
     }
 
     /// Like [`Escapes::char`], but without `c` itself.
-    pub(crate) fn escaped(self, c: char, others: Out, last: Out) -> Pattern {
+    #[doc(hidden)]
+    pub fn escaped(self, c: char, others: Out, last: Out) -> Pattern {
         any_of(self.escapes_of(c).into_iter(), others, last)
     }
 
@@ -118,7 +120,8 @@ impl Escapes {
     }
 
     /// An ASCII letter, or a character from U+00C0 on but in neither U+2000 to U+303F nor U+FE00 to U+FEFF.
-    pub(crate) fn any_letter(self, out: Out) -> Pattern {
+    #[doc(hidden)]
+    pub fn any_letter(self, out: Out) -> Pattern {
         let numbers = [
             ["0", "0", "46", "123456789abcdef"],
             ["0", "0", "57", "0123456789a"],

@@ -16,8 +16,6 @@ pub use self::claim::{Claim, ClaimError, Shown};
 use self::layout::Layout;
 use self::machine::Machine;
 use crate::language::{Body, Field, Shape};
-use crate::markup::compile::Target;
-use crate::markup::{self, csv};
 use crate::{Document, Escapes, ShapeError, outline};
 
 /// A shape with its readers, from which prover and verifier derive the same [`Claim`].
@@ -61,10 +59,8 @@ impl Compiled {
         let mut bodies = Vec::new();
         let mut cursors = Vec::new();
         for (index, request) in shape.requests.iter().enumerate() {
-            let target = Target { shape: &shape.for_body(request), layout: &mut layout, request: index };
             bodies.push(match &request.body {
-                Body::Markup(units) => markup::compile::reader(target, units)?,
-                Body::Csv(file) => csv::compile::reader(target, file)?,
+                Body::Frozen(it) => it.reader(&shape.for_body(request), &mut layout, index)?,
                 Body::Outline(it) => outline::reader::compile(shape, it, &mut layout)?,
                 Body::Document(_) => Document::reader()?,
                 Body::Json(node) => json::Automaton::of(shape, &mut layout, index, node)?.reader()?,
@@ -77,7 +73,7 @@ impl Compiled {
             let cursor = request.cursor.as_ref().zip(layout.cursors[index]);
             cursors.push(cursor.map(|(it, fields)| lone(&it.field, it.escapes, fields.sent)).transpose()?);
         }
-        markup::compile::sight::add(&mut layout)?;
+        shape.frozen().take(1).try_for_each(|it| it.finish(&mut layout))?;
         let heads = shape.requests.iter().map(|request| request.head.reader(shape, layout.next()));
         let heads = heads.collect::<Result<_, _>>()?;
         let shown = shape.fields.iter().filter(|field| field.show);

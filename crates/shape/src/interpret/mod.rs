@@ -16,7 +16,6 @@ use self::rows::Taken;
 pub use self::value::{Found, Value, is_letter};
 use crate::changed::{check_limits, fewest};
 use crate::language::{Body, Request, Shape};
-use crate::markup::{self, csv};
 use crate::{Edition, Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
 
 /// Values by their fields' names. A list's field has one for each taken row, in the pages' order, and any
@@ -168,8 +167,7 @@ impl Shape {
         let in_charset = self.for_body(request);
         let shape = || in_charset.for_text(page.body, false);
         let mut matched = match &request.body {
-            Body::Markup(units) => markup::read::read(&shape(), units, page.body, picks)?,
-            Body::Csv(file) => csv::read::read(&shape(), file, page.body, picks)?,
+            Body::Frozen(body) => body.read(&shape(), page.body, picks)?,
             Body::Outline(outline) => outline.read(&shape(), page.body)?,
             Body::Document(_) => Matched::default(),
             Body::Json(node) => {

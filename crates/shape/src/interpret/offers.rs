@@ -40,8 +40,7 @@ impl Shape {
 
     /// The fields of the units of markup that take all rows.
     fn fields_of_all(&self, request: usize) -> BTreeSet<String> {
-        let Body::Markup(markup) = &self.requests[request].body else { return BTreeSet::new() };
-        let fields = markup.units.iter().filter(|unit| unit.takes_all).flat_map(|unit| unit.row.fields());
+        let fields = self.requests[request].body.frozen().into_iter().flat_map(|it| it.facts().fields_of_all);
         fields.map(|field| self.fields[field].name.clone()).collect()
     }
 
@@ -52,18 +51,8 @@ impl Shape {
             list::parse(&Source { place: String::new(), json: &json }, self).expect("it is a list");
         let mut shape = self.clone();
         shape.lists.push(some);
-        let index = Some(self.lists.len());
-        match &mut shape.requests[request].body {
-            Body::Markup(markup) => {
-                for unit in &mut markup.units {
-                    unit.list = index;
-                    unit.takes_all = false;
-                    unit.likeness = None;
-                    unit.other_amounts = None;
-                }
-            }
-            Body::Csv(csv) => csv.list = csv.list.or(index),
-            Body::Json(_) | Body::Outline(_) | Body::Document(_) => {}
+        if let Body::Frozen(body) = &mut shape.requests[request].body {
+            *body = body.picking_from(self.lists.len());
         }
         shape
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Found, Matched, Row, Value};
-use crate::language::{Body, Shape, Take};
+use crate::language::{Shape, Take};
 use crate::{Fault, Pages, Pick, Spot, Unmet};
 
 /// The most owners of joint lists that are tried, since each costs a pass over all rows.
@@ -56,8 +56,7 @@ impl Shape {
     /// Like [`Shape::pick`], but it takes no row whose link or other id differs from the one that `ids` has by its name.
     pub fn pick_for(&self, pages: &Pages, ids: &BTreeMap<String, String>) -> Result<Vec<Pick>, Unmet> {
         let matched = self.match_pages(pages, None)?;
-        let is_read_by_picks =
-            self.requests.iter().any(|it| matches!(it.body, Body::Markup(_) | Body::Csv(_)));
+        let is_read_by_picks = self.frozen().next().is_some();
         let attempt = |with_new_names: bool| {
             let picks = self.choose(&matched, with_new_names, ids);
             let read = if is_read_by_picks {

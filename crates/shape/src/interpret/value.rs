@@ -53,7 +53,8 @@ impl Field {
     }
 
     /// Reads a value, and applies the tests that concern it alone.
-    pub(crate) fn read(&self, spelling: &str, escapes: Escapes) -> Result<Found, Fault> {
+    #[doc(hidden)]
+    pub fn read(&self, spelling: &str, escapes: Escapes) -> Result<Found, Fault> {
         let text = escapes.decode(spelling).ok_or(Fault::Type)?;
         let value = self.meaning(text.clone()).ok_or(Fault::Type)?;
         if let Kind::Amount { like, .. } = &self.kind
@@ -93,7 +94,8 @@ impl Field {
     }
 
     /// Whether a reader of the field accepts `spelling`. That tests a word, and no bound or width.
-    pub(crate) fn is_spelled(&self, spelling: &str, escapes: Escapes) -> bool {
+    #[doc(hidden)]
+    pub fn is_spelled(&self, spelling: &str, escapes: Escapes) -> bool {
         escapes.decode(spelling).is_some_and(|text| match &self.kind {
             Kind::Word { take, .. } => is_one_of(take, &text),
             _ => self.meaning(text).is_some(),

@@ -69,7 +69,8 @@ const MAX_LINES: usize = 1 << 15;
 
 /// An outline with its edits. Clones share memory.
 #[derive(Clone, Debug)]
-pub(crate) struct Outline {
+#[doc(hidden)]
+pub struct Outline {
     written: Arc<Written>,
     edits: Arc<[Applied]>,
     /// The skeleton of its script's `{json}`, if it has one.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use jiff::civil::Date;
 
 use super::source::{Object, Source};
-use crate::language::{Body, End, Field, Home, Kind, List, Shape, Take};
+use crate::language::{End, Field, Home, Kind, List, Shape, Take};
 use crate::{Edition, MAX_ROWS, ShapeError};
 
 /// The most rows that a page may be said to hold.
@@ -120,13 +120,8 @@ fn has_bound(shape: &Shape, index: usize) -> bool {
 /// total or an empty list's notice doesn't.
 pub fn may_skip_all(shape: &Shape, index: usize) -> bool {
     let list = &shape.lists[index];
-    let kinds_of_skipped = match &shape.requests[list.request].body {
-        Body::Markup(markup) => {
-            markup.units.iter().find(|it| it.list == Some(index)).map_or(1, |it| it.skips.len())
-        }
-        Body::Csv(csv) => csv.kinds_of_skipped(),
-        Body::Json(_) | Body::Outline(_) | Body::Document(_) => 1,
-    };
+    let kinds_of_skipped =
+        shape.requests[list.request].body.frozen().map_or(1, |it| it.kinds_of_skipped(index));
     let has_word = shape.fields_of(index).any(|(_, field)| !field.kind.skip().is_empty());
     has_word && kinds_of_skipped == 1 && list.most_tallied().is_some() && !has_bound(shape, index)
 }

@@ -8,11 +8,10 @@ pub mod source;
 use blindnotary_text::Charset;
 
 use self::source::{Object, Source};
+use crate::frozen;
 use crate::head::Head;
 use crate::json::Json;
 use crate::language::{Body, Cursor, End, Field, Home, Kind, Request, Shape, Take};
-use crate::markup::csv::Csv;
-use crate::markup::{self, Dialect};
 use crate::outline::{self, Outline};
 use crate::{
     Document, Edition, Escapes, MAX_CLOSED, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError,
@@ -25,11 +24,12 @@ impl Shape {
     /// Parses the pages' part of a template: its `fields` and `link`, and what each request says of its
     /// response. The caller takes out all other keys, and fills in the inputs.
     pub fn parse(text: &str) -> Result<Self, ShapeError> {
-        Self::parse_as(text, Edition::V7)
+        Self::parse_with(text, Edition::V7, |_, _, _, _| Ok(None))
     }
 
-    /// Like [`Shape::parse`], in any edition.
-    pub fn parse_as(text: &str, edition: Edition) -> Result<Self, ShapeError> {
+    /// Like [`Shape::parse`], in any edition, and with the bodies that `frozen` knows.
+    #[doc(hidden)]
+    pub fn parse_with(text: &str, edition: Edition, frozen: frozen::Parse) -> Result<Self, ShapeError> {
         let too_long = |longest: usize| ShapeError::new("", format!("a shape may have {longest} bytes"));
         let len = text.len();
         if len > MAX_CLOSED {
@@ -78,7 +78,7 @@ impl Shape {
         link.into_iter().for_each(|link| shape.fields[link].is_link = true);
 
         let requests = object.needed("requests")?;
-        requests.items(MAX_PAGES)?.iter().try_for_each(|request| shape.add_request(request))?;
+        requests.items(MAX_PAGES)?.iter().try_for_each(|request| shape.add_request(request, frozen))?;
         let pages: usize = shape.requests.iter().map(|request| request.most_pages).sum();
         requests.require(pages <= MAX_PAGES, format!("they may have {MAX_PAGES} pages together"))?;
         let rows: usize = shape.lists.iter().map(|list| list.most).sum();
@@ -137,7 +137,7 @@ impl Shape {
         })
     }
 
-    fn add_request(&mut self, source: &Source) -> Result<(), ShapeError> {
+    fn add_request(&mut self, source: &Source, frozen: frozen::Parse) -> Result<(), ShapeError> {
         let mut object = source.object()?;
         let most_pages = object.optional("pages", |it| it.number(1..=MAX_PAGES))?.unwrap_or(1);
         let content_type =
@@ -150,20 +150,17 @@ impl Shape {
         if let Some(open) = ["markup", "csv"].iter().find_map(|&key| object.members.get(key)) {
             open.require(!self.is_closed, "version 4 reads markup and CSV by an `outline`")?;
         }
-        let body = if let Some(units) = object.members.remove("markup") {
-            let dialect = dialect(&mut object, source, &content_type, self.edition)?;
-            Body::Markup(markup::parse::parse(self, &units, &mut object, dialect, &mut paging)?)
+        let body = if let Some(body) = frozen(self, source, (&mut object, &content_type), &mut paging)? {
+            Body::Frozen(body)
         } else if let Some(lines) = object.members.remove("outline") {
             lines.require(self.is_closed, "an outline needs \"version\": 4")?;
             let grammar = match csv(&mut object, &content_type, charset)? {
-                None => (dialect(&mut object, source, &content_type, self.edition)? == Dialect::Html, None),
+                None => (is_html(&mut object, source, &content_type)?, None),
                 csv => (false, csv),
             };
             Body::Outline(Outline::parse(self, &lines, &mut object, grammar, (charset, &mut paging))?)
         } else if let Some(label) = object.members.remove("document") {
             Body::Document(Document::parse(&label, &content_type, most_pages)?)
-        } else if let Some(csv) = object.members.remove("csv") {
-            Body::Csv(Csv::parse(self, &csv, &content_type)?)
         } else {
             let lists = object.optional("lists", Source::object)?.unwrap_or_default();
             let node = skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?;
@@ -226,7 +223,8 @@ impl Shape {
     }
 
     /// Notes that the next request has the field `name`, in a row of `list` if any, and returns its index.
-    pub(crate) fn place_field(
+    #[doc(hidden)]
+    pub fn place_field(
         &mut self,
         name: &str,
         list: Option<usize>,
@@ -270,23 +268,17 @@ impl Shape {
     }
 }
 
-/// The grammar of a request's markup. Reading one grammar by the other's rules lets a memo spell a row.
-fn dialect(
-    request: &mut Object,
-    source: &Source,
-    content_type: &str,
-    edition: Edition,
-) -> Result<Dialect, ShapeError> {
-    if edition == Edition::V5 {
-        return Ok(Dialect::of(content_type));
-    }
+/// Whether a request's markup is HTML, and not XML. Reading one grammar by the other's rules lets a memo spell a row.
+pub fn is_html(request: &mut Object, source: &Source, content_type: &str) -> Result<bool, ShapeError> {
     let declared = request.optional("dialect", |source| match source.text()?.as_str() {
-        "html" => Ok(Dialect::Html),
-        "xml" => Ok(Dialect::Xml),
+        "html" => Ok(true),
+        "xml" => Ok(false),
         _ => Err(source.error("expected html or xml")),
     })?;
+    let essence = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
+    let named = (essence == "text/html" || essence.ends_with("xml")).then_some(essence == "text/html");
     declared
-        .or(Dialect::named_by(content_type))
+        .or(named)
         .ok_or_else(|| source.error("markup of this `content_type` needs a `dialect`: html or xml"))
 }
 
@@ -319,12 +311,11 @@ fn charset(request: &mut Object, content_type: &str, edition: Edition) -> Result
 fn check_charset(content_type: &str, declared: Charset, body: &Body) -> Result<(), String> {
     let keeps_delimiters = match body {
         Body::Document(_) => return Ok(()),
-        Body::Markup(markup) if markup.dialect == Dialect::Html => Charset::keeps_html,
+        Body::Frozen(body) if body.facts().has_low_delimiters => Charset::keeps_html,
         Body::Outline(outline) => {
             outline.check_charset(content_type)?;
             if outline.needs_ascii() { Charset::keeps_ascii } else { Charset::keeps_html }
         }
-        Body::Csv(csv) if csv.separator < b'@' => Charset::keeps_html,
         _ => Charset::keeps_ascii,
     };
     let labelled = Charset::of_content_type(content_type).map_err(|error| error.to_string())?;

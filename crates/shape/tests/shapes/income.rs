@@ -116,7 +116,7 @@ fn a_claim_needs_the_shapes_pages_and_shown_fields() {
 #[test]
 fn the_examples_readers_are_the_same_everywhere() {
     let readers = |edition: Edition| {
-        let shape = Shape::parse_as(&example().to_string(), edition).unwrap();
+        let shape = blindnotary_markup::parse_as(&example().to_string(), edition).unwrap();
         let rig = Rig { compiled: shape.compile().unwrap(), shape, text: example(), may_respell: false };
         let readers = rig.claim(&[plain(&[b""])], &holder("Ann")).unwrap().reading.readers;
         Vec::from_iter(readers.iter().map(|it| format!("{} {}", it.states(), hex::encode(&it.digest()[..8]))))

@@ -9,7 +9,7 @@ use crate::support::{CONTEXT, Rig, parse, plain, prove, relation};
 #[track_caller]
 fn judge(mut shape: Value, honest: &[&str], others: &[&str]) {
     shape["requests"][0]["content_type"] = "application/json".into();
-    let older = Shape::parse_as(&shape.to_string(), Edition::V5).unwrap();
+    let older = blindnotary_markup::parse_as(&shape.to_string(), Edition::V5).unwrap();
     older.pick(&[plain(&[others[0].as_bytes()])]).unwrap();
     assert!(!older.doubts().is_empty());
     let rig = Rig::new(shape);

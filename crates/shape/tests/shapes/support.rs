@@ -26,7 +26,7 @@ pub fn parse(text: &serde_json::Value) -> Result<Shape, blindnotary_shape::Shape
     for request in text["requests"].as_array_mut().unwrap() {
         request.as_object_mut().unwrap().entry("content_type").or_insert("application/json".into());
     }
-    Shape::parse(&text.to_string())
+    blindnotary_markup::parse(&text.to_string())
 }
 
 /// The verdict without its spot, which depends on what is free.

@@ -21,6 +21,7 @@ use crate::{
     inputs::Input,
     json::Json,
     mistakes::Mistakes,
+    pages::ParseOld,
     request::Request,
     template::{Template, check_current, longest},
     url::Url,
@@ -54,11 +55,18 @@ impl Template {
     /// Reads a template's JSON, or says all that is wrong with it. It opens whatever a stored proof may hold, so an
     /// author also needs [`Template::check_rules`].
     pub fn parse(text: &str) -> Result<Self, Mistakes> {
-        parse(text, Some(&Selecting { requests: selecting_requests, check_link: link::check }))
+        parse(
+            text,
+            Some(&Frozen {
+                requests: selecting_requests,
+                check_link: link::check,
+                shape: blindnotary_markup::parse_as,
+            }),
+        )
     }
 
-    /// Like [`Template::parse`], but refuses versions 1 and 2, and a shape with a [fault](Template::check_shape). A
-    /// program that only proves thus links no selectors.
+    /// Like [`Template::parse`], but refuses versions 1 to 3, and a shape with a [fault](Template::check_shape). A
+    /// program that only proves thus links none of their readers.
     pub fn parse_current(text: &str) -> Result<Self, Mistakes> {
         let template = parse(text, None)?;
         template.check_shape().map(|()| template)
@@ -76,20 +84,21 @@ impl Template {
     }
 }
 
-/// The steps that only versions 1 and 2 take.
+/// The steps that only versions 1 to 3 take.
 #[derive(Debug)]
-pub(crate) struct Selecting {
+pub(crate) struct Frozen {
     requests: fn(Vec<(String, Json)>, &mut Mistakes) -> Declared,
     check_link: fn(&Template, &mut Mistakes),
+    pub shape: ParseOld,
 }
 
-pub(crate) fn parse(text: &str, selecting: Option<&'static Selecting>) -> Result<Template, Mistakes> {
+pub(crate) fn parse(text: &str, frozen: Option<&'static Frozen>) -> Result<Template, Mistakes> {
     let mut mistakes = Mistakes::default();
-    let template = read(text, selecting, &mut mistakes);
+    let template = read(text, frozen, &mut mistakes);
     template.filter(|_| mistakes.0.is_empty()).ok_or(mistakes)
 }
 
-fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistakes) -> Option<Template> {
+fn read(text: &str, frozen: Option<&'static Frozen>, mistakes: &mut Mistakes) -> Option<Template> {
     let fits = |limit: usize| {
         let problem = || format!("the template has {} bytes, and the limit is {limit}", text.len());
         (text.len() <= limit).then_some(()).ok_or_else(problem)
@@ -100,7 +109,7 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
     // The keys of an unknown version aren't mistakes, so this comes first.
     let version = version(&Object::open(&json, String::new(), mistakes)?, mistakes)?;
     mistakes.note("", fits(longest(version)))?;
-    if selecting.is_none() {
+    if frozen.is_none() {
         mistakes.note("", check_current(version))?;
     }
     let keys = [KEYS, if version >= 3 { &["fields", "login_posts"] } else { &[] }].concat();
@@ -120,8 +129,14 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
     let filled = listed.into_iter().map(|(at, json)| (at, inputs::fill(json, &inputs, &mut used)));
     let filled = Vec::from_iter(filled);
     let Declared { mut requests, mut later_pages, pages } = match version {
-        3.. => pages::read(&top, &filled, (&inputs, &mut used), mistakes),
-        _ => (selecting?.requests)(filled, mistakes),
+        3.. => pages::read(
+            &top,
+            &filled,
+            (&inputs, &mut used),
+            frozen.filter(|_| version == 3).map(|it| it.shape),
+            mistakes,
+        ),
+        _ => (frozen?.requests)(filled, mistakes),
     };
     for request in requests.iter_mut().chain(&mut later_pages) {
         request.has_lenders_host = in_host[request.origin];
@@ -145,7 +160,7 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
             signature.parsed("key", mistakes).zip(signature.parsed("value", mistakes))
         }),
         version,
-        selecting,
+        frozen,
         is_strict: version >= 2,
         title: top.text("title", mistakes).map(str::to_owned),
         login: top
@@ -172,7 +187,7 @@ fn read(text: &str, selecting: Option<&'static Selecting>, mistakes: &mut Mistak
         template.settle_link();
         match template.shape() {
             Some(shape) => holes::check_against_fields(&template, shape, mistakes),
-            None => (selecting?.check_link)(&template, mistakes),
+            None => (frozen?.check_link)(&template, mistakes),
         }
         check_requests(&template, mistakes);
     }

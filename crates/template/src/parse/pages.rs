@@ -5,7 +5,14 @@ use std::collections::HashSet;
 use blindnotary_shape::{MAX_PAGES, Shape, ShapeError};
 
 use super::{inputs, object::Object, request};
-use crate::{hole::Place, inputs::Input, json::Json, mistakes::Mistakes, pages::Pages, request::Request};
+use crate::{
+    hole::Place,
+    inputs::Input,
+    json::Json,
+    mistakes::Mistakes,
+    pages::{Pages, ParseOld},
+    request::Request,
+};
 
 /// Stands for a page's number.
 const PAGE: &str = "{{page}}";
@@ -39,6 +46,7 @@ pub(super) fn read<'i>(
     top: &Object,
     listed: &[(String, Json)],
     (inputs, used): (&'i [Input], &mut HashSet<&'i str>),
+    old: Option<ParseOld>,
     mistakes: &mut Mistakes,
 ) -> Declared {
     let mut declared = Declared { requests: Vec::new(), later_pages: Vec::new(), pages: None };
@@ -76,7 +84,7 @@ pub(super) fn read<'i>(
     let problem = "a number with a fraction or over 18 digits may not keep its spelling. Write a bound as a \
                    string, and make a page's constant an amount with `at_least` and `at_most`";
     mistakes.unless(!has_fraction(&json), "", problem);
-    match Pages::parse(json.compact(), labels, |shape| check_whole_lists(&declared.requests, shape)) {
+    match Pages::parse(json.compact(), labels, old, |shape| check_whole_lists(&declared.requests, shape)) {
         Ok(pages) => {
             note_given_holes(&mut declared, pages.shape());
             declared.pages = Some(pages);

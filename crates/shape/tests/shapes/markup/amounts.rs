@@ -22,10 +22,13 @@ fn no_hidden_hole_can_take_a_sign_or_a_word_that_changes_an_amount() {
         "{funds} kr {owner}",
     ] {
         let shape = shape_of(unit(text));
-        assert!(Shape::parse_as(&shape, Edition::V5).is_ok(), "{text}");
-        assert!(Shape::parse(&shape).unwrap_err().cause.contains("could hide its sign"), "{text}");
+        assert!(blindnotary_markup::parse_as(&shape, Edition::V5).is_ok(), "{text}");
+        assert!(
+            blindnotary_markup::parse(&shape).unwrap_err().cause.contains("could hide its sign"),
+            "{text}"
+        );
     }
-    assert!(Shape::parse(&shape_of(unit("{any word} Rs. {funds}"))).is_err());
+    assert!(blindnotary_markup::parse(&shape_of(unit("{any word} Rs. {funds}"))).is_err());
 }
 
 #[test]

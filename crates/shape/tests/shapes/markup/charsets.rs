@@ -79,7 +79,7 @@ fn requests_may_differ_in_their_charsets() {
     let request = |charset: &str| json!({"content_type": "text/csv", "charset": charset, "csv": {"columns": ["Id", "é"], "row": ["{id}", "{any}"], "take": "one"}});
     let text = json!({"link": "id", "requests": [request("latin1"), request("utf-8")],
         "fields": {"id": {"type": "id", "pattern": "[0-9]+"}}});
-    let shape = Shape::parse(&text.to_string()).unwrap();
+    let shape = blindnotary_markup::parse(&text.to_string()).unwrap();
     let (compiled, head) =
         (shape.compile().unwrap(), &b"HTTP/1.1 200 OK\r\nContent-Type: text/csv\r\n\r\n"[..]);
     let bodies = ["latin1", "utf-8"].map(|it| Charset::named(it).unwrap().encode("Id,é\n17,x\n").unwrap());

@@ -180,7 +180,7 @@ fn another_units_table_cannot_hide_a_second_table() {
 
 /// Why a shape is refused, if it is.
 fn fault_of(request: serde_json::Value) -> String {
-    Shape::parse(&shape_of(request)).err().map(|error| error.to_string()).unwrap_or_default()
+    blindnotary_markup::parse(&shape_of(request)).err().map(|error| error.to_string()).unwrap_or_default()
 }
 
 #[test]

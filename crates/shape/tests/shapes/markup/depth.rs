@@ -1,7 +1,7 @@
 //! Rows that must stand at one depth.
 
+use blindnotary_markup::{Dialect, depths, tokens};
 use blindnotary_shape::Fault;
-use blindnotary_shape::markup::{Dialect, depths, tokens};
 use serde_json::json;
 
 use super::Rig;

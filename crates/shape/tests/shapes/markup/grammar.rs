@@ -17,7 +17,7 @@ fn cdata_spells_no_row_whatever_the_type_says() {
     let page = |sum: &str| format!("<Nick><![CDATA[><Sum>$9,000</Sum>]]></Nick><Sum>{sum}</Sum>");
     is_foreign(&Rig::new(request.clone()), &page("$12"));
     request["content_type"] = "application/x-ofx".into();
-    assert!(Shape::parse(&shape_of(request.clone())).unwrap_err().cause.contains("`dialect`"));
+    assert!(blindnotary_markup::parse(&shape_of(request.clone())).unwrap_err().cause.contains("`dialect`"));
     request["dialect"] = "xml".into();
     let rig = Rig::new(request);
     rig.refuses(&page("$12"), "markup/0/row", Fault::Test);
@@ -37,8 +37,8 @@ fn no_charset_spells_a_delimiter() {
         ("json", &json!(["{funds}"]), "application/json; charset=ISO-8859-1", true),
     ] {
         let shape = shape_of(json!({"content_type": content_type, key: body}));
-        assert!(Shape::parse_as(&shape, Edition::V5).is_ok());
-        assert_eq!(Shape::parse(&shape).is_ok(), is_safe, "{content_type}");
+        assert!(blindnotary_markup::parse_as(&shape, Edition::V5).is_ok());
+        assert_eq!(blindnotary_markup::parse(&shape).is_ok(), is_safe, "{content_type}");
     }
 }
 
@@ -51,7 +51,7 @@ fn a_name_of_xml_may_start_with_any_letter() {
         );
         rig.accepts(&row(&format!("Ann</{owner}>"), "$9,000"));
         rig.newly_refuses(&row(&format!("Ann</{owner}><{flag}>true</{flag}>"), "$9,000"));
-        assert_eq!(Shape::parse_as(&rig.text, Edition::V5).unwrap().doubts().len(), 1);
+        assert_eq!(blindnotary_markup::parse_as(&rig.text, Edition::V5).unwrap().doubts().len(), 1);
     }
 }
 

@@ -68,7 +68,7 @@ fn a_second_element_that_must_be_there_once_refuses_the_page() {
 fn a_row_cannot_have_a_tag_that_passes_for_a_label() {
     let shape = |class: &str| {
         let row = format!("<li><p class='{class}'>{{any}}</p><b>{{funds}}</b></li>");
-        Shape::parse(&shape_of(json!({"markup": [{"labels": [SAVINGS], "row": row}]})))
+        blindnotary_markup::parse(&shape_of(json!({"markup": [{"labels": [SAVINGS], "row": row}]})))
     };
     shape("nickname").unwrap();
     assert!(shape("title?").unwrap_err().to_string().contains("would pass for a label's"));

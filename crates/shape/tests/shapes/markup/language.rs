@@ -7,7 +7,8 @@ use super::shape_of;
 
 #[track_caller]
 fn refused(text: &str, cause: &str) {
-    let error = Shape::parse(text).and_then(|shape| shape.compile().map(|_| ())).expect_err(text);
+    let error =
+        blindnotary_markup::parse(text).and_then(|shape| shape.compile().map(|_| ())).expect_err(text);
     assert!(error.cause.contains(cause), "{error} in {text}");
 }
 
@@ -60,13 +61,13 @@ fn free_text_can_neither_spell_a_field_nor_hide_a_sign() {
     ] {
         for shape in [markup, csv] {
             refused(&shape(text), cause);
-            Shape::parse(&shape(twin)).unwrap();
+            blindnotary_markup::parse(&shape(twin)).unwrap();
         }
     }
     let list =
         |row: &str| shape_of(json!({"markup": [{"row": row, "take": "some", "most": 2, "distinct": "tx"}]}));
     refused(&list("<p>{any} #{tx}<b>{pay}</b></p>"), "could spell");
-    Shape::parse(&list("<p>#{tx} {any}<b>{pay}</b></p>")).unwrap();
+    blindnotary_markup::parse(&list("<p>#{tx} {any}<b>{pay}</b></p>")).unwrap();
     let file = json!({"columns": ["A", "B"], "row": ["{any} #{tx}", "{pay}"], "take": "some", "most": 2, "distinct": "tx"});
     refused(&shape_of(json!({"csv": file})), "could spell");
 }
@@ -79,7 +80,7 @@ fn a_unit_that_could_mislead_is_refused() {
         unit[key] = value;
         shape_of(json!({"markup": [unit]}))
     };
-    Shape::parse(&all("skip", json!(["<li><h3>Total</h3>{any}</li>"]))).unwrap();
+    blindnotary_markup::parse(&all("skip", json!(["<li><h3>Total</h3>{any}</li>"]))).unwrap();
     refused(&all("skip", json!(["<li><h3>{any}</h3>{any}</li>"])), "could skip any row");
     refused(&all("skip", json!(["<li><h3>{any tags}</h3>{any}</li>"])), "could skip any row");
     refused(&all("skip", json!(["<a><p>{any tags}</p></a>"])), "could hide a <a>");
@@ -98,7 +99,7 @@ fn a_unit_that_could_mislead_is_refused() {
     refused(&page(json!([debts(json!({"row": "<p>{debt}</p>"}))])), "needs a container");
     refused(&page(json!([debts(json!({"heading": "Loans", "row": "<p>{debt}</p>"}))])), "needs a container");
     let headed = debts(json!({"inside": ["<main>"], "heading": "Loans", "row": "<p>{debt}</p>"}));
-    Shape::parse(&page(json!([headed, {"row": "<h3>{holder}</h3>"}]))).unwrap();
+    blindnotary_markup::parse(&page(json!([headed, {"row": "<h3>{holder}</h3>"}]))).unwrap();
     refused(
         &page(json!([headed, {"inside": ["<main>"], "row": "<h3>{holder}</h3>"}])),
         "a row's own heading",
@@ -108,14 +109,14 @@ fn a_unit_that_could_mislead_is_refused() {
         page(json!([{"row": format!("<script {id}>add({{json}})</script>"), "json": {"loans": ["{debt}"]},
             "lists": {"/loans": debts(json!({}))}}]))
     };
-    Shape::parse(&script("id='loans'")).unwrap();
+    blindnotary_markup::parse(&script("id='loans'")).unwrap();
     for id in ["", "id", "id='{any}'", "id='part-{any}'"] {
         refused(&script(id), "needs a constant `id`");
     }
 
     let capped = |unit| shape_of(json!({"markup": [unit]})).replace("at_least", "at_most");
     refused(&capped(json!({"row": "<b>{funds}</b>"})), "`at_most` needs `take`");
-    Shape::parse(&capped(json!({"row": "<b>{funds}</b>", "take": "one"}))).unwrap();
+    blindnotary_markup::parse(&capped(json!({"row": "<b>{funds}</b>", "take": "one"}))).unwrap();
 
     let csv = json!({"columns": ["A"], "row": ["{debt}"], "skip": [["{any}"]], "take": "all", "most": 2, "end": {"fewer_than": 9}});
     refused(&shape_of(json!({"csv": csv})), "could skip any row");
@@ -130,7 +131,7 @@ fn free_tags_cannot_join_the_start_of_one_element_to_the_end_of_another() {
     for honest in
         ["<a><div>{any tags}</div><p>{funds}</p></a>", "<li><a>Open</a><br>{any tags}<p>{funds}</p></li>"]
     {
-        Shape::parse(&row(honest)).unwrap();
+        blindnotary_markup::parse(&row(honest)).unwrap();
     }
 }
 

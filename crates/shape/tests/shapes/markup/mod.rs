@@ -63,7 +63,7 @@ fn shape_of(mut request: serde_json::Value) -> String {
 fn in_format_5(text: &str) -> Shape {
     let keys = [r#""quotes":true,"#, r#""depth":"any","#, r#""other_amounts":"any","#];
     let text = keys.iter().fold(text.to_owned(), |text, key| text.replace(key, ""));
-    Shape::parse_as(&text, Edition::V5).unwrap()
+    blindnotary_markup::parse_as(&text, Edition::V5).unwrap()
 }
 
 struct Rig {
@@ -79,7 +79,7 @@ impl Rig {
         let parsed: serde_json::Value = text.parse().unwrap();
         let kind = parsed["requests"][0]["content_type"].as_str().unwrap();
         let head = format!("HTTP/1.1 200 OK\r\nContent-Type: {kind}\r\n\r\n").into_bytes();
-        let shape = Shape::parse(&text).unwrap_or_else(|error| panic!("{error} in {text}"));
+        let shape = blindnotary_markup::parse(&text).unwrap_or_else(|error| panic!("{error} in {text}"));
         Self::of(text, head, shape)
     }
 
