@@ -121,7 +121,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Closed CSV](closed-csv.md) | Current |
 | [Making `changed` cost a lender seconds](amendments.md) | Current |
 | [One class for each value, and failing closed](one-class-of-secrets.md) | Current |
-| [Outlines: accounting for a whole page of HTML or XML](outlines.md) | Current, though no template uses them yet |
+| [Outlines in templates, and freezing version 3](outlines-in-templates.md) | Current |
+| [Outlines: accounting for a whole page of HTML or XML](outlines.md) | Current |
 
 ## Borrowers and browsers
 

@@ -31,6 +31,6 @@ A wrong guess: only a verifier seemed to need the old formats' rules. Two tests 
 
 ## What remains
 
-- **Formats 5 and 6 are opened in `old`, but read by `claims::shaped` and `shape`.** Once version 4 makes all new proofs, copy those and today's `template` into `old`. Then delete `Edition` and the markup readers from the live ones.
+- **Formats 5 and 6 are opened in `old`, but share `claims::shaped` and `shape` with format 7.** The copy that was planned here [lost to a crate for markup alone](outlines-in-templates.md#freezing-version-3).
 - **`page` tests an edition in about 100 places.** Format 4 is still written for `prove --reveal`, and differs from formats 1 to 3 by single questions. A copy would cost 11,000 lines and free nothing, so the whole crate stays frozen.
-- `claims::findings` and `selection::consent` have about 700 lines that only templates 1 and 2 reach. They go with `template`'s copy.
+- `claims::findings` and `selection::consent` have about 700 lines that only templates 1 and 2 reach.

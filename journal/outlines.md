@@ -4,7 +4,7 @@
 
 A [shape of markup](markup-shapes.md) names a few rows and leaves the rest of the page free. Three rounds of false verdicts each came from the free rest: a subheading, a footer's currency, a total, a loan in other markup. Each fix was another reader for another context, 6,000 lines in all, and each new layout fooled them again. Their tokenizer also took `<svg><style/></svg>` for the start of raw text, and so passed over a table of loans.
 
-An [outline](../docs/spec/outlines.md) turns that round: the page is constant but for what its author frees. This file records the language, its reader and its edits. Templates don't use them yet, and [the last section](#what-remains) says what that needs.
+An [outline](../docs/spec/outlines.md) turns that round: the page is constant but for what its author frees. This file records the language, its reader and its edits. [Another](outlines-in-templates.md) says how templates came to use them, and has later figures.
 
 ## Choices
 
@@ -65,23 +65,3 @@ States are the limit to watch. Six of the seven for each tag or text are for a c
 - Beside a list of all, only additions and omitted lists were kept from amendments. But swapping `class="paid"` for `class="loan"` in a row without fields also adds a debt whose amount stays hidden.
 - A failed alignment pointed at the page's end, since additions get past anything. It now points to the furthest line of the outline.
 - The property test for inserted words failed once in 600 layouts, and was wrong: the word lay in the text slot of another branch. Slots now have an element of their own there.
-
-## What remains
-
-To use outlines in a template:
-
-1. Let `"version": 4` allow the key `outline`, which only `Shape::parse_closed` does today, and delete that function. Raise the template's own limit to 256 KiB. `Shape::layout` prints an outline whole, so give consent a short form.
-2. The prover calls `find_edits` on the veiled shape, and then reads and compiles `edited`. Each page that is peeked at needs its edits first. A proof carries the `BTreeSet<Edit>`, which must be bound to its context, and the verifier compiles `edited` too. `Compiled::picks` must be called, since a reader's picks aren't the interpreter's.
-3. Any edit gives `changed`. Amendments compare `Placed` with their patterns, and must obey `is_amendable`. `Fault::TooManyEdits` needs its advice.
-4. Consent lists `edits` and `confirmed`, and reports list `skips`. `Shape::constants` has nothing of an outline.
-5. The drafter marks a sample for `outline::draft`, asks about each edit of further samples, and calls `folded`. It must mark secrets itself, and check that every sample fits afterwards: omissions that partly overlap are folded in as nested ones. It must not skip the `meta` that names the charset without setting `charset`.
-
-Not built:
-
-- **A script's JSON can't be described.** Version 3 can, so its readers can't be retired for such pages. The JSON automaton has picks of its own, which would have to become choices between labels.
-- A list of all ends only by `fewer_than`, and an outline has no cursor.
-- The answer "later rows don't count" isn't folded in.
-- **A page gets no proof if a text with a field changes its constants,** as in "Good evening, {holder}", or if an added element is malformed. The share of such customers is unknown.
-- XML in Shift_JIS and its kin is refused, as it was before.
-
-Nobody who didn't write this has tried to get a harmful edit accepted.

@@ -172,7 +172,7 @@ pub struct Unit {
     pub likeness: Option<Row>,
     pub exceptions: Vec<Position>,
     pub other_amounts: Option<OtherAmounts>,
-    pub lead: Option<super::Lead>,
+    pub lead: Option<super::lead::Lead>,
     /// See [`depths`](super::depths).
     pub depth: Option<u8>,
     /// Whether its row must stand [directly](super::parent) in its innermost ancestor.

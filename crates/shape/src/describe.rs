@@ -273,7 +273,8 @@ impl Node {
         has_any
     }
 
-    pub(crate) fn constants(&self) -> Vec<(String, String)> {
+    #[doc(hidden)]
+    pub fn constants(&self) -> Vec<(String, String)> {
         let mut constants = Vec::new();
         self.clone().visit(&mut |node| match &node.form {
             Form::Text(text) => constants.push((node.place.clone(), format!("{text:?}"))),

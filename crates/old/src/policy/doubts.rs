@@ -23,7 +23,7 @@ pub(super) fn of_version_1(findings: &Findings, views: &[View], policy: &Policy)
     open.dedup();
     let problem = format!(
         "the template is of version 1, which doesn't say what the page must look like: {}. `template upgrade FILE -o NEW` \
-         begins one of version 3",
+         begins one of version 4",
         open.join("; ")
     );
     Ok(Vec::from_iter((!open.is_empty()).then(|| Doubt::new("v1_template", problem))))

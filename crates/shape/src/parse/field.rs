@@ -21,6 +21,9 @@ const MAX_EPOCH: usize = 36;
 /// The first day that passes a test with only a `to`. Iran's and the Islamic calendar's years are in the 1400s.
 const EARLIEST_DAY: Date = Date::constant(1900, 1, 1);
 
+/// The most decimals of an amount. A proof limits its bytes and its decimals together.
+const MAX_DECIMALS: usize = 6;
+
 /// The bytes that escapes may add to a value of the usual width.
 const FOR_ESCAPES: usize = 24;
 
@@ -71,8 +74,13 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
         }
         _ => FOR_ESCAPES,
     };
+    let widest_in_outline = match &kind {
+        Kind::Amount { like, .. } => MAX_AMOUNT + MAX_DECIMALS - usize::from(like.decimals),
+        _ => widest,
+    };
     let [longest, longest_escaped, longest_in_outline] =
-        [0, FOR_ESCAPES, for_references].map(|more| longest.unwrap_or(widest.min(usual + more)));
+        [(0, widest), (FOR_ESCAPES, widest), (for_references, widest_in_outline)]
+            .map(|(more, widest)| longest.unwrap_or(widest.min(usual + more)));
     let pattern = if let Kind::Id = kind { object.optional("pattern", pattern)? } else { None };
     let may_be_unique = matches!(kind, Kind::Id) && edition > Edition::V5;
     let is_unique = may_be_unique && object.optional("unique", Source::flag)?.unwrap_or(false);

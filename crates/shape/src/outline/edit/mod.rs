@@ -180,6 +180,11 @@ impl Outline {
                 let new = parser.swap(node, old, around)?;
                 let cause = "a swap keeps each field, and in a row each slot, in their order and with their attributes";
                 require(spot.is_kept(old, &new), 0, cause)?;
+                require(
+                    !splits_figure(&new),
+                    0,
+                    "a swap puts no digit beside a field, where it would be a part of its figure",
+                )?;
                 // Under other words, a hidden figure may be a debt.
                 let has_figure = new.reads == Reads::Text && new.parts[0].roles().any(Role::is_slot);
                 (Effect::Swap(new), &self.written.text[old.offset..][..old.len], has_figure)
@@ -236,4 +241,18 @@ fn may_have_figure(token: &Token) -> bool {
     token.reads == Reads::Code && token.name == "script"
         || token.parts.iter().flat_map(Part::roles).any(Role::is_slot)
         || token.parts.iter().filter(is_shown).any(|part| words(part).contains(char::is_numeric))
+}
+
+/// Whether a text has a digit right beside a field that takes no words, or with only a separator between them.
+fn splits_figure(token: &Token) -> bool {
+    let text = words(&token.parts[0]).replace("{digits}", "0");
+    let is_near = |chars: &mut dyn Iterator<Item = char>| {
+        chars.take(2).take_while(|c| !c.is_alphabetic()).any(char::is_numeric)
+    };
+    let fields = token.parts[0].own_holes().filter(|it| it.role.is_field() && !it.takes_words);
+    fields.filter_map(|it| it.kept_as.as_ref()).any(|name| {
+        text.match_indices(&format!("{{{name}}}")).any(|(at, hole)| {
+            is_near(&mut text[..at].chars().rev()) || is_near(&mut text[at + hole.len()..].chars())
+        })
+    })
 }

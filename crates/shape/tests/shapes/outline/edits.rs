@@ -236,6 +236,8 @@ fn a_kept_hole_hides_no_word_and_changes_no_value() {
         "{digits} and {digits}",
         "Sum -{funds}",
         "Sum {funds}0",
+        "Total 90&nbsp;{funds}",
+        "Total {funds},000",
         "{funds} or {funds}",
         "Sum {funds} {holder}",
         "Of Dr {holder}",

@@ -169,3 +169,15 @@ fn xml_has_cdata_and_no_raw_text() {
         rig.refuses(page.replace(old, new));
     }
 }
+
+#[test]
+fn an_amount_has_room_for_its_references() {
+    for (like, spelled) in
+        [("1\u{a0}234,56\u{a0}€", "12&nbsp;345&nbsp;678,90&nbsp;€"), ("$1,234.56", "&#36;1,234,567,890.12")]
+    {
+        let mut shape = super::text("<p>{funds}</p>", json!({}));
+        shape["fields"]["funds"]["like"] = like.into();
+        let page = format!("<p>{spelled}</p>");
+        Rig::of(&shape).proves(&page, &page.replace("p>", "b>"));
+    }
+}
