@@ -95,11 +95,6 @@ enum Content {
 }
 
 impl Lead {
-    /// For each token, how many titles stand before a row that starts with it, if such a row can be taken.
-    pub fn titles_before(&self, tokens: &[Token], dialect: Dialect) -> Vec<Option<u8>> {
-        self.follow(tokens, dialect, &Veil::default())
-    }
-
     pub(super) fn follow(&self, tokens: &[Token], dialect: Dialect, veil: &Veil) -> Vec<Option<u8>> {
         let before = |course: &mut Course, Token { tag, text, .. }: &Token| {
             let titles = course.titles(self, dialect, &tag.name);

@@ -1,6 +1,6 @@
 //! The specification's example, from its text to a verified proof.
 
-use blindnotary_shape::{ClaimError, Edition, Fault, Shape, Shown, Value};
+use blindnotary_shape::{ClaimError, Edition, Fault, Shown, Value};
 use serde_json::json;
 
 use crate::support::{CONTEXT, Rig, at, plain, prove, relation};

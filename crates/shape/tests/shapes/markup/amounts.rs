@@ -1,6 +1,6 @@
 //! What may share a text with an amount.
 
-use blindnotary_shape::{Edition, Shape};
+use blindnotary_shape::Edition;
 use serde_json::json;
 
 use super::{Rig, shape_of};

@@ -1,6 +1,6 @@
 //! Nothing goes unread in the container of a list that takes all rows.
 
-use blindnotary_shape::{Fault, Shape};
+use blindnotary_shape::Fault;
 use serde_json::json;
 
 use super::omissions::all;

@@ -95,7 +95,7 @@ fn dated(like: &str) -> Rig {
         json!({"csv": {"columns": ["Time", "Account", "Balance"], "row": ["{time}", "{any}", "{funds}"], "take": "one"}}),
     );
     let text = text.replace("2026-12-31 *", like);
-    let shape = blindnotary_shape::blindnotary_markup::parse(&text).unwrap();
+    let shape = blindnotary_markup::parse(&text).unwrap();
     Rig::of(text, head, shape)
 }
 

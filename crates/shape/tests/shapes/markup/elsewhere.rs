@@ -227,7 +227,7 @@ fn a_whole_amount_is_found_by_the_lists_own_currency_or_groups() {
         let unit = all(json!({"inside": ["<ul>"], "row": "<li>{debt}</li>"}));
         let Rig { text, head, .. } = Rig::new(json!({"markup": [unit]}));
         let text = text.replace("$1,234.56", like);
-        let rig = Rig::of(text.clone(), head, blindnotary_shape::blindnotary_markup::parse(&text).unwrap());
+        let rig = Rig::of(text.clone(), head, blindnotary_markup::parse(&text).unwrap());
         let page = |rest: &str| format!("<ul><li>{row}</li></ul><p>You owe {rest} too</p></html>");
         rig.accepts(&page("nothing"));
         rig.refuses(&page(other), "markup/0", Fault::OtherAmount);

@@ -1,6 +1,6 @@
 //! Pages that another grammar or charset would cut into other tags.
 
-use blindnotary_shape::{Edition, Fault, Shape};
+use blindnotary_shape::{Edition, Fault};
 use serde_json::json;
 
 use super::{Rig, shape_of};

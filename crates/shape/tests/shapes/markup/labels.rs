@@ -1,6 +1,6 @@
 //! Rows that only an element before them tells apart.
 
-use blindnotary_shape::{Fault, Shape};
+use blindnotary_shape::Fault;
 use serde_json::json;
 
 use super::omissions::all;

@@ -1,6 +1,5 @@
 //! Shapes of markup and CSV that their authors must mend.
 
-use blindnotary_shape::Shape;
 use serde_json::json;
 
 use super::shape_of;
