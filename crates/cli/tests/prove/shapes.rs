@@ -23,7 +23,7 @@ impl Stage {
         json!({"version": 4, "holes": {"token": "random"}, "link": "owner", "requests": [request], "fields": {
             "holder": {"type": "name", "show": true},
             "owner": {"type": "id", "pattern": "c-[0-9]{10}"}, "tx": {"type": "id", "longest": 8},
-            "day": {"type": "date", "like": "2026-12-31", "from": "2026-01-01"},
+            "day": {"type": "date", "like": "2026-12-31", "from": "2026-01-01", "utc_offset": "-05:00"},
             "kind": {"type": "word", "take": ["SALARY"], "longest": 8},
             "pay": {"type": "amount", "like": "1234.56", "sum_at_least": least}}})
     }

@@ -58,6 +58,8 @@ pub struct Row {
     pub first_tag: Range<usize>,
     /// Whether it has fields.
     pub may_be_taken: bool,
+    /// Whether it has neither a field nor a slot, as a title or "No items" has.
+    is_notice: bool,
     /// The further edits with which it can be taken, since it has some that only other rows may have.
     needs: BTreeSet<NewName>,
 }
@@ -99,6 +101,7 @@ impl Outline {
                         parent,
                         first_tag: span.clone(),
                         may_be_taken,
+                        is_notice: !may_be_taken,
                         needs: BTreeSet::new(),
                     });
                 }
@@ -107,6 +110,7 @@ impl Outline {
                 for (hole, span) in
                     items.fill(token, span, way.stance.mode == Mode::Untaken).into_iter().flatten()
                 {
+                    row.into_iter().for_each(|row| reading.rows[row].is_notice &= !hole.role.is_slot());
                     match hole.role {
                         Role::Json => reading.json = Some(span),
                         Role::Cursor => reading.cursor = Some(span),
@@ -176,6 +180,7 @@ impl Outline {
             let skipped = if row.may_be_taken { Err(unmet(row)) } else { Ok(Matched::default()) };
             let skipped = shape.lists[row.list].skips.then_some(skipped);
             if let Ok(parent) = &mut all[index(row.parent)] {
+                parent.notices += usize::from(row.is_notice);
                 parent.rows.push(interpret::Row {
                     list: row.list,
                     offset: row.first_tag.start,

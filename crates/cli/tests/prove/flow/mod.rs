@@ -397,7 +397,7 @@ async fn a_shape_is_asked_recognised_reviewed_and_reported() {
     }
     assert_eq!(host.reach(Review).await.values(), ["Ann Archer", "Is at least 5,000.00"]);
     host.says("isn't quite as").share(&scene.stage).await;
-    assert_eq!(scene.inspect()["ignored"][0]["name"], "offer");
+    assert_eq!(scene.inspect()["ignored"][0]["name"], "offer:{value}");
 
     let mut host = apply(r#"{"name":"Bob Barnes","currency":"USD","balance":10.25}"#).await;
     host.reach(ScreenKind::Trouble(Unmet)).await.says("“Balance” is at least 5,000.00.");
