@@ -22,7 +22,9 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The OT extension: fewer than ten AES rounds a block, and more trees](ot-speed.md) | Current |
 | [Base OTs: a curve kernel of our own, and eight choices](base-ots.md) | Current |
 | [Keeping the uplink busy during the round trips](overlap.md) | Current |
-| [The slowest borrowers' wait](slow-links.md) | Current |
+| [The slowest borrowers' wait](slow-links.md) | Replaced in part, by the next |
+| [Far paths: the gauge, the plan and the first window](far-paths.md) | Current |
+| [Measuring on the kernel's TCP](measuring-on-tcp.md) | Current |
 | [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
 | [Holding the bound on a notary's guesses](guess-budget.md) | Current |
 | [Telling logins apart](telling-logins-apart.md) | Replaced, by the next |
@@ -50,6 +52,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Knowing when a response has ended](end-of-response.md) | Current |
 | [Fourteen garbled compressions for TLS 1.3](fourteen-compressions.md) | Current |
 | [Dialling the bank at admission](dialling-at-admission.md) | Current |
+| [Where a POST rests](where-a-post-rests.md) | Current |
 | [The marker's answer in other records than at the rehearsal](marker-in-any-records.md) | Current |
 
 ## Proofs and templates
@@ -131,6 +134,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Choosing a notary, and leaving one](failover.md) | Partly replaced |
 | [Choosing a notary by predicted time](choosing.md) | Replaced in part, by [backlogs.md](backlogs.md) |
 | [Leaving a slow notary or a silent relay](sick-notaries.md) | Current |
+| [A link that pauses](pausing-links.md) | Current |
 | [Reaching notaries and relays on port 443](reachability.md) | Current |
 | [From the marketplace's page to a proof](borrower-flow.md) | Current |
 | [The extension and the lender's page](extension.md) | Replaced in part, by the next |

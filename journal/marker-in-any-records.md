@@ -29,3 +29,12 @@ HAProxy encrypts whatever has come from its server, so the page's end and the ma
 | Send the marker in a second record, after a brief silence, behind a request that keeps the connection alive | Not built, and the only sound cure that we see: nothing could share its answer's record. It needs a second tag from the joint computation, and so a new protocol and format |
 
 So without `--max-time` or a template's `ends_after_silence_ms`, a POST whose marker is joined to its page still waits 60 s.
+
+## Looked at again
+
+| Option | Verdict |
+|---|---|
+| A malformed marker, at which nearly any server closes | Not built. Node answers the POST itself with 400 if bad bytes follow it, and a rehearsal can't show that |
+| A marker whose answer is longer than a record | Not built. The proxy cuts records where its buffer ends, so the last one's length still depends on the page |
+
+The second record remains the only sound cure. Ctrl-C now ends the wait and [keeps the page](bugs/a-killed-post.md).
