@@ -77,12 +77,13 @@ export class BenchBank {
   /** When it last answered a login, in milliseconds since 1970. */
   loggedInAt = 0;
 
-  private constructor(readonly minVersion: SecureVersion) {}
+  private constructor(readonly tls: SecureVersion) {}
 
-  static async start(demo: Demo, minVersion: SecureVersion): Promise<BenchBank> {
-    const bank = new BenchBank(minVersion);
+  static async start(demo: Demo, tls: SecureVersion): Promise<BenchBank> {
+    const bank = new BenchBank(tls);
     const identity = { cert: demo.read("bank/chain.pem"), key: demo.read("bank/key.pem") };
-    const server = createServer({ ...identity, minVersion }, ({ method, url = "", headers }, response) => {
+    const only = { minVersion: tls, maxVersion: tls };
+    const server = createServer({ ...identity, ...only }, ({ method, url = "", headers }, response) => {
       const send = (type: string, body: string | Buffer) => void response.setHeader("Content-Type", type).end(body);
       if (method === "POST") {
         return void setTimeout(() => {
@@ -107,7 +108,7 @@ export class BenchBank {
   template(page: Page, version: number): object {
     const request = { url: this.url + page, headers: { Cookie: "id={{id}}" }, content_type: PAGES[page].type };
     // As `template new` writes it.
-    const tls = `TLS ${this.minVersion.slice(-3)} with P-256 and AES-128-GCM`;
+    const tls = `TLS ${this.tls.slice(-3)} with P-256 and AES-128-GCM`;
     const requests = [{ ...request, ...reading(page, version), ...(version > 3 && { tls }) }];
     return { version, login: this.url, requests, fields: page === "pdf" ? {} : FIELDS };
   }

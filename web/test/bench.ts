@@ -28,21 +28,21 @@ const { values: flags } = parseArgs({
     "login-seconds": { type: "string", default: "4" },
     /** Runs only the rows whose names match this. */
     only: { type: "string", default: "" },
-    /** The templates' version. Release 0.5.0 needs 3. */
-    version: { type: "string", default: "4" },
+    /** Uses only what release 0.5.0 has, such as templates of version 3, so that this can be run there too. */
+    released: { type: "boolean", default: false },
   },
 });
 
-const version = Number(flags.version);
+const version = flags.released ? 3 : 4;
 
 const demo = await startDemo();
 const market = await Market.start(demo);
 const extensions = market.makeExtension("bench");
 const packageSite = await servePackage();
-const [anyTls, onlyTls13] = [await BenchBank.start(demo, "TLSv1.2"), await BenchBank.start(demo, "TLSv1.3")];
+const [tls12, tls13] = [await BenchBank.start(demo, "TLSv1.2"), await BenchBank.start(demo, "TLSv1.3")];
 
 // The notaries and the relay share the one link.
-const unshaped = new URL(await startRelay(demo, [anyTls.site, onlyTls13.site])).host;
+const unshaped = new URL(await startRelay(demo, [tls12.site, tls13.site])).host;
 const shaper = start("examples/shape", flags.link, unshaped, ...demo.notaries);
 const [relay, ...notaries] = await shaper.next<string[]>();
 const fleet = { notaries: notaries.map(byName), relays: [`ws://${relay}`] };
@@ -125,13 +125,13 @@ async function share(
 }
 
 const cases: Record<string, Case> = {
-  "Cold, the package on a page": { time: onPage, bank: onlyTls13, page: "json" },
-  "Cold, the package, slowed four times": { time: onPage, bank: onlyTls13, page: "json", slowdown: 4 },
-  "Cold, the extension": { time: fromConsent, bank: onlyTls13, page: "json" },
-  "Cold, the extension, slowed four times": { time: fromConsent, bank: onlyTls13, page: "json", slowdown: 4 },
-  "From the login's end: 32 KB of JSON": { time: fromLogin, bank: anyTls, page: "json" },
-  "From the login's end: 200 KB of HTML": { time: fromLogin, bank: anyTls, page: "html" },
-  "From the login's end: a document of 3 MB": { time: fromLogin, bank: anyTls, page: "pdf" },
+  "Cold, the package on a page": { time: onPage, bank: tls13, page: "json" },
+  "Cold, the package, slowed four times": { time: onPage, bank: tls13, page: "json", slowdown: 4 },
+  "Cold, the extension": { time: fromConsent, bank: tls13, page: "json" },
+  "Cold, the extension, slowed four times": { time: fromConsent, bank: tls13, page: "json", slowdown: 4 },
+  "From the login's end: 32 KB of JSON": { time: fromLogin, bank: tls12, page: "json" },
+  "From the login's end: 200 KB of HTML": { time: fromLogin, bank: tls12, page: "html" },
+  "From the login's end: a document of 3 MB": { time: fromLogin, bank: tls12, page: "pdf" },
 };
 
 async function downloaded(): Promise<number> {
