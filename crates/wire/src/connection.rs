@@ -10,11 +10,12 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 use std::{io, mem};
 
 use futures::io::{AsyncRead, AsyncWrite};
 
-use crate::{Abort, Frame, FrameError, HEADER_LEN, Header, Link, LinkError, MAX_FRAME, Message};
+use crate::{Abort, Frame, FrameError, HEADER_LEN, HEARTBEAT, Header, Link, LinkError, MAX_FRAME, Message};
 
 /// How much [`Connection::watch`] keeps for a session that isn't reading.
 pub const MAX_READ_AHEAD: usize = 64 << 20;
@@ -112,6 +113,8 @@ struct State<S> {
     unanswered: u32,
     /// The bytes of protocol frames that a borrower has read and not yet acknowledged.
     unacknowledged: u64,
+    /// When it last sent the acknowledgements that it had gathered, if it gathers them.
+    gathered: Option<Duration>,
 
     pump: Waker,
     outbox: VecDeque<Vec<u8>>,
@@ -144,11 +147,10 @@ fn lock<S>(state: &Mutex<State<S>>) -> MutexGuard<'_, State<S>> {
 impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
     /// A failed write isn't reported here. The peer may have said why it left, and the next read
     /// finds either that or the end of the stream.
-    fn push(&mut self, frame: Frame) {
-        if !self.writable {
+    fn push(&mut self, bytes: Vec<u8>) {
+        if !self.writable || bytes.is_empty() {
             return;
         }
-        let bytes = frame.encode();
         self.traffic.queued += bytes.len() as u64;
         self.outbox.push_back(bytes);
         self.drain();
@@ -162,7 +164,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
 
     fn send(&mut self, frame: Frame) {
         self.sent_since_receive = true;
-        self.push(frame);
+        self.push(frame.encode());
+    }
+
+    /// Acknowledges every whole step, in one write.
+    fn acknowledge(&mut self) {
+        let steps = self.unacknowledged / ACK_STEP;
+        self.unacknowledged %= ACK_STEP;
+        self.push(Frame::Ack.encode().repeat(steps as usize));
     }
 
     fn poll_drain(&mut self, cx: &mut Context<'_>) -> Poll<()> {
@@ -244,9 +253,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
     fn keep(&mut self, frame: Frame, cost: usize) -> Result<(), Fault> {
         if let (Frame::Protocol(bytes), Side::Borrower) = (&frame, self.side) {
             self.unacknowledged += bytes.len() as u64;
-            if let Some(rest) = self.unacknowledged.checked_sub(ACK_STEP) {
-                self.unacknowledged = rest;
-                self.push(Frame::Ack);
+            if self.gathered.is_none() {
+                self.acknowledge();
             }
         }
         match frame {
@@ -261,7 +269,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
                 self.traffic.lacks_log = matches!(frame, Frame::NoLog);
                 self.unanswered = (self.unanswered + 1) % ANSWER_EVERY;
                 if self.unanswered == 0 {
-                    self.push(Frame::Heartbeat);
+                    self.push(Frame::Heartbeat.encode());
                 }
                 Ok(())
             }
@@ -313,6 +321,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             fault: None,
             unanswered: 0,
             unacknowledged: 0,
+            gathered: None,
             pump: Waker::noop().clone(),
             outbox: VecDeque::new(),
             written: 0,
@@ -367,7 +376,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let mut state = lock(&self.state);
         if state.outbox.is_empty() && !state.unflushed {
             state.unanswered = state.unanswered.saturating_add(1);
-            state.push(frame);
+            state.push(frame.encode());
+        }
+    }
+
+    /// Tells a borrower's connection the time, by any clock. From the first call on, acknowledgements leave only
+    /// in these calls, and at most once a [`HEARTBEAT`], because each write wakes the notary. Keep calling while
+    /// anything reads.
+    pub fn gather_acks(&self, now: Duration) {
+        let mut state = lock(&self.state);
+        let last = *state.gathered.get_or_insert(now);
+        if state.unacknowledged >= ACK_STEP && now >= last + HEARTBEAT {
+            state.gathered = Some(now);
+            state.acknowledge();
         }
     }
 

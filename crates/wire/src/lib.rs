@@ -5,7 +5,7 @@
 //! borrower Hello | Lookup            may be sent without waiting for the greeting
 //! notary   Admitted | Refused        or, for a lookup, Attestation | NotLogged | Refused
 //! both     protocol frames           and heartbeats: the notary's when it is quiet, the borrower's in answer
-//! borrower acks                      one for every 128 KiB that it has read
+//! borrower acks                      one for every 128 KiB that it has read, gathered into four writes a second
 //! notary   Attestation | Abort
 //! ```
 //!

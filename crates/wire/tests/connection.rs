@@ -63,6 +63,22 @@ async fn a_notary_learns_what_was_read_and_believes_no_more_than_it_sent() {
     assert!(end(notary, Side::Notary).watch().await.to_string().contains("weren't sent"));
 }
 
+#[tokio::test]
+async fn gathered_acknowledgements_leave_once_a_heartbeat_and_none_is_lost() {
+    let (mut borrower, mut notary) = pair().await;
+    borrower.gather_acks(HEARTBEAT);
+    for (half_beats, delivered) in [(3, 0), (4, 3), (5, 3), (9, 6), (11, 7)] {
+        for _ in 0..3 {
+            notary.send(vec![0; ACK_STEP as usize / 2]).await.unwrap();
+            borrower.recv().await.unwrap();
+        }
+        borrower.gather_acks(HEARTBEAT * half_beats / 2);
+        borrower.send(vec![1]).await.unwrap();
+        notary.recv().await.unwrap();
+        assert_eq!(notary.traffic().delivered, delivered * ACK_STEP);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn queued_bytes_leave_while_the_sender_blocks_its_thread() {
     let (mut borrower, mut notary) = pair().await;

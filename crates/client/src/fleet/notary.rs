@@ -320,6 +320,7 @@ impl<P: Platform> Notary<P> {
     async fn guard<T>(&self, phase: Phase, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         self.pulse(Some(phase));
         let silence = until(&*self.platform, || {
+            self.link.gather_acks(self.platform.now());
             self.pulse(None)
                 .is_gone(self.dial_time, self.patience, self.is_irreplaceable())
                 .then(|| Err(self.error(Kind::NotarySilent, Party::Notary, phase, "it went silent")))
