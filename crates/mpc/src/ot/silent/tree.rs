@@ -166,9 +166,8 @@ impl Vectorized for Weigh<'_> {
     fn run<L: Lanes>(self) -> Row {
         let weights = &self.weights[..LEAVES];
         if !L::CHEAP_PRODUCTS {
-            let row = |leaf: usize| self.trees.each_ref().map(|tree| tree[leaf]);
             // Both parties derive the weights from what the keeper has sent.
-            return dots_with_public(&Secret::new((0..LEAVES).map(row).collect()), weights);
+            return dots_with_public(&side_by_side(self.trees), weights);
         }
         let mut sums = [Gf128::ZERO; GROUP];
         // Four trees share each weight.
@@ -186,6 +185,20 @@ impl Vectorized for Weigh<'_> {
         }
         sums
     }
+}
+
+/// The same leaves, with a tree to each column.
+fn side_by_side(trees: &[[Gf128; LEAVES]; GROUP]) -> Secret<Row> {
+    let mut rows: Secret<Row> = Secret::new(bytemuck::zeroed_vec(LEAVES));
+    // A line of the cache at a time. All the trees at once would compete for the same few places in it.
+    for (part, trees) in trees.as_chunks::<4>().0.iter().enumerate() {
+        for (leaf, row) in rows.iter_mut().enumerate().take(LEAVES) {
+            for (column, tree) in trees.iter().enumerate() {
+                row[4 * part + column] = tree[leaf];
+            }
+        }
+    }
+    rows
 }
 
 /// Each leaf's weight in the check: the product of `point`'s coordinates at the set bits of its number.
