@@ -4,24 +4,56 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use mimalloc::MiMalloc;
 
 /// Blocks of this size and more always come from glibc. They are most of a session's bytes, and few.
 const LARGE: usize = 128 * 1024;
+/// A multiple of every size of small page.
+const PAGE: usize = 64 * 1024;
 
 #[global_allocator]
 static ALLOCATOR: Split = Split { crowded: AtomicBool::new(true) };
 
+/// Where glibc's heap ended when the kernel was last asked to give it huge pages. Zero if it is to have none.
+static HUGE_UNTIL: AtomicUsize = AtomicUsize::new(0);
+
 /// Gives all threads one glibc heap that keeps its pages. Call it before any thread starts.
+///
+/// Its pages are huge where the kernel allows, since a session's arithmetic ranges over more memory than the
+/// processor has entries for small ones (journal/notary-time.md).
 pub fn share() {
     one_heap(&[
         // The most that glibc accepts. No session has a larger block.
         (libc::M_MMAP_THRESHOLD, 32 << 20),
         (libc::M_TRIM_THRESHOLD, libc::c_int::MAX),
-        (libc::M_TOP_PAD, 4 << 20),
+        // Room that is never touched costs nothing, and the first page of each growth is a small one.
+        (libc::M_TOP_PAD, 32 << 20),
     ]);
+    let off: libc::c_ulong = 0;
+    // When it starts, mimalloc turns huge pages off for the whole process, and not only for its own blocks.
+    // SAFETY: it takes only integers, and changes no memory's content.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, off, off, off, off) };
+    HUGE_UNTIL.store(heap_end(), Ordering::Relaxed);
+}
+
+fn heap_end() -> usize {
+    // SAFETY: asked for no bytes, it only reads where the heap ends.
+    unsafe { libc::sbrk(0) }.addr()
+}
+
+/// Asks for huge pages in whatever the heap has grown by. If the kernel refuses, they stay small.
+fn follow_growth() {
+    if HUGE_UNTIL.load(Ordering::Relaxed) == 0 {
+        return;
+    }
+    let end = heap_end();
+    let start = HUGE_UNTIL.swap(end, Ordering::Relaxed).next_multiple_of(PAGE);
+    if start < end {
+        // SAFETY: this advice changes no memory's content, and fails for a range that isn't mapped.
+        unsafe { libc::madvise(ptr::without_provenance_mut(start), end - start, libc::MADV_HUGEPAGE) };
+    }
 }
 
 /// Gives all threads one glibc heap, which returns large blocks as they are freed. Call it before any thread starts.
@@ -48,6 +80,7 @@ pub fn set_crowded(crowded: bool) {
 pub fn trim() {
     // SAFETY: it takes only an integer, locks the heap, and touches no block that is in use.
     unsafe { libc::malloc_trim(0) };
+    follow_growth();
     mimalloc::collect(true);
 }
 
@@ -57,7 +90,35 @@ struct Split {
 
 impl Split {
     fn source(&self, size: usize) -> &'static dyn GlobalAlloc {
-        if size < LARGE && self.crowded.load(Ordering::Relaxed) { &MiMalloc } else { &System }
+        if size < LARGE && self.crowded.load(Ordering::Relaxed) { &MiMalloc } else { &Glibc }
+    }
+}
+
+/// The system's allocator, watched for growth.
+struct Glibc;
+
+// SAFETY: every call is passed on to a sound allocator.
+unsafe impl GlobalAlloc for Glibc {
+    // Inlined, this makes the global `alloc` larger than `alloc_zeroed`, and LLVM 22 then crashes.
+    #[inline(never)]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
+        let block = unsafe { System.alloc(layout) };
+        if layout.size() >= LARGE {
+            follow_growth();
+        }
+        block
+    }
+
+    #[inline(never)]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
+        unsafe { System.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller's promises are passed on.
+        unsafe { System.dealloc(block, layout) }
     }
 }
 

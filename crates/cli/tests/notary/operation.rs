@@ -342,3 +342,21 @@ async fn a_revoked_notary_exits_though_nobody_reads_its_standard_error() {
     let ended = tokio::time::timeout(PATIENCE, notary.wait()).await.expect("it never ended");
     assert_eq!(ended.unwrap().code(), Some(1));
 }
+
+/// Huge pages save a tenth of a notary's time, and one of its allocators turns them off when it starts.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_notarys_heap_may_have_huge_pages() {
+    let stage = Stage::new(1, &[]);
+    stage.client().prove(&stage.request(), &crate::rig::whole_body()).await.unwrap();
+    let read =
+        |file: &str| std::fs::read_to_string(format!("/proc/{}/{file}", stage.cluster.node(NOTARY).pid));
+    if std::path::Path::new("/sys/kernel/mm/transparent_hugepage").exists() {
+        assert!(read("status").unwrap().contains("THP_enabled:\t1"));
+        // Only root may read the mappings of a process that guards its memory.
+        if let Ok(mappings) = read("smaps") {
+            let heap = &mappings[mappings.rfind("[heap]").unwrap()..];
+            assert!(heap.lines().find(|line| line.starts_with("VmFlags")).unwrap().contains(" hg"));
+        }
+    }
+}
