@@ -49,9 +49,12 @@ The machine was a virtual Zen 4 at a load of 100 to 300. As first written, the n
 | Prefetching into the second-level cache, not the first | 9.2 | 5.3 | Yes |
 | Also the tables | 8.8 | 5.0 | Yes |
 | Also eight elements to a piece at a time, past the end | 8.5 | 4.5 | Yes |
-| Prefetching from inside the AES loop instead | 8.0 | | No: it ties the cipher to the code |
+| Prefetching from inside the AES loop instead | 8.0 | | Between calls of the cipher |
+| Stores that bypass the cache | 0.5 more | | No |
 | 16, 64 or 128 pieces in place of 32 | 8.4, 9.3, 9.7 | 6.0, 4.7, 3.9 | No |
-| Huge pages | 6.8 | 4.7 | No: 1% in a live notary |
+| Huge pages | 6.8 | 4.7 | Yes |
+
+The first prefetches followed each piece's end, and left gaps wherever a tree gave it more than the average. They now follow a fixed schedule, and most are made between calls of the cipher. In Rust, with cold caches and huge pages, a batch's keys then took 12.2 to 14.1 ns an OT, against 13.6 to 16.5 without that and 17.5 to 19.4 for the old code. The check's pass stayed at 5.8, with 6% more trees.
 
 **The trees' kernel** had eight registers in flight, and spilled twelve. With four it takes 0.87 ns a block in place of 1.02, where bare AES takes 0.76. Interleaving one batch's stores with the next one's rounds gave 0.89.
 

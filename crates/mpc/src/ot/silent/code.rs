@@ -11,7 +11,7 @@ use wide::u64x2;
 
 use super::LEAVES;
 use super::aligned::Aligned;
-use super::shuffle::{PIECE, PIECES, ROUTES, STRIDE, Turn};
+use super::shuffle::{LEAD, PIECE, PIECES, ROUTES, STRIDE, Turn};
 
 /// The length of the Reed-Muller code.
 const BLOCK: usize = 128;
@@ -86,30 +86,29 @@ impl<T: Element> Encoder<T> {
         Self { trees: [room::<T>(LEAVES), room::<T>(LEAVES)], absorbed: 0, pieces }
     }
 
-    /// Has `grow` overwrite the leaves of the next tree.
+    /// Has `grow` overwrite the leaves of the next tree. It may take steps of the [`Fetch`] while it computes.
     #[inline(never)]
-    pub fn absorb(&mut self, grow: impl FnOnce(&mut [Gf128])) {
+    pub fn absorb(&mut self, grow: impl FnOnce(&mut [Gf128], &mut Fetch<T>)) {
+        let tree = self.absorbed;
+        let mut fetch = Fetch { pieces: &mut self.pieces, tree, steps: 0 };
         let [last, next] = &mut self.trees;
-        grow(next);
+        grow(next, &mut fetch);
         let last: &[T; LEAVES] = cast_slice(last).first_chunk().expect("it has room for a tree");
         let next: &mut [T; LEAVES] = cast_slice_mut(next).first_chunk_mut().expect("it has room for a tree");
-        let tree = self.absorbed;
-        // Meanwhile, what the next tree will read and write comes from memory, a little at a time.
-        let ahead =
-            [ROUTES.order(tree + 1), ROUTES.places(tree + 1)].map(|places| places.as_chunks::<SHARE>().0);
-        let shares =
-            next.as_chunks_mut::<SHARE>().0.iter_mut().zip(ROUTES.order(tree).as_chunks::<SHARE>().0);
+        let orders = ROUTES.order(tree).as_chunks::<SHARE>().0;
+        let early = fetch.steps;
         let mut sum = T::zeroed();
-        for (number, ((leaves, order), piece)) in shares.zip(&mut self.pieces).enumerate() {
-            ahead.iter().for_each(|places| prefetch_far(&places[number]));
-            prefetch_room(piece, 2 * SHARE);
+        for (number, (leaves, order)) in next.as_chunks_mut::<SHARE>().0.iter_mut().zip(orders).enumerate() {
+            // The steps that are left are spread evenly.
+            if (fetch.steps - early) * PIECES <= number * (PIECES - early) {
+                fetch.step();
+            }
             for (leaf, from) in leaves.iter_mut().zip(order) {
                 sum ^= from.of(last);
                 *leaf ^= sum;
             }
         }
         for (piece, (len, strides)) in self.pieces.iter_mut().zip(ROUTES.segments(tree)) {
-            prefetch_room(piece, 2 * SHARE + SHARE / 2);
             let end = piece.len() + len;
             for places in strides {
                 piece.extend(places.iter().map(|place| place.of(next)));
@@ -145,11 +144,30 @@ impl<T: Element> Encoder<T> {
 /// How many of a tree's elements join each piece, on average.
 const SHARE: usize = LEAVES / PIECES;
 
-/// Fetches room for half a share of elements, this far past a piece's end.
-#[inline(always)]
-fn prefetch_room<T>(piece: &mut Vec<T>, distance: usize) {
-    if let Some(room) = piece.spare_capacity_mut().get(distance..distance + SHARE / 2) {
-        prefetch_far(room);
+/// Brings from memory what later trees will read and write. Memory gives a core only so many lines at a time, so
+/// the steps should be far apart.
+pub(super) struct Fetch<'a, T: Element> {
+    pieces: &'a mut [Secret<T>; PIECES],
+    tree: usize,
+    steps: usize,
+}
+
+impl<T: Element> Fetch<'_, T> {
+    /// Room is fetched this many shares ahead, since a piece may be that much fuller than the average.
+    const AHEAD: usize = 5;
+
+    /// Fetches one piece's share of room, and a share of the next tree's routes.
+    #[inline(always)]
+    pub fn step(&mut self) {
+        let Some(piece) = self.pieces.get_mut(self.steps) else { return };
+        let distance = ((self.tree + Self::AHEAD) * SHARE).wrapping_sub(LEAD * SHARE + piece.len());
+        if let Some(room) = piece.spare_capacity_mut().get(distance..).and_then(<[_]>::first_chunk::<SHARE>) {
+            prefetch_far(room);
+        }
+        for places in [ROUTES.order(self.tree + 1), ROUTES.places(self.tree + 1)] {
+            prefetch_far(&places.as_chunks::<SHARE>().0[self.steps]);
+        }
+        self.steps += 1;
     }
 }
 
@@ -251,7 +269,7 @@ mod tests {
     use blindnotary_crypto::Prg;
 
     use super::*;
-    use crate::ot::silent::shuffle::{LEAD, LENGTH, Shuffles};
+    use crate::ot::silent::shuffle::{LENGTH, Shuffles};
     use crate::ot::silent::{BATCH, TREES};
 
     /// A weaker map, on both sides, would fail no session. So this is the code whose bias was bounded,
@@ -262,7 +280,7 @@ mod tests {
         let noise = prg.blocks(TREES * LEAVES);
         let mut encoder = Encoder::<Block>::new();
         for noise in noise.chunks(LEAVES) {
-            encoder.absorb(|leaves| leaves.copy_from_slice(noise));
+            encoder.absorb(|leaves, _| leaves.copy_from_slice(noise));
         }
         let mut outputs = Vec::new();
         encoder.finish(BATCH, |run| outputs.extend_from_slice(run));

@@ -106,7 +106,9 @@ fn encode(
 
 /// Each tree is encoded as soon as it has grown, while it is in the nearest cache.
 fn absorb(mut grove: Grove<'_>, encoder: &mut Encoder<Block>) {
-    (0..GROUP).for_each(|tree| encoder.absorb(|leaves| grove.grow(tree, leaves)));
+    (0..GROUP).for_each(|tree| {
+        encoder.absorb(|leaves, fetch| grove.grow(tree, leaves, || (0..2).for_each(|_| fetch.step())))
+    });
 }
 
 /// A group's base MACs or keys, a row for each level.
@@ -265,7 +267,9 @@ impl Holder {
             *macs = Secret::new(Vec::with_capacity(BATCH));
             let feed = |group: usize, room: &mut [Gf128], encoder: &mut Encoder<Block>| {
                 check(group, room, &mut leaves);
-                leaves.chunks(LEAVES).for_each(|tree| encoder.absorb(|leaves| leaves.copy_from_slice(tree)));
+                leaves
+                    .chunks(LEAVES)
+                    .for_each(|tree| encoder.absorb(|leaves, _| leaves.copy_from_slice(tree)));
             };
             encode(batch, BATCH, feed, |run| macs.extend_from_slice(run));
         } else {
@@ -296,8 +300,9 @@ pub fn bits(base_bits: &[u8]) -> Secret<u8> {
         let mut encoder = Encoder::<u8>::new();
         for tree in 0..TREES {
             let planes = punctures[tree / GROUP..].iter().step_by(GROUPS);
-            encoder
-                .absorb(|noise| mark(cast_slice_mut(noise), planes.map(|punctures| punctures[tree % GROUP])));
+            encoder.absorb(|noise, _| {
+                mark(cast_slice_mut(noise), planes.map(|punctures| punctures[tree % GROUP]))
+            });
         }
         let mut done = 0;
         encoder.finish(BATCH, |planes| {

@@ -10,9 +10,11 @@ use zeroize::Zeroizing;
 
 use super::{DEPTH, GROUP, LEAVES};
 
-/// The levels that a group's trees grow side by side. Then one tree alone has enough nodes for the widest cipher,
+/// The levels that a group's trees grow side by side. Then one tree alone has enough nodes to keep the cipher busy,
 /// and grows on by itself within the nearest cache.
-const TOP: usize = 7;
+const TOP: usize = if cfg!(target_family = "wasm") { 7 } else { 5 };
+/// As many nodes as a sliced cipher takes.
+const ROWS_AT_ONCE: usize = 128 / GROUP;
 /// The blocks of working memory that a [`Grove`] borrows.
 pub(super) const ROOM: usize = GROUP << TOP;
 
@@ -77,8 +79,8 @@ impl<'a> Grove<'a> {
         self
     }
 
-    /// Overwrites `leaves` with those of one tree. Call it once for each.
-    pub fn grow(&mut self, tree: usize, leaves: &mut [Gf128]) {
+    /// Overwrites `leaves` with those of one tree. Call it once for each. `meanwhile` is called at even intervals.
+    pub fn grow(&mut self, tree: usize, leaves: &mut [Gf128], mut meanwhile: impl FnMut()) {
         for (leaf, row) in leaves.iter_mut().zip(&*self.nodes) {
             *leaf = row[tree];
         }
@@ -87,7 +89,10 @@ impl<'a> Grove<'a> {
         for level in TOP..DEPTH {
             let (lefts, rights) = rows[..(2 << level) / GROUP].split_at_mut((1 << level) / GROUP);
             let sum = &mut self.sums[level - 1][tree];
-            self.hash.branch(lefts, rights).into_iter().for_each(|part| *sum ^= part);
+            for (lefts, rights) in lefts.chunks_mut(ROWS_AT_ONCE).zip(rights.chunks_mut(ROWS_AT_ONCE)) {
+                meanwhile();
+                *sum = self.hash.branch(lefts, rights).into_iter().fold(*sum, |sum, part| sum ^ part);
+            }
             if let Some(punctures) = self.punctures {
                 let path = usize::from(punctures[tree]) % (1 << level);
                 let repair = std::array::from_fn(|column| sum.mask(column == path % GROUP));
@@ -104,7 +109,7 @@ impl<'a> Grove<'a> {
     /// Overwrites `leaves` with those of every tree, one tree after another.
     pub fn grow_all(&mut self, leaves: &mut [Gf128]) {
         for (tree, leaves) in leaves.chunks_mut(LEAVES).enumerate() {
-            self.grow(tree, leaves);
+            self.grow(tree, leaves, || ());
         }
     }
 
