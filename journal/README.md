@@ -19,6 +19,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Correlated OT: tree depth, the check, and base OTs](softspoken.md) | Current |
 | [Silent OT, and which code](silent-ot.md) | Current, but for the code |
 | [A silent-OT code with one long shuffle](one-shuffle.md) | Current |
+| [The notary's time in TLS 1.3: huge pages, transport and the roofline](notary-time.md) | Current |
 | [The OT extension: fewer than ten AES rounds a block, and more trees](ot-speed.md) | Current |
 | [Base OTs: a curve kernel of our own, and eight choices](base-ots.md) | Current |
 | [Keeping the uplink busy during the round trips](overlap.md) | Current |

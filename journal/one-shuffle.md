@@ -52,7 +52,7 @@ The machine was a virtual Zen 4 at a load of 100 to 300. As first written, the n
 | Prefetching from inside the AES loop instead | 8.0 | | Between calls of the cipher |
 | Stores that bypass the cache | 0.5 more | | No |
 | 16, 64 or 128 pieces in place of 32 | 8.4, 9.3, 9.7 | 6.0, 4.7, 3.9 | No |
-| Huge pages | 6.8 | 4.7 | Yes |
+| Huge pages | 6.8 | 4.7 | [Yes](notary-time.md#huge-pages) |
 
 The first prefetches followed each piece's end, and left gaps wherever a tree gave it more than the average. They now follow a fixed schedule, and most are made between calls of the cipher. In Rust, with cold caches and huge pages, a batch's keys then took 12.2 to 14.1 ns an OT, against 13.6 to 16.5 without that and 17.5 to 19.4 for the old code. The check's pass stayed at 5.8, with 6% more trees.
 
