@@ -16,6 +16,8 @@ const CAPACITY_STEP: usize = 16;
 /// Above this capacity, a session from cold on an unknown path has tower S-boxes. They then spare over 2 MB, for eight
 /// more round trips. That shortens the wait on slow links, where it is longest. See journal/tower-sbox.md.
 const TOWER_ABOVE: usize = 5120;
+/// Above this one, TLS 1.3 has two rounds of them. Its bytes then outlast its round trips on all but far or very fast paths.
+const SOME_TOWERS_ABOVE: usize = 3072;
 /// The first rounds of AES have few S-boxes, since the blocks share them, so those are always tables.
 const SHARED_ROUNDS: u8 = 2;
 /// What a notary holds for any session besides: a batch of committed bits, and buffers.
@@ -60,7 +62,11 @@ impl Plan {
     /// known, [`on`](Self::on) does better.
     pub fn cold(mode: Mode, request_len: usize) -> Result<Self, Error> {
         let plan = Self::new(mode, request_len)?;
-        let tower_rounds = if plan.request_capacity > TOWER_ABOVE { plan.most_tower_rounds() } else { 0 };
+        let tower_rounds = match plan.request_capacity {
+            capacity if capacity > TOWER_ABOVE => plan.most_tower_rounds(),
+            capacity if capacity > SOME_TOWERS_ABOVE && mode.suite.version() == Version::Tls13 => 2,
+            _ => 0,
+        };
         Ok(Self { tower_rounds, ..plan })
     }
 
