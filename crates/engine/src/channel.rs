@@ -5,7 +5,8 @@
 //! next parcels. So bulk fills the time that round trips leave idle, with no clock and no
 //! estimate of the link: on a slow link those bytes had to go anyway. Both parties run the same
 //! program, so the sender [delivers](Channel::deliver) the rest of a parcel at the very step
-//! where the receiver [collects](Channel::collect) it.
+//! where the receiver [collects](Channel::collect) it. On a far path the channel is [continuous](Channel::continuous)
+//! instead.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -42,9 +43,17 @@ impl Pace {
     }
 }
 
+/// How soon the other party needs a parcel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Urgency {
+    First,
+    Early,
+    Late,
+}
+
 struct Unsent {
     lane: u16,
-    is_early: bool,
+    urgency: Urgency,
     bytes: Vec<u8>,
     from: usize,
 }
@@ -57,6 +66,13 @@ impl Unsent {
             self.bytes.shrink_to_fit();
         }
     }
+}
+
+fn frame(lane: u16, payload: &[u8]) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(HEADROOM + size_of_val(&lane) + payload.len());
+    frame.extend(lane.to_be_bytes());
+    frame.extend_from_slice(payload);
+    frame
 }
 
 /// One party's end of the traffic.
@@ -78,6 +94,8 @@ pub struct Channel {
     pace: Pace,
     /// Bulk that this flight carries whatever the pace.
     granted: usize,
+    /// Whether every parcel leaves at once, and messages overtake it.
+    is_continuous: bool,
 }
 
 impl Channel {
@@ -96,6 +114,7 @@ impl Channel {
             spoke: false,
             pace,
             granted: 0,
+            is_continuous: false,
         }
     }
 
@@ -117,6 +136,12 @@ impl Channel {
         self.send_bulk(link, Pace::even(size)).await?;
         self.granted = size - self.flight;
         Ok(())
+    }
+
+    /// Hands the link every parcel as soon as a flight leaves, for messages to overtake. That keeps a far path's window
+    /// growing, but on a near one each message waits behind a full buffer.
+    pub fn continuous(self) -> Self {
+        Self { is_continuous: true, ..self }
     }
 
     /// Changes the sizes to which flights are topped up.
@@ -188,23 +213,23 @@ impl Channel {
 
     /// Queues bulk. The other party must [`expect`](Self::expect) parcels in the same order.
     pub fn post(&mut self, bytes: Vec<u8>) -> Outgoing {
-        self.queue(bytes, false)
+        self.queue(bytes, Urgency::Late)
     }
 
     /// Queues bulk that travels at the [early pace](Pace::early).
     pub fn post_early(&mut self, bytes: Vec<u8>) -> Outgoing {
-        self.queue(bytes, true)
+        self.queue(bytes, Urgency::Early)
     }
 
-    fn queue(&mut self, bytes: Vec<u8>, is_early: bool) -> Outgoing {
+    fn queue(&mut self, bytes: Vec<u8>, urgency: Urgency) -> Outgoing {
         let parcel = self.reserve();
-        self.unsent.push_back(Unsent { lane: parcel.0, is_early, bytes, from: 0 });
+        self.unsent.push_back(Unsent { lane: parcel.0, urgency, bytes, from: 0 });
         parcel
     }
 
     /// Queues bulk ahead of all other: for a parcel that the next one depends on.
     pub fn post_first(&mut self, bytes: Vec<u8>) -> Outgoing {
-        let parcel = self.post_early(bytes);
+        let parcel = self.queue(bytes, Urgency::First);
         self.unsent.rotate_right(1);
         parcel
     }
@@ -290,8 +315,17 @@ impl Channel {
 
     /// Sends from the first parcels until the flight has the size that `pace` gives the next one.
     async fn send_bulk(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
+        while let Some(parcel) = self.unsent.pop_front_if(|_| self.is_continuous) {
+            for payload in parcel.bytes.chunks(MAX_PAYLOAD) {
+                let frame = frame(parcel.lane, payload);
+                match parcel.urgency {
+                    Urgency::First => link.send(frame).await?,
+                    Urgency::Early | Urgency::Late => link.send_behind(frame).await?,
+                }
+            }
+        }
         while let Some(size) =
-            self.unsent.front().map(|next| if next.is_early { pace.early } else { pace.late })
+            self.unsent.front().map(|next| if next.urgency == Urgency::Late { pace.late } else { pace.early })
             && let Some(mut parcel) = self.unsent.pop_front_if(|_| self.flight < size)
         {
             let end = parcel.bytes.len().min(parcel.from.saturating_add(size - self.flight));
@@ -307,10 +341,7 @@ impl Channel {
 
     async fn transmit(&mut self, link: &mut impl Link, lane: u16, bytes: &[u8]) -> Result<(), Error> {
         for payload in bytes.chunks(MAX_PAYLOAD) {
-            let mut frame = Vec::with_capacity(HEADROOM + size_of_val(&lane) + payload.len());
-            frame.extend(lane.to_be_bytes());
-            frame.extend_from_slice(payload);
-            link.send(frame).await?;
+            link.send(frame(lane, payload)).await?;
         }
         self.flight += bytes.len();
         self.spoke |= !bytes.is_empty();

@@ -13,6 +13,11 @@ pub trait Link {
     /// Waits for the next frame.
     async fn recv(&mut self) -> Result<Vec<u8>, LinkError>;
 
+    /// Sends a frame that those of [`send`](Self::send) may overtake. Such frames keep their own order.
+    async fn send_behind(&mut self, frame: Vec<u8>) -> Result<(), LinkError> {
+        self.send(frame).await
+    }
+
     /// Says that the caller can do nothing until frames of this many more bytes have arrived, so the link
     /// needn't wake it sooner. It never claims more than an honest peer will send unasked.
     fn awaits(&mut self, _bytes: usize) {}

@@ -10,8 +10,6 @@ use crate::plan::Plan;
 
 /// What both parties compute for each round trip, with the other waiting.
 const TURNAROUND: Duration = Duration::from_millis(8);
-/// About what TCP sends in its first four round trips. A far session's trees would wait behind any more.
-const FAR_OPENING: usize = 256 << 10;
 
 /// The way from a notary to a borrower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,15 +81,12 @@ impl Plan {
     }
 
     /// The notary's pace up to AES, which spreads each leg's bytes evenly over the round trips that can carry them.
+    /// A chained session has none, and sends all the time.
     pub(crate) fn pace(self) -> Pace {
         let Flights { keys, cipher, .. } = self.flights();
         let each = |Leg { trips, bytes }| bytes / trips as usize;
         let evenly = each(Leg { trips: keys.trips + cipher.trips, bytes: keys.bytes + cipher.bytes });
         let late = each(cipher).min(evenly);
-        if self.is_chained() {
-            // A far path has room for more than an even share, but not before TCP's window has opened.
-            return Pace { early: each(Leg { trips: keys.trips - 1, ..keys }), late, brief: FAR_OPENING };
-        }
         // The set-up has three flights in the time of one round trip, while the borrower uploads.
         let early = each(Leg { trips: keys.trips + 2, ..keys }).max(evenly);
         Pace { early, late, brief: early * 2 / 3 }

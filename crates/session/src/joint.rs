@@ -30,9 +30,14 @@ pub(crate) fn demand(plan: Plan) -> Demand {
 /// A party's channel, with the most that it accepts in a session.
 pub(crate) fn channel(role: Role, plan: Plan) -> Channel {
     let bytes = plan.cost().traffic;
-    let upload = 6144 + 3 * plan.request_capacity();
+    let upload = Pace::even(6144 + 3 * plan.request_capacity());
     match role {
-        Role::Borrower => Channel::new(bytes * 3 / 2, Pace::even(upload)),
+        // A far path's uplink is in slow start too, so the borrower's trees can't wait for its challenge.
+        Role::Borrower if plan.is_chained() => {
+            Channel::new(bytes * 3 / 2, Pace { early: usize::MAX, ..upload })
+        }
+        Role::Borrower => Channel::new(bytes * 3 / 2, upload),
+        Role::Notary if plan.is_chained() => Channel::new(bytes / 6, Pace::default()).continuous(),
         Role::Notary => Channel::new(bytes / 6, plan.pace()),
     }
 }

@@ -118,6 +118,8 @@ struct State<S> {
 
     pump: Waker,
     outbox: VecDeque<Vec<u8>>,
+    /// Frames that enter the outbox one at a time, when it is empty.
+    behind: VecDeque<Vec<u8>>,
     /// How much of the outbox's first frame the stream has taken.
     written: usize,
     unflushed: bool,
@@ -180,6 +182,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
             self.unflushed = false;
             self.traffic.queued = 0;
             self.outbox.clear();
+            self.behind.clear();
         }
         Poll::Ready(())
     }
@@ -197,6 +200,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
             if self.written == frame.len() {
                 self.written = 0;
                 self.outbox.pop_front();
+                if self.outbox.is_empty() {
+                    self.outbox.extend(self.behind.pop_front());
+                }
             }
         }
         if self.unflushed {
@@ -324,6 +330,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             gathered: None,
             pump: Waker::noop().clone(),
             outbox: VecDeque::new(),
+            behind: VecDeque::new(),
             written: 0,
             unflushed: false,
             writable: true,
@@ -397,6 +404,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let mut state = lock(&self.state);
         let begun = usize::from(state.written > 0);
         state.outbox.truncate(begun);
+        state.behind.clear();
         state.traffic.queued = state.outbox.front().map_or(0, |frame| frame.len() - state.written) as u64;
         state.send(Frame::Message(Message::Abort(why)));
     }
@@ -458,6 +466,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link for Connection<S> {
         }
         lock(&self.state).send(Frame::Protocol(frame));
         Ok(())
+    }
+
+    async fn send_behind(&mut self, frame: Vec<u8>) -> Result<(), LinkError> {
+        if let mut state = lock(&self.state)
+            && !state.outbox.is_empty()
+            && (1..=MAX_FRAME).contains(&frame.len())
+        {
+            let bytes = Frame::Protocol(frame).encode();
+            state.traffic.queued += bytes.len() as u64;
+            state.behind.push_back(bytes);
+            return Ok(());
+        }
+        self.send(frame).await
     }
 
     async fn recv(&mut self) -> Result<Vec<u8>, LinkError> {

@@ -46,6 +46,25 @@ async fn both_sides_send_more_than_the_sockets_hold_before_either_reads() {
 }
 
 #[tokio::test]
+async fn a_frame_overtakes_those_sent_behind_and_they_keep_their_order() {
+    let (mut borrower, mut notary) = pair().await;
+    let frame = |i: usize| vec![i as u8; MAX_FRAME - i];
+    for i in 0..400 {
+        notary.send_behind(frame(i)).await.unwrap();
+    }
+    assert!(notary.send_behind(Vec::new()).await.is_err());
+    notary.send(vec![1]).await.unwrap();
+    let mut frames = Vec::new();
+    for _ in 0..=400 {
+        frames.push(borrower.recv().await.unwrap());
+    }
+    let message = frames.iter().position(|frame| frame.len() == 1).unwrap();
+    frames.remove(message);
+    assert!(message < 400 && frames.into_iter().eq((0..400).map(frame)));
+    assert_eq!(notary.traffic().queued, 0);
+}
+
+#[tokio::test]
 async fn a_notary_learns_what_was_read_and_believes_no_more_than_it_sent() {
     let (mut borrower, mut notary) = pair().await;
     for _ in 0..7 {

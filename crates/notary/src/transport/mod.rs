@@ -44,6 +44,10 @@ impl blindnotary_wire::Link for Line {
         self.0.send(frame).await
     }
 
+    async fn send_behind(&mut self, frame: Vec<u8>) -> Result<(), LinkError> {
+        self.0.send_behind(frame).await
+    }
+
     async fn recv(&mut self) -> Result<Vec<u8>, LinkError> {
         self.0.recv().await
     }

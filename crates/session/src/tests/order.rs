@@ -7,7 +7,7 @@ use blindnotary_tls::{Mode, Version};
 use super::cheaters::{failed_check, scheme};
 use super::harness::{Case, run};
 use super::honest::assert_correct;
-use super::modes::TLS13;
+use super::modes::{TLS13, chained};
 use super::rules::UNUSED_LANE;
 use crate::hmac::hash_of;
 
@@ -122,6 +122,38 @@ fn a_notary_that_keeps_back_its_commitment_to_the_powers_gets_no_seed() {
         let parcel = down.iter().position(|frame| is_bulk(frame) && frame.len() == 2 + len).unwrap();
         frames(mode, Some((Notary, parcel)));
         assert_eq!(counts(Borrower, [Kind::Seed, Kind::Opening]), [0; 2]);
+    }
+}
+
+/// Messages may overtake parcels, so the borrower must wait for each where it matters. The notary's parcels are its
+/// tables, its response and its challenge, each round's strings, its commitment to the powers, and the tests.
+#[test]
+fn a_notary_that_keeps_back_any_parcel_gets_nothing_that_rests_on_it() {
+    for (case, circuits) in
+        [(Case::default(), 3), (Case { mode: TLS13, ..Case::default() }, 5), (chained(), 3)]
+    {
+        SCRIPT.take();
+        let lane = |frame: &[u8]| u16::from_be_bytes([frame[0], frame[1]]);
+        let last = run(&case).ends[1].sent.iter().map(|frame| lane(frame)).max().unwrap();
+        let first_round = circuits + 3;
+        let powers = first_round + 10;
+        assert_eq!(last, powers + 1 + circuits + 10);
+        for kept_back in 1..=last {
+            let tamper = |role, _, frame: &mut Vec<u8>| {
+                if (role, lane(frame)) == (Notary, kept_back) {
+                    frame[..2].copy_from_slice(&UNUSED_LANE.to_be_bytes());
+                }
+            };
+            SCRIPT.take();
+            let outcome = run(&Case { tamper: &tamper, ..case });
+            let [seeds, rounds, comparisons] =
+                counts(Borrower, [Kind::Seed, Kind::Announcement, Kind::Delivered]);
+            assert!(outcome.borrower.is_none() && comparisons == 0, "parcel {kept_back}");
+            assert!(kept_back != powers || seeds == 0);
+            assert!(
+                !(first_round..powers).contains(&kept_back) || rounds == usize::from(kept_back - first_round)
+            );
+        }
     }
 }
 
