@@ -11,7 +11,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Which protocol splits the keys](protocol.md) | Current |
 | [Garbling: three halves in place of half-gates](garbling.md) | Current |
 | [Table S-boxes or garbled AES](table-sbox.md) | Current |
-| [The tower S-box](tower-sbox.md) | Current, for long requests from cold |
+| [The tower S-box](tower-sbox.md) | Current, and now [chosen by the round](fewer-round-trips.md) |
 | [Which way the borrower's check travels](linear-test.md) | Current |
 | [Which local hashes need a proof](local-hashes.md) | Current |
 | [Searching the key schedule's unproved hashes](substitutions.md) | Current |
@@ -42,6 +42,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What the fixes of 0.4.0 cost a plain proof](cost-of-the-fixes.md) | Current |
 | [What ending the leaks cost a borrower](cost-of-the-late-proof.md) | Current |
 | [The timeline of a cold proof](cold-timeline.md) | Current |
+| [Fewer round trips, and a plan for each path](fewer-round-trips.md) | Current |
+| [Labels as MACs, and a release that opens only keys](labels-as-macs.md) | Current |
 
 ## TLS
 

@@ -10,7 +10,7 @@ Test: `known_issue_saved_places_at_many_addresses_keep_their_own_tenant_out`.
 
 ## A notary that dies before its challenge costs a session
 
-From cold, the key exchange begins before the notary's challenge has come, and the count begins with it. Waiting for the challenge puts a flight back into every cold proof, whose time limits are already missed. Counting later needs a new argument that nothing sent by then can test a guess, and a mistake in that is a leak.
+From cold, the key exchange begins before the notary's challenge has come, and the count begins with it. It now also precedes the notary's response about its own trees, which widens that window by a round trip. Waiting for the challenge puts a flight back into every cold proof, whose time limits are already missed. Counting later needs a new argument that nothing sent by then can test a guess, and a mistake in that is a leak.
 
 Test: `known_issue_from_cold_a_notary_that_fails_at_its_challenge_costs_the_login_a_session`.
 
