@@ -4,8 +4,8 @@ import type { FlowStart } from "blindnotary/host";
 
 declare const HAS_THREADS: boolean;
 
-/** Each takes about 10 MiB, and more would gain little on a page. */
-const MOST_THREADS = 6;
+/** Each takes about 10 MiB, and with six a large page would take the tab past 350. */
+const MOST_THREADS = 4;
 
 /** The tab owns them all, since the flow's worker would wait for ever for a helper that has failed. */
 export class Workers {
