@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
-use blindnotary_client::{Request, Tokio};
+use blindnotary_client::{Request, Template, Tokio};
 use serde_json::json;
 
 use crate::rig::{Stage, whole_body};
@@ -74,6 +74,18 @@ fn a_template_that_names_its_banks_mode_spares_the_survey_and_outlives_that_mode
         prove(changed, Some(mode));
     }
     prove("", Some("TLS 1.3 with P-256 and AES-128-GCM"));
+
+    let parse = |more: serde_json::Value, version: u8| {
+        let mut request = json!({ "url": "https://bank.test/me", "tls": mode });
+        request.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+        let mut template = crate::template::showing_name(request);
+        template["version"] = version.into();
+        Template::parse(&template.to_string()).map(drop).map_err(|mistakes| mistakes.to_string())
+    };
+    assert_eq!(parse(json!({}), 4), Ok(()));
+    assert!(parse(json!({ "tls": "TLS 1.1" }), 4).unwrap_err().contains("expected one of"));
+    assert!(parse(json!({ "require_tls13": true }), 4).unwrap_err().contains("rules this mode out"));
+    assert!(parse(json!({ "json": { "name": "{name}" } }), 3).unwrap_err().contains("tls needs"));
 }
 
 /// As a server does whose certificate is on P-384.

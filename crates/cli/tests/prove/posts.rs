@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use blindnotary_client::{Error, Party, Request};
+use blindnotary_client::{Budget, Client, Error, Party, Request, Secrets};
 use serde_json::json;
 
 use crate::{
@@ -164,6 +164,24 @@ fn status_under_rate_limit(gap: Duration) -> serde_json::Value {
 #[test]
 fn a_post_passes_a_limit_of_one_request_a_second() {
     assert_eq!(status_under_rate_limit(Duration::from_secs(1)), 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_post_rests_after_its_notarys_check_and_is_not_sent_if_that_notary_then_leaves() {
+    for leaves in [false, true] {
+        let stage = Stage::new(1, &[]);
+        let (_, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+        let client = Client::on(puppet.clone(), &stage.config).unwrap().roots(stage.roots());
+        let request = stage.request().body("a=1").secrets(Secrets::Guessable);
+        let budget = Budget::default();
+        let mut show = puppet.show(stage.prove_with(&client, request.budget(budget.clone())));
+        show.until("the tag", |_| stage.metric("phase_seconds_count{phase=\"handshake\"}") > 0.0).await;
+        assert!(stage.bank.exchanges().is_empty());
+        puppet.change(|world| world.lines[0].cut = leaves);
+        let outcome = show.finish_after(if leaves { 0 } else { 1000 }).await;
+        assert_eq!(outcome.is_err(), leaves);
+        assert_eq!((stage.bank.exchanges().len(), budget.spent()), (usize::from(!leaves), u32::from(leaves)));
+    }
 }
 
 #[test]

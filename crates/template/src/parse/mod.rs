@@ -230,6 +230,8 @@ fn address(
 fn check_requests(template: &Template, mistakes: &mut Mistakes) {
     let problem = "version 3 links pages only by a field that names the customer in each";
     mistakes.unless(template.version < 3 || !template.link_by_login, "link_by_login", problem);
+    let names_mode = template.requests.iter().any(|request| request.tls.is_some());
+    mistakes.unless(template.version >= 4 || !names_mode, "requests", "tls needs a template of version 4");
     let pages = template.all_requests().count() * template.fetches();
     let problem =
         format_args!("they may fetch {pages} pages through all notaries, and the limit is {MAX_FETCHED}");

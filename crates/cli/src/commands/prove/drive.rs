@@ -1,0 +1,174 @@
+//! Running the client's call: its progress, its count of lost sessions, and the ways in which it can be stopped.
+
+use std::{
+    future::pending,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use blindnotary_client::{Budget, Budgets, Client, Effects, Error, Kind, Marks, Progress, Tokio};
+use futures::future::OptionFuture;
+use indicatif::ProgressBar;
+
+use super::{Args, Outlets};
+use crate::{
+    budget_file::BudgetFiles,
+    curl::Sources,
+    failure::{Failure, Party},
+    files, interrupt,
+    output::{Output, escape},
+};
+
+impl Args {
+    /// Runs `work` under the spinner and `--max-time`, and keeps the capture of a proof that fails.
+    pub(super) fn drive<T>(
+        &self,
+        sources: &Sources,
+        (output, aside): Outlets<'_>,
+        marks: &Marks,
+        repeatable: bool,
+        work: impl AsyncFnOnce(&Client<Tokio>, Option<Budget>) -> Result<T, Error>,
+    ) -> Result<T, Failure> {
+        // A request that can't be repeated must not be spent before a bad path is noticed.
+        let named = self
+            .config
+            .iter()
+            .chain(&self.template)
+            .chain(&self.server.cacert)
+            .chain(&self.server.intermediate)
+            .map(PathBuf::as_path);
+        files::check_outputs(
+            sources.paths().chain(named),
+            [&self.proof].into_iter().chain(&self.keep).chain(&self.budget),
+        )?;
+        let spinner = if self.silent { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
+        let reached = Arc::new(Reached::default());
+        let limit = self.max_time.filter(|limit| !limit.is_zero()).unwrap_or(Duration::MAX);
+        let keeper = aside.clone();
+        let client = (self.client()?.cancelled_after(limit))
+            .on_progress(observer(spinner.clone(), self.silent, reached.clone()))
+            .on_unfinished(move |sessions| keeper.update(sessions));
+        // For a process that must end at once.
+        let last_words = {
+            let (reached, aside, is_json) = (reached.clone(), aside.clone(), output.is_json());
+            move |failure: Failure| {
+                let failure = aside.rescue(failure.after(&reached.effects(repeatable)));
+                Output::new(is_json).fail(&failure);
+                failure.exit_code()
+            }
+        };
+        let words = last_words.clone();
+        let signal = (!repeatable).then(|| interrupt::catch(move || words(interrupted().into()))).transpose();
+        let signal = signal.map_err(|error| Failure::local("runtime", error))?;
+        let work = async |client: Client<Tokio>, budget| {
+            let winding_up = async {
+                let Some(Ok(())) = OptionFuture::from(signal).await else { return pending().await };
+                if reached.request.load(Ordering::Relaxed) {
+                    let note = "Saving the answer to a request that can't be sent again. Interrupt once more to lose it.";
+                    spinner.suspend(|| output.note(note));
+                }
+                client.wind_up().await;
+            };
+            tokio::select! {
+                biased;
+                outcome = work(&client, budget) => outcome,
+                () = winding_up => Err(reached.effects(repeatable).advise(interrupted())),
+            }
+        };
+
+        let run = async {
+            spinner.set_message("waiting for another run with this login, if there is one");
+            let files = match &self.budget {
+                Some(path) => BudgetFiles::named(path).await?,
+                None => BudgetFiles::in_state(marks, self.new_login).await?,
+            };
+            // Only ending the process keeps the session's next message from leaving uncounted.
+            let budget = files.into_budget(move |failure| std::process::exit(last_words(failure).into()));
+            Ok(match budget {
+                Some(budget) if self.budget.is_none() => {
+                    work(client.budgets(Budgets::only(budget)), None).await
+                }
+                own => work(client, own).await,
+            })
+        };
+
+        spinner.enable_steady_tick(Duration::from_millis(100));
+        // Sessions run on this thread, and the others only move bytes. One for each core is slow to start and to end.
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let outcome = crate::block_on_with(runtime.worker_threads(2), async {
+            tokio::time::timeout(limit, run).await.unwrap_or_else(|_| {
+                let mut effects = reached.effects(repeatable);
+                // The file has counted the session, and the next run goes by that.
+                effects.needs_new_login &= self.budget.is_none();
+                Err(timed_out(&spinner.message(), &effects))
+            })
+        });
+        spinner.finish_and_clear();
+        let (mut failure, error) = match outcome {
+            Ok(Ok(proved)) => return Ok(proved),
+            Ok(Err(error)) => (Failure::from(error.clone()), Some(error)),
+            Err(failure) => (failure, None),
+        };
+        let is_spent = error.as_ref().is_some_and(|error| error.cause() == Kind::LoginSpent);
+        if is_spent && self.budget.is_none() && !self.new_login {
+            failure.message += ". If you have logged in afresh, add --new-login";
+        }
+        let capture = aside.fullest(error.as_ref().and_then(Error::kept));
+        match capture.map(|capture| self.keep(&capture, output)) {
+            Some(Ok(())) if self.keep.is_some() => return Err(failure),
+            Some(Err(unkept)) => failure.message += &format!("; {}", unkept.message),
+            _ => {}
+        }
+        Err(aside.rescue(failure))
+    }
+}
+
+fn observer(spinner: ProgressBar, silent: bool, reached: Arc<Reached>) -> impl Fn(&Progress<'_>) + use<> {
+    move |progress| {
+        reached.server.fetch_or(matches!(progress, Progress::Handshake), Ordering::Relaxed);
+        reached.request.fetch_or(matches!(progress, Progress::Waiting), Ordering::Relaxed);
+        let text = escape(&progress.to_string());
+        match progress {
+            // These stay on the screen, and reach a log file too.
+            Progress::Retrying { .. } | Progress::Redirected { .. } | Progress::LeavingOut { .. }
+                if !silent =>
+            {
+                spinner.suspend(|| Output::new(false).note(text));
+            }
+            _ => spinner.set_message(text),
+        }
+    }
+}
+
+/// How far any of a proof's sessions has got.
+#[derive(Default)]
+struct Reached {
+    server: AtomicBool,
+    request: AtomicBool,
+}
+
+impl Reached {
+    /// What stopping now leaves. `repeatable` says whether all of the proof's requests are. A notary can hide a failed
+    /// guess by stalling until the caller gives up, so a session that has met the server counts as lost.
+    fn effects(&self, repeatable: bool) -> Effects {
+        let has_left = self.request.load(Ordering::Relaxed) && !repeatable;
+        Effects {
+            delivered: has_left.then(|| "request".to_owned()),
+            needs_new_login: self.server.load(Ordering::Relaxed),
+            ..Effects::default()
+        }
+    }
+}
+
+fn timed_out(step: &str, effects: &Effects) -> Failure {
+    let message = format!("--max-time passed at the step \"{step}\"");
+    effects.advise(Error::new(Kind::Timeout, Party::Local, message).transient()).into()
+}
+
+fn interrupted() -> Error {
+    Error::new("interrupted", Party::Local, "it was interrupted").transient()
+}
