@@ -447,8 +447,10 @@ async fn relays_that_are_all_down_after_a_post_are_awaited_for_a_minute() {
 #[tokio::test(flavor = "multi_thread")]
 async fn relays_that_are_all_down_before_a_post_fail_the_call_at_once() {
     let stage = Stage::new(1, &[]);
-    let (client, puppet) =
-        stage.puppet(stage.only_notary(), "handshake", |world| world.are_relays_down = true);
+    let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
+    // With the bank surveyed, only the session's own dial can fail the call.
+    puppet.show(stage.prove_with(&client, stage.request())).finish().await.unwrap();
+    puppet.change(|world| world.are_relays_down = true);
     let proving = stage.prove_with(&client, stage.request().body("a=1"));
     assert_eq!(puppet.show(proving).finish().await.map(drop).unwrap_err().party(), Party::Relay);
 }
