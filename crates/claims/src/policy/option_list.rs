@@ -76,8 +76,8 @@ macro_rules! with_verify_options {
             /// Take a disclosed text with accents, such as CSV, for whole by its Content-Length. Only for a bank that
             /// counts bytes there, and not characters.
             length_counts_bytes: bool = false, (long);
-            /// Accept a template that leaves part of a page unread: one that reads HTML, XML or CSV, has an {any} in
-            /// JSON, or is of version 1 or 2. That part may change what a field means, so the verdict has a caution.
+            /// Accept a template that leaves part of a page unread, as most before version 4 do.
+            /// That part may change what a field means, so the verdict has a caution.
             allow_open_template: bool = false, (long);
             /// Accept amendments that were signed with this public key, besides those of the template's own key.
             amend_keys: Vec<String> = [], (long = "amend-key", value_name = "KEY");
