@@ -37,4 +37,6 @@ A link that opens the app has the same weakness as one to a computer. But here b
 
 The first browser that shows the code spends it, so a victim has nothing left to pass on. That costs an honest borrower who applied in a private tab, or outside their default browser, a second login. Keeping the proof for them would give the fraudster a reason to ask for the address.
 
+A model that tested this got a loan approved by passing the code on before the victim's browser had sent it. That takes a person's time, and an app needs a second or two, so a code that is over 20 s old now goes to an officer. It also found that a second press in the browser ended the first link, and so lost a login.
+
 The fraudster's page doesn't change while a proof is held, so they don't learn that a bound was met. They can replace a held proof with their own, which only spoils their own application.

@@ -46,7 +46,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
-| A flood overfills a link that is slower than `bandwidth_mbit` says, so that sessions are slow and can be lost | Set it to what the link really sends | [More](../link-default.md) |
 | Among hundreds of tenants, those within their share wait in a flood too | Add notaries | [More](../many-tenants.md) |
 | A burst delays its tenant's later borrowers until it is served | Add notaries | [More](burst-delays-later-borrowers.md) |
 | A holder of many tickets, or of one without a `jti`, who saves up places and shows them from many addresses, keeps that tenant's other borrowers out | Give each borrower one ticket, with a `jti` | |

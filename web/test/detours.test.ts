@@ -68,3 +68,20 @@ test("a link and a code each last a quarter of an hour, and nothing but a proof 
   assert.equal((await browser.send(`${link}/ask`, "{}")).status, 403);
   assert.deepEqual([await comeBack(browser, code), heldProofs()], ["again", 0]);
 });
+
+test("a code that took time to come may have been passed on by hand, so an officer decides", async () => {
+  const browser = new Customer(site);
+  const code = await annsCode(await linkOf(browser));
+  site.nowMs += 21_000;
+  assert.equal(await comeBack(browser, code), "referred");
+});
+
+test("a second press keeps the link and its proof, and another name ends both", async () => {
+  const browser = new Customer(site);
+  const link = await linkOf(browser);
+  const code = await annsCode(link);
+  assert.deepEqual([await linkOf(browser), heldProofs()], [link, 1]);
+  await browser.open("Ann B. Archer");
+  assert.deepEqual([heldProofs(), await comeBack(browser, code)], [0, "again"]);
+  assert.equal((await browser.send(`${link}/ask`, "{}")).status, 403);
+});

@@ -2,6 +2,7 @@
 //
 // A fraudster could send the app's link to someone else. So a proof that comes by it decides nothing, and is only held.
 // The app gets a code for it, and takes that to the browser on its own phone. Only the browser that applied can use it.
+// That takes a moment, so a code that comes late may have been passed on by hand, and an officer decides.
 
 import { randomBytes } from "node:crypto";
 
@@ -23,6 +24,9 @@ export interface Detour {
   held?: { code: string; arrivedMs: number };
 }
 
+/** The time in which an app brings its code to the browser. */
+const PROMPT_MS = 20_000;
+const SWEEP_MS = 60_000;
 const ENDED = "This link no longer works. Get a new one where you applied.";
 
 function secret(): string {
@@ -31,26 +35,29 @@ function secret(): string {
 
 export function detourRoutes(site: Site, store: Store): Hono {
   const app = new Hono();
-  app.use("/detour/*", csrf({ origin: site.settings.origin }), async (_, next) => {
-    // A proof that nobody came back for may be a victim's.
-    const isOver = ({ detour }: Application) => detour?.held && detour.held.arrivedMs + STEP_MS <= store.now();
-    for (const application of store.all().filter(isOver)) store.setDetour(application, undefined);
-    await next();
-  });
+  app.use("/detour/*", csrf({ origin: site.settings.origin }));
 
-  function linkedBy(c: Context): Application | undefined {
-    const application = store.all().find(({ detour }) => detour && detour.token === c.req.param("token"));
-    return application && !application.isWithdrawn && !store.endOf(application) ? application : undefined;
+  const hasLapsed = ({ held }: Detour): boolean => !!held && held.arrivedMs + STEP_MS <= store.now();
+
+  /** A proof that nobody came back for may be a victim's. */
+  function sweep(): void {
+    for (const it of store.all()) if (it.detour && hasLapsed(it.detour)) store.setDetour(it, undefined);
   }
+  sweep();
+  setInterval(sweep, SWEEP_MS).unref();
 
-  function inTime(c: Context): Application | undefined {
-    return [linkedBy(c)].find((it) => it && store.now() < it.detour!.untilMs);
+  /** The open application that this link is of, if the link had not ended `graceMs` ago. */
+  function linkedBy(c: Context, graceMs = 0): Application | undefined {
+    const isLinked = (detour?: Detour) =>
+      detour && detour.token === c.req.param("token") && store.now() < detour.untilMs + graceMs;
+    return store.all().find((it) => isLinked(it.detour) && !it.isWithdrawn && !store.endOf(it));
   }
 
   app.post("/detour", small, async (c) => {
     const application = await openApplication(c, site, store);
-    const token = secret();
-    store.setDetour(application, { token, untilMs: store.now() + STEP_MS });
+    // A second press mustn't end a login that the first has begun.
+    const token = application.detour?.token ?? secret();
+    store.setDetour(application, { ...application.detour, token, untilMs: store.now() + STEP_MS });
     const { template, reference } = application;
     const page = `/detour/${token}`;
     return c.json({ signed: await site.askFor(template, reference), app: { scheme: site.settings.appScheme, page } });
@@ -58,20 +65,22 @@ export function detourRoutes(site: Site, store: Store): Hono {
 
   app.post("/detour/back", small, async (c) => {
     const { code } = await fieldsOf(c);
+    sweep();
     const application = store.all().find(({ detour }) => detour?.held && detour.held.code === code);
     if (!application) return c.json({ card: "again" });
     const [proof, arrived] = [store.heldProofOf(application), new Date(application.detour!.held!.arrivedMs)];
     const isApplicant = application.customer === customerOf(c, site);
+    if (isApplicant && store.now() > arrived.getTime() + PROMPT_MS) store.noteHandover(application);
     const taken = isApplicant ? await takeProof(site, store, application, proof, arrived.toISOString()) : undefined;
     // Another browser spends the code too, so that it is no use to pass its address on.
     store.setDetour(store.find(application.reference)!, undefined);
     return c.json({ card: !taken ? "other_browser" : "outcome" in taken ? taken.outcome : "again" });
   });
 
-  app.get("/detour/:token", (c) => c.html(detourPage(inTime(c)?.applicant), 200, { "Cache-Control": "no-store" }));
+  app.get("/detour/:token", (c) => c.html(detourPage(linkedBy(c)?.applicant), 200, { "Cache-Control": "no-store" }));
 
   app.post("/detour/:token/ask", async (c) => {
-    const application = inTime(c);
+    const application = linkedBy(c);
     if (!application) return c.text(ENDED, 403);
     const { reference, template } = application;
     return c.json({ reference, signed: await site.askFor(template, reference) });
@@ -79,13 +88,15 @@ export function detourRoutes(site: Site, store: Store): Hono {
 
   app.post("/detour/:token/proof", settles, large, async (c) => {
     const proof = new Uint8Array(await c.req.arrayBuffer());
-    const [asked, arrivedMs] = [linkedBy(c), store.now()];
+    const [asked, arrivedMs] = [linkedBy(c, STEP_MS), store.now()];
     const report = asked && (await verified(site, store, asked, proof, new Date(arrivedMs).toISOString()));
     if (report && "refusal" in report) return c.text(report.refusal, report.status);
-    const application = linkedBy(c);
-    if (!application) return c.text(ENDED, 403);
-    const held = { code: secret(), arrivedMs };
-    store.setDetour(application, { ...application.detour!, held }, proof);
+    const application = linkedBy(c, STEP_MS);
+    if (!application?.detour) return c.text(ENDED, 403);
+    const earlier = application.detour.held;
+    const isRepeat = earlier && Buffer.compare(store.heldProofOf(application), proof) === 0;
+    const held = isRepeat ? earlier : { code: secret(), arrivedMs };
+    if (!isRepeat) store.hold(application, { ...application.detour, held }, proof);
     return c.json({ page: `/#back=${held.code}` });
   });
 

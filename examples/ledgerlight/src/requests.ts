@@ -53,7 +53,8 @@ export async function openApplication(c: Context, site: Site, store: Store): Pro
   const customer = customerOf(c, site);
   if (isStanding(store.decisionOf(customer))) throw new HTTPException(409, { message: "You have applied already." });
   const application = store.open(customer, applicant.trim(), template);
-  // Or a computer could still finish the application that this one corrects.
-  for (const other of store.undecidedOf(customer)) if (other.handover && other !== application) store.withdraw(other);
+  // Or a computer or an app could still finish the application that this one corrects.
+  for (const other of store.undecidedOf(customer))
+    if ((other.handover || other.detour) && other !== application) store.withdraw(other);
   return application;
 }

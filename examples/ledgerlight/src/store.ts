@@ -200,7 +200,7 @@ export class Store {
 
   /** Ends the application, and its link. */
   withdraw(application: Application): void {
-    this.#save({ ...application, handover: undefined, isWithdrawn: true });
+    this.setDetour({ ...application, handover: undefined, isWithdrawn: true }, undefined);
   }
 
   setHandover(application: Application, handover: Handover): void {
@@ -208,13 +208,21 @@ export class Store {
     this.#save({ ...application, handover, wasHandedOver: application.wasHandedOver || handover.isConfirmed });
   }
 
-  /** Holds this `proof` in place of any earlier one. That one's code ends first, so that a crash can't pair them. */
-  setDetour(application: Application, detour: Detour | undefined, proof?: Uint8Array): void {
-    const file = `${application.reference}.held`;
-    this.#save({ ...application, detour: detour && { ...detour, held: undefined } });
-    if (!proof) return rmSync(join(this.folder, file), { force: true });
-    this.#replace(file, proof);
+  /** A proof is kept only as long as its code. */
+  setDetour(application: Application, detour: Detour | undefined): void {
     this.#save({ ...application, detour });
+    if (!detour?.held) rmSync(join(this.folder, `${application.reference}.held`), { force: true });
+  }
+
+  /** Holds this `proof` in place of any earlier one. That one's code ends first, so that a crash can't pair them. */
+  hold(application: Application, detour: Detour, proof: Uint8Array): void {
+    this.setDetour(application, { ...detour, held: undefined });
+    this.#replace(`${application.reference}.held`, proof);
+    this.setDetour(application, detour);
+  }
+
+  noteHandover(application: Application): void {
+    this.#save({ ...application, wasHandedOver: true });
   }
 
   heldProofOf({ reference }: Application): Uint8Array {

@@ -253,3 +253,22 @@ fn borrowers_of_all_speeds_keep_a_full_link_full() {
         assert!(goodput > 0.9 * link_mbit && wait < 15.0, "{goodput} of {link_mbit}, and {wait} s");
     }
 }
+
+#[test]
+fn a_dozen_slow_borrowers_do_not_pass_for_a_full_link() {
+    let world = World { link_mbit: 10_000.0, arrivals: 1.0, usual: HOME / 8.0, spread: Some(4.0), ..CALM };
+    assert!(simulate(300, |_| world).iter().all(|second| second.refused == 0.0));
+}
+
+#[test]
+fn seven_borrowers_who_download_nothing_leave_room_for_others() {
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: 1 << 30, ..ROOMY });
+    let slots = [(); 7].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+    for quarter in 1..=8 {
+        ledger.advance(Duration::from_millis(250 * quarter), Runnable::default());
+        for slot in slots {
+            ledger.progress(slot, Progress { produced: 4 * ACK_STEP, delivered: 0, transferring: true });
+        }
+    }
+    assert!(ledger.admit(owner("a", 2), cost(2048), USUAL).is_ok());
+}

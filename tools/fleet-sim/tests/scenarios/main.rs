@@ -45,6 +45,14 @@ fn a_lost_region_is_spread_over_the_others() {
     assert_eq!(report.of(|_| true).failed, 0.0, "{report}");
     // The next region fills until its queue costs as much as the longer way, which is 70 ms for each round trip.
     assert!(report.of(|visit| visit.region != 1).p99 < 3.0 + 22.0 * 0.07, "{report}");
+    assert!(report.of(|_| true).p99 < 7.0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "the other regions waited")]
+fn known_issue_a_lost_region_delays_its_neighbours_own_borrowers() {
+    let report = run(&format!("{THREE_REGIONS} --rate 39 --lose b --duration 120s"));
+    assert!(report.of(|visit| visit.region != 1).p99 < 3.5, "the other regions waited over 3.5 s\n{report}");
 }
 
 #[test]
@@ -66,6 +74,7 @@ const FULL_LINKS: &str = "--notaries 9 --distances a:b=0 --appends 20ms --link-m
 fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
     let report = run(&format!("{FULL_LINKS} --duration 200s"));
     assert!(report.goodput(20..35) > 0.9 * 44.4, "{report}");
+    assert!(report.of(|visit| visit.came_in(125..150)).p99 < 2.2, "{report}");
     assert!(report.of(|visit| visit.came_in(150..175)).p99 < 2.2, "{report}");
     assert!(report.of(|visit| visit.came_in(175..200)).p99 < 2.2, "{report}");
     let [flooding, small] = [0..1, 1..4].map(|tenants| report.of(|visit| tenants.contains(&visit.tenant)));

@@ -10,15 +10,15 @@ import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.Executors
 import org.json.JSONObject
 
+/** A process runs one flow at a time, so the next waits here while a cancelled one ends. */
+private val runs = Executors.newSingleThreadExecutor { Thread(it, "flows").apply { isDaemon = true } }
+
 /**
  * Runs flows in the native library, with the messages of the package's WebView (`FromProver` in src/messages.ts).
  * It needs nothing of Android. `resolve` is for tests.
  */
 class Provers(private val resolve: List<Resolve> = emptyList()) {
     private val open = ConcurrentHashMap<String, Prover>()
-
-    /** The library runs one flow at a time, so the next waits here while a cancelled one ends. */
-    private val runs = Executors.newSingleThreadExecutor { Thread(it, "flows").apply { isDaemon = true } }
 
     /** The id of a new prover, or null if the app has no library for this processor. */
     fun open(): String? {
@@ -72,7 +72,8 @@ class Provers(private val resolve: List<Resolve> = emptyList()) {
         override fun act(action: String) = say("""{"action":$action,"secret":"${UUID.randomUUID()}"}""")
 
         private fun start(start: JSONObject) {
-            if (isClosed) return
+            // If the start has failed, the events that follow it are no second start.
+            if (isClosed || !start.has("settings")) return
             val given = start.getJSONObject("settings")
             val texts = { name: String -> given.getJSONArray(name).run { List(length(), ::getString) } }
             val authority = given.opt("testAuthority") as? String
