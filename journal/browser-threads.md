@@ -14,15 +14,17 @@ Its rows after a login were spoilt. Their template named TLS 1.2, but the bank a
 
 The mended rows were then alternated with 0.5.0 on six cores of a machine at a load of 100 to 150, where threads gain least. The new build had four threads, a notary built for tests, and neither the last changes to the engine nor the polynomials' bits. Release 0.5.0 read the HTML by markup, and passed over the JSON's transactions.
 
-| From the login's end | 0.5.0 | Now | Ratio | Target |
+| | 0.5.0 | Now | Ratio | Target |
 |---|--:|--:|--:|--:|
-| 32 KB of JSON, s | 2.41, 1.46, 2.07 | 2.15, 1.61, 1.82 | 0.88, within the spread | 0.9 |
+| From the login's end: 32 KB of JSON, s | 2.41, 1.46, 2.07 | 2.15, 1.61, 1.82 | 0.88, within the spread | 0.9 |
 | 200 KB of HTML, s | 9.62, 9.21, 9.56 | 3.93, 3.86, 4.59 | **0.41** | 0.35 |
+| From cold in the extension, s | 5.69, 4.88 | 4.24, 4.52 | 0.83 | 0.75 |
+| The same, slowed four times, s | 27.5, 19.4 | 20.9, 20.0 | 0.87, within the spread | 0.65 |
 | The tab's process for HTML, MiB | 302–317 | 333–337 | | 350 |
 
 With six threads the JSON case took 341 MiB, so four is the most.
 
-The app's module had 2,943,762 bytes, with Zopfli's gzip, which is 4.8% smaller than zlib's on a sample. That was before the frozen readers left it.
+The app's module had 2,943,762 bytes, with Zopfli's gzip, which is 4.8% smaller than zlib's on a sample. Without the frozen readers it has 2,739,634, so [its target is missed](bugs/module-outgrew-its-target.md).
 
 ## The profile
 

@@ -14,5 +14,5 @@ test("an app carries the whole module", () =>
 
 test("known_issue_the_module_takes_over_two_and_a_half_megabytes", () => {
   const check = () => assert.ok(packed.length <= 2_500_000, `the module takes ${packed.length} bytes`);
-  assert.throws(check, /the module takes 2[5-9]\d{5} bytes/);
+  assert.throws(check, /the module takes 2[5-7]\d{5} bytes/);
 });
