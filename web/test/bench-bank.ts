@@ -35,7 +35,7 @@ function html(asOutline: boolean): string {
     `<h3>About ${word(n)}</h3><p class="blurb">Ask us today how ${word(n)} could help you to save.</p></div>\n`;
   const row = (n: number) =>
     `<tr class="entry"><td class="day">${or(`10/${10 + (n % 19)}/2026`, "{text}")}</td>` +
-    `<td class="memo"><a href="${or(`/tx/${word(n)}`, "{any}")}">${or(`Card payment ${n * 7919}`, "{text}")}</a></td>` +
+    `<td class="memo"><a href="${or(`/tx/${word(n)}`, "/tx/{text}")}">${or(`Card payment ${n * 7919}`, "{text}")}</a></td>` +
     `<td class="sum">${or(amount(n), "{like balance}")}</td></tr>\n`;
   const code = (n: number) =>
     times(100, (line) => `if (a${word(n + line)} < b) show('<p>' + ${word(n * line)} + '</p>');\n`);

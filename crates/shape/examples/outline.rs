@@ -22,7 +22,7 @@ const MENU: [&str; 2] = ["<nav class=\"menu\">", "</nav>"];
 const ROWS: [&str; 2] = ["<tr class=\"entry\"", "</tr>\n</tbody>"];
 
 const ROW: &str = r#"<tr class="entry" data-id="{tx}"><td class="day">{day}</td><td class="kind">{kind}</td>
-<td class="memo"><a href="{any}">{text}</a></td><td class="sum">{pay}</td><td class="sum">{like pay}</td></tr>"#;
+<td class="memo"><a href="/tx/{text}">{text}</a></td><td class="sum">{pay}</td><td class="sum">{like pay}</td></tr>"#;
 
 fn main() -> Result<(), Box<dyn Error>> {
     for path in std::env::args().skip(1) {
@@ -66,9 +66,8 @@ fn bank() -> String {
     };
     let row = |n: usize| {
         let (kind, sum) = if n.is_multiple_of(15) { ("SALARY", "$1,500.25") } else { ("CARD", "-$9.50") };
-        let values =
-            [format!("t{n}"), format!("10/{}/2026", 1 + n % 28), kind.into(), word(n), word(n), sum.into()];
-        let holes = ["{tx}", "{day}", "{kind}", "{any}", "{text}", "{pay}"];
+        let values = [format!("t{n}"), format!("10/{}/2026", 1 + n % 28), kind.into(), word(n), sum.into()];
+        let holes = ["{tx}", "{day}", "{kind}", "{text}", "{pay}"];
         let row =
             holes.iter().zip(values).fold(ROW.to_owned(), |row, (hole, value)| row.replace(hole, &value));
         row.replace("{like pay}", "$12,345.67") + "\n"

@@ -94,6 +94,8 @@ pub(super) fn of_edit(placed: &Placed) -> Change {
         (true, true) => String::new(),
     };
     let row = match (edit.in_taken_row, placed.is_in_counted_row) {
+        (true, _) if placed.is_between_rows => ", between any rows, and the rows after it count",
+        (false, _) if placed.is_between_rows => ", between any rows, and no row after it counts",
         (true, _) => ", in a row that counts",
         (false, true) => ", in a row that doesn't count",
         (false, false) => "",
@@ -101,7 +103,11 @@ pub(super) fn of_edit(placed: &Placed) -> Change {
     let new = edit.change.markup();
     let cautions = [
         (
-            edit.in_taken_row,
+            placed.heads_counted_rows || edit.in_taken_row && placed.is_between_rows,
+            "Rows that count follow it, so it may change what they mean.",
+        ),
+        (
+            edit.in_taken_row && !placed.is_between_rows,
             "The row that has this gave the proof a value, so it may change what that means.",
         ),
         (new.contains(amendment::DIGITS), "Each {digits} may be any number, so assume the worst."),

@@ -80,6 +80,7 @@ impl Shape {
         };
         self.furthest_fault(place, &matched)
             .or_else(|| self.unread_row(place, pages, &matched))
+            .or_else(|| matched.iter().find_map(|page| page.unread.clone()))
             .unwrap_or(unmet)
     }
 

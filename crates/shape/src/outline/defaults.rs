@@ -13,20 +13,24 @@ use super::tree::{Hole, Piece, Role};
 /// A tag `is_near_field` in a row, and around a row or a field.
 pub fn is_unshown(attribute: &Attribute, tag: &Tag, bytes: &[u8], is_near_field: bool) -> bool {
     let is_hidden = || tag.value(bytes, "type").is_some_and(|it| it.eq_ignore_ascii_case(b"hidden"));
+    let may_tell_kind = match (attribute.name.as_str(), tag.name.as_str()) {
+        ("action" | "for" | "form" | "formaction" | "id" | "name", _) | ("href", "a" | "area") => true,
+        ("value", "input") => is_hidden(),
+        (name, _) => {
+            name.starts_with("data-")
+                || name.strip_prefix("on").is_some_and(|it| it.bytes().all(|it| it.is_ascii_lowercase()))
+        }
+    };
     let is_unshown = match (attribute.name.as_str(), tag.name.as_str()) {
-        // These may tell the kind of an account.
-        (name, _) if name == "id" || name.starts_with("data-") => !is_near_field,
-        (
-            "action" | "for" | "form" | "formaction" | "integrity" | "name" | "nonce" | "tabindex" | "target",
-            _,
-        )
-        | ("href", "a" | "area" | "base" | "link")
+        // As in `/loans/7`, these may be all that tells the kind of an account.
+        _ if may_tell_kind => !is_near_field,
+        ("integrity" | "nonce" | "tabindex" | "target", _)
+        | ("href", "base" | "link")
         | ("src", "script")
         | ("d", "path")
         | ("points", "polygon" | "polyline") => true,
-        ("value", "input") => is_hidden(),
         ("content", "meta") => tag.value(bytes, "http-equiv").is_none(),
-        (name, _) => name.strip_prefix("on").is_some_and(|it| it.bytes().all(|it| it.is_ascii_lowercase())),
+        _ => false,
     };
     is_unshown && attribute.quote.is_some()
 }

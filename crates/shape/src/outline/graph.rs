@@ -218,11 +218,29 @@ impl<'a> Builder<'a> {
                 self.branch(kind, last, last, row(Mode::Untaken));
             }
         }
-        self.additions(between, first, first, outer);
-        if takes_one {
-            self.additions(between, last, last, outer);
-        }
         self.positions[first].place = Some(between);
+        // An addition may be a subheading, so no row is taken after it unless its edit says so.
+        let barred = Stance { mode: Mode::Untaken, ..outer };
+        let edits = self.edits_at(between, barred);
+        let bars_rows = !takes_all && edits.iter().any(|it| it.bars.is_some() && it.placed.is_between_rows);
+        self.additions(between, first, first, if bars_rows && !may_take { barred } else { outer });
+        if takes_one {
+            self.additions(between, last, last, if bars_rows { barred } else { outer });
+        } else if bars_rows && may_take {
+            let [closed, end] = [(); 2].map(|()| self.position());
+            self.additions(between, first, closed, barred);
+            self.additions(between, closed, closed, barred);
+            for kind in kinds {
+                self.branch(
+                    kind,
+                    closed,
+                    closed,
+                    Stance { list, starts_row: Some(kind.holds.counts), ..barred },
+                );
+            }
+            [first, closed].into_iter().for_each(|from| self.way(from, end, None, outer, None));
+            return end;
+        }
         last
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 
+use super::edit::Applied;
 use super::graph::{Graph, Mode, Taking};
 use super::items::Items;
 use super::search::{self, Move};
@@ -90,7 +91,14 @@ impl Outline {
         let items = Items::of(shape, page, &root);
         let mut reading = Reading::default();
         let path = search::cheapest(self, &graph, &items, |_| Vec::new(), |miss| miss.item)?;
+        // The edits between rows that a later row would need, each with the position at which its list's rows start.
+        let mut passed: Vec<(usize, &Applied)> = Vec::new();
+        let wider = |edit: &Applied| Edit { in_taken_row: true, ..edit.placed.edit.clone() }.name();
         for (point, Move::<Infallible>::Way(way)) in path {
+            // The last way from there leaves the list.
+            if graph.positions[point.position].ways.last().is_some_and(|it| std::ptr::eq(it, way)) {
+                passed.retain(|it| it.0 != point.position);
+            }
             if let Some((token, (span, _))) =
                 way.token.and_then(|it| Some((it, items.span_for(it, point.item)?)))
             {
@@ -102,7 +110,11 @@ impl Outline {
                         first_tag: span.clone(),
                         may_be_taken,
                         is_notice: !may_be_taken,
-                        needs: BTreeSet::new(),
+                        needs: passed
+                            .iter()
+                            .filter(|it| it.1.bars == Some(list))
+                            .map(|it| wider(it.1))
+                            .collect(),
                     });
                 }
                 reading.told.extend(token.told.as_ref().map(|_| (token.offset, token)));
@@ -121,10 +133,15 @@ impl Outline {
                     }
                 }
             }
-            if let Some((edit, row)) = way.bars.and_then(|edit| Some((edit, reading.open_row(edit.bars)?))) {
-                reading.rows[row]
-                    .needs
-                    .insert(Edit { in_taken_row: true, ..edit.placed.edit.clone() }.name());
+            match way.bars {
+                Some(edit)
+                    if edit.placed.is_between_rows && passed.iter().any(|it| std::ptr::eq(it.1, edit)) => {}
+                Some(edit) if edit.placed.is_between_rows => passed.push((point.position, edit)),
+                Some(edit) => reading
+                    .open_row(edit.bars)
+                    .into_iter()
+                    .for_each(|row| _ = reading.rows[row].needs.insert(wider(edit))),
+                None => {}
             }
         }
         Ok(reading)
@@ -147,6 +164,9 @@ impl Outline {
             self.with(&mut shape.clone(), &edits).map_err(|it| Unmet::at(&it.place, Fault::Differs))?;
         let mut matched = edited.matched(shape, page, &edited.reading(shape, page)?)?;
         matched.new_names.extend(edits.iter().map(Edit::name));
+        let mut placed = edited.edits.iter().map(|it| &it.placed);
+        let lost = placed.find(|it| it.is_between_rows && it.words.contains("{digits}"));
+        matched.unread = lost.map(|it| Unmet::at(&it.line, Fault::Unread));
         Ok(matched)
     }
 

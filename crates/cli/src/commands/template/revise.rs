@@ -8,10 +8,7 @@ use std::{
 use blindnotary_draft::fold_change;
 use blindnotary_proof::{
     Amendment, Standing, describe_change,
-    template::{
-        amendment::example_of,
-        shape::{NewName, outline::Answer},
-    },
+    template::shape::{NewName, Shape, outline::Answer},
 };
 use blindnotary_trust::PublicKey;
 use serde_json::{Value, json};
@@ -64,10 +61,11 @@ pub fn run(mut args: Args, output: &Output) -> Result<(), Failure> {
         output.note(draw(&change));
         let answer = match change.standing {
             Standing::NeedsProbe => Some(Answer::Harmless),
-            _ => question(name, is_pattern, output)?,
+            // A slot would take more than the pattern's words allow.
+            _ if is_pattern => None,
+            _ => question(name, is_barred(shape, name), output)?,
         };
-        let edit = if is_pattern { example_of(name).edit() } else { name.edit() };
-        match (answer, edit) {
+        match (answer, name.edit()) {
             (Some(answer), Some(edit)) => _ = edits.entry(edit.request).or_default().insert(edit, answer),
             (Some(_), None) if fold_change(&mut file, name) => {}
             _ => left.push(change.id),
@@ -90,18 +88,19 @@ pub fn run(mut args: Args, output: &Output) -> Result<(), Failure> {
     output.result(&json!({ "wrote": args.revised, "left_out": left }), text)
 }
 
+/// Whether `name` is an edit that was accepted only for a row that doesn't count.
+fn is_barred(shape: &Shape, name: &NewName) -> bool {
+    let edited = shape.ignoring(&[name.clone()].into());
+    edited.is_ok_and(|it| it.edits().any(|it| it.is_in_counted_row && !it.edit.in_taken_row))
+}
+
 /// Every borrower gets the new template, so no text goes in unless the author says that it is the bank's.
-fn question(name: &NewName, is_pattern: bool, output: &Output) -> Result<Option<Answer>, Failure> {
+fn question(name: &NewName, is_barred: bool, output: &Output) -> Result<Option<Answer>, Failure> {
     let is_edit = name.edit().is_some();
     let choices = [
-        (!is_pattern, "b", "the bank's own, and I have seen it on a real page", Answer::Harmless),
-        (is_edit, "p", "personal, so let any text stand there", Answer::Personal),
-        (
-            is_edit && !is_pattern,
-            "r",
-            "the bank's own, and a row that has it doesn't count",
-            Answer::Uncounted,
-        ),
+        (!is_barred, "b", "the bank's own, and I have seen it on a real page", Answer::Harmless),
+        (is_edit && !is_barred, "p", "personal, so let any text stand there", Answer::Personal),
+        (is_edit, "r", "the bank's own, and a row that has it doesn't count", Answer::Uncounted),
     ];
     let choices = Vec::from_iter(choices.into_iter().filter(|it| it.0));
     let listed =

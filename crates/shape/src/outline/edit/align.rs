@@ -21,6 +21,9 @@ const COST: usize = 40;
 /// What it costs besides to add an element that may be a row with fields, which are then lost to the proof.
 const ROW_COST: usize = 8 * COST;
 
+/// What it costs besides to omit a list with fields.
+const LIST_COST: usize = 16 * ROW_COST;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Repair {
     Add,
@@ -102,7 +105,9 @@ impl<'a> Aligner<'a> {
         let (mut repairs, position) = (Vec::new(), &self.graph.positions[point.position]);
         let Some((_, spot)) = self.spot(point) else { return repairs };
         if let (Ok([node]), Some(after)) = (spot.omitted(1), position.after) {
-            repairs.push((Repair::Omit, COST + node.span.len(), Point { position: after, ..point }));
+            // Otherwise a whole table could be dropped and added again, which shows its rows and proves none.
+            let more = if node.holds.counts { LIST_COST } else { 0 };
+            repairs.push((Repair::Omit, COST + more + node.span.len(), Point { position: after, ..point }));
         }
         let index = self.items.next(point.item);
         let item = self.items.all.get(index).filter(|item| item.depth == spot.sequence.around.depth);
@@ -111,14 +116,23 @@ impl<'a> Aligner<'a> {
             let is_like_row = |name: &str| self.row_starts.contains(&(name, &spot.sequence.around.ancestors));
             let len = match cut {
                 Cut::Element(Element { inside: Inside::Code(_), .. }) => COST,
-                Cut::Element(it) if is_like_row(&it.start.name) => ROW_COST + cut.span().len(),
+                Cut::Element(it) if is_like_row(&it.start.name) => {
+                    ROW_COST + cut.span().len() + usize::from(!spot.is_between_rows)
+                }
                 _ => cut.span().len(),
             };
             repairs.push((Repair::Add, COST + len, Point { item: item.after, ..point }));
         }
         if self.kept(spot, cut).is_some() || self.marks(spot, cut).is_some() {
             let to = Point { position: position.ways[0].to, item: index + 1 };
-            repairs.push((Repair::Swap, COST + item.span.len(), to));
+            // An account is no total with another name, and a new section is rather one that doesn't count.
+            let around = &spot.sequence.around;
+            let is_in = |(name, outer): &(&str, &str)| {
+                around.ancestors.strip_prefix(outer).is_some_and(|it| it.split(' ').next() == Some(name))
+            };
+            let loses_row = !around.is_in_row && self.row_starts.iter().any(is_in);
+            let more = usize::from(loses_row) * ROW_COST + usize::from(spot.heads_counted_rows()) * COST / 2;
+            repairs.push((Repair::Swap, COST + more + item.span.len(), to));
         }
         repairs
     }

@@ -33,7 +33,16 @@ impl Shape {
         let outline = shape.outlines().find(|it| it.0 == request);
         let (_, outline) =
             outline.ok_or_else(|| ShapeError::new("/requests", "this request has no outline"))?;
-        let edits = Vec::from_iter(outline.edits.iter().map(|it| (it, answers[&it.placed.edit])));
+        let mut edits = Vec::from_iter(outline.edits.iter().map(|it| (it, answers[&it.placed.edit])));
+        // What was accepted only for rows that don't count must not let them count.
+        for (edit, answer) in edits.iter_mut().filter(|it| it.0.bars.is_some() && it.0.row.is_some()) {
+            if std::mem::replace(answer, Answer::Uncounted) == Answer::Personal {
+                return Err(ShapeError::new(
+                    &edit.placed.line,
+                    "a slot can't tell a row that doesn't count from one that does",
+                ));
+            }
+        }
         if let Some((edit, _)) =
             edits.iter().find(|(it, answer)| *answer == Answer::Uncounted && it.row.is_none())
         {
@@ -143,7 +152,17 @@ impl<'a> Folder<'a> {
         let Form::Rows { kinds, between, .. } = &node.form else {
             return node.sequences().for_each(|it| self.sequence(it));
         };
+        let barring = Vec::from_iter(self.edits.iter().copied().filter(|it| {
+            it.0.place == between.end_place && it.0.bars.is_some() && it.0.placed.is_between_rows
+        }));
+        let headings = Vec::from_iter(
+            Folder { edits: &barring, out: String::new(), ..*self }
+                .additions(between.end_place)
+                .into_iter()
+                .map(|it| it.0),
+        );
         let mut more = Vec::from_iter(self.additions(between.end_place).into_iter().map(|it| it.0));
+        more.retain(|it| !headings.contains(it));
         for kind in kinds {
             self.sequence(kind);
             let is_own = |(edit, answer): &&(&Applied, Answer)| {
@@ -151,10 +170,18 @@ impl<'a> Folder<'a> {
             };
             more.extend(self.edits.iter().filter(is_own).map(|(edit, _)| self.uncounted(kind, edit)));
         }
-        for kind in more {
+        for kind in &more {
             self.copy_to(between.end_offset);
             self.insert(OR);
             self.insert(&format!(" {}", kind.trim_ascii()));
+        }
+        // No row counts after such an addition, so those rows are a list of their own.
+        if let Some((edit, _)) = barring.first() {
+            let later =
+                kinds.iter().map(|kind| self.uncounted(kind, edit)).chain(more).chain(headings.clone());
+            let later = Vec::from_iter(later).join(OR);
+            self.copy_to(node.span.end);
+            self.out += &format!("{{maybe}}{{either}}{}{END}{{rows}}{later}{END}{END}", headings.join(OR));
         }
     }
 
@@ -168,9 +195,11 @@ impl<'a> Folder<'a> {
             let slot = if is_text { "{text}".to_owned() } else { format!("{{like {}}}", field.name) };
             text = text.replace(&format!("{{{}}}", field.name), &slot);
         }
-        let mut pieces = text.split("{rows ");
-        let first = pieces.next().unwrap_or_default().to_owned();
-        pieces.fold(first, |text, piece| text + "{rows}" + piece.split_once('}').map_or("", |it| it.1))
+        // Only a named list's rows can have words that keep them from being taken.
+        if edit.placed.is_between_rows {
+            text = without_argument(&text, "{text but ", "{text}");
+        }
+        without_argument(&text, "{rows ", "{rows}")
     }
 
     /// Writes the text or the start tags of `node`, if an edit swaps them.
@@ -206,6 +235,13 @@ impl<'a> Folder<'a> {
             self.out += &if is_choice { format!("{{either}}{}{END}", all.join(OR)) } else { all.join(ALSO) };
         }
     }
+}
+
+/// `text` with `plain` for each hole that starts with `start`.
+fn without_argument(text: &str, start: &str, plain: &str) -> String {
+    let mut pieces = text.split(start);
+    let first = pieces.next().unwrap_or_default().to_owned();
+    pieces.fold(first, |text, piece| text + plain + piece.split_once('}').map_or("", |it| it.1))
 }
 
 /// The `markup` of `added`, with a slot for each text and for each attribute that may be a customer's.

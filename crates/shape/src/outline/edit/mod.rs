@@ -38,7 +38,7 @@ pub struct Edit {
     pub place: u32,
     /// What the pages may have there.
     pub change: Change,
-    /// Whether a row that is taken may have it. That is false outside rows with fields.
+    /// Whether a row that is taken may have it. That is false outside rows with fields. Between rows, whether one may follow it.
     pub in_taken_row: bool,
 }
 
@@ -73,6 +73,10 @@ pub struct Placed {
     pub after: String,
     /// Whether it is in a kind of row that has fields.
     pub is_in_counted_row: bool,
+    /// Whether it may stand between any two rows of a named list. No later row can then be taken, unless it says so.
+    pub is_between_rows: bool,
+    /// Whether the next list in the outline has fields, so that it may be the heading of rows that count.
+    pub heads_counted_rows: bool,
     /// Whether an amendment may cover it. Beside a list of all, it could otherwise be the largest debt.
     pub is_amendable: bool,
 }
@@ -211,8 +215,10 @@ impl Outline {
             line: self.line(spot.offset()),
             old: old.to_owned(),
             words: Vec::from_iter(texts).join(" "),
-            is_in_counted_row: spot.counted_row.is_some(),
-            is_amendable: !(takes_all && (may_hide_row || spot.is_in_unread_row)),
+            is_in_counted_row: spot.counted_kind.is_some(),
+            is_between_rows: spot.is_before_own_rows(),
+            heads_counted_rows: spot.heads_counted_rows() && !spot.is_between_rows,
+            is_amendable: !(takes_all && (may_hide_row || spot.is_in_unread_row || spot.heads_unread_rows())),
         };
         Ok(Applied {
             place: edit.place,

@@ -7,7 +7,7 @@ use crate::outline::tree::{Form, Hole, Node, Reads, Sequence, Token};
 pub struct Spot<'a> {
     pub sequence: &'a Sequence,
     index: usize,
-    /// If its innermost row of a named list has fields, that list's index.
+    /// If its innermost row of a named list has fields, that list's index. Otherwise, between a named list's rows, that one's.
     pub counted_row: Option<usize>,
     /// The last place of that kind of row.
     pub counted_kind: Option<u32>,
@@ -17,6 +17,8 @@ pub struct Spot<'a> {
     starts_row: bool,
     /// Whether it is between rows, where an addition is a further kind of row.
     pub is_between_rows: bool,
+    /// The list that it is between the rows of, or else the next whose rows vary. An edit here may be their heading.
+    pub next_rows: Option<&'a Node>,
 }
 
 /// All places of an outline, by their numbers.
@@ -32,8 +34,17 @@ pub fn all(root: &Sequence) -> Vec<Spot<'_>> {
             is_in_unread_row: false,
             starts_row: false,
             is_between_rows: false,
+            next_rows: None,
         },
     );
+    let mut lists = root.descendants();
+    lists.retain(|it| matches!(it.form, Form::Rows { .. }) && (it.holds.has_slot || it.holds.counts));
+    for spot in spots.iter_mut().filter(|it| !it.is_between_rows) {
+        let next = lists.get(lists.partition_point(|it| it.span.start < spot.offset())).copied();
+        // What follows a row's end is another row, and not the next list.
+        let is_in_own_row = spot.counted_row.is_some() || spot.is_in_unread_row;
+        spot.next_rows = next.filter(|_| !is_in_own_row);
+    }
     spots
 }
 
@@ -48,8 +59,9 @@ fn add<'a>(spots: &mut Vec<Spot<'a>>, first: Spot<'a>) {
             add(
                 spots,
                 match &node.form {
-                    Form::Rows { between, .. } if std::ptr::eq(between, sequence) => {
-                        Spot { is_between_rows: true, ..spot }
+                    Form::Rows { list, between, .. } if std::ptr::eq(between, sequence) => {
+                        let counted_row = spot.counted_row.or(*list);
+                        Spot { is_between_rows: true, counted_row, next_rows: Some(node), ..spot }
                     }
                     Form::Rows { list: list @ Some(_), .. } => {
                         let counted_row = list.filter(|_| sequence.holds.counts);
@@ -84,6 +96,22 @@ impl<'a> Spot<'a> {
     pub fn row_start(&self) -> Option<(&'a str, &'a str)> {
         let first = self.node()?.token().filter(|_| self.starts_row && self.counted_row.is_some())?;
         Some((&first.name, &self.sequence.around.ancestors))
+    }
+
+    /// Whether it is between the rows of a named list, and in no row that counts.
+    pub fn is_before_own_rows(&self) -> bool {
+        self.counted_row.is_some() && self.counted_kind.is_none()
+    }
+
+    /// Whether the rows that it may be the heading of have fields.
+    pub fn heads_counted_rows(&self) -> bool {
+        self.next_rows.is_some_and(|it| it.holds.counts)
+    }
+
+    /// Whether some of those rows have slots and no fields, so that a proof tells nothing of them.
+    pub fn heads_unread_rows(&self) -> bool {
+        let mut kinds = self.next_rows.into_iter().flat_map(|it| it.sequences());
+        kinds.any(|kind| kind.holds.has_slot && !kind.holds.counts)
     }
 
     pub fn may_add(&self) -> Allowed<()> {

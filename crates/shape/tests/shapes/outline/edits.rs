@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_shape::outline::{Change, Edit, MAX_EDIT_BYTES, MAX_EDITS};
+use blindnotary_shape::outline::{Answer, Change, Edit, MAX_EDIT_BYTES, MAX_EDITS};
 use blindnotary_shape::{Fault, Unmet};
 use serde_json::json;
 
@@ -259,6 +259,106 @@ fn a_kept_hole_hides_no_word_and_changes_no_value() {
         Vec::from_iter(beside_all.iter().flat_map(|it| it.shape.edits()).map(|it| it.is_amendable)),
         [false]
     );
+}
+
+#[test]
+fn no_row_counts_after_an_added_one_unless_the_edit_says_so() {
+    let some = json!({"lists": {"accounts": {"take": "some", "most": 1}}});
+    for lists in [one(), some] {
+        let rig = Rig::new("<table>{rows accounts}<tr><td>{funds}</td></tr>{end}</table>", lists);
+        let page = |first: &str, later: &str| {
+            format!(
+                "<table><tr><td>{first}</td></tr><tr><th>Loans</th></tr><tr><td>{later}</td></tr></table>"
+            )
+        };
+        let edited = rig.mended(&page("$9,000.00", "$70,000.00"));
+        assert_eq!(edited.changes(), [(add("<tr><th>Loans</th></tr>"), false)]);
+        assert_eq!(
+            edited.provable(page("$9,000.00", "$70,000.00")),
+            rig.provable("<table><tr><td>$9,000.00</td></tr></table>")
+        );
+        edited.refuses(page("$1.00", "$70,000.00"));
+        assert_eq!(
+            rig.mended(&page("$1.00", "$70,000.00")).changes(),
+            [(add("<tr><th>Loans</th></tr>"), true)]
+        );
+
+        let answers = edited.shape.edits().map(|it| (it.edit.clone(), Answer::Harmless)).collect();
+        let revised = Rig::new(&rig.shape.folded(0, &answers).unwrap().join("\n"), one());
+        revised.accepts(page("$9,000.00", "$70,000.00"));
+        revised.refuses(page("$1.00", "$70,000.00"));
+    }
+}
+
+#[test]
+fn folding_lets_no_row_count_that_an_edit_kept_from_counting() {
+    let (rig, page) = (Rig::new(OUTLINE, one()), PAGE.replace("$1.00</td><td>USD", "$1.00</td><td>JPY"));
+    let edit = rig.mended(&page).shape.edits().next().unwrap().edit.clone();
+    let folded = |answer| rig.shape.folded(0, &[(edit.clone(), answer)].into());
+    let revised = Rig::new(&folded(Answer::Harmless).unwrap().join("\n"), one());
+    revised.accepts(&page);
+    revised.refuses(PAGE.replace("USD", "JPY"));
+    assert!(folded(Answer::Personal).is_err());
+}
+
+#[test]
+fn a_new_section_is_one_that_does_not_count_and_a_lone_account_is_no_total() {
+    let section = |title: &str, rows: &str| format!("<div><h2>{title}</h2>{rows}</div>");
+    let kinds = [
+        section("Loans", "{rows}<p>{like funds}</p>{end}"),
+        section("Deposits", "{rows accounts}<p>{funds}</p>{end}"),
+    ];
+    let some = json!({"lists": {"accounts": {"take": "some", "most": 1}}});
+    for [first, second] in [[0, 1], [1, 0]] {
+        let rig = Rig::new(&format!("{{rows}}{}{{or}}{}{{end}}", kinds[first], kinds[second]), some.clone());
+        let edited =
+            rig.mended(&(section("Deposits", "<p>$9,000.00</p>") + &section("Cards", "<p>$50.00</p>")));
+        assert_eq!(
+            Vec::from_iter(edited.shape.edits().map(|it| (&*it.old, it.heads_counted_rows))),
+            [("Loans", false)]
+        );
+        let mut at_deposits =
+            rig.wherever(&swap("Cards")).into_iter().map(|it| it.shape.edits().next().unwrap().clone());
+        assert!(at_deposits.find(|it| it.old == "Deposits").unwrap().heads_counted_rows);
+    }
+
+    let row = |name: &str, amount: &str| format!("<tr><td>{name}</td><td>{amount}</td></tr>");
+    let outline = format!(
+        "<table>{{rows accounts}}{}{{end}}{}</table>",
+        row("{text}", "{funds}"),
+        row("Total", "{like funds}")
+    );
+    let rig = Rig::new(&outline.replace("{text}", "{text but Total}"), one());
+    assert_eq!(
+        rig.mended(&format!("<table>{}</table>", row("Trip", "$7,000.00"))).changes(),
+        [(Change::Omit(1), false)]
+    );
+    let page = format!("<table>{}{}</table>", row("Trip", "<b>$7,000.00</b>"), row("Total", "$7,000.00"));
+    let pages = rig.pages(page.as_bytes());
+    assert_eq!(rig.shape.cause(&pages, rig.shape.pick(&pages).unwrap_err()).kind(), "unread");
+}
+
+#[test]
+fn a_rows_link_may_tell_its_kind() {
+    for tag in ["<a href=\"{any}\">", "<a onclick=\"{any}\">", "<a name=\"{any}\">"] {
+        super::refuses(
+            &format!("{{rows accounts}}<p>{tag}a</a>{{funds}}</p>{{end}}"),
+            one(),
+            "kind of an account",
+        );
+        Rig::new(&format!("{tag}a</a>{{rows accounts}}<p>{{funds}}</p>{{end}}"), one());
+    }
+}
+
+#[test]
+fn beside_a_list_of_all_no_amendment_changes_the_heading_of_unread_amounts() {
+    let rig = Rig::new(
+        "<h2>Debts</h2>{rows debts}<p>{debt}</p>{end}<h2>Savings</h2>{rows}<p>{like debt}</p>{end}<p>Bye</p>",
+        all(),
+    );
+    let edits = rig.wherever(&swap("Cards")).into_iter().map(|it| it.shape.edits().next().unwrap().clone());
+    let amendable = edits.filter(|it| it.is_amendable).map(|it| it.old);
+    assert_eq!(Vec::from_iter(amendable), ["Debts", "Bye"]);
 }
 
 const DEBTS: &str = "<h1>Debts</h1><ul>{rows debts}<li>{text}<b>{debt}</b></li>{end}</ul>\

@@ -30,7 +30,7 @@ const LEAVES: [(&str, &[&str]); 6] = [
     ("<br>", &["<br>"]),
     ("<img src=\"a.png\" alt=\"Logo\">", &["<img  src=\"a.png\"\nalt=\"Logo\">"]),
     ("<script>{any}</script>", &["<script>a < b</script>", "<script></script>"]),
-    ("<input type=\"hidden\" value=\"{any}\">", &["<input type=\"hidden\" value=\"<b>\">"]),
+    ("<input type=\"hidden\" nonce=\"{any}\">", &["<input type=\"hidden\" nonce=\"<b>\">"]),
     ("<svg><style/></svg>", &["<svg><style/></svg>"]),
     ("<nav>{skip}</nav>", &["<nav><a href=/>Home</a></nav>", "<nav></nav>"]),
 ];
