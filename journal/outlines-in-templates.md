@@ -27,6 +27,20 @@ Where the name starts in "Good evening, Ada de Marsh" is a guess. The prover pre
 
 A model that wrote the drafter found no page without a proof on five real applications. On generated ones it found that an amount in millions with `&nbsp;` passed 30 bytes, which is mended.
 
+## What an independent test found
+
+A model that had written none of this ran real proofs against a bank of its own, and got harmful pages to `valid` in five ways.
+
+| Find | Mend |
+|---|---|
+| Only a row's link said `/loan/`, and links were default slots | Links, handlers, names and hidden values are constant near a field, as `id` was |
+| An accepted subheading let the rows under it count | An addition between rows bars later rows, unless its name has `taken` |
+| An honest customer's new section was offered as a swap of the heading that counts | The aligner prefers a heading that doesn't, and the other gets a caution. An officer can still accept it |
+| Under a limit, a new heading over an unread list of amounts could be accepted | Nothing that leads up to such a list can be amended |
+| `template revise` wrote an edit of rows that don't count into those that do, and a pattern as `{text}` | Such an edit becomes a kind without fields, and patterns are left out |
+
+It also found that a lone account was taken for a total with another name. The test for that showed a worse fault: under `some`, dropping a small table and adding it again was cheaper than one added row, so the customer had no proof. Both now cost more.
+
 ## Size and time
 
 `examples/outline.rs`, 175 KB, up to 16 rows of four fields with default widths. Times are the least of nine runs on six shared cores, at a load of 150 on the machine's 32, and vary by a third.
@@ -48,7 +62,7 @@ Proving took 0.44 s. Parsing adds 50 ms, compiling 110 ms and each of about five
 | Copy `shape`, `template` and `claims::shaped` into `old`, as planned | About 10,000 more, by count | Not built. No live code would test an edition, but every correction of a verdict would be made twice |
 | **A frozen crate for markup and CSV alone, behind one trait** | About 300 more | Chosen |
 
-A template that is parsed for a prover gets no function that leads there, so the linker drops it. The cost is that `shape` shows its insides to that crate, and that about 25 tests of an edition remain in code that all formats share, such as the century of a short year.
+A template that is parsed for a prover gets no function that leads there, so the linker drops it. The cost is that `shape` shows its insides to that crate, and that about 30 tests of an edition remain in code that all formats share, such as the century of a short year.
 
 ## Not built
 

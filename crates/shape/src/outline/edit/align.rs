@@ -119,7 +119,8 @@ impl<'a> Aligner<'a> {
                 Cut::Element(it) if is_like_row(&it.start.name) => {
                     ROW_COST + cut.span().len() + usize::from(!spot.is_between_rows)
                 }
-                _ => cut.span().len(),
+                // What may stand before or after a list needn't be allowed between its rows.
+                _ => cut.span().len() + usize::from(spot.is_between_rows),
             };
             repairs.push((Repair::Add, COST + len, Point { item: item.after, ..point }));
         }
