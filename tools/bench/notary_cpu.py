@@ -40,7 +40,7 @@ def pin_notary(bench: int, core: int) -> bool:
 
 def run(build: Path, options: list[str]) -> dict[str, Any]:
     *others, core = sorted(os.sched_getaffinity(0))
-    command = [
+    command: list[str | Path] = [
         *("taskset", "--cpu-list", ",".join(map(str, others)), build / "bench"),
         *("--json", "--only=tls13", "--borrower=library"),
         *("--notaries=1", "--notary-setting=threads=1", *options),

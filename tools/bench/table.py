@@ -104,7 +104,10 @@ CASES = TARGETS | GUARDS
 def run(bench: Path, programs: Path, more: list[str], arguments: str) -> dict[str, Any]:
     """Measures `programs` with `bench`. Borrowers in regions run inside `bench`, so they need that build's own."""
     words = arguments.split()
-    command = [programs / "bench" if "--distances" in words else bench, "--json"]
+    command: list[str | Path] = [
+        programs / "bench" if "--distances" in words else bench,
+        "--json",
+    ]
     command += ["--binary", programs / "blindnotary", *more]
     command += [word for word in words if word != "--tls12"]
     command += [] if "--tls12" in words else ["--only", "tls13"]
@@ -115,7 +118,8 @@ def run(bench: Path, programs: Path, more: list[str], arguments: str) -> dict[st
     output = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
     if not output:
         raise SystemExit(f"bench failed: {arguments}")
-    return json.loads(output.splitlines()[0])
+    report: dict[str, Any] = json.loads(output.splitlines()[0])
+    return report
 
 
 def main() -> None:
