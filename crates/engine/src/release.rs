@@ -155,8 +155,8 @@ pub struct Opened {
 }
 
 impl Opened {
-    /// Receives and checks the proof of a deferred circuit, and the borrower's one proof of all else. Only the second
-    /// vouches for that circuit's inputs, so its outputs are returned only if both pass.
+    /// Receives and checks the proof of a deferred circuit, and the borrower's one proof of all else. The first says
+    /// nothing of the rest of the session, so its outputs are returned only if both pass.
     pub async fn check_borrower(mut self, link: &mut impl Link) -> Result<Secret<u8>, Error> {
         let outputs = match self.deferred {
             Some(deferred) => deferred.check(&mut self.party, link).await?,
