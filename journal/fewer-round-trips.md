@@ -72,7 +72,7 @@ The last row may gain 0.1 s more, but wakes the notary several times as often. W
 
 ## The roofline
 
-Eighteen trips at 240 ms take 4.32 s. But the first circuit needs 4.9 MB, which slow start takes 8.3 trips to send, where the protocol has three. The page adds a trip of its own slow start. So the floor on TCP is about 5.85 s, before any arithmetic, and **the target of 5.9 s is missed**, as is 6.2 s at 6 KB. An unchained first circuit is smaller, and by the same count ends 0.3 trips later.
+Eighteen trips at 240 ms take 4.32 s. But the first circuit needs 4.9 MB, which slow start takes 8.3 trips to send, where the protocol has three. The page adds a trip of its own slow start. So the floor on TCP is about 5.85 s, before any arithmetic, and **the target of 5.9 s is missed**, as is 6.2 s at 6 KB. With everything in, a build without link-time optimisation on a busy machine took 6.9 s for either size, or 6.05 and 6.26 with `initcwnd 100`. An unchained first circuit is smaller, and by the same count ends 0.3 trips later.
 
 What could lower it:
 

@@ -27,6 +27,10 @@ The plans cost 3%: each round's masks are gathered by a copy, and at 8 KB two ro
 - N hashes both labels of each gate as it garbles, and holds 42 bits of the pads until the test: 1.5 MB in TLS 1.3. That would have added half to a session that rests through a login. So a resting notary drops them and garbles again. Our first try at that failed every such session, because the garbler drew its own control bits. All of a circuit now grows from one seed.
 - P computes AES again after the release, with a constant-time S-box, since it then holds the keys.
 
+## What our tests missed
+
+A model that reviewed this found that both parties could drop the gates' pads together, and every test still passed. That would have been a forgery. An offset or a hashed seed of 32 bits passed too. Cheaters that falsify one value can't see a guard that both sides omit, so each now has a direct test, which the reviewer wrote.
+
 ## Options that lost
 
 | Option | Why not |

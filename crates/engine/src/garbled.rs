@@ -5,6 +5,9 @@
 //! transfers the circuit's offset. The output's label plus what the borrower gets is then a block that the notary knows,
 //! and the block for the other bit differs by the offset. The final comparison covers a hash of these blocks.
 
+#[cfg(test)]
+mod tests;
+
 use std::mem::take;
 use std::ops::Range;
 

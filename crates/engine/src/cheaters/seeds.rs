@@ -133,6 +133,15 @@ fn a_notary_that_weighs_by_another_seed_than_the_borrowers_fails_the_test() {
     assert!(FOLDED.run_over(script, ends(&tamper)).stopped_the_notary());
 }
 
+/// A notary could search a smaller set of seeds for one whose coefficients cancel its errors.
+#[test]
+fn a_hashed_seed_has_128_bits() {
+    let scripts = [(); 8].map(|()| encrypt(PLAIN, &|_, _, _| ()).1);
+    let seeds = scripts.iter().flat_map(|script| script.values(Borrower, Kind::HashedSeed));
+    let seeds = seeds.map(|seed| u128::from_le_bytes(seed.try_into().unwrap()));
+    assert_eq!(seeds.fold([0, 0], |[ones, zeros], seed| [ones | seed, zeros | !seed]), [u128::MAX; 2]);
+}
+
 /// A fold takes only 64 bits from its seed, so a notary could grind a hashed one.
 #[test]
 fn a_fold_has_a_fresh_seed_and_no_hashed_one() {
