@@ -43,7 +43,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What ending the leaks cost a borrower](cost-of-the-late-proof.md) | Current |
 | [The timeline of a cold proof](cold-timeline.md) | Current |
 | [Fewer round trips, and a plan for each path](fewer-round-trips.md) | Current |
-| [Labels as MACs, and a release that opens only keys](labels-as-macs.md) | Current |
+| [Labels as MACs, and a release that opens only keys](labels-as-macs.md) | Current, and [model-reviewed](reviews/shorter-sessions.md) |
 
 ## TLS
 
