@@ -10,7 +10,7 @@ At 240 ms the trips alone took 5.3 s, or 7.7 with towers, and the kernel's TCP m
 
 ## How we measured
 
-The machine was busy, and real runs varied by 10%. So we tuned in a *model*: real sessions on one thread, over a link in virtual time, with each party's clock run by 0.6 of its processor time. Its TCP doubles a window of 10 segments each round trip. It stops at the request's tag and adds three trips, so it leaves out the page's own slow start, the log and the lender's proof. Its figures repeat to about 0.02 s. [performance.md](../docs/performance.md) has real runs.
+The machine was busy, and real runs varied by 10%. So we tuned in a *model*: real sessions on one thread, over a link in virtual time, with each party's clock run by 0.6 of its processor time. Its TCP doubles a window of 10 segments each round trip. It stops at the request's tag and adds three trips, so it leaves out the page's own slow start, the log and the lender's proof. Its figures repeat to about 0.02 s. [The last section](#near-paths-against-050) has real runs.
 
 ## Each change's own gain
 
@@ -79,3 +79,18 @@ What could lower it:
 - N could send 13 KB of padding behind its greeting, to double its window a trip sooner.
 - P's first upload is 60 KB, which takes three flights of its own slow start. That binds once N's window is wider.
 - TLS 1.2 could have its IV told too, and so end AES a trip sooner.
+
+## Near paths against 0.5.0
+
+Release builds on a quiet Zen 3, in turn, on `bench`'s ideal links. Each figure is one run's median in seconds. Commit `71e38fcd` also has other work, and precedes the overtaking, which these cases don't use.
+
+| Case | 0.5.0 | `71e38fcd` | Target |
+|---|---|---|--:|
+| 2 KB, 20/100/40 | 1.380, 1.369, 1.396 | 1.365, 1.365, 1.388 | 1.35, missed |
+| 8 KB | 1.979, 1.966, 1.990 | 1.996, 1.984, 2.005 | 1.8, missed |
+| 6 KB, 8/30/70 | 4.454, 4.444, 4.462 | 4.218, 4.215, 4.221 | 4.25 |
+| TLS 1.2, 2 KB | 1.161, 1.155, 1.176 | 1.214, 1.218, 1.216 | At most 3% more, missed |
+
+Each gain is about 70 ms less than the model's. That is what [the late proof](cost-of-the-late-proof.md) and the other fixes since 0.5.0 had already cost, and our model left it out. One traced run of TLS 1.2 agrees: from the dial to the request it took 1,006 ms against 1,021, but the lender's proof then ended later. The borrower also syncs its count of sessions to disk before it dials and before it asks, which took 10 to 20 ms each time.
+
+Telling the IV in TLS 1.2 should save it a trip of 44 ms. At 8 KB, four rounds of towers in place of eight would save about 0.09 s on this link, but the borrower would have to know that its link is fast.
