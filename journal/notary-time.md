@@ -10,11 +10,37 @@ A notary's time sets the fleet's size. In 0.5.0 a dedicated core served 6.5 proo
 
 Single changes were measured on a virtual Zen 4 at a load of 100 to 300, where one build read anywhere from 184 to 270 ms, and memory gave a core as little as 6 GB/s. So two or three notaries ran at the same moment, and swapped cores twice a second. Their ratio is good to about 3%.
 
+## The result
+
+**Both goals were missed.** These are three alternating runs of release builds on a quiet virtual Zen 3, which has no AVX-512. The new build is `71e38fcd`, with the engine's changes too. Each size had 16 proofs, four at a time.
+
+| | 2 KB | 4 KB | 6 KB | 8 KB | Sum | Proofs a second, saturated | ms each |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.5.0 | 138 | 169 | 169 | 183 | 659 | 6.50 | 152 |
+| New | 91 | 133 | 134 | 148 | 506 | 8.19 | 120 |
+| 0.5.0 | 123 | 167 | 163 | 196 | 649 | 6.68 | 152 |
+| New | 113 | 142 | 148 | 159 | 561 | 7.99 | 123 |
+| 0.5.0 | 131 | 163 | 184 | 231 | 709 | 6.66 | 155 |
+| New | 101 | 132 | 150 | 174 | 556 | 7.08 | 132 |
+
+The sums' ratios are 0.77, 0.86 and 0.78. In the last run the host kept the machine waiting for 6.5 s in all. We tuned on AVX-512, and never profiled the 256-bit kernels that this machine ran.
+
+On the busy Zen 4, beside 0.5.0, the changes came in this order. The first three rows are builds without link-time optimisation, against one with it.
+
+| With | Of 0.5.0's time |
+|---|--:|
+| [Base OTs of eight choices](base-ots.md#eight-choices), and [the new code](one-shuffle.md) as first written | 0.95 |
+| The encoder's first tuning, and gathered acknowledgements | 0.91 |
+| Labels as MACs, and the leaner release | 0.85 |
+| Huge pages, in a release build | 0.78 |
+
 ## Huge pages
 
 Four earlier trials found no gain from huge pages, and so did our first two. Yet a model of the encoder gained a fifth from them. We then looked at the live notary's `AnonHugePages`, which was zero. We build mimalloc without huge pages, and it does that by a `prctl` that turns them off **for the whole process**. So at least the trials since then compared small pages with small pages.
 
-With that undone, a notary took 0.97, 0.91, 0.92 and 0.89 of the time beside its twin, and 7 to 9 MiB more. It now turns them back on, and asks for them whenever glibc's heap has grown. A virtual machine gains most, since each miss walks two sets of page tables.
+With that undone, a notary took 0.97, 0.91, 0.92 and 0.89 of the time beside its twin, and 7 to 9 MiB more. A notary now turns them back on, and asks for them whenever glibc's heap has grown. A virtual machine gains most, since each miss walks two sets of page tables. We didn't measure how much of the memory that a notary returns in a lull the kernel later takes back to fill huge pages.
+
+The first version watched for growth inside the global `alloc`, and LLVM 22 crashed on it in every profile that we tried. One message showed a call to an undefined function, with the arguments of `alloc_zeroed`. Our guess is that it had inlined and dropped that function, and then made a new call to it. With both out of line, it builds.
 
 ## Transport
 
@@ -29,3 +55,33 @@ A proof of 4 KB had 260 context switches and 680 system calls. A switch costs ab
 | Writes that fit one segment | 6.2 ms in the same loop, and only on loopback | No |
 
 A trace of one proof shows what is left. The socket thread wakes about 30 times because the borrower has spoken, 15 to 20 times to refill the socket, and the rest for timers and the log, which a busy notary shares among many proofs.
+
+We didn't measure these over TCP with an ordinary MTU.
+
+## The profile and the roofline
+
+This is a proof of 4 KB on the busy Zen 4, before huge pages and the last change to the prefetching. The floors are for a core of its own: 0.76 ns an AES block, 0.28 ns a carry-less product of 64 bits, and 16 GB/s beyond the cache. They assume 15 batches of silent OT, which is an estimate.
+
+| Part | 0.5.0, ms | Now, ms | Floor, ms | What binds |
+|---|--:|--:|--:|---|
+| Silent OT's encoder | 39 | 34 | 11 | 12 MB a batch beyond the cache, and three scattered reads an element |
+| Its trees, grown twice, and their check | 23 | 21 | 10 | AES, and carry-less products |
+| Copying its outputs | 7 | 7 | 2 | Cold memory |
+| Curves | 8 | 5 | 3 | |
+| The kernel, and the socket thread | 29 | 30 | 10 | Wake-ups, and clearing and filling pages for the socket |
+| Garbling, S-boxes, proofs, TLS and the allocator | 78 | 91 | | No part is over 8 |
+| **All** | **184** | **188** | | |
+
+The second profile was taken when the machine was slower: kernels that we hadn't changed, such as the garbler's, read 10 to 20% higher. So it shows the shares, and not the gain.
+
+**We expected the new code to save 30 ms, and it saved about 10.** We had counted a scattered read at one cycle. With cold tables, and a first-level cache that two trees fill, an element costs 9 cycles on its way out and 6 on its way back.
+
+What we would try next, with estimates:
+
+| Change | Gain |
+|---|--:|
+| Keep a partly read batch as the encoder's pieces, and finish each when it is drawn, with no copy on a shelf | 2% |
+| Check a holder's trees as they are encoded | 2% |
+| Small blocks from mimalloc on any busy notary | 1 to 2% |
+| Tune the encoder on 256-bit registers | Unknown |
+| Fewer OTs. An S-box takes 30 of the borrower's, and each costs about 20 ns | The only way that we see to 0.5 |

@@ -59,3 +59,16 @@ The first prefetches followed each piece's end, and left gaps wherever a tree ga
 **The trees' kernel** had eight registers in flight, and spilled twelve. With four it takes 0.87 ns a block in place of 1.02, where bare AES takes 0.76. Interleaving one batch's stores with the next one's rounds gave 0.89.
 
 **Growing a holder's trees once**, by checking each batch as it is made, would save the notary about 2%. It needs a response for each batch, and multiplies a term of the bound by their number, so we left it.
+
+## In WebAssembly
+
+These are best times for one batch under Node, on the same busy machine, in three pairs of runs.
+
+| | Old, ms | New, ms |
+|---|--:|--:|
+| The keeper's trees and check | 19.2 to 22.1 | 20.9 to 24.3 |
+| Its keys | 19.4 to 21.1 | 17.6 to 19.7 |
+| The holder's check and MACs | 16.8 to 24.9 | 18.7 to 27.2 |
+| The borrower's base OTs, once a session | 25.5 to 28.1 | 11.4 to 13.6 |
+
+AES is most of the time there, so the 6% more trees show, and so does laying the leaves side by side for the check. By these figures a session at 2 KB comes out about 1% slower for the two changes together. We didn't time arm64.
