@@ -64,6 +64,26 @@ const shaper = start(
   ...demo.notaries.map((it) => it.replace(/^ws:\/\/|\/$/g, "")),
 );
 const [shapedBank, relay, ...notaries] = (await shaper.next<string[]>()).map((address) => `ws://${address}`);
+
+/** The native prover may dial a notary where its peers say it is, so each starts anew and advertises the link. */
+async function advertiseLink(): Promise<void> {
+  process.env.BLINDNOTARY_LOG ??= "error";
+  const nodes = JSON.parse(demo.read("nodes.json")) as { addr: string; pid: number; argv: string[] }[];
+  for (const [at, address] of demo.notaries.entries()) {
+    const { pid, argv } = nodes.find(({ addr }) => address.includes(addr))!;
+    process.kill(pid, "SIGKILL");
+    await until("a notary's end", () => readFileSync(`/proc/${pid}/status`, "utf8").includes("zombie"));
+    start("blindnotary", ...argv.slice(1), "--advertise", notaries[at]!);
+  }
+  await until("the notaries' return", () => {
+    const status = JSON.stringify(demo.run("status", "--dir", "."));
+    return notaries.every((address) => status.includes(address));
+  });
+  // Each hears of the other from the log.
+  await sleep(2000);
+}
+
+if (flags.native) await advertiseLink();
 const bankPort = flags.native ? Number(new URL(shapedBank!).port) : port;
 const site = `harbor.test:${bankPort}`;
 const request = { url: `https://${site}/me`, headers: { Cookie: "id={{id}}" }, ...NAME_PAGE };
@@ -106,6 +126,7 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
   assert.equal(await until("the answer", () => page.evaluate("window.answer")), "shared");
   await phone.kill();
   const megabytes = ((await downloaded()) - before) / 1e6;
+  assert.ok(megabytes > 1, "the session went round the shaped link");
   const memory = `peak of each page's process ${sizes.join(", ")} MiB`;
   return `review after ${waited.toFixed(2)} s; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;
 }
