@@ -56,7 +56,7 @@ A proof of 4 KB had 260 context switches and 680 system calls. A switch costs ab
 
 A trace of one proof shows what is left. The socket thread wakes about 30 times because the borrower has spoken, 15 to 20 times to refill the socket, and the rest for timers and the log, which a busy notary shares among many proofs.
 
-We didn't measure these over TCP with an ordinary MTU.
+Over `bench`'s link with the kernel's TCP, all the changes together took a 4 KB proof from 254 and 239 ms to 179 and 181, in two pairs of runs side by side on the busy machine. We didn't measure the acknowledgements alone there.
 
 ## The profile and the roofline
 
