@@ -18,4 +18,4 @@ A borrower's namespace has no loopback, and routes 127.0.0.1 across its link. So
 
 ## Counting round trips
 
-The count was of receives that follow a send, and many of those overlap. Only the protocol knows which message needs which. So `table.py` times a proof at 200 and at 400 ms, on a link so wide that bytes take no time, and divides the difference by 200 ms. `bench --json` keeps the old count as `round_trips`.
+The count was of receives that follow a send, and many of those overlap. Only the protocol knows which message needs which. So `table.py` times a proof at 300 and at 500 ms, on a link so wide that bytes take no time, and divides the difference by 200 ms. Both must get the same plan: with 200 ms, which is on the threshold, it once gave 16. `bench --json` keeps the old count as `round_trips`.

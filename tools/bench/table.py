@@ -45,12 +45,12 @@ def pausing(link: str, bench: Bench) -> str:
 
 
 def trips(request: int, bench: Bench) -> str:
-    """How much longer the wait gets with the round trip, on a link so wide that bytes take no time."""
+    """How much longer the wait gets with the round trip, on a link so wide that bytes take no time. Both links count as far."""
     near, far = (
         seconds(
             bench(f"--notaries 1 --proofs 1 --request {request} --link 5000/5000/{ms}")
         )
-        for ms in (200, 400)
+        for ms in (300, 500)
     )
     return f"{(far - near) / 0.2:.1f}"
 

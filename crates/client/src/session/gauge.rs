@@ -83,6 +83,20 @@ mod tests {
     }
 
     #[test]
+    fn a_set_up_that_stalled_redials_and_any_count_of_bytes_gives_a_course() {
+        let course = |samples: &[(u64, u64)]| {
+            let gauge =
+                Gauge(samples.iter().map(|&(ms, bytes)| (Duration::from_millis(ms), bytes)).collect());
+            gauge.course(Plan::cold(Mode::default(), 8192).unwrap(), Duration::from_millis(40))
+        };
+        assert_eq!(course(&[(0, 0), (100, 900_000), (200, 1_800_000)]), Course::CarryOn);
+        assert_eq!(course(&[(0, 0), (9000, 900_000), (9100, 1_800_000)]), Course::Redial);
+        assert_eq!(course(&[(0, 0), (100, 1 << 40)]), Course::CarryOn);
+        assert_eq!(course(&[(0, 0), (100, 1)]), Course::Complete);
+        assert_eq!([course(&[]), course(&[(0, 0), (100, 0)])], [Course::CarryOn; 2]);
+    }
+
+    #[test]
     fn slow_start_and_distance_are_not_taken_for_a_slow_link() {
         for round_trip_ms in [40, 150, 240, 900] {
             assert_eq!(course(100.0, round_trip_ms), Course::CarryOn, "{round_trip_ms} ms");
