@@ -25,6 +25,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Keeping the uplink busy during the round trips](overlap.md) | Current |
 | [The slowest borrowers' wait](slow-links.md) | Replaced in part, by the next |
 | [Far paths: the gauge, the plan and the first window](far-paths.md) | Current |
+| [The shorter session's waits, against its targets](session-waits.md) | Current |
 | [Measuring on the kernel's TCP](measuring-on-tcp.md) | Current |
 | [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
 | [Holding the bound on a notary's guesses](guess-budget.md) | Current |

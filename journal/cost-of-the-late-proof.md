@@ -29,7 +29,7 @@ A profile of the reference case after its hang-up, with about two free cores. It
 
 ## Options
 
-**None won the time back.** The session's two fewer round trips make up for it.
+**None won the time back.** In TLS 1.3 the shorter session [makes up for it](session-waits.md), and in TLS 1.2 it doesn't.
 
 | Option | Verdict |
 |---|---|

@@ -35,15 +35,21 @@ The bank's connection now opens with the hello to the notary. Its own hello then
 
 ## A larger first window
 
-`bench --initcwnd`, with 2 KB unless stated. Cells are single proofs on a busy machine, in seconds.
+`bench --initcwnd`, with 2 KB unless stated. Figures are single proofs on a busy machine, in seconds, and a range spans three.
 
 | Link, on TCP | 10 packets | 32 | 100 |
 |---|--:|--:|--:|
 | 20/100/240 | 7.20 | | 6.81 |
 | The same, 6 KB | 8.04 | | 7.59 |
+| 20/100/240, once messages overtook the bulk | 6.83–6.91 | | 5.99–6.02 |
+| The same, 6 KB | 6.81–7.13 | | 6.16–6.25 |
 | 20/100/120 | 4.21, 4.59 | 4.04, 4.34 | 3.97, 4.67 |
 | 8/30/70 | 4.23, 4.29 | 4.14, 4.19 | 4.13, 4.32 |
 | 5/20/80 with 0.5% loss | 6.00, 6.05 | 5.82, 5.93 | 5.76, 6.08 |
 | 1.5/6/120 | 18.7, 18.9 | 18.6, 19.1 | 19.1, 19.2 |
 
-It saves two round trips and not three, because the borrower's first receive window is 64 KB. The weakest link loses up to 2%. A program can't set it for its own sockets, so it is advice to operators.
+It saves about three round trips at 240 ms, and saved half of that while the bulk went in flights. The weakest link loses up to 2%. A program can't set it for its own sockets, so it is advice to operators.
+
+## What is left
+
+A slow link must either dial at once or download everything first, which also folds the test and leaves the handshake's round trips with nothing to hide behind. With 6 KB, 2/10/150 takes 12.0 s where the forecast just allows a second dial, and 16.7 s on TCP, where it just doesn't. A step that asks only for more of the bulk would let the borrower dial when 9 s are left.
