@@ -417,8 +417,10 @@ mod tests {
         let hello = Message::Hello(Hello { ticket: "t".into(), offer: vec![8], priority, claim: None });
         let refusal =
             Refusal { reason: Reason::Version, retry_after_ms: None, others: Vec::new(), place: None };
-        let samples: [(Message, &[u8]); 2] =
-            [(hello, &[2, 1, 1, b't', 1, 8, 1, 5]), (Message::Refused(refusal), &[2, 3, 6, 0, 0])];
+        let samples: [(Message, &[u8]); 2] = [
+            (hello, &[VERSION, 1, 1, b't', 1, 8, 1, 5]),
+            (Message::Refused(refusal), &[VERSION, 3, 6, 0, 0]),
+        ];
         for (message, bytes) in samples {
             assert_eq!(message.encode(), bytes);
             assert_eq!(Message::decode(bytes).unwrap().encode(), bytes);
