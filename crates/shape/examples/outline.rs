@@ -7,7 +7,7 @@ mod measure;
 use std::error::Error;
 
 use anstream::println;
-use blindnotary_shape::outline::{Mark, draft};
+use blindnotary_shape::outline::of_page;
 use blindnotary_shape::{Page, Shape, public_headers};
 use blindnotary_text::Charset;
 use blindnotary_zk::relation::{HeadStart, Relation};
@@ -27,7 +27,8 @@ const ROW: &str = r#"<tr class="entry" data-id="{tx}"><td class="day">{day}</td>
 fn main() -> Result<(), Box<dyn Error>> {
     for path in std::env::args().skip(1) {
         let page = std::fs::read(&path)?;
-        let measured = draft(&page, true, Charset::UTF_8, &[]).map_err(Box::from).and_then(|lines| {
+        let measured = of_page(&page, true, Charset::UTF_8).map_err(Box::from).and_then(|outline| {
+            let lines = Vec::from_iter(outline.lines());
             measure(
                 &path,
                 &json!({"version": 4, "requests": [{"content_type": "text/html", "outline": lines}]}),
@@ -87,10 +88,10 @@ fn bank() -> String {
 fn income(page: &str, skips_menu: bool) -> Result<Value, Box<dyn Error>> {
     let span = |[first, last]: [&str; 2]| Some(page.find(first)?..page.find(last)? + last.len());
     let page = page.replace(&page[span(ROWS).ok_or("no rows")?], "ROWS</tbody>");
-    let name = page.find("Zoë Marsh").ok_or("no name")?;
-    let mut marks = vec![(name..name + "Zoë Marsh".len(), Mark::Field("holder".into()))];
-    marks.extend(span(MENU).filter(|_| skips_menu).map(|menu| (menu, Mark::Skip)));
-    let outline = draft(page.as_bytes(), true, Charset::UTF_8, &marks)?.join("\n");
+    let menu = &page[span(MENU).ok_or("no menu")?];
+    let page = if skips_menu { page.replace(menu, &MENU.join("SKIP")) } else { page.clone() };
+    let outline = of_page(page.as_bytes(), true, Charset::UTF_8)?.replacen("Zoë Marsh", "{holder}", 1);
+    let outline = outline.replace("SKIP", "{skip}");
     let outline = outline.replace("ROWS", &format!("{{rows pay}}{ROW}{{end}}"));
     Ok(json!({
         "version": 4,

@@ -260,8 +260,10 @@ impl<'a> Author<'a> {
             ["hidden", "void=", "display: none", "<del", "badge"].iter().any(|it| start.contains(it))
                 || start.contains("display:none") && !layout.collapses
                 || start.contains("color:red") && words.contains(&"color:red");
+        // A card's value follows its label.
+        let value = text.split_once("<dd").filter(|_| text.starts_with("<dl>")).map_or(text, |it| it.1);
         let first_text =
-            text.split('<').filter_map(|it| it.split_once('>')).map(|it| it.1).find(|it| !it.is_empty());
+            value.split('<').filter_map(|it| it.split_once('>')).map(|it| it.1).find(|it| !it.is_empty());
         match text.starts_with('<') {
             true => is_void || scope != "page" && first_text.is_some_and(is_named),
             false => is_named(text) || text == "Total" && scope == "row",
@@ -326,9 +328,9 @@ impl<'a> Author<'a> {
                 })
             }
             Some("later") => true,
-            Some("unread") => {
-                rows.iter().all(|row| row.starts_with("Total") || entry(row).is_none_or(|it| it.kind < 2))
-            }
+            Some("unread") => rows
+                .iter()
+                .all(|row| row.to_lowercase().contains("total") || entry(row).is_none_or(|it| it.kind < 2)),
             _ => false,
         }
     }

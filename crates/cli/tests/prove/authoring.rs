@@ -76,13 +76,12 @@ fn a_draft_holds_no_secret_and_proves_another_customers_page() {
         ]
     };
     let [holder, funds] = ["--name=holder=Carla Núñez", "--amount=funds=$5,000.00"];
-    // The summary shuffles its rows, and a draft from two samples would hold what their order happens to share.
-    let any_order = "--free=funds.lead,funds.unheld";
+    let kinds = "--uncounted=checking-eur-1675,checking-usd-b844";
     let flags = [
-        ("--hole=session", &[holder][..]),
+        ("--hole=session", &[holder, "--personal=Ferry Pass"][..]),
         ("--hole=segment3 --constant=view", &[funds, "--set=funds.at_least=500", "--hold=accounts.type"]),
         ("--hole=customer --constant=query --omit=headers", &[holder]),
-        ("--hole=session", &[holder, funds, "--set=funds.at_least=500", "--hold=funds.text1", any_order]),
+        ("--hole=session", &[holder, funds, "--set=funds.at_least=500", "--set=funds.list4=2", kinds]),
     ];
     let author = harbor::Login::of("carla");
     let customers = [&author, &harbor::Login::of("bob"), &stage.login].map(curls);

@@ -5,6 +5,7 @@
 mod align;
 mod difference;
 mod forms;
+mod lists;
 mod meant;
 mod rows;
 mod run;

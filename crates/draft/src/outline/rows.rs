@@ -163,6 +163,12 @@ fn with_field(
     let labels = members.iter().filter(|it| !it.is_empty());
     let labels = BTreeSet::from_iter(labels.map(|it| Vec::from_iter(it.iter().map(|it| label(it.1)))));
     let have_one_label = labels.iter().flatten().all(|it| !it.is_empty() && *it == label(node));
+    // Each is a label and its value, and the field's label is the usual one.
+    let are_pairs = members.iter().flatten().all(|it| texts(slice::from_ref(it.1)).len() <= 2)
+        && labels.iter().all(|it| BTreeSet::from_iter(it).len() == it.len())
+        && !label(node).is_empty()
+        && members.iter().filter(|it| it.iter().any(|it| label(it.1) == label(node))).count()
+            > (runs.len() / 2).max(1);
     let has_inner_item = |node: &Node| {
         let mut lineage = std::iter::successors(Some(node), |it| {
             it.children.iter().find(|it| it.span.contains(&mark.offset))
@@ -173,6 +179,7 @@ fn with_field(
         [1] if !is_item(node) || has_inner_item(node) => Some(false),
         // One answer may settle the questions further in.
         _ if !aligner.interview.questions.is_empty() => Some(false),
+        _ if are_pairs && (!is_item(node) || !aligner.is_in_row) => aligner.is_in_row.then_some(false),
         [count] if count == 1 || labels.len() == 1 && !have_one_label => aligner.is_in_row.then_some(false),
         _ => Some(true),
     };
@@ -201,23 +208,34 @@ fn with_field(
     Ok(if lists[0].as_ref().is_some_and(|it| has_person(&it.0)) { Vec::new() } else { lists })
 }
 
-/// Gives a class of their own to rows that end their lists in the same words, if one has the sum of the others.
+/// Gives a class of their own to rows that end their lists in words that no other row has, if one has the sum of the
+/// others, or all have fewer texts.
 fn set_totals_apart(runs: &[Run], classes: &mut [Vec<usize>], own: usize) {
     let row = classes[0][own];
     let members = members(runs, classes, row);
     let lists = Vec::from_iter(members.iter().filter_map(|it| it.split_last()));
-    let figures =
-        |node: &Node| Vec::from_iter(texts(slice::from_ref(node)).iter().flat_map(|it| amounts(it.1)));
     let has_sum = |&(last, others): &(&(usize, &Node), &[(usize, &Node)])| {
+        // A year is the "sum" of the one above it.
+        let figures = |node: &Node| {
+            Vec::from_iter(texts(slice::from_ref(node)).iter().flat_map(|it| amounts(it.1, others.len() > 1)))
+        };
         let others = Vec::from_iter(others.iter().map(|it| figures(it.1)));
         let sum = |column: usize| others.iter().filter_map(|it| it.get(column)).sum::<i128>();
         let columns = others.first().map_or(0, Vec::len);
         figures(last.1).iter().any(|&total| total != 0 && (0..columns).any(|it| sum(it).abs() == total.abs()))
     };
     let words = label(lists[0].0.1);
-    let ends_so =
-        |&(last, others): &(&(usize, &Node), &[(usize, &Node)])| label(last.1) == words && !others.is_empty();
-    if lists[0].0.0 != own && lists.iter().all(ends_so) && lists.iter().any(has_sum) {
+    let ends_so = |&(last, others): &(&(usize, &Node), &[(usize, &Node)])| {
+        label(last.1) == words && !others.is_empty() && others.iter().all(|it| label(it.1) != words)
+    };
+    let has_blanks = |&(last, others): &(&(usize, &Node), &[(usize, &Node)])| {
+        others.iter().all(|it| texts(slice::from_ref(it.1)).len() > texts(slice::from_ref(last.1)).len())
+    };
+    if lists[0].0.0 != own
+        && !words.is_empty()
+        && lists.iter().all(ends_so)
+        && (lists.iter().any(has_sum) || lists.iter().all(has_blanks))
+    {
         for (classes, members) in classes.iter_mut().zip(&members) {
             members.last().into_iter().for_each(|it| classes[it.0] = usize::MAX - row);
         }

@@ -52,13 +52,21 @@ impl<'n> Run<'n> {
             if node.name.is_empty() {
                 return plain(&node.values[0].written);
             }
-            let values = node.values.iter().map(|it| if it.is_unshown[1] { "…" } else { &it.written });
+            let values = node
+                .values
+                .iter()
+                .map(|it| if it.is_unshown[1] && !may_tell_kind(&it.name) { "…" } else { &it.written });
             let start =
                 String::from_iter(node.start.iter().zip(values.chain([""])).flat_map(|it| [it.0, it.1]));
             start + &self.part(index..index + 1).inside().markup() + node.end.as_deref().unwrap_or_default()
         };
         self.nodes.iter().enumerate().map(of_node).collect()
     }
+}
+
+/// Whether an attribute that nobody sees may be all that tells a loan's row from a deposit's, as `href="/loan/1"` does.
+pub fn may_tell_kind(attribute: &str) -> bool {
+    ["action", "formaction", "href", "name", "value"].contains(&attribute) || attribute.starts_with("on")
 }
 
 /// Each text in `nodes`, after the names that lead to it.

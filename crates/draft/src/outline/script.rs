@@ -23,6 +23,11 @@ fn scripts<'n>(nodes: &'n mut [Node], page: &[u8]) -> Vec<(Name, Embedded, &'n m
     found
 }
 
+/// Whether `node` is a script that has been marked, or stands around one.
+pub fn has_fields(node: &Node) -> bool {
+    node.end.as_ref().is_some_and(|it| it.starts_with("{json}")) || node.children.iter().any(has_fields)
+}
+
 /// Marks the script that has one of the `pointers` in each of the `trees`, and gives its bytes in each of the `pages`.
 pub fn mark(
     pointers: &[&Pointer],

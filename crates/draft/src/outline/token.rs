@@ -8,6 +8,8 @@ use jiff::civil::date;
 
 use crate::spelling::{self, PRESS_MONTHS, Written, is_symbol};
 
+/// The most digits of a number that may be a code for a kind of account, though no two customers share it.
+pub const LONGEST_CODE: usize = 3;
 const COMMENT: &str = "<!---->";
 const CDATA: [&str; 2] = ["<![CDATA[", "]]>"];
 /// The fewest characters of a word with letters and digits that is taken for a random one.
@@ -112,6 +114,13 @@ pub fn tokens(characters: &[(char, &str)]) -> Vec<Token> {
     all
 }
 
+/// Whether a form's value is one long code, whatever its parts, as a signed guard against forgery is.
+pub fn is_long_code(written: &str) -> bool {
+    written.len() >= 2 * SHORTEST_VARYING
+        && written.bytes().all(|it| it.is_ascii_alphanumeric() || b"+-./=_".contains(&it))
+        && written.contains(|c: char| c.is_ascii_digit())
+}
+
 fn random(text: &[char]) -> Option<(Form, usize)> {
     let word = &text[..text.iter().take_while(|it| it.is_ascii_alphanumeric() || **it == '-').count()];
     let signs = Vec::from_iter(word.iter().filter(|it| **it != '-').map(char::is_ascii_digit));
@@ -154,14 +163,19 @@ fn calendar(text: &[char], letters: usize) -> Option<(Form, usize)> {
     fitting.max_by_key(|it| it.1.len()).map(|(what, word)| (Form::Calendar(what), word.len()))
 }
 
-/// The amounts in a `written` text, each in units of its last digit.
-pub fn amounts(written: &str) -> Vec<i128> {
+/// The amounts in a `written` text, each in units of its last digit. Those that `may_be_plain` need no point or symbol.
+pub fn amounts(written: &str, may_be_plain: bool) -> Vec<i128> {
     let tokens = tokens(&characters(written));
     let amount = |token: &Token| {
         let units: i64 = token.plain.replace(|c: char| !c.is_ascii_digit(), "").parse().ok()?;
         Some(i128::from(if token.plain.contains(['-', '−']) { -units } else { units }))
     };
-    tokens.iter().filter(|it| it.is_amount()).filter_map(amount).collect()
+    // Short codes would add up by chance.
+    tokens
+        .iter()
+        .filter(|it| it.is_amount() || may_be_plain && it.is_figure() && it.plain.len() > LONGEST_CODE)
+        .filter_map(amount)
+        .collect()
 }
 
 impl Token {

@@ -10,7 +10,7 @@ use super::{
     difference::{Answer, Scope, Variant, name},
     forms::{self, Forms, Standing},
     run::Run,
-    token::{Form, Token, characters, token, tokens},
+    token::{Form, Token, characters, is_long_code, token, tokens},
     wording::{self, Figures, Text, customers, grouped},
     write::{Place, Writer},
 };
@@ -20,6 +20,9 @@ use crate::{
     pointer::find,
     spelling::{self, Written},
 };
+
+/// The most words with which a question shows an amount outside rows.
+const MAX_AROUND: usize = 6;
 
 /// What a `run` has for an `attribute`, or else as its text.
 fn written<'n>(run: Run<'n>, attribute: Option<&str>) -> &'n str {
@@ -57,7 +60,9 @@ impl<'p> Writer<'_, '_, 'p> {
             text.replace_range(find(self.names.get(&run.page)?, &text).into_iter().next()?, SECRET);
             Some(text)
         };
-        let nameless = runs.iter().map(without_name).collect::<Option<Vec<_>>>().filter(|_| marks.is_empty());
+        // In a row it tells whose account that is, so there the author is asked.
+        let frees_name = marks.is_empty() && place.scope == Scope::Page;
+        let nameless = runs.iter().map(without_name).collect::<Option<Vec<_>>>().filter(|_| frees_name);
         let text = |(index, run): (usize, &Run)| Text {
             customer: self.customers[run.page],
             at: (run.page, run.at),
@@ -68,6 +73,14 @@ impl<'p> Writer<'_, '_, 'p> {
             ),
         };
         let mut texts = Vec::from_iter(runs.iter().enumerate().map(text));
+        if attribute == Some("value")
+            && marks.is_empty()
+            && runs.iter().all(|it| is_long_code(written(*it, attribute)))
+        {
+            for (text, run) in texts.iter_mut().zip(runs) {
+                text.tokens = vec![token(Some(Form::Random), &characters(written(*run, attribute)))];
+            }
+        }
         for Mark { pointer, range, .. } in &marks {
             let values = Vec::from_iter(texts.iter().filter_map(|it| it.value_of(&pointer.name).cloned()));
             for (text, run) in texts.iter().zip(runs).filter(|_| pointer.kind == Kind::Name) {
@@ -194,26 +207,9 @@ impl<'p> Writer<'_, '_, 'p> {
         ))
     }
 
-    /// A slot for some customers' own `texts`. A row can't be picked if it has the words of one that is `barred`.
-    fn personal(&self, texts: &[&Text], barred: &[&Text], place: &Place) -> Result<Forms> {
-        let words = |text: &&Text| {
-            let stretches = text.tokens.split(|it| !matches!(it.form, Form::Constant(_)));
-            let longest =
-                stretches.map(|it| String::from_iter(it.iter().map(|it| &*it.plain))).max_by_key(String::len);
-            longest
-                .map(|it| it.trim().to_owned())
-                .filter(|it| !it.is_empty() && !it.contains(['{', '}', '<', '>', '|']))
-        };
-        let words = barred.iter().map(words).collect::<Option<Vec<_>>>();
-        let Some(words) = words.filter(|it| it.is_empty() || place.scope == Scope::Row && !place.takes_all)
-        else {
-            return Err(Error(format!(
-                "{:?} stands where any text may, so a customer could write it. Let something else keep it from counting, \
-                 or call no text there personal",
-                barred[0].shown()
-            )));
-        };
-        if words.is_empty()
+    /// A slot for some customers' own `texts`. A row can't be picked if it has a word that marks one that is `barred`.
+    fn personal(&mut self, texts: &[&Text], barred: &[&Text], place: &Place) -> Result<Forms> {
+        if barred.is_empty()
             && grouped(texts.iter().copied(), Text::forms).len() == 1
             && texts[0].tokens.iter().any(Token::is_figure)
             && (!texts[0].has_words() || customers(texts.iter().copied()) > 1)
@@ -223,8 +219,24 @@ impl<'p> Writer<'_, '_, 'p> {
             );
         }
         let mut forms = self.with_fields(wording::personal(texts, "{text}"), texts[0]);
+        let mut words = BTreeSet::new();
+        for text in barred {
+            let marking = wording::marking_words(text, texts);
+            if marking.is_empty() || place.scope != Scope::Row || place.takes_all {
+                return Err(Error(format!(
+                    "{:?} stands where any text may, so a customer could write it. Let something else keep it from \
+                     counting, or call no text there personal",
+                    text.shown()
+                )));
+            }
+            words.extend(marking);
+        }
         if !words.is_empty() {
-            forms.counted = forms.counted.replace("{text}", &format!("{{text but {}}}", words.join("|")));
+            let slot = format!("{{text but {}}}", Vec::from_iter(words).join("|"));
+            forms.counted = forms.counted.replace("{text}", &slot);
+            self.interview.notes.push(format!(
+                "Only the words in {slot} keep a row from counting there. Take out any that are a customer's own."
+            ));
         }
         Ok(forms)
     }
@@ -251,7 +263,9 @@ impl<'p> Writer<'_, '_, 'p> {
         let shown = |text: &Text| {
             let row = place.row_at(text.at).filter(|_| place.scope == Scope::Page);
             let around = row.or(place.around.iter().copied().find(|it| it.has(text.at))).map(Run::read);
-            around.filter(|it| shortened(it) == *it).unwrap_or_else(|| text.shown())
+            let element = place.path.rsplit(" > ").nth(1).unwrap_or_default();
+            let is_short = |it: &String| row.is_some() || it.split(' ').count() <= MAX_AROUND;
+            around.filter(is_short).unwrap_or_else(|| format!("{element}: {}", text.shown()))
         };
         self.unread.extend(amounts.map(shown));
     }

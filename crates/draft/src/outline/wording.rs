@@ -6,16 +6,16 @@ use jiff::civil::Date;
 
 use super::{
     Mark,
-    token::{Form, Token, characters, slot, token, tokens},
+    token::{Form, LONGEST_CODE, Token, characters, slot, token, tokens},
 };
 
 use crate::Kind;
 
-/// The most digits of a number that may be a code for a kind of account, though no two customers share it.
-const LONGEST_CODE: usize = 3;
-
 /// Up to this many different numbers may be codes, though none of them recurs.
 const FEWEST_NUMBERS: usize = 3;
+
+/// A shorter word is part of too many others to keep a row from counting, if a longer one can.
+const SHORTEST_MARKING: usize = 3;
 
 /// What one sample has there.
 #[derive(Clone)]
@@ -230,4 +230,17 @@ pub fn personal(texts: &[&Text], hole: &str) -> String {
         format!("{before}{hole}{after}")
     };
     (0..split[0].len()).map(between).zip(fields.chain([String::new()])).flat_map(|it| [it.0, it.1]).collect()
+}
+
+/// The words of a `barred` text that few of the `free` ones have. None is in all, so none lies outside their slot.
+pub fn marking_words<'t>(barred: &'t Text, free: &[&Text]) -> Vec<&'t str> {
+    let free = Vec::from_iter(free.iter().map(|it| it.shown().to_lowercase()));
+    let having = |word: &str| free.iter().filter(|it| it.contains(&word.to_lowercase())).count();
+    let rank = |word: &&str| (2 * having(word) >= free.len(), word.chars().count() < SHORTEST_MARKING);
+    let constants = barred.tokens.iter().filter(|it| matches!(it.form, Form::Constant(_)));
+    let words = constants.map(|it| it.plain.as_str()).filter(|it| it.contains(char::is_alphanumeric));
+    let mut words = Vec::from_iter(words.filter(|it| having(it) < free.len()));
+    let best = words.iter().map(rank).min();
+    words.retain(|it| Some(rank(it)) == best);
+    words
 }

@@ -301,6 +301,28 @@ fn a_total_that_the_samples_have_never_counts() {
 }
 
 #[test]
+fn a_last_row_with_blank_cells_is_a_total_whatever_its_sum() {
+    let samples =
+        [table("1101|Open|$6,000.50;1202|Open|$4.00;Net||$1.00"), table("1303|Open|$1.25;Net||$7.00")];
+    drafted(&samples, FUNDS)
+        .judge(&[&table("1|Open|$9,000.00;Net||$1.00")], &[&table("1|Open|$1.00;Net||$9,000.00")]);
+}
+
+#[test]
+fn the_labelled_values_of_a_card_are_no_rows_though_one_varies() {
+    let card = |sum: &str, limit: &str| {
+        format!("<div><dl><dt>Balance</dt><dd>{sum}</dd></dl><dl><dt>Limit</dt><dd>{limit}</dd></dl></div>")
+    };
+    let of = |cards: &[(&str, &str)]| page(&String::from_iter(cards.iter().map(|it| card(it.0, it.1))));
+    let samples = [
+        of(&[("$6,000.50", "$1.00"), ("$2.00", "$3.00")]),
+        of(&[("$4.00", "$5.00"), ("$6.00", "None"), ("$7.00", "$8.00")]),
+    ];
+    drafted(&samples, &format!("{FUNDS}; harmless None"))
+        .judge(&[&of(&[("$9,000.00", "None")])], &[&of(&[("$1.00", "$9,000.00")])]);
+}
+
+#[test]
 fn a_badge_an_attribute_or_a_short_code_may_keep_a_row_out() {
     for (plain, marked, text) in [
         ("<li>1234 @</li>", "<li>1234 @ <em>Frozen</em></li>", "Frozen"),
@@ -364,7 +386,7 @@ fn a_name_a_greeting_the_time_and_a_list_of_payments_may_vary() {
         of("Welcome back", "Bob", time, "$7.00", "9 June 2026|Rent|-$700.00"),
         of("Hi", "Cy Day", time, "$8.00", ""),
     ];
-    let said = "name holder=Ann Archer; set funds.where=1; set holder.where=1; harmless Good; harmless Welcome; harmless Hi; personal Grocer; harmless <tr>";
+    let said = "name holder=Ann Archer; set funds.where=1; set holder.where=2; harmless Good; harmless Welcome; harmless Hi; personal Grocer; harmless <tr>";
     let outcome = drafted(&samples, &format!("{FUNDS}; {said}"));
     let payments = "31 December 2026|Zoë|$3;1 March 2027|x|-$1,000,000.00;2 March 2027|y|$1.00";
     outcome.judge(&[&of("Hi", "Eve O&#39;Neil", "Feb 2, 2027 11:05 PM", "$9,000.00", payments)], &[]);
@@ -378,7 +400,7 @@ fn the_words_beside_a_repeated_name_are_not_freed_with_it() {
     };
     let samples =
         [of("Ann", "savings", "$6,000.50"), of("Bob", "loans", "$1.00"), of("Cy", "savings", "$2.00")];
-    let said = format!("{FUNDS}; name holder=Ann; set holder.where=1");
+    let said = format!("{FUNDS}; name holder=Ann; set holder.where=2");
     assert_eq!(drafted(&samples, &said).asked(), ["The savings of …", "The loans of …"]);
     drafted(&samples, &format!("{said}; harmless savings; harmless loans")).changes(&[&of(
         "Eve",
@@ -451,7 +473,7 @@ fn a_field_may_stand_in_a_scripts_json() {
     let of = |name: &str, kind: &str, sum: &str, lien: &str| {
         let json = format!(r#"{{"lien":{lien},"accounts":[{{"kind":"{kind}","sum":"{sum}"}}]}}"#);
         page(&format!(
-            "<h1>{name}</h1><script>var a = [1];</script><script id=data>window.state = {json};</script>"
+            "<h1>{name}</h1><script>var a = [1];</script><div id='app'><script id='data'>window.state = {json};</script></div>"
         ))
     };
     let samples = [of("Ann", "DDA", "$6,000.50", "null"), of("Bob", "DDA", "$1.00", "null")];
@@ -509,4 +531,68 @@ fn a_secret_is_in_no_question_and_no_template_and_later_pages_are_samples_too() 
     samples[1].later.push(later.as_bytes());
     let Ok(Step::Asks(questions)) = start().shape(0, &samples, &answers) else { panic!("no question") };
     assert_eq!(Outcome::Asks(questions).asked(), ["<a>Back</a>"]);
+}
+
+#[test]
+fn an_uncounted_text_among_personal_ones_is_barred_by_each_of_its_words() {
+    let samples = [
+        table("Bills (Checking)|$6,000.50;Car (Loan)|$900.00"),
+        table("Rainy day (Savings)|$12.00;Home (Checking)|$3.10;Roof (Loan)|$70.00"),
+        table("Kids (Checking)|$41.00"),
+    ];
+    let said = format!("{FUNDS}; personal Bills (Checking); uncounted Car (Loan); uncounted Roof (Loan)");
+    let loans =
+        ["Car (Loan)", "Boat (Loan)", "y (Checking) (LOAN)"].map(|it| table(&format!("{it}|$70,000.00")));
+    drafted(&samples, &said)
+        .judge(&[&table("Mine (Checking)|$9,000.00")], &loans.each_ref().map(String::as_str));
+}
+
+#[test]
+fn a_rows_link_may_be_all_that_tells_a_loan_and_is_asked_about() {
+    let row = |link: &str, sum: &str| format!("<a href='/{link}'>View</a>|{sum};");
+    let samples = [
+        table(&(row("deposit/1185", "$6,000.50") + &row("loan/1111", "$900.00"))),
+        table(&(row("deposit/2746", "$12.00") + &row("deposit/9021", "$3.10") + &row("loan/5530", "$70.00"))),
+        table(&row("deposit/7364", "$41.00")),
+    ];
+    assert_eq!(drafted(&samples, FUNDS).asked(), ["/loan/1111"]);
+    let outcome = drafted(&samples, &format!("{FUNDS}; uncounted /loan/1111"));
+    let others = ["loan/1", "card/1"].map(|it| table(&row(it, "$70,000.00")));
+    outcome.judge(&[&table(&row("deposit/1", "$9,000.00"))], &others.each_ref().map(String::as_str));
+}
+
+#[test]
+fn the_owner_of_a_row_is_asked_about_though_it_is_always_the_customer() {
+    let of = |name: &str, sums: [&str; 2]| {
+        let cells = sums.map(|sum| format!("{name}|{sum}")).join(";");
+        page(&format!("<h1>{name}</h1><table>{}</table>", rows(&cells)))
+    };
+    let samples = [of("Ann", ["$6,000.50", "$1.00"]), of("Bob", ["$12.00", "$3.10"])];
+    assert_eq!(
+        drafted(&samples, &format!("{FUNDS}; name holder=Ann; set holder.where=2")).asked(),
+        ["Ann", "Bob"]
+    );
+}
+
+#[test]
+fn a_last_row_is_no_total_because_it_has_the_year_of_the_one_above() {
+    let samples = [
+        table("Card|2026-10-01|$300.50;Loan|2026-11-12|$1.00"),
+        table("Card|2026-09-14|$2.00;Card|2026-10-15|$7.00;Loan|2026-12-16|$4.00"),
+    ];
+    let over = table("Card|2026-10-01|$1.00;Loan|2026-11-12|$5,000.00");
+    drafted(&samples, &format!("{DEBT}; harmless Loan")).judge(&[&samples[1]], &[&over]);
+}
+
+#[test]
+fn a_signed_code_in_a_rows_form_is_one_slot() {
+    let of = |code: &str, sums: [&str; 2]| {
+        table(&sums.map(|sum| format!("<input type='hidden' value='{code}'>Checking|{sum}")).join(";"))
+    };
+    let samples = [
+        of("IjY3ZmQ1YjE0.a0MIog.sPvTVEha_Kq-xxRmwe", ["$6,000.50", "$1.00"]),
+        of("ImE5NGQwYzc2.a0MIow.MoPydYZpl9_GflnAhs", ["$12.00", "$3.10"]),
+    ];
+    drafted(&samples, FUNDS)
+        .judge(&[&of("IjAwMWJmZTk4.b7QQxw.-_zzLkeRt4UuvWbbNc", ["$9,000.00", "$1.00"])], &[]);
 }

@@ -1,7 +1,7 @@
 //! Outlines of HTML, XML and CSV: a page's tags and texts in order, so that a page with anything else doesn't match.
 //!
 //! A request has one under the key `outline`. It is parsed, read and compiled with the rest of its [`Shape`], so this
-//! module adds only what other formats lack: [`draft`], edits, and folding those in.
+//! module adds only what other formats lack: [samples](sample), edits, and folding those in.
 //! `docs/spec/outlines.md` has the language.
 //!
 //! ```
@@ -57,7 +57,7 @@ pub use self::edit::{Answer, Change, Edit, MAX_EDIT_BYTES, MAX_EDITS, Placed};
 use self::parse::{Parser, mask};
 pub use self::read::Told;
 use self::tree::{Form, Given, Piece, Reads, Role, Sequence};
-pub use self::write::{Mark, draft};
+pub use self::write::of_page;
 use crate::json::unescape;
 use crate::language::{Body, Node};
 use crate::parse::source::{Object, Source};

@@ -49,7 +49,7 @@ pub struct Value {
 /// The texts and elements of `page`, which has these `secrets`.
 pub fn nodes(page: &[u8], is_html: bool, charset: Charset, secrets: &[Veiled]) -> Result<Vec<Node>, Refusal> {
     let veil = Veil::default();
-    let writer = Writer { page, charset, marks: &[], veil: &veil, hides_digits: false, width: usize::MAX };
+    let writer = Writer { page, charset, marks: &[], veil: &veil, hides_digits: false };
     Sampler { writer, secrets }.siblings(&cut::page(page, is_html)?)
 }
 

@@ -27,8 +27,6 @@ pub struct Refusal {
 pub struct Siblings {
     pub cuts: Vec<Cut>,
     pub context: Context,
-    /// The offset after whatever opens them.
-    pub start: usize,
     /// The offset of whatever ends them.
     pub end: usize,
     /// Whether each [is](Cut::is_tidy).
@@ -164,7 +162,7 @@ impl Cutter<'_> {
         if self.open.len() > MAX_NESTING {
             return self.refuse("elements may nest 200 deep");
         }
-        let (start, mut cuts) = (self.at, Vec::new());
+        let mut cuts = Vec::new();
         loop {
             cuts.extend(self.text(context)?.map(Cut::Text));
             cuts.push(match self.next(context)? {
@@ -189,7 +187,7 @@ impl Cutter<'_> {
                 Next::Marker(span) => self.group(span, context)?,
             });
         }
-        Ok(Siblings { is_tidy: cuts.iter().all(Cut::is_tidy), cuts, context, start, end: self.at })
+        Ok(Siblings { is_tidy: cuts.iter().all(Cut::is_tidy), cuts, context, end: self.at })
     }
 
     /// Passes all up to the next tag or marker, and returns what of it is text.

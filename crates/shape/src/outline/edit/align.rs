@@ -1,7 +1,6 @@
 //! Finds the edits of an honest borrower, by aligning each page with its outline.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use super::spots::{self, Spot};
 use super::{Change, Edit, are_within_limits, reworded};
@@ -139,7 +138,7 @@ impl<'a> Aligner<'a> {
     }
 
     /// If a swap can make the text at `spot` fit `cut`, where that has the holes which it keeps.
-    fn marks(&self, spot: &Spot<'a>, cut: &Cut) -> Option<Vec<(Range<usize>, Mark)>> {
+    fn marks(&self, spot: &Spot<'a>, cut: &Cut) -> Option<Vec<Mark>> {
         let (old, Cut::Text(span)) = (spot.swapped().ok()?.1, cut) else { return None };
         (old.reads == Reads::Text).then(|| reworded::marks(self.items, spot, &old.parts[0], span.clone()))?
     }
@@ -178,7 +177,6 @@ impl<'a> Aligner<'a> {
             marks: &marks.unwrap_or_default(),
             veil: &self.items.shape.veil,
             hides_digits: repair == Repair::Add,
-            width: usize::MAX,
         };
         let around = &spot.sequence.around;
         let is_in_row = around.list.is_some();

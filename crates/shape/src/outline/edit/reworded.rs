@@ -16,12 +16,7 @@ use crate::outline::write::Mark;
 const LONGEST: usize = 400;
 
 /// Where the page's text in `span` has the holes of `old`, unless it lacks one that a swap must keep.
-pub fn marks(
-    items: &Items,
-    spot: &Spot,
-    old: &Part,
-    span: Range<usize>,
-) -> Option<Vec<(Range<usize>, Mark)>> {
+pub fn marks(items: &Items, spot: &Spot, old: &Part, span: Range<usize>) -> Option<Vec<Mark>> {
     let mut marks = Vec::new();
     let mut from = span.start;
     for (index, hole) in old.pieces.iter().enumerate().filter_map(|(index, it)| Some((index, it.hole()?))) {
@@ -33,7 +28,7 @@ pub fn marks(
         match place(items, hole, [before, after], span.clone(), from) {
             Some(found) => {
                 from = found.end;
-                marks.push((found, Mark::Slot(name.clone())));
+                marks.push((found, name.clone()));
             }
             None if spot.must_keep(hole) => return None,
             None => {}

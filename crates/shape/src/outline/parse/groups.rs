@@ -30,7 +30,7 @@ impl Parser<'_> {
         let mut branches =
             cuts.iter().map(|it| self.sequence(it, around.clone())).collect::<Parsed<Vec<_>>>()?;
         let end = cuts[cuts.len() - 1].end;
-        let nothing = Siblings { cuts: Vec::new(), context: outer.context, start: end, end, is_tidy: true };
+        let nothing = Siblings { cuts: Vec::new(), context: outer.context, end, is_tidy: true };
         if name == "maybe" {
             branches.push(self.sequence(&nothing, around.clone())?);
         }

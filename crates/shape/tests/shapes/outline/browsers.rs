@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_shape::outline::draft;
+use blindnotary_shape::outline::of_page;
 use blindnotary_text::Charset;
 use html5ever::tendril::TendrilSink;
 use scraper::{Html, HtmlTreeSink, Node};
@@ -147,9 +147,9 @@ fn a_draft_holds_all_that_a_browser_shows() {
         let mut soup = Soup { rng: Rng::new(seed), words: 0 };
         // Whatever came before, the last script must be one, and the last word a text.
         let page = format!("{}<script><b>w0z</script>w9999z", soup.pieces(3));
-        let Ok(lines) = draft(page.as_bytes(), true, Charset::UTF_8, &[]) else { continue };
+        let Ok(outline) = of_page(page.as_bytes(), true, Charset::UTF_8) else { continue };
         accepted += 1;
-        let held = BTreeSet::from_iter(words(&lines.concat()));
+        let held = BTreeSet::from_iter(words(&outline));
         for parsed in [true, false].map(|scripting| parsed(&page, scripting)) {
             assert!(parsed.seen.is_subset(&held), "a shown word is free: {page}");
             // A doctype or the like is a comment to a browser, and a constant here.
