@@ -226,7 +226,7 @@ fn set_totals_apart(runs: &[Run], classes: &mut [Vec<usize>], own: usize) {
     };
     let words = label(lists[0].0.1);
     let ends_so = |&(last, others): &(&(usize, &Node), &[(usize, &Node)])| {
-        label(last.1) == words && !others.is_empty() && others.iter().all(|it| label(it.1) != words)
+        label(last.1) == words && others.iter().all(|it| label(it.1) != words)
     };
     let has_blanks = |&(last, others): &(&(usize, &Node), &[(usize, &Node)])| {
         others.iter().all(|it| texts(slice::from_ref(it.1)).len() > texts(slice::from_ref(last.1)).len())

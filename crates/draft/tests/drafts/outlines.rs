@@ -386,7 +386,7 @@ fn a_name_a_greeting_the_time_and_a_list_of_payments_may_vary() {
         of("Welcome back", "Bob", time, "$7.00", "9 June 2026|Rent|-$700.00"),
         of("Hi", "Cy Day", time, "$8.00", ""),
     ];
-    let said = "name holder=Ann Archer; set funds.where=1; set holder.where=2; harmless Good; harmless Welcome; harmless Hi; personal Grocer; harmless <tr>";
+    let said = "name holder=Ann Archer; set funds.where=1; set holder.where=1; harmless Good; harmless Welcome; harmless Hi; personal Grocer; harmless <tr>";
     let outcome = drafted(&samples, &format!("{FUNDS}; {said}"));
     let payments = "31 December 2026|Zoë|$3;1 March 2027|x|-$1,000,000.00;2 March 2027|y|$1.00";
     outcome.judge(&[&of("Hi", "Eve O&#39;Neil", "Feb 2, 2027 11:05 PM", "$9,000.00", payments)], &[]);
@@ -400,7 +400,7 @@ fn the_words_beside_a_repeated_name_are_not_freed_with_it() {
     };
     let samples =
         [of("Ann", "savings", "$6,000.50"), of("Bob", "loans", "$1.00"), of("Cy", "savings", "$2.00")];
-    let said = format!("{FUNDS}; name holder=Ann; set holder.where=2");
+    let said = format!("{FUNDS}; name holder=Ann; set holder.where=1");
     assert_eq!(drafted(&samples, &said).asked(), ["The savings of …", "The loans of …"]);
     drafted(&samples, &format!("{said}; harmless savings; harmless loans")).changes(&[&of(
         "Eve",
@@ -569,7 +569,7 @@ fn the_owner_of_a_row_is_asked_about_though_it_is_always_the_customer() {
     };
     let samples = [of("Ann", ["$6,000.50", "$1.00"]), of("Bob", ["$12.00", "$3.10"])];
     assert_eq!(
-        drafted(&samples, &format!("{FUNDS}; name holder=Ann; set holder.where=2")).asked(),
+        drafted(&samples, &format!("{FUNDS}; name holder=Ann; set holder.where=3")).asked(),
         ["Ann", "Bob"]
     );
 }
