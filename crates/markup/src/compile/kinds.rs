@@ -114,9 +114,7 @@ mod tests {
             if request.to_string().contains("{sum}") {
                 fields["sum"] = json!({"type": "amount", "like": "1 234,56"});
             }
-            let shape = blindnotary_shape::Shape::parse(
-                &json!({"requests": [request], "fields": fields}).to_string(),
-            );
+            let shape = crate::parse(&json!({"requests": [request], "fields": fields}).to_string());
             shape.unwrap().compile().unwrap();
         }
     }

@@ -40,8 +40,9 @@ impl Health {
     /// Notes the bytes a second that were delivered in the last sample. Returns whether it came to a verdict either
     /// way, after which every session may be a witness again.
     pub fn observe(&mut self, now: Duration, rate: f64) -> bool {
-        // Acknowledgements come in large steps, so one sample alone can look fast.
-        let is_clear = f64::midpoint(std::mem::replace(&mut self.last_rate, rate), rate) >= HEALTHY;
+        // Acknowledgements come in large steps, so one sample alone can look fast, or look like a cut.
+        let rate = f64::midpoint(std::mem::replace(&mut self.last_rate, rate), rate);
+        let is_clear = rate >= HEALTHY;
         // A link that delivers nothing is cut. Borrowers see that themselves, and a verdict would outlast the cut.
         self.slow_samples += u32::from(self.witnesses > 0 && rate > 0.0);
         let is_decided = is_clear || self.witnesses >= WITNESSES && self.slow_samples >= SAMPLES;

@@ -52,7 +52,7 @@ fn only_version_2_refuses_a_page_that_misleads_about_a_bound_a_list_or_an_absenc
         refused(by_default(old.fetch(get("/", "", misleading))), Kind::Policy, &what_to_add);
         let allowed = old.fetch(get("/", "", honest)).lie().unwrap();
         assert!(allowed.is_valid() && allowed.cautions().concat().contains("version 1"));
-        refused(by_default(old.fetch(get("/", "", misleading))), Kind::Policy, "begins one of version 3");
+        refused(by_default(old.fetch(get("/", "", misleading))), Kind::Policy, "begins one of version 4");
 
         let cautions = by_default(new.fetch(get("/", "", honest))).unwrap().cautions();
         assert_eq!(cautions.concat().contains("version 2 can't check"), claim != "bound", "{honest}");
