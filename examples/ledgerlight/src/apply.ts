@@ -35,6 +35,8 @@ let decided: Progress["decided"];
 function show(card: string): void {
   shown = card;
   form.hidden = card === "approved" || AWAITING.includes(card);
+  const offersApp = !form.hidden && card !== "app" && IS_PHONE && extensionStatus() !== "ready";
+  document.getElementById("detour")?.toggleAttribute("hidden", !offersApp);
   nameApplicant(decided?.applicant ?? "");
   showCard(card, form.hidden || card === "asking" ? undefined : decided?.outcome);
 }
@@ -155,7 +157,6 @@ show(resume(JSON.parse(form.dataset.progress!) as Progress));
 if (extensionStatus() !== "ready") {
   button.textContent = `Get a link to finish ${IS_PHONE ? "on a computer" : "in another browser"}`;
 }
-document.getElementById("detour")?.toggleAttribute("hidden", extensionStatus() === "ready" || !IS_PHONE);
 lockForm(false);
 onhashchange = comeBack;
 void comeBack();

@@ -125,11 +125,12 @@ export function applyPage(
           </select>
         </label>
         <button disabled>Confirm with my bank</button>
-        ${settings.appScheme && html`<button id="detour" disabled hidden>Continue in our app</button>`}
       </form>
       <div id="outcomes" aria-live="polite">
         ${cards("phone")}
-        <p class="card" id="unsupported" hidden>Apply here, then log in at your bank on a computer.</p>
+        <p class="card" id="unsupported" hidden>
+          Apply here, then log in at your bank on a computer${settings.appScheme && " or in our app"}.
+        </p>
         <div class="card" id="app" hidden>
           <b>Your application is saved.</b>
           <p><a id="open_app">Open our app</a> to log in at your bank. It then brings you back here.</p>
@@ -159,6 +160,7 @@ export function applyPage(
           ${RESTART}
         </div>
       </div>
+      ${settings.appScheme && html`<button id="detour" form="application" disabled hidden>Continue in our app</button>`}
       ${script("apply")}`,
   );
 }

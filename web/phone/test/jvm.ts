@@ -10,6 +10,8 @@ const packages = resolve(web, "..", process.env.CARGO_TARGET_DIR ?? "target", "b
 
 export class Jvm {
   readonly child;
+  /** How many of its provers are open. */
+  provers = 0;
   readonly #answers = new Map<number, (value: unknown) => void>();
 
   /** Banks on these `ports` are dialled at 127.0.0.1. Without `hasLibrary`, the library can't be found. */
@@ -30,9 +32,12 @@ export class Jvm {
     });
   }
 
-  call(name: string, ...args: string[]): Promise<unknown> {
+  async call(name: string, ...args: string[]): Promise<unknown> {
     const call = this.#answers.size;
     this.child.stdin.write(`${JSON.stringify({ call, name, args })}\n`);
-    return new Promise((answer) => this.#answers.set(call, answer));
+    const answer = await new Promise((resolve) => this.#answers.set(call, resolve));
+    if (name === "open" && answer !== null) this.provers++;
+    if (name === "close") this.provers--;
+    return answer;
   }
 }

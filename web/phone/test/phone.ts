@@ -119,6 +119,11 @@ export class Phone {
     await until(`"${words}" to be taken`, () => tryPress(this.app, words).then(() => this.app.evaluate(isGone)));
   }
 
+  /** Whether only the marketplace's page is left, with no prover of either kind. */
+  isIdle(): boolean {
+    return this.views.size === 1 && !this.jvm?.provers;
+  }
+
   /** Waits for the WebView whose first address began with `prefix`. */
   view(prefix: string): Promise<View> {
     return until(

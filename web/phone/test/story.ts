@@ -75,7 +75,7 @@ export function story(engine: string, launch: (demo: Demo) => Promise<Engine>, i
       await share(() => phone.disk.has("blindnotary.parcels"));
       await see(ledgerlight, "Your loan is approved.");
       await look(ledgerlight, `${brand}-approved`);
-      await until("only the marketplace to be left", () => phone.views.size === 1);
+      await until("only the marketplace to be left", () => phone.isIdle());
       assert.deepEqual(await phone.engine.cookies(origin), []);
       await until("an empty disk", () =>
         ["parcels", "visited"].every((name) => phone.disk.get(`blindnotary.${name}`) === "[]"),
@@ -166,7 +166,7 @@ export function story(engine: string, launch: (demo: Demo) => Promise<Engine>, i
       await phone.choose("Agree and log in");
       assert.match(await see(await phone.view(origin), "items."), /found 0 items/);
       await page.evaluate("dispatchEvent(new Event('pagehide'))");
-      await until("the check to end", () => phone.views.size === 1);
+      await until("the check to end", () => phone.isIdle());
     }
     assert.equal(await page.evaluate("document.cookie"), "customer=ann");
   }
@@ -297,7 +297,7 @@ export function story(engine: string, launch: (demo: Demo) => Promise<Engine>, i
       await press(again, "Confirm with my bank");
       await see(again, "We couldn't match the account's holder with your name.");
       await until("the proof to be deleted", () => [...phone.disk.values()].join("").length < 1000);
-      await until("the check to end", () => phone.views.size === 1);
+      await until("the check to end", () => phone.isIdle());
       assert.doesNotMatch(await see(phone.app, ""), /your details/);
     });
   }
