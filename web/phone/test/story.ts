@@ -7,6 +7,7 @@ import { verify } from "blindnotary";
 
 import { LOAN, Market, NAME_PAGE, REVIEW } from "../../test/market.js";
 import { type Demo, startDemo, stopAll, until } from "../../test/stage.js";
+import { chromium } from "./chromium.js";
 import type { Engine, View } from "./engine.js";
 import { Jvm } from "./jvm.js";
 import { fill, look, Phone, press, see, tryPress } from "./phone.js";
@@ -240,8 +241,8 @@ export function story(engine: string, launch: (demo: Demo) => Promise<Engine>, i
   }
 
   test(`${brand}: an application in the phone's browser goes through the app, and is decided in that browser`, async () => {
-    // The browser has cookies of its own.
-    const browser = await launch(demo);
+    // The browser has cookies of its own, and only Chromium can pose as a phone's.
+    const browser = await chromium(demo);
     try {
       const tab = await browser.open({ uri: demo.marketplace }, () => {});
       await fill(tab, "#applicant", "Eve Evans");
