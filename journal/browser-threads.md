@@ -6,9 +6,25 @@ From the login's end, Chromium's extension took 7.1 s to prove 200 KB of HTML, a
 
 ## Results
 
-**No figure here was alternated with 0.5.0 on a quiet machine.** The one such series ran only the new commit, because the benchmark lacked an option that the old one needed.
+Release 0.5.0 (6dd4484a) and 3c40c5c2 were timed in turn, three times each, in release builds on an idle AMD EPYC with 32 virtual cores. The browser had four of them. Both ran today's `web/test/bench.ts --runs 1` on 20/100/40, 0.5.0 with `--released`, in Chromium 156 and Firefox 153. Every proof was verified. Runs are in their order, and a ratio is of medians. Each target in seconds is turned into a ratio by the figure that it was set against.
 
-That series had e786f3e2, with the browser on four of 32 idle cores. [performance.md](../docs/performance.md#browsers) has its cold rows. The targets were 2.7 s from cold and 8.5 s slowed. The extension took 2.8 and 11.8 s, and the package 3.4 and 17.6, so **both are missed**. The old 3.6 and 13 s were the package's with selectors, and a template's proof is more work, so they don't compare.
+| Seconds | 0.5.0 | Now | Ratio | Target |
+|---|--:|--:|--:|---|
+| Chromium's extension, from cold | 3.93, 3.49, 3.80 | 2.94, 2.62, 2.74 | **0.72** | 0.75 (2.7 s): met, narrowly |
+| The same, slowed four times | 16.74, 15.69, 15.22 | 10.95, 10.78, 10.69 | **0.69** | 0.65 (8.5 s): **missed** |
+| From the login's end: 32 KB of JSON | 1.26, 1.27, 1.28 | 0.90, 0.90, 0.84 | **0.71** | 0.9 (0.9 s): met |
+| 200 KB of HTML | 7.38, 7.96, 7.54 | 2.11, 1.89, 2.18 | **0.28** | 0.35 (2.5 s): met |
+| The package in Chromium, from cold | 3.76, 3.48, 3.59 | 3.44, 3.05, 3.27 | 0.91 | 0.75: **missed**. It has no threads |
+| Firefox's extension, from cold | 4.00, 4.24, 4.19 | 3.81, 3.29, 3.54 | 0.84 | No slower: met |
+| The package in Firefox, from cold | 4.25, 4.29, 4.42 | 3.91, 3.25, 3.31 | 0.77 | No slower: met |
+
+Memory got worse. The extension's largest process took 276 to 289 MiB from cold, against 267 to 271. For JSON it took 320 to 324, against 275 to 282, and for HTML 319 to 337, against 300 to 312. The limit of 350 is met for pages, but a document takes 590.
+
+The old 3.6 and 13 s were the package's with selectors, and a template's proof is more work. The two releases also read the pages differently, as told below. The document, the slowed package and Firefox after a login were not in this series, so **they have no ratio**. [Apps](native-prover-in-apps.md#results) were timed in the same series.
+
+### Earlier series
+
+The first quiet series ran only e786f3e2, because the benchmark lacked an option that 0.5.0 needed. From cold and slowed, the extension took 2.8 and 11.8 s, and the package 3.4 and 17.6 (16.3 to 18.8).
 
 Its rows after a login were spoilt. Their template named TLS 1.2, but the bank also spoke 1.3, so each lost its prepared session and downloaded 21 MB for 9. Each bank now has one version. Even so the document took 12.3 to 13.7 s, against a target of 14. JSON took 2.7 to 3.0 s and HTML 3.7 to 4.0, and in Firefox 3.3 to 4.0 and 5.7 to 6.6.
 
