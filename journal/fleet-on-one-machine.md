@@ -46,8 +46,4 @@ These are medians of seeds 1 to 3, with `--slow-start 1 --tls13 --towers --own-t
 
 The bold cells miss our goal of 20%. We haven't traced them. `bench` counts no refusals for a borrower who fails, which may explain much of the last row. It also means that the real counts above are too low, for both builds.
 
-## The question for many machines
-
-Do 200 one-core notaries in three regions serve 1,000 proofs a second over real TCP, and 600 when a region is lost, and with what p99? One machine has a sixth of the cores, no slow start between regions, and no way to cut a region off.
-
-`tools/scale` is ready for that. Its hosts share only a plan and a start time, so each runs one command. Its scenarios for a frozen and a killed region were rehearsed with two hosts on loopback, at a light load. It doesn't yet run the fault tester beside the load, or audit the log afterwards.
+[The fleet at full size](fleet-at-full-size.md) answers what one machine can't.

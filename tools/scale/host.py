@@ -1,178 +1,95 @@
-"""One host's part of a scenario. Hosts never talk to each other about it: they share only the plan and the time."""
+"""One host's nodes, and a record of what its cores were doing."""
 
 import argparse
+import gzip
 import json
 import os
 import shutil
-import signal
 import subprocess
-import tempfile
 import time
-from dataclasses import dataclass
+import urllib.request
+from contextlib import ExitStack
 from pathlib import Path
 
 from plan import Member
 
-# The seconds for which nodes start before the load, and after which a scenario's fault strikes.
-LEAD = 15
-STRIKE = 15
-# A closed loop keeps a notary busy with this many borrowers.
-BORROWERS_FOR_A_NOTARY = 24
-
-
-@dataclass
-class Scenario:
-    # The part of the fleet's capacity that is offered. Without one, the loop is closed.
-    load: float | None
-    seconds: int
-    # How long nodes stay for the last borrowers.
-    drain: int = 25
-    # What befalls the victims, and for how many seconds of arrivals the p99 is then taken.
-    fault: signal.Signals | None = None
-    aftermath: int = 30
-
-
-SCENARIOS = {
-    "capacity": Scenario(None, 30),
-    "busy": Scenario(0.8, 60),
-    "flood": Scenario(3.0, 70, drain=75),
-    "freeze": Scenario(0.8, 30, fault=signal.SIGSTOP, aftermath=10),
-    "cut": Scenario(0.5, 45, fault=signal.SIGSTOP),
-    "power": Scenario(0.8, 45, drain=75, fault=signal.SIGKILL),
-}
+# The seconds between readings, which all hosts take at the same Unix times.
+PERIOD = 5
+# The columns of a core's line in /proc/stat.
+STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+TICKS = os.sysconf("SC_CLK_TCK")
 
 
 def sleep_until(moment: float) -> None:
     time.sleep(max(0, moment - time.time()))
 
 
-def cpu_seconds(process: subprocess.Popen[bytes]) -> float:
-    """Of a child that hasn't been waited for."""
-    fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def victims(
-    name: str, options: argparse.Namespace, members: list[Member]
-) -> list[Member]:
-    nodes = [it for it in members if it.role != "generator"]
-    if name == "freeze":
-        return nodes[-1:]
-    region = nodes[-1].region
-    if name == "power":
-        status = [
-            options.programs / "blindnotary",
-            "status",
-            "--json",
-            f"--dir={options.dir}/fleet",
-        ]
-        seat = json.loads(
-            subprocess.run(status, check=False, capture_output=True).stdout
-        )["log"]["seat"]
-        region = nodes[seat].region
-    return [it for it in nodes if it.region == region]
-
-
-def node_command(node: Member, options: argparse.Namespace, data: Path) -> list[str]:
-    """Each scenario has a new log."""
-    folder = shutil.copytree(options.dir / "fleet/nodes" / node.name, data / node.name)
+def start(node: Member, options: argparse.Namespace) -> subprocess.Popen[bytes]:
+    """A node that has run here before keeps its data."""
+    folder = options.data / node.name
     command = [
-        str(options.programs / "blindnotary"),
+        options.programs / "blindnotary",
         node.role,
         f"--config={folder}/node.toml",
     ]
-    if node.role == "replica":
-        subprocess.run([*command, "--create"], check=True, capture_output=True)
-    return command
+    if not folder.exists():
+        shutil.copytree(options.dir / "fleet/nodes" / node.name, folder)
+        if node.role == "replica":
+            subprocess.run([*command, "--create"], check=True, capture_output=True)
+        os.sync()
+    with (options.data / f"{node.name}.log").open("a") as log:
+        return subprocess.Popen([*node.pinned(), *command], stdout=log, stderr=log)
 
 
-def load_command(
-    generator: Member,
-    scenario: Scenario,
-    options: argparse.Namespace,
-    members: list[Member],
-) -> list[str]:
-    generators = [it for it in members if it.role == "generator"]
-    notaries = [it for it in members if it.role == "notary"]
-    if scenario.load is None:
-        borrowers = -(-BORROWERS_FOR_A_NOTARY * len(notaries) // len(generators))
-        load = [f"--concurrency={borrowers}", "--ramp=2s"]
-    else:
-        load = [f"--rate={scenario.load * options.capacity / len(generators)}"]
-    return [
-        str(options.programs / "bench"),
-        *load,
-        *(f"--duration={scenario.seconds}s", "--only=tls13", "--warmup=0"),
-        *(
-            f"--from={generator.region}",
-            f"--seed={options.seed + generators.index(generator)}",
-        ),
-        *("--request=2048@2", "--request=4096", "--request=8192"),
-        f"--tenants={','.join(map(str, options.tenants))}",
-        *(
-            f"--config={options.dir}/t{tenant}.toml"
-            for tenant in range(len(options.tenants))
-        ),
-        *options.bench_flags,
-    ]
+def core_seconds(member: Member) -> dict[str, float]:
+    """The time that a member's cores have spent in each state."""
+    lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    names = [f"cpu{core}" for core in member.cores()] or ["cpu"]
+    own = [words[1:] for words in lines if words[0] in names]
+    return {
+        state: sum(int(words[column]) for words in own) / TICKS
+        for column, state in enumerate(STATES)
+    }
 
 
-def play(
-    name: str, start: int, options: argparse.Namespace, members: list[Member]
-) -> None:
-    """Runs this host's members, with borrowers from the Unix time `start` on."""
-    scenario, out = SCENARIOS[name], options.out / name
-    out.mkdir(parents=True, exist_ok=True)
-    own = [it for it in members if it.host == options.host]
-    running: dict[str, subprocess.Popen[bytes]] = {}
-    with tempfile.TemporaryDirectory(dir=options.data) as data:
-        try:
+def process_seconds(process: subprocess.Popen[bytes]) -> dict[str, float]:
+    """Of a child that hasn't been waited for."""
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return {"own_user": int(fields[11]) / TICKS, "own_system": int(fields[12]) / TICKS}
+
+
+def metrics(node: Member) -> dict[str, float]:
+    """The node's counters that aren't 0. There are none if it doesn't answer."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with direct.open(f"http://{node.http()}/metrics", timeout=1) as answer:
+            lines = answer.read().decode().splitlines()
+    except OSError:
+        return {}
+    pairs = [line.rsplit(" ", 1) for line in lines if not line.startswith("#")]
+    return {
+        name.removeprefix("blindnotary_"): round(float(value), 3)
+        for name, value in pairs
+        if name.split("{")[0].endswith(("_total", "_sum", "_count")) and float(value)
+    }
+
+
+def serve(options: argparse.Namespace, own: list[Member]) -> None:
+    """Runs this host's nodes until it is stopped."""
+    nodes: dict[str, subprocess.Popen[bytes]] = {}
+    with ExitStack() as cleanup:
+        for it in own:
+            if it.role != "generator":
+                nodes[it.name] = cleanup.enter_context(start(it, options))
+                cleanup.callback(nodes[it.name].kill)
+        path = options.out / f"{options.host}-{int(time.time())}.readings.gz"
+        while True:
+            moment = (int(time.time()) // PERIOD + 1) * PERIOD
+            sleep_until(moment)
+            readings = {it.name: core_seconds(it) for it in own}
             for it in own:
-                if it.role == "generator":
-                    command = load_command(it, scenario, options, members)
-                    command += [
-                        f"--start-at={start}",
-                        f"--samples={out}/{it.name}.samples",
-                    ]
-                else:
-                    command = node_command(it, options, Path(data))
-                pinned = ["taskset", "-c", it.cpus] if it.cpus else []
-                with (out / f"{it.name}.log").open("w") as log:
-                    running[it.name] = subprocess.Popen(
-                        [*pinned, *command], stdout=log, stderr=log
-                    )
-            sleep_until(start)
-            before = {name: cpu_seconds(process) for name, process in running.items()}
-            if scenario.fault and not options.no_faults:
-                sleep_until(start + STRIKE - 2)
-                struck = [
-                    running[it.name]
-                    for it in victims(name, options, members)
-                    if it in own
-                ]
-                sleep_until(start + STRIKE)
-                for process in struck:
-                    os.kill(process.pid, scenario.fault)
-            sleep_until(start + scenario.seconds)
-            for it in own:
-                process = running[it.name]
-                cores = len(os.sched_getaffinity(process.pid))
-                share = (
-                    (cpu_seconds(process) - before[it.name]) / scenario.seconds / cores
-                )
-                facts = {
-                    "role": it.role,
-                    "share": share,
-                    "start": start,
-                    "tenants": options.tenants,
-                }
-                (out / f"{it.name}.json").write_text(json.dumps(facts))
-            for it in own:
-                if it.role == "generator":
-                    running[it.name].wait()
-            if any(it.role == "generator" and it not in own for it in members):
-                sleep_until(start + scenario.seconds + scenario.drain)
-        finally:
-            for process in running.values():
-                process.kill()
-                process.wait()
+                if it.name in nodes:
+                    readings[it.name] |= process_seconds(nodes[it.name]) | metrics(it)
+            # Each reading is a whole archive, so the file can be copied at any time.
+            with gzip.open(path, "at") as file:
+                print(json.dumps([moment, readings]), file=file)

@@ -17,9 +17,22 @@ class Member:
     cpus: str
     port: int
 
+    def pinned(self) -> list[str]:
+        """What goes before its command."""
+        return ["taskset", "-c", self.cpus] if self.cpus else []
+
+    def cores(self) -> list[int]:
+        spans = [span.split("-") for span in self.cpus.split(",") if span]
+        return [core for it in spans for core in range(int(it[0]), int(it[-1]) + 1)]
+
+    def http(self) -> str:
+        """Where its own host reads its metrics."""
+        host = self.host if self.host.startswith("127.") else "127.0.0.1"
+        return f"{host}:{self.port + 1}"
+
 
 def read_lists(lists: dict[str, Path], first_port: int) -> list[Member]:
-    """Each line is `HOST REGION [CPUS]`. A host that is listed again gets the next port."""
+    """Each line is `HOST REGION [CPUS]`. A host that is listed again gets the next two ports."""
     members: list[Member] = []
     taken: Counter[str] = Counter()
     for role, path in lists.items():
@@ -31,7 +44,7 @@ def read_lists(lists: dict[str, Path], first_port: int) -> list[Member]:
             members.append(
                 Member(f"{role}{number}", role, host, region, "".join(cpus), port)
             )
-            taken[host] += 1
+            taken[host] += 2
     return members
 
 
@@ -50,7 +63,7 @@ def found(
     replicas = [it for it in members if it.role == "replica"]
     command("init", *(f"--replica={it.host}:{it.port}" for it in replicas))
     for it in members:
-        common = [f"--role={it.role}", f"--name={it.name}"]
+        common = [f"--role={it.role}", f"--name={it.name}", f"--http={it.http()}"]
         if it.host.startswith("127."):
             common.append(f"--listen={it.host}:{it.port}")
         if it.role == "replica":

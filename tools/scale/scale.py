@@ -4,10 +4,10 @@
 import argparse
 import signal
 import sys
-import time
 from pathlib import Path
 
 import host
+import load
 import plan
 import report
 
@@ -20,98 +20,84 @@ def tenants(text: str) -> list[float]:
     return [float(weight) for weight in text.split(",")]
 
 
-def run(options: argparse.Namespace) -> None:
-    members = plan.load(options.dir)
-    hosts = {it.host for it in members}
-    if options.host not in hosts:
-        raise SystemExit(f"no list names {options.host}")
-    if options.capacity is None and options.scenarios != ["capacity"]:
-        raise SystemExit(
-            "run `capacity` alone first, and give its figure as --capacity"
-        )
-    if options.start_at is None and len(hosts) > 1:
-        raise SystemExit("several hosts need one --start-at")
-    begin = options.start_at
-    for name in options.scenarios:
-        scenario = host.SCENARIOS[name]
-        start = (begin or int(time.time())) + host.LEAD
-        if time.time() > start - host.LEAD / 2:
-            raise SystemExit(f"too late for {name}: give a later --start-at")
-        print(
-            f"{name}: borrowers come from {start}, and any fault is due at {start + host.STRIKE}",
-            flush=True,
-        )
-        host.sleep_until(start - host.LEAD)
-        host.play(name, start, options, members)
-        begin = begin and start + scenario.seconds + scenario.drain + 2
-
-
-def main() -> None:
+def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    steps = parser.add_subparsers(dest="step", required=True)
-    planning = steps.add_parser(
-        "plan", help="make the fleet's folder, to be copied to every host"
-    )
-    running = steps.add_parser(
-        "run", help="play one host's part; flags that it doesn't know go to `bench`"
-    )
-    for step in (planning, running):
-        step.add_argument("--dir", type=Path, required=True, help="the fleet's folder")
-        step.add_argument("--programs", type=Path, default=Path("target/release"))
+    step = parser.add_subparsers(dest="step", required=True).add_parser
+    planning = step("plan", help="make the fleet's folder, to be copied to every host")
+    serving = step("serve", help="run one host's nodes, and record its cores' time")
+    loading = step("load", help="run one host's generators; other flags go to `bench`")
+    reporting = step("report", help="sum up the results")
+    for it in (planning, serving, loading, reporting):
+        it.add_argument("--dir", type=Path, required=True, help="the fleet's folder")
+    for it in (planning, serving, loading):
+        it.add_argument("--programs", type=Path, default=Path("target/release"))
+    for it in (serving, loading):
+        it.add_argument("--host", required=True, help="this host's name in the lists")
+        it.add_argument("--out", type=Path, required=True, help="a folder for results")
     for role in ("replicas", "notaries", "generators"):
         planning.add_argument(
             f"--{role}", type=Path, required=True, help="lines of HOST REGION [CPUS]"
         )
     planning.add_argument("--first-port", type=int, default=7000)
     planning.add_argument("--mbit", type=int, default=1000, help="each notary's link")
-    planning.add_argument("--tickets", type=int, default=4, help="the most tenants")
-    running.add_argument("scenarios", nargs="+", choices=host.SCENARIOS)
-    running.add_argument("--host", required=True, help="this host's name in the lists")
-    running.add_argument(
-        "--out", type=Path, required=True, help="a folder for results and logs"
+    planning.add_argument("--tickets", type=int, default=24, help="the most tenants")
+    serving.add_argument(
+        "--data", type=Path, required=True, help="a folder for nodes' data and logs"
     )
-    running.add_argument("--data", type=Path, help="where replicas keep the log")
-    running.add_argument(
-        "--start-at", type=int, help="a Unix time, the same for all hosts"
+    loading.add_argument("scenarios", nargs="+", choices=load.SCENARIOS)
+    loading.add_argument(
+        "--start-at", type=int, required=True, help="a Unix time, the same on all hosts"
     )
-    running.add_argument("--capacity", type=float, help="the fleet's proofs a second")
-    running.add_argument(
-        "--tenants", type=tenants, default="70,20,9,1", help=tenants.__doc__
+    loading.add_argument("--capacity", type=float, help="the fleet's proofs a second")
+    loading.add_argument(
+        "--crowd", type=int, default=24, help="a closed loop's borrowers for a notary"
     )
-    running.add_argument("--seed", type=int, default=0)
-    running.add_argument(
-        "--no-faults",
-        action="store_true",
-        help="you cut the network or the power yourself",
+    loading.add_argument(
+        "--tenants", type=tenants, default="zipf:24", help=tenants.__doc__
     )
-    steps.add_parser("report", help="sum up the results").add_argument(
-        "out", type=Path, help="a folder that holds every host's --out"
+    reporting.add_argument("out", type=Path, help="a folder with every host's --out")
+    reporting.add_argument(
+        "--struck-at",
+        type=float,
+        action="append",
+        default=[],
+        help="the Unix time of a fault that wasn't made when it was due",
     )
     options, options_for_bench = parser.parse_known_args()
-    if options.step == "run":
-        # So that its nodes end with it.
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-        options.bench_flags = options_for_bench
-        run(options)
-    elif options_for_bench:
+    if options_for_bench and options.step != "load":
         parser.error(f"unknown: {options_for_bench}")
-    elif options.step == "plan":
+    options.bench_flags = options_for_bench
+    return options
+
+
+def main() -> None:
+    options = parse()
+    if options.step == "plan":
         lists = {
             "replica": options.replicas,
             "notary": options.notaries,
             "generator": options.generators,
         }
         members = plan.read_lists(lists, options.first_port)
-        plan.found(
-            options.dir,
-            options.programs / "blindnotary",
-            members,
-            options.tickets,
-            options.mbit,
-        )
+        program = options.programs / "blindnotary"
+        plan.found(options.dir, program, members, options.tickets, options.mbit)
+        return
+    members = plan.load(options.dir)
+    if options.step == "report":
+        sys.exit(not report.describe(options.out, members, options.struck_at))
+    own = [it for it in members if it.host == options.host]
+    if not own:
+        sys.exit(f"no list names {options.host}")
+    # So that its children end with it.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    options.out.mkdir(parents=True, exist_ok=True)
+    if options.step == "serve":
+        options.data.mkdir(parents=True, exist_ok=True)
+        host.serve(options, own)
+    elif options.capacity or set(options.scenarios) == {"capacity"}:
+        load.run(options, own, members)
     else:
-        verdicts = [report.describe(name, options.out) for name in host.SCENARIOS]
-        sys.exit(not all(verdicts))
+        sys.exit("run `capacity` alone first, and give its figure as --capacity")
 
 
 if __name__ == "__main__":

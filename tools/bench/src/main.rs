@@ -9,6 +9,7 @@ mod mix;
 mod report;
 mod stage;
 mod template;
+mod timeline;
 mod usage;
 
 use std::fs::{self, File};

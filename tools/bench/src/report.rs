@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use testbed::percentile;
 
+use crate::timeline::Timeline;
 use crate::usage::Costs;
 
 /// Of samples and of reports.
@@ -42,6 +43,9 @@ pub struct Sample {
     pub wait_s: Option<f64>,
     pub failure: Option<Failure>,
     pub effort: Effort,
+    /// Known only of the library.
+    #[serde(default)]
+    pub timeline: Timeline,
 }
 
 #[derive(Serialize, Deserialize)]

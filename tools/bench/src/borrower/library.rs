@@ -27,8 +27,14 @@ use crate::line::Line;
 use crate::report::{Effort, Failure};
 use crate::stage::Stage;
 use crate::template::BIND;
+use crate::timeline::Recorder;
 
-pub async fn prove(stage: &Arc<Stage>, arrival: &Arrival, link: Line) -> Result<Result<Proved, Failure>> {
+pub async fn prove(
+    stage: &Arc<Stage>,
+    arrival: &Arrival,
+    link: Line,
+    timeline: &Recorder,
+) -> Result<Result<Proved, Failure>> {
     let bank = stage.bank(arrival.work.end);
     let job = Job::new(&stage.args, arrival.work, bank.port(), arrival.bank_delay)?;
     let request = job.request()?;
@@ -49,9 +55,12 @@ pub async fn prove(stage: &Arc<Stage>, arrival: &Arrival, link: Line) -> Result<
         stage: stage.clone(),
         region: arrival.region.clone(),
         received: received.clone(),
+        timeline: timeline.clone(),
     };
     let client = Client::on(platform, &stage.tenants[arrival.tenant].config)?.roots(stage.roots.clone());
+    let timeline = timeline.clone();
     let client = client.on_progress(move |step| {
+        timeline.step(step);
         let mut seen = seen.lock().expect("no holder panics");
         match step {
             Progress::Preparing { .. } => {
@@ -150,6 +159,7 @@ struct Linked {
     region: Option<String>,
     /// The bytes that have come from each notary's address.
     received: Arc<Mutex<HashMap<String, usize>>>,
+    timeline: Recorder,
 }
 
 impl Linked {
@@ -186,6 +196,7 @@ impl Platform for Linked {
 
     async fn dial_notary(&self, address: &str) -> io::Result<Self::Stream> {
         let target = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+        self.timeline.dial();
         let distance = self.stage.distance(self.region.as_deref(), address);
         let (received, address) = (self.received.clone(), address.to_owned());
         let count = move |bytes: &[u8]| {
@@ -219,6 +230,6 @@ impl Platform for Linked {
     }
 
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.native.compute(work).await
+        self.native.compute(self.timeline.timed(work)).await
     }
 }

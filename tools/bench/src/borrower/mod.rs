@@ -15,6 +15,7 @@ use crate::line::Line;
 use crate::mix::Work;
 use crate::report::{self, Effort, Failure, Sample, now_ms};
 use crate::stage::Stage;
+use crate::timeline::Recorder;
 
 pub struct Arrival {
     pub due: Instant,
@@ -42,10 +43,11 @@ struct Proved {
 /// The outer error is this program's own. A borrower's failure is part of the sample.
 pub async fn visit(stage: Arc<Stage>, mut arrival: Arrival) -> Result<Sample> {
     let link = Line::open(&stage, &mut arrival).await?;
+    let timeline = Recorder::new(arrival.due.into_std());
     let attempt = async {
         match stage.args.borrower {
             Borrower::Process => process::prove(&stage, &arrival, link).await,
-            Borrower::Library => library::prove(&stage, &arrival, link).await,
+            Borrower::Library => library::prove(&stage, &arrival, link, &timeline).await,
         }
     };
     let outcome = tokio::time::timeout(
@@ -68,6 +70,7 @@ pub async fn visit(stage: Arc<Stage>, mut arrival: Arrival) -> Result<Sample> {
         prepared: stage.args.prepared,
         arrived_ms: unix_ms(arrival.due),
         ended_ms: now_ms(),
+        timeline: timeline.finish(),
         ..Sample::default()
     };
     match outcome {
