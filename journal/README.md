@@ -190,6 +190,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A default for the link's rate, in place of discovering it](link-default.md) | Current |
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
+| [The fleet at full size](fleet-at-full-size.md) | Current |
 | [The date rides on the append](date-on-the-append.md) | Current |
 
 ## The log
