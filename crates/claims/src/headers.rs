@@ -35,7 +35,8 @@ const ORDINARY: &[&str] = &[
 const HARMLESS_IN_REQUEST: &[&str] = &["accept", "accept-encoding", "cache-control", "pragma"];
 
 /// Response headers whose values are shown unasked. They tell of the server, not of its customer,
-/// and hiding even one would rule out the much cheaper proof that discloses the server's key.
+/// and hiding even one would rule out the much cheaper proof that discloses the server's key. Stored proofs of
+/// documents rely on each name, so none can be taken out.
 pub const HARMLESS_IN_RESPONSE: &[&str] = &[
     "accept-ranges",
     "age",

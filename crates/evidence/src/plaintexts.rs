@@ -6,12 +6,7 @@ use blindnotary_tls::{
 };
 use blindnotary_zk::relation::{Byte, Cipher, Key, Plain, Relation};
 
-use crate::{Decryption, Opened, Recording, Typed};
-use crate::{
-    Statement,
-    error::{Kind, Result},
-    fingerprint_block,
-};
+use crate::{Decryption, Opened, Recording, Statement, Typed, fingerprint_block};
 
 /// Every byte that a session carried, whether disclosed or hidden.
 pub struct Plaintexts {
@@ -50,15 +45,17 @@ impl Opened<'_> {
     /// The most blocks that [`Opened::plaintexts`] adds to a relation.
     pub fn most_blocks(&self) -> usize {
         let transcript = &self.evidence.transcript;
-        (transcript.request.len() + transcript.records.len()) / 16 + self.records.count + 4
+        let (len, count) = if self.evidence.discloses_key() {
+            (0, 0)
+        } else {
+            (transcript.records.len(), self.records.count)
+        };
+        (transcript.request.len() + len) / 16 + count + 4
     }
 
     /// Claims that the attested keys decrypt the records to texts that have the disclosed bytes, and give the
-    /// disclosed means of checking the tags.
-    pub fn plaintexts(&self, relation: &mut Relation) -> Result<Plaintexts> {
-        let Decryption::Part { hash_key, masks, .. } = &self.evidence.response else {
-            return Err(Kind::Format.error("a proof of this format never discloses the server's key"));
-        };
+    /// disclosed means of checking the tags. A disclosed key has decrypted its records already.
+    pub fn plaintexts(&self, relation: &mut Relation) -> Plaintexts {
         let transcript = &self.evidence.transcript;
         let statement = &transcript.statement;
 
@@ -70,12 +67,19 @@ impl Opened<'_> {
 
         let mut server =
             Direction::new(relation, statement, statement.server_fingerprint, self.received.each_byte());
+        let Decryption::Part { hash_key, masks, .. } = &self.evidence.response else {
+            return Plaintexts {
+                sent,
+                received: self.received.bytes.iter().copied().map(Plain::known).collect(),
+            };
+        };
+        server.text.reserve_exact(self.records.text_len + 16);
         server.state([0; 16], *hash_key);
         for (Typed { record, ty, len }, mask) in self.records.iter().zip(masks.as_chunks().0) {
             server.state(counter_block(&record.nonce, MASK_COUNTER), *mask);
             server.record(&record.nonce, record.ciphertext, len, ty);
         }
-        Ok(Plaintexts { sent, received: server.text })
+        Plaintexts { sent, received: server.text }
     }
 }
 

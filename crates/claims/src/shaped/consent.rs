@@ -8,7 +8,7 @@ use blindnotary_template::{
     shape::{self, Confirmed, Document, Fields, NewName, Shape, Unmet, outline::Placed},
 };
 
-use super::{changes, documents::summary, plan::Plan};
+use super::{changes, documents::summary, open_heads::OpenHead, plan::Plan};
 use crate::{
     ConsentItem, ConsentKind, Contents,
     consent::{Given, SentValues, digest, files},
@@ -27,6 +27,7 @@ pub(super) fn check(
         fields: &plan.fields,
         ignored: &plan.claim.ignored,
         of_outlines: &plan.of_outlines,
+        open_heads: &plan.open_heads,
         holes: holes.map(|(name, value)| (name.to_string(), value.clone())).collect(),
         documents: contents.documents().map(|(document, _, bytes)| (document, bytes)).collect(),
         headers: heads.flat_map(|head| &head.headers).map(|header| header.value.clone()).collect(),
@@ -42,6 +43,7 @@ pub(super) struct Told<'a> {
     pub ignored: &'a [NewName],
     /// What [`of_outlines`] gave.
     pub of_outlines: &'a [ConsentItem],
+    pub open_heads: &'a [OpenHead],
     /// The shown holes' names and values.
     pub holes: Vec<(String, String)>,
     /// The values of the public headers.
@@ -175,9 +177,18 @@ pub(super) fn items(
             files::unpacked(bytes)?.into_iter().map(|text| String::from_utf8_lossy(&text).into_owned()),
         );
     }
+    let mut headers = told.headers;
+    for head in told.open_heads {
+        let lines = Vec::from_iter(head.further.iter().map(|(name, value)| format!("{name}: {value}")));
+        let about = "these headers, which the server sent beside a document";
+        items.extend(
+            (!lines.is_empty()).then(|| ConsentItem::new(ConsentKind::Extra, about, lines.join(" | "))),
+        );
+        // A file's name is free text, as the document's is.
+        unpacked.extend(lines);
+        headers.extend(head.usual.iter().chain([&head.status_line]).cloned());
+    }
 
-    items.extend(
-        secrets.find_among([shown, told.headers, whole_files, unpacked, tested, constants], no_secrets)?,
-    );
+    items.extend(secrets.find_among([shown, headers, whole_files, unpacked, tested, constants], no_secrets)?);
     Ok(items)
 }

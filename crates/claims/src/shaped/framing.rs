@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// How the answer to the marker starts. The rest of it stays hidden.
-const STATUS_LINE: &[u8] = b"HTTP/1.";
+pub(super) const STATUS_LINE: &[u8] = b"HTTP/1.";
 /// The name under which the version of HTTP is stated, as if it were a header.
 const VERSION: &str = "http";
 /// The most line breaks and blanks that may stray after a response.

@@ -19,6 +19,7 @@ pub(crate) mod documents;
 mod explain;
 mod findings;
 pub mod framing;
+pub(crate) mod open_heads;
 mod pages;
 pub mod plan;
 pub(crate) mod reading;

@@ -18,6 +18,7 @@ use zeroize::Zeroizing;
 use super::{
     consent,
     framing::{Head, Layout, Response, Stream, status_of},
+    open_heads::OpenHead,
     sharing, unmet,
 };
 use crate::{
@@ -61,6 +62,8 @@ pub struct Pages<'t> {
     filled: BTreeMap<usize, Text>,
     /// The files that a proof shows whole, by their requests' indexes. Their pages have no body.
     pub(super) documents: BTreeMap<usize, Arc<Text>>,
+    /// The heads that a proof of these sessions would open with their keys.
+    pub(super) open_heads: Vec<OpenHead>,
     /// The requests for unattested pages that a cache says it held.
     pub(super) cached: BTreeSet<usize>,
     /// The headers that could be a cache's report, and so are changes.
@@ -103,6 +106,7 @@ impl<'t> Pages<'t> {
             pages: BTreeMap::new(),
             filled: BTreeMap::new(),
             documents: BTreeMap::new(),
+            open_heads: Vec::new(),
             cached: BTreeSet::new(),
             new_headers: BTreeSet::new(),
             unsure_end: None,

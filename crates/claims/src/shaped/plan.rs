@@ -11,7 +11,10 @@ use super::{
     Pages,
     claim::{Claim, Session, ShownField, VersionedEvidence, fetches},
     consent,
+    framing::Stream,
+    open_heads::{self, OpenHead},
     reading::{Reading, compiled},
+    sharing,
 };
 use crate::{
     Choices, ConsentItem, Contents, Draft, HeadStart, Recording, Redirected,
@@ -31,6 +34,8 @@ pub struct Plan {
     pub uncovered: Vec<ConsentItem>,
     /// What else needs it in pages that have outlines.
     pub of_outlines: Vec<ConsentItem>,
+    /// The heads that disclosed keys open.
+    pub open_heads: Vec<OpenHead>,
 }
 
 /// Makes all of a proof but its attestations. `preview` is given what it will show, before the slow part.
@@ -108,7 +113,8 @@ impl Plan {
             shown: shown.into_iter().map(|(name, values)| ShownField { name, values }).collect(),
             ignored: ignored.into_iter().collect(),
         };
-        Ok((Self { claim, picks, fields, secrets, uncovered, of_outlines }, compiled))
+        let open_heads = fetches.into_iter().flat_map(|pages| pages.open_heads).collect();
+        Ok((Self { claim, picks, fields, secrets, uncovered, of_outlines, open_heads }, compiled))
     }
 }
 
@@ -141,7 +147,12 @@ pub fn sessions<'t>(
         secrets.add_session(template, (&located, &texts.request), layout.heads(texts.data()));
         let hidden = fillings.into_iter().filter(|filling| filling.hole.is_none_or(|hole| !hole.shown));
         let in_request = Vec::from_iter(hidden.map(|filling| filling.range));
-        let evidence = recording.evidence(&texts, &in_request, &layout.hidden(texts.data_len))?;
+        let stream = Stream { data: texts.data(), is_closed: texts.closed, has_marker: located.has_marker };
+        let shape = &pages[fetch].shape;
+        let heads = open_heads::of_session(shape, &sharing::asked(template, shape, group), &stream, &layout);
+        let in_response = if heads.is_some() { Vec::new() } else { layout.hidden(texts.data_len) };
+        pages[fetch].open_heads.extend(heads.into_iter().flatten());
+        let evidence = recording.evidence(&texts, &in_request, &in_response)?;
         sessions.push(Session {
             evidence: VersionedEvidence::V1(evidence),
             requests: group.clone(),

@@ -17,6 +17,7 @@ use super::{
     Established,
     claim::{Claim, fetches},
     framing::{Stop, Stream},
+    open_heads,
     requests::Holes,
     sharing,
 };
@@ -33,8 +34,16 @@ use crate::{
 /// The most AES blocks of a proof: 4 MiB of records. With the shape's own limits, this bounds a verifier's work.
 const MAX_BLOCKS: usize = 1 << 18;
 
-/// Fails if no proof can hold records of this many blocks.
-pub(super) fn check_blocks(blocks: usize) -> Result<()> {
+/// The most bytes of all responses under disclosed keys, which take no blocks.
+const MAX_OPENED: usize = 20 << 20;
+
+/// Fails if no proof can hold records of this many blocks, and this many bytes that are `opened` by their keys.
+pub(super) fn check_size(blocks: usize, opened: usize) -> Result<()> {
+    let problem = format_args!(
+        "the documents are larger than the limit of {} MiB, in which each fetch of one counts",
+        MAX_OPENED >> 20
+    );
+    Kind::TooLarge.unless(opened <= MAX_OPENED, problem)?;
     let problem = format_args!(
         "the responses' records are larger than the limit of {} MiB, in which each fetch of a page counts",
         MAX_BLOCKS >> 16
@@ -103,7 +112,8 @@ impl Claim {
         let fetches = fetches(template, &groups, Kind::Format)?;
         self.check_bindings(template)?;
         let opened: Vec<_> = self.sessions.iter().map(|it| it.evidence().open()).collect::<Result<_>>()?;
-        check_blocks(opened.iter().map(Opened::most_blocks).sum())?;
+        let by_key = opened.iter().filter(|it| it.evidence.discloses_key()).map(|it| it.data().len());
+        check_size(opened.iter().map(Opened::most_blocks).sum(), by_key.sum())?;
 
         let ignored = self.ignored()?;
         let compiled = known.map_or_else(|| compiled(template, &ignored, Kind::Format), Ok)?;
@@ -199,10 +209,13 @@ impl<'a> Reader<'a> {
         let stream = Stream { data: opened.data(), is_closed: opened.is_closed(), has_marker };
         let asked = sharing::asked(self.template, self.shape, group);
         let layout = stream.walk(&asked, |position, _| Ok(session.heads[position].clone()))?;
-        let problem = "the proof discloses more of a response than its framing";
-        Kind::Format.unless(opened.received.hidden == layout.hidden(stream.data.len()), problem)?;
+        let has_key = opened.evidence.discloses_key();
+        let open_heads =
+            has_key.then(|| open_heads::of_session(self.shape, &asked, &stream, &layout)).flatten();
+        let hides_enough = open_heads.is_some() || opened.received.hidden == layout.hidden(stream.data.len());
+        Kind::Format.unless(hides_enough, "the proof discloses more of a response than its framing")?;
 
-        let texts = opened.plaintexts(&mut fetched.relation)?;
+        let texts = opened.plaintexts(&mut fetched.relation);
         if !layout.free_lines.is_empty() {
             let lines = layout.free_lines.iter().flat_map(|line| &texts.received[line.clone()]);
             fetched.relation.require(zk::Shape::Without(ByteSet::of(b"\r\n")), lines);
@@ -224,7 +237,12 @@ impl<'a> Reader<'a> {
             shaped_runs.extend(misses.runs);
         }
         for (shape, run) in shaped_runs {
-            fetched.relation.require(shape, &texts.received[run]);
+            if has_key {
+                let problem = "the proof doesn't establish that a document is whole and fresh";
+                Kind::Disclosure.unless(shape.admits(&stream.data[run]), problem)?;
+            } else {
+                fetched.relation.require(shape, &texts.received[run]);
+            }
         }
 
         let sent = request_layouts(opened, group.len())?;
@@ -260,6 +278,7 @@ impl<'a> Reader<'a> {
                 Kind::Selector.unless(agree, "two fetches of the document differ")?;
                 view.show_document(document);
             }
+            open_heads.iter().for_each(|heads| view.show_head(&heads[position]));
             view.fetch = Fetch { request: group[position], session: index, position };
             view.copy = fetch;
             view.may_go_on = may_go_on && position + 1 == group.len();

@@ -15,8 +15,9 @@ use super::{
     documents::{self, summary},
     findings::{Established, texts_of},
     framing::{Head, Layout, Stream, status_of},
+    open_heads::OpenHead,
     pages::Met,
-    reading::check_blocks,
+    reading::check_size,
     sharing, unmet,
 };
 use crate::{
@@ -100,10 +101,13 @@ impl Pages<'_> {
                 .check_holder(self.template)
                 .map(|()| met)
         });
-        let len = self.len_up_to(usize::MAX) + self.documents().map(|(_, file)| file.len()).sum::<usize>();
+        let [mut len, mut opened] = [self.len_up_to(usize::MAX), 0];
+        for (&index, file) in &self.documents {
+            *if self.open_head(index).is_some() { &mut opened } else { &mut len } += file.len();
+        }
         // Even a full record has 22 bytes around its text, and a block for its tag.
         let blocks = (len + len.div_ceil(1 << 14) * (22 + 16)) / 16 * self.template.fetches();
-        let met = met.and_then(|met| check_blocks(blocks).map(|()| met));
+        let met = met.and_then(|met| check_size(blocks, opened * self.template.fetches()).map(|()| met));
         match met
             .and_then(|met| self.check_secrets(&met).and_then(|()| self.check_ages(fetched_ms)).map(|()| met))
         {
@@ -129,6 +133,11 @@ impl Pages<'_> {
         })
     }
 
+    /// The head of page `index`, if a proof may open it. A session's marker, which no trial has, may still forbid that.
+    fn open_head(&self, index: usize) -> Option<OpenHead> {
+        OpenHead::of_document(&self.shape, self.template.request(index), &self.pages.get(&index)?.head)
+    }
+
     /// Fails if a proof would show or test a secret.
     fn check_secrets(&self, met: &Met) -> Result<()> {
         let heads = self.pages.values().flat_map(|page| Head::of(&page.head));
@@ -136,6 +145,7 @@ impl Pages<'_> {
             fields: std::slice::from_ref(&met.fields),
             ignored: &Vec::from_iter(met.ignored.iter().cloned()),
             of_outlines: &met.of_outlines,
+            open_heads: &Vec::from_iter(self.documents.keys().filter_map(|&index| self.open_head(index))),
             holes: self.shown_holes.clone(),
             documents: self.documents().collect(),
             headers: heads.flat_map(|head| head.headers).map(|header| header.value).collect(),

@@ -2,14 +2,14 @@
 
 use blindnotary_template::Request;
 
-use super::{HeaderReport, Piece, ResponseReport, View};
+use super::{HeaderReport, Piece, ResponseReport, View, escape};
 use crate::{
     evidence::Evidence,
     evidence::Redacted,
     http,
     page::Page,
     selection::fields::{Body, Walk},
-    shaped::framing::Head,
+    shaped::{framing::Head, open_heads::OpenHead},
 };
 
 impl View {
@@ -40,6 +40,14 @@ impl View {
             may_be_cached: head.may_be_cached,
         };
         Self::of(evidence, sent, (request.status(), response), body)
+    }
+
+    /// Adds what the server's key shows of the head.
+    pub(crate) fn show_head(&mut self, head: &OpenHead) {
+        self.response.status_line = escape(&head.status_line).to_string();
+        let further = head.further.iter().cloned();
+        let headers = further.map(|(name, value)| HeaderReport { name, value: vec![Piece::Text(value)] });
+        self.response.headers.extend(headers);
     }
 
     pub(crate) fn show_document(&mut self, bytes: &[u8]) {

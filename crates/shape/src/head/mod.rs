@@ -169,6 +169,11 @@ impl Shape {
     pub fn named_headers(&self, request: usize) -> &[String] {
         &self.requests[request].head.named
     }
+
+    /// Whether the request with this index reads a field from a header.
+    pub fn has_field_in_head(&self, request: usize) -> bool {
+        self.requests[request].head.rules.iter().any(|rule| matches!(rule.expects, Expects::Field(_)))
+    }
 }
 
 /// What `source` asks of a header, unless it frees it.

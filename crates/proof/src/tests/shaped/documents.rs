@@ -5,9 +5,9 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use super::*;
 use crate::{ConsentKind, shaped::claim::VersionedEvidence};
 
-const PDF: &str = "%PDF-1.4\n%âãÏÓ\ntrailer << /ID [<3da0d377d4b10814f0c8fa9dae8ad9e3>] >>\n%%EOF\n";
+pub const PDF: &str = "%PDF-1.4\n%âãÏÓ\ntrailer << /ID [<3da0d377d4b10814f0c8fa9dae8ad9e3>] >>\n%%EOF\n";
 
-fn template() -> Value {
+pub fn template() -> Value {
     let request = json!({"url": "https://harbor.test/statement", "headers": {"Authorization": "Bearer {{token}}"},
         "content_type": "application/pdf", "document": "Statement"});
     json!({"version": 3, "requests": [request], "fields": {}})
@@ -117,7 +117,9 @@ fn a_document_that_is_too_large_to_search_is_refused_unless_it_is_a_picture() {
 
 #[test]
 fn a_trial_refuses_a_document_that_no_proof_can_hold() {
-    assert!(problem_with_stream("", &vec![b' '; 4 << 20]).contains("limit of 4 MiB"));
+    let problem = problem_of(Loan::new(&template()), "X-Note: private\r\n", "", &vec![b' '; 4 << 20]);
+    assert!(problem.contains("limit of 4 MiB"));
+    assert_eq!(problem_with_stream("", &vec![b' '; 4 << 20]), "");
 }
 
 #[test]
@@ -197,6 +199,7 @@ fn the_markers_answer_cannot_fill_up_a_cut_document() {
             secrets: Default::default(),
             uncovered: Vec::new(),
             of_outlines: Vec::new(),
+            open_heads: Vec::new(),
         };
         assert!(loan.submit(&plan).is_err(), "{missing}");
     }
@@ -225,7 +228,7 @@ fn a_document_ends_a_shared_session_and_is_of_the_pages_owner() {
 
 #[test]
 #[should_panic(expected = "limit of 4 MiB")]
-fn known_issue_a_document_over_four_mebibytes_is_refused() {
+fn known_issue_a_document_over_four_mebibytes_is_refused_if_its_key_stays_hidden() {
     let large = PDF.replace("trailer", &"x".repeat(4 << 20));
     Loan::new(&template()).only(&file(&large)).disclose(&reviewed()).unwrap();
 }

@@ -143,6 +143,7 @@ impl Loan {
         self.submit(&Plan {
             uncovered: Vec::new(),
             of_outlines: Vec::new(),
+            open_heads: Vec::new(),
             claim,
             picks: other.picks.clone(),
             fields: Vec::new(),

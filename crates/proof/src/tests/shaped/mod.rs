@@ -16,6 +16,7 @@ mod known_issues;
 mod lies;
 mod memos;
 mod open;
+mod open_heads;
 mod outlines;
 mod paging;
 mod policy;
@@ -196,6 +197,7 @@ impl Loan {
             secrets,
             uncovered: Vec::new(),
             of_outlines: Vec::new(),
+            open_heads: Vec::new(),
         }
     }
 
