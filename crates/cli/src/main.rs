@@ -16,6 +16,7 @@ mod memory;
 mod operator;
 mod output;
 mod resolve;
+mod scheduling;
 mod service;
 mod set_aside;
 mod tether;

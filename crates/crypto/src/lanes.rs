@@ -19,7 +19,7 @@ pub trait Lanes: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     const WIDTH: usize;
 
     /// Whether the processor multiplies without carries. If not, a product costs 200 additions, and long loops
-    /// do better with [`Planes`](crate::Planes) or [`dots_with_public`](crate::dots_with_public).
+    /// do better with [`Planes`](crate::Planes).
     const CHEAP_PRODUCTS: bool = true;
 
     /// A sum of products that is yet to be reduced.

@@ -6,7 +6,6 @@
 #[cfg(target_endian = "big")]
 compile_error!("blocks are reinterpreted as little-endian bytes");
 
-mod buckets;
 mod ccr;
 mod cipher;
 mod dispatch;
@@ -24,7 +23,6 @@ mod tccr;
 mod transpose;
 mod triples;
 
-pub use buckets::dots_with_public;
 pub use ccr::Ccr;
 pub use cipher::Aes;
 pub use dispatch::{portably, vectorized, widened};
@@ -36,7 +34,7 @@ pub use planes::Planes;
 pub use prg::{Prg, random};
 pub use products::{dot, mul_slices, scale};
 pub use run::{MAX_RUNS, RUN, RUN_STRIDE, Run};
-pub use secret::{Secret, wipe};
+pub use secret::{Secret, wipe, wipe_slice};
 pub use tccr::Tccr;
 pub use transpose::transpose_rows;
 pub use triples::TripleSums;

@@ -10,6 +10,12 @@ pub fn wipe<T: Copy>(vector: &mut Vec<T>) {
     vector.spare_capacity_mut().zeroize();
 }
 
+/// Clears `items` as fast as memory allows. [`Zeroize`] would write each element by itself.
+pub fn wipe_slice<T: bytemuck::Pod>(items: &mut [T]) {
+    bytemuck::fill_zeroes(items);
+    zeroize::optimization_barrier(items);
+}
+
 /// A vector that is wiped when dropped. Growing past its capacity leaves a copy behind.
 #[derive(Clone)]
 pub struct Secret<T: Copy>(Vec<T>);

@@ -161,7 +161,20 @@ impl Prover {
         self.weights()
     }
 
-    /// The masked A0 and A1.
+    /// Folds constraints on field elements for the linear test, but for their values' terms in A1, which the caller
+    /// must [add](Self::add_terms). Returns the weights of each a and each b.
+    pub fn without_values(&mut self, macs: [&[Gf128]; 3]) -> [&[Gf128]; 2] {
+        assert!(self.weighs);
+        self.weigh(macs);
+        self.weights()
+    }
+
+    /// Adds to the part of A1 that the linear test compares.
+    pub fn add_terms(&mut self, truncated: u64) {
+        self.a1 ^= Gf128(truncated.into());
+    }
+
+    /// The masked A0 and A1. If it weighs, only the [truncated](truncate) A1 counts.
     pub fn answer(mut self) -> [Gf128; 2] {
         let [a0, a1] = self.sums.sums();
         [self.a0 ^ a0, self.a1 ^ a1]

@@ -8,7 +8,7 @@ use blindnotary_trust::Role;
 use crate::failure::{Failure, Party};
 use crate::joining::OwnArgs;
 use crate::output::Output;
-use crate::{heap, service};
+use crate::{heap, scheduling, service};
 
 /// Run a notary node
 ///
@@ -27,9 +27,11 @@ pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
     let mut config = NotaryConfig::load(&args.config).map_err(|error| Failure::local("config", error))?;
     args.own.place(&mut config.advertise, config.listen)?;
     let _logs = service::init_logs()?;
+    scheduling::take_turns();
+    let threads = config.capacity().threads;
     // These threads only move bytes and check signatures. Sessions compute on others.
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.capacity().threads.div_ceil(4))
+        .worker_threads(threads.div_ceil(4))
         .thread_name("sockets")
         .enable_all()
         .build()
@@ -43,7 +45,7 @@ pub fn run(args: Args, _: &Output) -> Result<(), Failure> {
             Some(lessee) => Notary::bind_leased(config, lessee).map_err(failure)?,
             None => Notary::bind(config).map_err(failure)?,
         };
-        heap::follow(notary.admitted()).map_err(|error| failure(Error::Threads(error)))?;
+        heap::follow(threads, notary.admitted()).map_err(|error| failure(Error::Threads(error)))?;
         notary.run(stop).await.map_err(failure)
     }));
     runtime.shutdown_background();

@@ -31,15 +31,15 @@ const PERIOD: u64 = 15;
 /// A period is a lull if the busiest since the last lull admitted this many times as much.
 const LULL: u64 = 8;
 
-/// Starts a thread that fits the heap to the load. `admitted` counts sessions.
-pub fn follow(admitted: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
+/// Starts a thread that fits the heap to the load on so many compute `threads`. `admitted` counts sessions.
+pub fn follow(threads: usize, admitted: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
     let watch = move || {
         let mut load = Load::default();
         let mut before = 0;
         loop {
             thread::sleep(Duration::from_secs(1));
             let now = admitted();
-            let lull = load.end_second(now - before);
+            let lull = load.end_second(now - before, threads as u64);
             before = now;
             system::set_crowded(load.is_crowded());
             // This holds up allocations while it lasts, so it isn't done under load.
@@ -62,10 +62,11 @@ struct Load {
 
 impl Load {
     /// Counts a second's sessions, and says whether a lull has just ended.
-    fn end_second(&mut self, sessions: u64) -> bool {
+    fn end_second(&mut self, sessions: u64, threads: u64) -> bool {
         self.seconds += 1;
         self.recent += sessions;
-        if sessions > CROWD {
+        // What each thread keeps for itself is little beside a session's memory, once every thread has one.
+        if sessions > CROWD || sessions >= threads {
             self.crowded_until = self.seconds + PERIOD;
         }
         if !self.seconds.is_multiple_of(PERIOD) {
@@ -90,8 +91,14 @@ mod tests {
     fn pages_go_back_when_the_load_falls_and_not_while_it_lasts() {
         let mut load = Load::default();
         for (rate, lulls) in [(1, 0), (80, 0), (40, 0), (9, 1), (8, 0), (0, 1), (0, 1)] {
-            assert_eq!((0..PERIOD).filter(|_| load.end_second(rate)).count(), lulls, "at {rate} a second");
+            assert_eq!(
+                (0..PERIOD).filter(|_| load.end_second(rate, 32)).count(),
+                lulls,
+                "at {rate} a second"
+            );
             assert_eq!(load.is_crowded(), rate > CROWD);
         }
+        load.end_second(1, 1);
+        assert!(load.is_crowded());
     }
 }

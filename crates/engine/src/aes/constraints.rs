@@ -5,7 +5,7 @@ use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
 use blindnotary_crypto::{Gf128, prefetch, vectorized, widened};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use super::lift::{Bases, CHUNK, Column, LiftTags, LiftValues, Sources, Tags, WeighBits};
+use super::lift::{Bases, CHUNK, Column, LiftTags, LiftValues, Sources, SumChosen, Tags, WeighBits};
 use super::linear::{Linear, UNAFFINE_CONSTANT, rows, unaffine, unmix_column};
 use super::wiring::{Byte, Bytes, Use, Wiring};
 use crate::check::{Constraints, Shortcut, Tested};
@@ -28,6 +28,9 @@ pub(super) type Forms = [[Form; 2]; 2];
 /// x and x², then y and y².
 const POWERS: Forms = [[BASIS, BASIS_SQUARED]; 2];
 
+/// The constants in the x and y of an S-box that is in no first round and no key schedule.
+const USUAL: [u8; 2] = [0, UNAFFINE_CONSTANT];
+
 /// A byte's image, in constant time.
 #[inline]
 pub(super) fn apply_form(form: &Form, byte: u8) -> Gf128 {
@@ -36,7 +39,7 @@ pub(super) fn apply_form(form: &Form, byte: u8) -> Gf128 {
 
 /// What takes the MACs or keys of S-boxes' bits to those of some forms.
 pub(super) struct Lifting {
-    /// The forms of x on the input's bits, and those of y on the output's, constants aside.
+    /// The forms of x on the input's bits, and those of y on the output's, with the [`USUAL`] constants.
     bases: Bases,
     /// For x and for y, both forms' tags of each constant byte.
     constants: Secret<[Gf128; 2]>,
@@ -49,10 +52,18 @@ impl Lifting {
             forms[1].map(|form| std::array::from_fn(|bit| apply_form(&form, unaffine(1_u8 << bit))));
         let mut constants = Secret::new(Vec::with_capacity(2 * 256));
         for forms in forms {
-            let tags = Zeroizing::new(forms.map(|form| form.map(|image| image * one)));
-            constants.extend((0..=u8::MAX).map(|byte| tags.each_ref().map(|form| apply_form(form, byte))));
+            let start = constants.len();
+            constants.push([Gf128::ZERO; 2]);
+            for bit in 0..8 {
+                let tags = Zeroizing::new(forms.map(|form| form[bit] * one));
+                for without in start..start + (1 << bit) {
+                    let [first, second] = constants[without];
+                    constants.push([first ^ tags[0], second ^ tags[1]]);
+                }
+            }
         }
-        Self { bases: Bases::new([forms[0], on_outputs]), constants }
+        let usual = [0, 1].map(|side| constants[256 * side + usize::from(USUAL[side])]);
+        Self { bases: Bases::new([forms[0], on_outputs], usual), constants }
     }
 
     /// Both forms' tags of a public x, for side 0, or a public y.
@@ -118,18 +129,15 @@ pub(super) fn operands(
     }
 }
 
-/// Lifts the [`POWERS`] of a chunk's values.
-fn lift_values(wiring: &Wiring, uses: &[Use], bytes: &Bytes<&[u8]>, lifted: &mut Lifted) {
+/// Each x and each y of a chunk.
+fn values(wiring: &Wiring, uses: &[Use], bytes: &Bytes<&[u8]>) -> Zeroizing<[[u8; 4 * CHUNK]; 2]> {
     let mut sides = Zeroizing::new([[0; 4 * CHUNK]; 2]);
-    lifted.len = 0;
+    let mut len = 0;
     operands(wiring, uses, bytes, true, |[x, y]| {
-        sides[0][lifted.len] = x;
-        sides[1][lifted.len] = y;
-        lifted.len += 1;
+        (sides[0][len], sides[1][len]) = (x, y);
+        len += 1;
     });
-    for (bytes, columns) in sides.iter().zip(&mut lifted.columns) {
-        vectorized(LiftValues { bytes, columns });
-    }
+    sides
 }
 
 /// Lifts a chunk's MACs or keys.
@@ -164,11 +172,13 @@ pub(super) fn lift_tags(
     }
     lifted.len = tags.inputs.len();
     vectorized(LiftTags { sources: &tags, bases: &lifting.bases, columns: &mut lifted.columns });
-    for (i, constants) in constants[..lifted.len].iter().enumerate() {
-        for (side, columns) in lifted.columns.iter_mut().enumerate() {
-            let [first, second] = lifting.constant(side, constants[side]);
-            columns[0][i] ^= first;
-            columns[1][i] ^= second;
+    for (side, [firsts, seconds]) in lifted.columns.iter_mut().enumerate() {
+        for ((first, second), constants) in firsts.iter_mut().zip(seconds).zip(&constants[..lifted.len]) {
+            // Constants are public, and nearly every S-box's are the usual ones, which the bases have added.
+            if constants[side] != USUAL[side] {
+                let tags = lifting.constant(side, constants[side] ^ USUAL[side]);
+                (*first, *second) = (*first ^ tags[0], *second ^ tags[1]);
+            }
         }
     }
 }
@@ -224,40 +234,54 @@ fn fold_keys(wiring: &Wiring, uses: &[Use], wires: [&Wires; 3], verifier: &mut V
     }
 }
 
-/// If the prover weighs, adds to `weights`, which has an entry for each wire of the whole wiring or is empty so far.
-fn fold_macs(
+/// For the borrower's proof, in which it knows the values.
+fn fold_macs(wiring: &Wiring, wires: [&Wires; 3], bytes: Bytes<&[u8]>, prover: &mut Prover) {
+    let macs = tags(wires, |wires| &wires.macs);
+    let lifting = Lifting::new(&POWERS, Gf128::ZERO);
+    let [mut lifted_macs, mut lifted_values] = [(); 2].map(|()| Lifted::new());
+    for uses in wiring.uses.chunks(CHUNK) {
+        lift_tags(wiring, uses, &macs, &lifting, &mut lifted_macs);
+        lifted_values.len = lifted_macs.len;
+        for (bytes, columns) in values(wiring, uses, &bytes).iter().zip(&mut lifted_values.columns) {
+            vectorized(LiftValues { bytes, columns });
+        }
+        for (macs, [a, b, _]) in lifted_macs.constraints().into_iter().zip(lifted_values.constraints()) {
+            prover.elements(macs, [a, b]);
+        }
+    }
+}
+
+/// For the linear test. Adds to `weights`, which has an entry for each wire of the whole wiring or is empty so far.
+fn weigh(
     wiring: &Wiring,
     uses: &[Use],
     wires: [&Wires; 3],
-    values: Bytes<&[u8]>,
+    shares: Bytes<&[u8]>,
     prover: &mut Prover,
     weights: &mut Vec<u64>,
 ) {
-    let sizes = if prover.weighs() { wiring.sizes() } else { [0; 3] };
+    let sizes = wiring.sizes();
     weights.resize(8 * sizes.iter().sum::<usize>(), 0);
     let mut rest = weights.as_chunks_mut().0;
     let mut totals = sizes.map(|len| rest.split_off_mut(..len).expect("sized above")).into();
     let macs = tags(wires, |wires| &wires.macs);
     let lifting = Lifting::new(&POWERS, Gf128::ZERO);
-    let [mut lifted_macs, mut lifted_values] = [(); 2].map(|()| Lifted::new());
+    let mut lifted = Lifted::new();
     let mut on_powers = Zeroizing::new([[[Gf128::ZERO; 4 * CHUNK]; 2]; 2]);
     let [mut on_x, mut on_y] = [[[0; 8]; 4 * CHUNK]; 2];
     for uses in uses.chunks(CHUNK) {
-        lift_tags(wiring, uses, &macs, &lifting, &mut lifted_macs);
-        lift_values(wiring, uses, &values, &mut lifted_values);
-        let constraints = lifted_macs.constraints().into_iter().zip(lifted_values.constraints());
+        lift_tags(wiring, uses, &macs, &lifting, &mut lifted);
         // The first constraint has x² and y, and the second x and y².
-        for (i, (macs, [a, b, _])) in constraints.enumerate() {
-            let [on_a, on_b] = prover.elements(macs, [a, b]);
+        for (i, macs) in lifted.constraints().into_iter().enumerate() {
+            let [on_a, on_b] = prover.without_values(macs);
             on_powers[0][1 - i][..on_a.len()].copy_from_slice(on_a);
             on_powers[1][i][..on_b.len()].copy_from_slice(on_b);
         }
-        if !prover.weighs() {
-            continue;
-        }
-        for (on_powers, on_bits) in on_powers.iter().zip([&mut on_x, &mut on_y]) {
-            let on_bits = &mut on_bits.as_chunks_mut().0[..lifted_macs.len.div_ceil(4)];
-            vectorized(WeighBits { on_powers, on_bits });
+        let values = values(wiring, uses, &shares);
+        for ((on_powers, on_bits), bytes) in on_powers.iter().zip([&mut on_x, &mut on_y]).zip(&*values) {
+            let fours = &mut on_bits.as_chunks_mut().0[..lifted.len.div_ceil(4)];
+            vectorized(WeighBits { on_powers, on_bits: fours });
+            prover.add_terms(vectorized(SumChosen { on_bits, bytes: &bytes[..lifted.len] }));
         }
         widened(
             #[inline(always)]
@@ -286,7 +310,11 @@ impl Constraints for SharedBlocks {
     fn fold_macs(&self, prover: &mut Prover, values: &[&[u8]]) -> Secret<u64> {
         let values = [values[0], values[1], values[2]].into();
         let mut weights = Secret::default();
-        fold_macs(&self.wiring, &self.wiring.uses, self.wires.each_ref(), values, prover, &mut weights);
+        if prover.weighs() {
+            weigh(&self.wiring, &self.wiring.uses, self.wires.each_ref(), values, prover, &mut weights);
+        } else {
+            fold_macs(&self.wiring, self.wires.each_ref(), values, prover);
+        }
         weights
     }
 }
@@ -347,7 +375,7 @@ impl Tested for Stage<'_> {
 
     fn weigh(&mut self, prover: &mut Prover) -> Secret<u64> {
         let shares = self.wires.map(|wires| &wires.shares[..]).into();
-        fold_macs(self.wiring, self.uses, self.wires, shares, prover, self.weights);
+        weigh(self.wiring, self.uses, self.wires, shares, prover, self.weights);
         self.weights[8 * self.first..][..8 * viewed_len(&self.choices)].to_vec().into()
     }
 }

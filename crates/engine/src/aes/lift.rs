@@ -5,6 +5,7 @@ use std::cell::OnceCell;
 use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
 use blindnotary_crypto::{Gf128, Lanes, Planes, Vectorized, prefetch_after};
 use bytemuck::cast;
+use zeroize::Zeroizing;
 
 use super::linear::{Linear, rows, unmix_column};
 use crate::Secret;
@@ -63,16 +64,20 @@ impl<L: Lanes> Sliced<L> {
 /// takes 12 products in place of 16.
 pub(super) struct Bases {
     sides: [[Tags; 2]; 2],
-    /// Each basis's sum of the products b·b′.
-    excess: [[Gf128; 2]; 2],
+    /// Each basis's sum of the products b·b′, plus its constant.
+    excess: Zeroizing<[[Gf128; 2]; 2]>,
     /// For each of the two bases and each bit: the input's element in the low half, and the output's in the high one.
     planes: OnceCell<Vec<Planes>>,
 }
 
 impl Bases {
-    pub fn new(sides: [[Tags; 2]; 2]) -> Self {
-        let excess = |basis: Tags| basis.chunks(2).fold(Gf128::ZERO, |sum, pair| sum ^ (pair[0] * pair[1]));
-        Self { sides, excess: sides.map(|bases| bases.map(excess)), planes: OnceCell::new() }
+    /// Every inner product with a basis will have that basis's constant added.
+    pub fn new(sides: [[Tags; 2]; 2], constants: [[Gf128; 2]; 2]) -> Self {
+        let mut excess = Zeroizing::new(constants);
+        for (sum, basis) in excess.as_flattened_mut().iter_mut().zip(sides.as_flattened()) {
+            basis.chunks(2).for_each(|pair| *sum ^= pair[0] * pair[1]);
+        }
+        Self { sides, excess, planes: OnceCell::new() }
     }
 
     fn planes(&self) -> &[Planes] {
@@ -254,6 +259,9 @@ pub(super) struct WeighBits<'a> {
     pub on_bits: &'a mut [[[u64; 8]; 4]],
 }
 
+/// Each bit's image times that of its square.
+const CUBES: [Gf128; 8] = each_bit!(|bit| BASIS[bit].mul_const(BASIS_SQUARED[bit]));
+
 impl Vectorized for WeighBits<'_> {
     type Output = ();
 
@@ -264,18 +272,48 @@ impl Vectorized for WeighBits<'_> {
             for at in (0..4).step_by(L::WIDTH) {
                 let plain = L::load(&self.on_powers[0][first + at..]);
                 let squared = L::load(&self.on_powers[1][first + at..]);
-                for (pair, weights) in weights.iter_mut().enumerate() {
-                    let mut both = [plain; 2];
-                    for (bit, weight) in (2 * pair..).zip(&mut both) {
-                        *weight = L::reduce(
-                            plain.times(L::splat(BASIS[bit])) ^ squared.times(L::splat(BASIS_SQUARED[bit])),
-                        );
-                    }
+                // Winograd's method again, so all bits share one of their two products. Bit 0 is the element 1.
+                let shared = plain.times(squared);
+                let on_bit = each_bit!(|bit| if bit == 0 {
+                    plain ^ squared
+                } else {
+                    let own = (plain ^ L::splat(BASIS_SQUARED[bit])).times(squared ^ L::splat(BASIS[bit]));
+                    L::reduce(own ^ shared) ^ L::splat(CUBES[bit])
+                });
+                for (both, weights) in on_bit.as_chunks::<2>().0.iter().zip(&mut weights) {
                     both[0].lows(both[1]).store(&mut weights[at..]);
                 }
             }
             *on_bits = bytemuck::cast(rows(|byte| rows(|pair| weights[pair][byte])));
         }
+    }
+}
+
+/// The sum of the weights of the bits that are set, in constant time.
+pub(super) struct SumChosen<'a> {
+    pub on_bits: &'a [[u64; 8]],
+    pub bytes: &'a [u8],
+}
+
+impl Vectorized for SumChosen<'_> {
+    type Output = u64;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> u64 {
+        // Each half keeps one bit of the byte, which the addition carries to its top.
+        const BITS: [u64; 8] = each_bit!(|bit| 1 << bit);
+        let bits: [Gf128; 4] = cast(BITS);
+        let below_top = L::splat(cast([u64::MAX >> 1; 2]));
+        let mut sum = L::splat(Gf128::ZERO);
+        for (&weights, &byte) in self.on_bits.iter().zip(self.bytes) {
+            let weights: [Gf128; 4] = cast(weights);
+            for at in (0..4).step_by(L::WIDTH) {
+                let own = L::splat(cast([u64::from(byte); 2])) & L::load(&bits[at..]);
+                sum = sum ^ L::load(&weights[at..]) & own.add_halves(below_top).negative_halves();
+            }
+        }
+        let [low, high]: [u64; 2] = cast(sum.total());
+        low ^ high
     }
 }
 
@@ -292,7 +330,8 @@ mod tests {
         let tags = prg.blocks(8 * 12 * CHUNK);
         let bytes: &[Tags] = tags.as_chunks().0;
         let words: &[[Tags; 4]] = bytes.as_chunks().0;
-        let bases = Bases::new([(); 2].map(|()| [(); 2].map(|()| [(); 8].map(|()| prg.block()))));
+        let sides = [(); 2].map(|()| [(); 2].map(|()| [(); 8].map(|()| prg.block())));
+        let bases = Bases::new(sides, [(); 2].map(|()| [prg.block(), prg.block()]));
         for singles in [0, 3, CHUNK] {
             let mixed =
                 (0..CHUNK - singles).map(|i| (singles + 4 * i, [&words[CHUNK + i], &words[2 * CHUNK + i]]));
@@ -304,7 +343,9 @@ mod tests {
             let [mut portable, mut best] = [[[[Gf128::ZERO; 4 * CHUNK]; 2]; 2]; 2];
             portably(LiftTags { sources: &sources, bases: &bases, columns: &mut portable });
             vectorized(LiftTags { sources: &sources, bases: &bases, columns: &mut best });
-            assert_eq!(portable, best);
+            for (portable, best) in portable.as_flattened().iter().zip(best.as_flattened()) {
+                assert_eq!(portable[..sources.inputs.len()], best[..sources.inputs.len()]);
+            }
         }
     }
 }

@@ -5,13 +5,13 @@
 
 use std::ops::{BitXor, BitXorAssign};
 
-use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, prefetch_far, vectorized};
+use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, prefetch_far, vectorized, widened};
 use bytemuck::{Pod, cast, cast_slice, cast_slice_mut};
 use wide::u64x2;
 
-use super::LEAVES;
 use super::aligned::Aligned;
-use super::shuffle::{LEAD, PIECE, PIECES, ROUTES, STRIDE, Turn};
+use super::shuffle::{LEAD, PIECE, PIECES, Place, ROUTES, SHARE, STRIDE, Turn, WINDOW};
+use super::{LEAVES, TREES};
 
 /// The length of the Reed-Muller code.
 const BLOCK: usize = 128;
@@ -83,38 +83,32 @@ pub(super) struct Encoder<T: Element> {
 impl<T: Element> Encoder<T> {
     pub fn new() -> Self {
         let pieces = std::array::from_fn(|_| Secret::new(Vec::with_capacity(PIECE + STRIDE)));
-        Self { trees: [room::<T>(LEAVES), room::<T>(LEAVES)], absorbed: 0, pieces }
+        Self { trees: [room::<T>(WINDOW), room::<T>(WINDOW)], absorbed: 0, pieces }
     }
 
-    /// Has `grow` overwrite the leaves of the next tree. It may take steps of the [`Fetch`] while it computes.
+    /// Has `grow` overwrite the leaves of the next tree. It may take steps of the [`Chores`] while it computes.
     #[inline(never)]
-    pub fn absorb(&mut self, grow: impl FnOnce(&mut [Gf128], &mut Fetch<T>)) {
-        let tree = self.absorbed;
-        let mut fetch = Fetch { pieces: &mut self.pieces, tree, steps: 0 };
+    pub fn absorb(&mut self, grow: impl FnOnce(&mut [Gf128], &mut Chores<T>)) {
         let [last, next] = &mut self.trees;
-        grow(next, &mut fetch);
-        let last: &[T; LEAVES] = cast_slice(last).first_chunk().expect("it has room for a tree");
-        let next: &mut [T; LEAVES] = cast_slice_mut(next).first_chunk_mut().expect("it has room for a tree");
-        let orders = ROUTES.order(tree).as_chunks::<SHARE>().0;
-        let early = fetch.steps;
-        let mut sum = T::zeroed();
-        for (number, (leaves, order)) in next.as_chunks_mut::<SHARE>().0.iter_mut().zip(orders).enumerate() {
-            // The steps that are left are spread evenly.
-            if (fetch.steps - early) * PIECES <= number * (PIECES - early) {
-                fetch.step();
-            }
-            for (leaf, from) in leaves.iter_mut().zip(order) {
-                sum ^= from.of(last);
-                *leaf ^= sum;
-            }
-        }
-        for (piece, (len, strides)) in self.pieces.iter_mut().zip(ROUTES.segments(tree)) {
-            let end = piece.len() + len;
-            for places in strides {
-                piece.extend(places.iter().map(|place| place.of(next)));
-            }
-            piece.truncate(end);
-        }
+        let last: &[T; WINDOW] = cast_slice(last).first_chunk().expect("it has room for a tree");
+        let mut chores = Chores { pieces: &mut self.pieces, last, tree: self.absorbed, steps: 0 };
+        grow(&mut next[..LEAVES * size_of::<T>() / size_of::<Gf128>()], &mut chores);
+        let next: &mut [T; WINDOW] = cast_slice_mut(next).first_chunk_mut().expect("it has room for a tree");
+        let early = chores.steps;
+        widened(
+            #[inline(always)]
+            || {
+                let mut sum = T::zeroed();
+                for (number, steps) in ROUTES.steps(chores.tree).iter().enumerate() {
+                    // The chores that are left are spread evenly.
+                    if (chores.steps - early) * PIECES <= number * (PIECES - early) {
+                        chores.step();
+                    }
+                    accumulate(&mut sum, steps, last, next);
+                }
+            },
+        );
+        assert_eq!(chores.steps, PIECES, "the last tree has joined every piece");
         self.trees.swap(0, 1);
         self.absorbed += 1;
     }
@@ -122,7 +116,10 @@ impl<T: Element> Encoder<T> {
     /// Passes on at least the first `count` outputs, a run at a time, once every tree has been absorbed.
     pub fn finish(mut self, count: usize, mut each: impl FnMut(&[Gf128])) {
         let mut outputs = room::<T>(RUN);
-        self.pieces.iter_mut().for_each(|piece| piece.extend([T::zeroed(); STRIDE]));
+        for (number, piece) in self.pieces.iter_mut().enumerate() {
+            piece.extend_from_slice(&cast_slice(&self.trees[0])[ROUTES.segment(TREES - 1, number)]);
+            piece.extend([T::zeroed(); STRIDE]);
+        }
         for run in 0..count.div_ceil(RUN) {
             let (number, first) = (2 * RUN * run / PIECE, 2 * RUN * run % PIECE);
             let next = (number + 1).min(PIECES - 1);
@@ -141,22 +138,39 @@ impl<T: Element> Encoder<T> {
     }
 }
 
-/// How many of a tree's elements join each piece, on average.
-const SHARE: usize = LEAVES / PIECES;
+/// Takes the running sum of the `last` tree's elements further, and adds it to leaves of the `next`.
+#[inline(always)]
+fn accumulate<T: Element>(
+    sum: &mut T,
+    steps: &[[Place; 2]; SHARE],
+    last: &[T; WINDOW],
+    next: &mut [T; WINDOW],
+) {
+    for steps in steps.as_chunks::<8>().0 {
+        for [from, to] in steps {
+            *sum ^= from.of(last);
+            let mut leaf = to.of(next);
+            leaf ^= *sum;
+            to.set(next, leaf);
+        }
+    }
+}
 
-/// Brings from memory what later trees will read and write. Memory gives a core only so many lines at a time, so
-/// the steps should be far apart.
-pub(super) struct Fetch<'a, T: Element> {
+/// Moves the last tree's elements to their pieces, and brings from memory what later trees will read and write.
+/// Memory gives a core only so many lines at a time, so the steps should be far apart.
+pub(super) struct Chores<'a, T: Element> {
     pieces: &'a mut [Secret<T>; PIECES],
+    last: &'a [T; WINDOW],
+    /// The tree that is growing.
     tree: usize,
     steps: usize,
 }
 
-impl<T: Element> Fetch<'_, T> {
+impl<T: Element> Chores<'_, T> {
     /// Room is fetched this many shares ahead, since a piece may be that much fuller than the average.
     const AHEAD: usize = 5;
 
-    /// Fetches one piece's share of room, and a share of the next tree's routes.
+    /// Serves one piece, and fetches a share of the next tree's steps.
     #[inline(always)]
     pub fn step(&mut self) {
         let Some(piece) = self.pieces.get_mut(self.steps) else { return };
@@ -164,8 +178,12 @@ impl<T: Element> Fetch<'_, T> {
         if let Some(room) = piece.spare_capacity_mut().get(distance..).and_then(<[_]>::first_chunk::<SHARE>) {
             prefetch_far(room);
         }
-        for places in [ROUTES.order(self.tree + 1), ROUTES.places(self.tree + 1)] {
-            prefetch_far(&places.as_chunks::<SHARE>().0[self.steps]);
+        prefetch_far(&ROUTES.steps(self.tree + 1)[self.steps]);
+        if self.tree > LEAD {
+            let segment = ROUTES.segment(self.tree - 1, self.steps);
+            let end = piece.len() + segment.len();
+            piece.extend_from_slice(&self.last[segment.start..][..segment.len().max(STRIDE)]);
+            piece.truncate(end);
         }
         self.steps += 1;
     }
@@ -269,8 +287,8 @@ mod tests {
     use blindnotary_crypto::Prg;
 
     use super::*;
+    use crate::ot::silent::BATCH;
     use crate::ot::silent::shuffle::{LENGTH, Shuffles};
-    use crate::ot::silent::{BATCH, TREES};
 
     /// A weaker map, on both sides, would fail no session. So this is the code whose bias was bounded,
     /// run forwards: a sum of outputs must be the codeword's inner product with the noise.
@@ -294,7 +312,8 @@ mod tests {
             let terms = monomials.iter().enumerate().filter(|(_, monomial)| point & **monomial == **monomial);
             terms.fold(false, |sum, (row, _)| sum ^ message[first + SIDE_BY_SIDE * row])
         };
-        let Shuffles { orders, long } = Shuffles::new();
+        let shuffles = Shuffles::new();
+        let Shuffles { orders, long } = &shuffles;
         assert_eq!(long.len(), LENGTH);
         let mut word = vec![false; LEAD * LEAVES];
         word.extend(long.iter().map(|&place| outer(place as usize)));
@@ -305,6 +324,12 @@ mod tests {
                 word[(tree - 1) * LEAVES + to as usize] ^= sum;
             }
         }
+        let at_leaves = word.chunks(LEAVES).enumerate().flat_map(|(tree, part)| {
+            let elements = shuffles.elements(tree);
+            assert!((0..LEAVES).all(|element| elements.contains(&element)));
+            elements.into_iter().map(|element| part[element])
+        });
+        let word: Vec<bool> = at_leaves.collect();
 
         let inner_product = |bits: &[bool], blocks: &[Gf128]| {
             bits.iter().zip(blocks).fold(Gf128::ZERO, |sum, (&bit, block)| sum ^ block.mask(bit))

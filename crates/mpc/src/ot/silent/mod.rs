@@ -5,20 +5,24 @@
 //! on a MAC until the response has passed. docs/spec/silent-ot.md is the specification.
 
 mod aligned;
+mod check;
 mod code;
 mod shuffle;
 #[cfg(test)]
 mod tests;
 mod tree;
 
-use blindnotary_crypto::{Ccr, Gf128, Prg, Secret, dot, lift, random, xor_into};
+use std::ops::Range;
+
+use blindnotary_crypto::{Ccr, Gf128, Secret, lift, random, xor_into};
 use blindnotary_zk::parallel::map_in_browser;
 use bytemuck::{cast_slice, cast_slice_mut, pod_collect_to_vec};
 use zeroize::Zeroizing;
 
 use self::aligned::Aligned;
+use self::check::{SUMS, add_sums, at_punctures, combine};
 use self::code::{Block, Encoder};
-use self::tree::{Corrections, Grove, Punctures, ROOM, Row, weigh, weight_of};
+use self::tree::{Corrections, Grove, Punctures, Row, TOP_ROOM, WHOLE_ROOM};
 use crate::Error;
 
 /// The OTs that are made together.
@@ -33,7 +37,7 @@ pub const CHALLENGE_LEN: usize = 32;
 pub const RESPONSE_LEN: usize = 32;
 
 const DEPTH: usize = 10;
-/// Trees that share a hash and a point of the check.
+/// Trees that share a hash.
 const GROUP: usize = 16;
 const GROUPS: usize = TREES / GROUP;
 /// Base OTs that mask the challenge. They come first.
@@ -69,21 +73,12 @@ impl Public {
         hasher
     }
 
-    fn blocks<const N: usize>(hasher: &blake3::Hasher) -> [Gf128; N] {
-        let mut blocks = [Gf128::ZERO; N];
-        hasher.finalize_xof().fill(cast_slice_mut(&mut blocks));
-        blocks
-    }
-
     /// A group's hash, and the offsets that make its first nodes random whatever the base MACs are.
     fn planting(&self, group: usize) -> (Ccr, Row) {
-        let [key, offsets @ ..] = Self::blocks::<{ 1 + GROUP }>(&self.hasher(0, group));
+        let mut blocks = [Gf128::ZERO; 1 + GROUP];
+        self.hasher(0, group).finalize_xof().fill(cast_slice_mut(&mut blocks));
+        let [key, offsets @ ..] = blocks;
         (Ccr::new(key), offsets)
-    }
-
-    /// The point at which a group's leaves are checked.
-    fn point(&self, group: usize, corrections: &Corrections) -> [Gf128; DEPTH] {
-        Self::blocks(self.hasher(1, group).update(cast_slice(corrections)))
     }
 
     fn response(&self, sum: Gf128) -> blake3::Hash {
@@ -91,23 +86,31 @@ impl Public {
     }
 }
 
-/// Passes on at least the first `count` outputs of a batch. `feed` gets each group's number, and room for a grove.
+/// The numbers of a batch's groups.
+fn groups(batch: usize) -> Range<usize> {
+    batch * GROUPS..(batch + 1) * GROUPS
+}
+
+/// Passes on at least the first `count` outputs of a batch. `feed` gets each group's number, and so much `room`
+/// for its grove.
 fn encode(
     batch: usize,
     count: usize,
+    room: usize,
     mut feed: impl FnMut(usize, &mut [Gf128], &mut Encoder<Block>),
     each: impl FnMut(&[Gf128]),
 ) {
     let mut encoder = Encoder::new();
-    let mut room = Aligned::new(ROOM);
-    (batch * GROUPS..(batch + 1) * GROUPS).for_each(|group| feed(group, &mut room, &mut encoder));
+    let mut room = Aligned::new(room);
+    groups(batch).for_each(|group| feed(group, &mut room, &mut encoder));
     encoder.finish(count, each);
 }
 
-/// Each tree is encoded as soon as it has grown, while it is in the nearest cache.
-fn absorb(mut grove: Grove<'_>, encoder: &mut Encoder<Block>) {
+/// Each tree is encoded as soon as it has grown, while it is in the nearest cache. `each` is for [`Grove::fill_room`].
+fn absorb(mut grove: Grove<'_>, encoder: &mut Encoder<Block>, each: impl FnMut(&[Row])) {
+    grove.fill_room(each);
     (0..GROUP).for_each(|tree| {
-        encoder.absorb(|leaves, fetch| grove.grow(tree, leaves, || (0..2).for_each(|_| fetch.step())))
+        encoder.absorb(|leaves, chores| grove.grow(tree, leaves, || (0..2).for_each(|_| chores.step())))
     });
 }
 
@@ -116,9 +119,9 @@ fn base_rows(tags: &[Gf128], group: usize) -> &[Row] {
     &tags[MASK..].as_chunks().0[DEPTH * group..][..DEPTH]
 }
 
-/// The masked sum of every tree's weighted leaves, under the challenge's coefficients.
-fn combine(tags: &[Gf128], sums: &[Gf128], seed: Gf128) -> Gf128 {
-    lift(tags.first_chunk().expect("the mask comes first")) ^ dot(sums, &Prg::new(seed).blocks(sums.len()))
+/// The MAC or key of the element that the mask's bits spell.
+fn mask(tags: &[Gf128]) -> Gf128 {
+    lift(tags.first_chunk().expect("the mask comes first"))
 }
 
 /// The party that gets keys. It can make any batch again from its trees' first keys.
@@ -133,8 +136,9 @@ pub struct Keeper {
 
 /// A keeper that owes its one response.
 pub struct Responder {
-    mask: Secret<Gf128>,
-    sums: Secret<Gf128>,
+    mask: Zeroizing<Gf128>,
+    /// For each batch.
+    sums: Vec<Secret<Row>>,
 }
 
 impl Keeper {
@@ -147,29 +151,25 @@ impl Keeper {
         let roots = Secret::new((0..batches * GROUPS).map(|group| base_rows(&keys, group)[0]).collect());
         let keeper =
             Self { public: Public::new(base_hash, &trees), delta: delta.into(), roots, first_batch: 0 };
-        let mut sums = Secret::new(Vec::with_capacity(batches * TREES));
         let grown = map_in_browser((0..batches).collect(), |batch| {
-            let [mut room, mut leaves] = [ROOM, LEAVES * GROUP].map(Aligned::new);
-            let (mut trees, mut sums) = (Vec::new(), Secret::new(Vec::with_capacity(TREES)));
-            for group in batch * GROUPS..(batch + 1) * GROUPS {
+            let mut room = Aligned::new(WHOLE_ROOM);
+            let mut sums = Secret::new(Vec::with_capacity(GROUPS * SUMS));
+            let corrections = groups(batch).map(|group| {
                 let mut grove = keeper.grove(group, &mut room);
-                grove.grow_all(&mut leaves);
+                grove.fill_room(|rights| add_sums(rights, &mut sums));
                 let mut corrections = *grove.sums();
                 xor_into(corrections.as_flattened_mut(), base_rows(&keys, group)[1..].as_flattened());
-                trees.push(corrections);
-                sums.extend(weigh(&leaves, &keeper.public.point(group, &corrections)));
-            }
-            (trees, sums)
+                corrections
+            });
+            (corrections.collect::<Vec<_>>(), sums)
         });
-        for (of_batch, sums_of_batch) in grown {
-            trees.extend_from_slice(cast_slice(&of_batch));
-            sums.extend_from_slice(&sums_of_batch);
-        }
-        (keeper, Responder { mask: keys[..MASK].to_vec().into(), sums }, trees)
+        let (corrections, sums): (Vec<_>, _) = grown.into_iter().unzip();
+        corrections.iter().for_each(|of_batch| trees.extend_from_slice(cast_slice(of_batch)));
+        (keeper, Responder { mask: mask(&keys).into(), sums }, trees)
     }
 
     /// A smaller copy, which can make only these batches.
-    pub fn only(&self, batches: std::ops::Range<usize>) -> Self {
+    pub fn only(&self, batches: Range<usize>) -> Self {
         let [start, end] = [batches.start, batches.end].map(|batch| (batch - self.first_batch) * GROUPS);
         let roots = self.roots[start..end].to_vec().into();
         Self { public: Public(self.public.0), delta: self.delta.clone(), roots, first_batch: batches.start }
@@ -177,15 +177,16 @@ impl Keeper {
 
     /// Passes on at least the first `count` keys of one batch, in runs of whole bytes.
     pub fn keys(&self, batch: usize, count: usize, each: impl FnMut(&[Gf128])) {
-        encode(batch, count, |group, room, encoder| absorb(self.grove(group, room), encoder), each);
+        encode(batch, count, TOP_ROOM, |group, room, to| absorb(self.grove(group, room), to, |_| ()), each);
     }
 
     /// Answers [`Holder::challenge`].
     pub fn respond(&self, responder: Responder, challenge: &[u8; CHALLENGE_LEN]) -> [u8; RESPONSE_LEN] {
         let [seed, punctures]: [Gf128; 2] = bytemuck::pod_read_unaligned(challenge);
-        self.public
-            .response(combine(&responder.mask, &responder.sums, seed) ^ (punctures * *self.delta))
-            .into()
+        let batches = responder.sums.iter().enumerate().collect();
+        let parts = Secret::new(map_in_browser(batches, |(batch, sums)| combine(seed, batch * GROUPS, sums)));
+        let sum = parts.iter().fold(*responder.mask, |sum, &part| sum ^ part);
+        self.public.response(sum ^ (punctures * *self.delta)).into()
     }
 
     fn grove<'a>(&self, group: usize, room: &'a mut [Gf128]) -> Grove<'a> {
@@ -200,8 +201,6 @@ pub struct Holder {
     macs: Secret<Gf128>,
     punctures: Secret<Punctures>,
     corrections: Vec<Corrections>,
-    /// The point at which each group is checked.
-    points: Vec<[Gf128; DEPTH]>,
     challenge: [u8; CHALLENGE_LEN],
 }
 
@@ -228,13 +227,8 @@ impl Holder {
         let punctures = punctures(bits);
 
         let seed = Gf128::from_bytes(random());
-        let mut coefficients = Prg::new(seed);
-        let mut masked = Gf128::from_bytes(*mask);
-        let points: Vec<_> = (0..).zip(&corrections).map(|(group, sent)| public.point(group, sent)).collect();
-        for (punctures, point) in punctures.iter().zip(&points) {
-            masked ^= dot(&punctures.map(|puncture| weight_of(puncture, point)), &coefficients.blocks(GROUP));
-        }
-        Ok(Self { public, macs, punctures, corrections, points, challenge: bytemuck::cast([seed, masked]) })
+        let masked = Gf128::from_bytes(*mask) ^ at_punctures(seed, &punctures);
+        Ok(Self { public, macs, punctures, corrections, challenge: bytemuck::cast([seed, masked]) })
     }
 
     /// The message for [`Keeper::respond`].
@@ -245,43 +239,36 @@ impl Holder {
     /// Grows every tree, to see what the keeper must answer. The same pass fills `kept` with
     /// the MACs of the first batches.
     pub fn expect(&self, kept: &mut [Secret<Gf128>]) -> Expected {
-        let mut sums = Secret::new(Vec::with_capacity(GROUP * self.punctures.len()));
         let mut kept = kept.iter_mut();
         let batches = (0..self.corrections.len() / GROUPS).map(|batch| (batch, kept.next()));
-        for of_batch in map_in_browser(batches.collect(), |(batch, kept)| self.check(batch, kept)) {
-            sums.extend_from_slice(&of_batch);
-        }
-        let seed = Gf128::from_bytes(self.challenge.as_chunks().0[0]);
-        Expected(self.public.response(combine(&self.macs, &sums, seed)))
+        let parts = Secret::new(map_in_browser(batches.collect(), |(batch, kept)| self.check(batch, kept)));
+        Expected(self.public.response(parts.iter().fold(mask(&self.macs), |sum, &part| sum ^ part)))
     }
 
-    /// The sum of each tree of one batch. The same pass fills `kept` with the batch's MACs.
-    fn check(&self, batch: usize, kept: Option<&mut Secret<Gf128>>) -> Secret<Gf128> {
-        let mut sums = Secret::new(Vec::with_capacity(TREES));
-        let mut leaves = Aligned::new(LEAVES * GROUP);
-        let mut check = |group: usize, room: &mut [Gf128], leaves: &mut [Gf128]| {
-            self.grove(group, room).grow_all(leaves);
-            sums.extend(weigh(leaves, &self.points[group]));
-        };
+    /// One batch's part of the sum that is checked. The same pass fills `kept` with the batch's MACs.
+    fn check(&self, batch: usize, kept: Option<&mut Secret<Gf128>>) -> Gf128 {
+        let mut sums = Secret::new(Vec::with_capacity(GROUPS * SUMS));
+        let mut add = |rights: &[Row]| add_sums(rights, &mut sums);
         if let Some(macs) = kept {
             *macs = Secret::new(Vec::with_capacity(BATCH));
-            let feed = |group: usize, room: &mut [Gf128], encoder: &mut Encoder<Block>| {
-                check(group, room, &mut leaves);
-                leaves
-                    .chunks(LEAVES)
-                    .for_each(|tree| encoder.absorb(|leaves, _| leaves.copy_from_slice(tree)));
-            };
-            encode(batch, BATCH, feed, |run| macs.extend_from_slice(run));
+            let keep = |run: &[Gf128]| macs.extend_from_slice(run);
+            encode(
+                batch,
+                BATCH,
+                WHOLE_ROOM,
+                |group, room, to| absorb(self.grove(group, room), to, &mut add),
+                keep,
+            );
         } else {
-            let mut room = Aligned::new(ROOM);
-            (batch * GROUPS..(batch + 1) * GROUPS).for_each(|group| check(group, &mut room, &mut leaves));
+            let mut room = Aligned::new(WHOLE_ROOM);
+            groups(batch).for_each(|group| self.grove(group, &mut room).fill_room(&mut add));
         }
-        sums
+        combine(Gf128::from_bytes(self.challenge.as_chunks().0[0]), batch * GROUPS, &sums)
     }
 
     /// Passes on at least the first `count` MACs of one batch, in runs of whole bytes.
     pub fn macs(&self, batch: usize, count: usize, each: impl FnMut(&[Gf128])) {
-        encode(batch, count, |group, room, encoder| absorb(self.grove(group, room), encoder), each);
+        encode(batch, count, TOP_ROOM, |group, room, to| absorb(self.grove(group, room), to, |_| ()), each);
     }
 
     fn grove<'a>(&'a self, group: usize, room: &'a mut [Gf128]) -> Grove<'a> {

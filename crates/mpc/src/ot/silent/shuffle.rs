@@ -1,12 +1,13 @@
 //! The code's fixed, public permutations, and how to apply the long one without leaving the cache.
 //!
-//! Its far end is cut into pieces. Each tree's elements join their pieces in order, so only accesses within
-//! one tree or one piece are scattered.
+//! Its far end is cut into pieces. Each tree's elements are made where they lie sorted by their pieces, and join those
+//! in runs, so only accesses within one tree or one piece are scattered.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use blindnotary_crypto::{Gf128, Prg};
-use bytemuck::{Pod, cast_slice, pod_read_unaligned};
+use bytemuck::{Pod, bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 
 use super::{BATCH, LEAVES, TREES};
 
@@ -17,8 +18,12 @@ pub(super) const LEAD: usize = TREES - LENGTH / LEAVES;
 /// Two pieces, one in use and one on its way, fit the second-level cache with room to spare.
 pub(super) const PIECE: usize = 8192;
 pub(super) const PIECES: usize = LENGTH / PIECE;
-/// Elements that join a piece with no test between them.
-pub(super) const STRIDE: usize = 8;
+/// How many of a tree's elements join each piece, on average.
+pub(super) const SHARE: usize = LEAVES / PIECES;
+/// Elements that are copied to a piece when fewer join it, as nearly always. A fixed length needs no jumps.
+pub(super) const STRIDE: usize = SHARE * 3 / 2;
+/// Room for a tree, and for every other [`Place`] that 16 bits can spell, so that none needs a test.
+pub(super) const WINDOW: usize = (1 << u16::BITS) / size_of::<Gf128>() + 16;
 
 pub(super) static ROUTES: LazyLock<Routes> = LazyLock::new(Routes::new);
 
@@ -38,6 +43,19 @@ impl Shuffles {
         let mut words = blocks.flatten();
         let orders = (0..TREES).map(|_| shuffle(LEAVES, &mut words)).collect();
         Self { orders, long: shuffle(LENGTH, &mut words) }
+    }
+
+    /// The piece that an element of a tree joins, unless the tree is in the [`LEAD`].
+    fn piece(&self, tree: usize, element: usize) -> Option<usize> {
+        tree.checked_sub(LEAD).map(|tree| self.long[tree * LEAVES + element] as usize / PIECE)
+    }
+
+    /// The element that has each leaf of a tree. The leaves are all alike, so they go to the elements in the order of
+    /// their pieces.
+    pub fn elements(&self, tree: usize) -> Vec<usize> {
+        let mut by_piece = [const { Vec::new() }; PIECES];
+        (0..LEAVES).for_each(|element| by_piece[self.piece(tree, element).unwrap_or(0)].push(element));
+        by_piece.concat()
     }
 }
 
@@ -64,8 +82,19 @@ impl Place {
     }
 
     #[inline(always)]
-    pub fn of<T: Copy>(self, tree: &[T; LEAVES]) -> T {
-        tree[usize::from(self.0) / size_of::<Gf128>() % LEAVES]
+    fn bytes<T>(self) -> Range<usize> {
+        let offset = usize::from(self.0) * size_of::<T>() / size_of::<Gf128>();
+        offset..offset + size_of::<T>()
+    }
+
+    #[inline(always)]
+    pub fn of<T: Pod>(self, tree: &[T; WINDOW]) -> T {
+        pod_read_unaligned(&cast_slice(tree)[self.bytes::<T>()])
+    }
+
+    #[inline(always)]
+    pub fn set<T: Pod>(self, tree: &mut [T; WINDOW], element: T) {
+        cast_slice_mut(tree)[self.bytes::<T>()].copy_from_slice(bytes_of(&element));
     }
 }
 
@@ -89,61 +118,51 @@ impl Turn {
 
 /// The [`Shuffles`], as steps that each stay in the cache.
 pub(super) struct Routes {
-    /// Each tree's order, and a spare one.
-    orders: Vec<Place>,
-    /// Each tree's places, sorted by their piece, and a spare tree's.
-    places: Vec<Place>,
-    /// Where each piece starts among those, tree by tree, and then their end.
-    starts: Vec<u32>,
+    /// For each tree and a spare one: where each term of the running sum is in the tree before, and the leaf that
+    /// takes the sum so far.
+    steps: Vec<[Place; 2]>,
+    /// For each tree, where the elements of each piece start, and then their end.
+    starts: Vec<[u16; PIECES + 1]>,
     /// For each input of the Reed-Muller codes, how many elements joined its piece before it.
     turns: Vec<Turn>,
 }
 
 impl Routes {
     fn new() -> Self {
-        let Shuffles { orders, long } = Shuffles::new();
-        let spare = [Place::default(); LEAVES];
+        let shuffles = Shuffles::new();
         let mut routes = Self {
-            orders: orders.iter().flatten().map(|&place| Place::new(place as usize)).chain(spare).collect(),
-            places: Vec::with_capacity(LENGTH + LEAVES),
-            starts: vec![0],
+            steps: Vec::with_capacity((TREES + 1) * LEAVES),
+            starts: vec![[0; PIECES + 1]; TREES],
             turns: vec![Turn::default(); LENGTH],
         };
         let mut passed = [0; PIECES];
-        let mut segments = [const { Vec::new() }; PIECES];
-        for ends in long.chunks(LEAVES) {
-            for (place, &end) in ends.iter().enumerate() {
-                let piece = end as usize / PIECE;
-                segments[piece].push(Place::new(place));
-                routes.turns[end as usize] = Turn::new(passed[piece]);
-                passed[piece] += 1;
+        let mut places = [Place::default(); LEAVES];
+        for (tree, (order, starts)) in shuffles.orders.iter().zip(&mut routes.starts).enumerate() {
+            let before = places;
+            for (leaf, element) in shuffles.elements(tree).into_iter().enumerate() {
+                places[element] = Place::new(leaf);
+                if let Some(piece) = shuffles.piece(tree, element) {
+                    let end = shuffles.long[(tree - LEAD) * LEAVES + element];
+                    routes.turns[end as usize] = Turn::new(passed[piece]);
+                    passed[piece] += 1;
+                    starts[piece + 1] += 1;
+                }
             }
-            for segment in &mut segments {
-                routes.places.append(segment);
-                routes.starts.push(routes.places.len() as u32);
-            }
+            (0..PIECES).for_each(|piece| starts[piece + 1] += starts[piece]);
+            routes.steps.extend(order.iter().zip(places).map(|(&from, to)| [before[from as usize], to]));
         }
-        routes.places.extend(spare);
+        routes.steps.extend([[Place::default(); 2]; LEAVES]);
         routes
     }
 
-    pub fn order(&self, tree: usize) -> &[Place; LEAVES] {
-        &self.orders.as_chunks().0[tree]
+    /// A tree's steps, in as many parts as there are pieces.
+    pub fn steps(&self, tree: usize) -> &[[[Place; 2]; SHARE]; PIECES] {
+        &self.steps.as_chunks().0.as_chunks().0[tree]
     }
 
-    /// The places of all a tree's [segments](Self::segments), or of the first tree to have any.
-    pub fn places(&self, tree: usize) -> &[Place; LEAVES] {
-        &self.places.as_chunks().0[tree.saturating_sub(LEAD)]
-    }
-
-    /// For each piece: how many of a tree's elements join it, and their places, with more to fill the last stride.
-    /// The [`LEAD`] has none.
-    pub fn segments(&self, tree: usize) -> impl Iterator<Item = (usize, &[[Place; STRIDE]])> {
-        let starts = tree.checked_sub(LEAD).map_or(&[][..], |tree| &self.starts[tree * PIECES..][..=PIECES]);
-        starts.windows(2).map(|ends| {
-            let len = (ends[1] - ends[0]) as usize;
-            (len, &self.places[ends[0] as usize..].as_chunks().0[..len.div_ceil(STRIDE)])
-        })
+    /// The elements of a tree that join a piece. The [`LEAD`] has none.
+    pub fn segment(&self, tree: usize, piece: usize) -> Range<usize> {
+        self.starts[tree][piece].into()..self.starts[tree][piece + 1].into()
     }
 
     /// The turn of each place of one piece.

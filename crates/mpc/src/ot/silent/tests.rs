@@ -1,11 +1,13 @@
 use std::collections::HashSet;
 
-use super::tree::weights;
+use blindnotary_crypto::{Prg, dot};
+
 use super::*;
 
 const BASE_HASH: [u8; 32] = [5; 32];
 
 /// Base OTs, dealt from a seed.
+#[derive(Clone)]
 struct Base {
     delta: Gf128,
     bits: Vec<u8>,
@@ -16,10 +18,23 @@ fn bit(bits: &[u8], i: usize) -> bool {
     bits[i / 8] >> (i % 8) & 1 == 1
 }
 
-fn leaves(keeper: &Keeper, group: usize) -> Vec<Gf128> {
-    let mut leaves = vec![Gf128::ZERO; LEAVES * GROUP];
-    keeper.grove(group, &mut Aligned::new(ROOM)).grow_all(&mut leaves);
-    leaves
+/// The pairs of bits of a leaf's number, in the order of a tree's sums.
+fn pairs() -> impl Iterator<Item = usize> {
+    (1..10).flat_map(|j| (0..j).map(move |i| 1 << j | 1 << i))
+}
+
+/// The leaves that a keeper needs for a holder with this puncture in the first tree, and that tree's sums as the holder
+/// computes them, moved by the same `delta`.
+fn needed(base: &Base, trees: &[u8], puncture: usize) -> (Vec<Gf128>, Vec<Gf128>) {
+    let mut base = base.clone();
+    for (level, bits) in base.bits[MASK / 8..].iter_mut().step_by(GROUP / 8).take(DEPTH).enumerate() {
+        *bits = *bits & !1 | (puncture >> level & 1) as u8;
+    }
+    let (mut room, mut sums) = (Aligned::new(WHOLE_ROOM), Vec::new());
+    base.holder(trees).unwrap().grove(0, &mut room).fill_room(|rights| add_sums(rights, &mut sums));
+    let leaves = (0..LEAVES).map(|leaf| room[GROUP * leaf] ^ base.delta.mask(leaf == puncture));
+    let sums = sums.iter().zip(pairs()).map(|(row, pair)| row[0] ^ base.delta.mask(puncture & pair == pair));
+    (leaves.collect(), sums.collect())
 }
 
 impl Base {
@@ -71,18 +86,15 @@ fn every_ot_is_correlated_and_the_bits_are_balanced() {
     }
 }
 
-/// The keeper falsifies one correction, and answers for its true leaves at the point that the false
-/// message gives.
+/// The keeper falsifies one correction, and answers for its true leaves.
 #[test]
 fn a_false_correction_at_any_level_is_caught() {
     let base = Base::new(2, 1);
     for level in 0..DEPTH - 1 {
-        let (keeper, mut responder, mut trees) = base.keeper();
+        let (keeper, responder, mut trees) = base.keeper();
         let group = (5 * level) % GROUPS;
         trees[SALT_LEN + group * size_of::<Corrections>() + level * size_of::<Row>() + 17 * level] ^= 1;
         let holder = base.holder(&trees).unwrap();
-        let point = keeper.public.point(group, &holder.corrections[group]);
-        responder.sums[GROUP * group..][..GROUP].copy_from_slice(&weigh(&leaves(&keeper, group), &point));
         let response = keeper.respond(responder, &holder.challenge());
         // A holder in WebAssembly keeps its MACs from this pass.
         for kept in [&mut [][..], &mut [Secret::default()]] {
@@ -101,28 +113,43 @@ fn a_cheating_keeper_passes_only_by_guessing_the_puncture_and_then_knows_the_key
         trees[SALT_LEN + (DEPTH - 2) * size_of::<Row>()] ^= 1;
         let holder = base.holder(&trees).unwrap();
         let guess = usize::from(holder.punctures[0][0] ^ miss) % (LEAVES / 2);
-        let point = keeper.public.point(0, &holder.corrections[0]);
-        let weights = weights(&point);
-        responder.sums[..GROUP].copy_from_slice(&weigh(&leaves(&keeper, 0), &point));
-        responder.sums[0] ^= weights[guess] ^ weights[guess + LEAVES / 2];
+        for (sums, pair) in responder.sums[0].iter_mut().zip(pairs()) {
+            for leaf in [guess, guess + LEAVES / 2] {
+                sums[0] ^= Gf128::ONE.mask(leaf & pair == pair);
+            }
+        }
         let verdict = holder.expect(&mut []).check(&keeper.respond(responder, &holder.challenge()));
         assert_eq!(verdict.is_ok(), miss == 0);
     }
 }
 
-/// A keeper that knew either in advance could make its errors cancel.
+/// The heart of the argument. The keeper falsifies sets of levels by the same block, so that errors have every chance to
+/// cancel.
 #[test]
-fn the_point_depends_on_every_correction_and_the_coefficients_are_fresh() {
+fn punctures_that_need_different_leaves_have_different_sums() {
+    let base = Base::new(9, 1);
+    let honest = base.keeper().2;
+    for levels in (0..DEPTH - 1).map(|level| 1 << level).chain([0, 0b11, 0b1_1000_0000, 0b1_0101_0101, 0x1ff])
+    {
+        let mut trees = honest.clone();
+        for level in (0..DEPTH - 1).filter(|level| levels >> level & 1 == 1) {
+            trees[SALT_LEN + level * size_of::<Row>()] ^= 1;
+        }
+        let near = (0..DEPTH).flat_map(|bit| [1 << bit, 0x2a7 ^ 1 << bit, (2 << bit) - 1]);
+        let cases: HashSet<_> =
+            near.chain([0, 0x2a7]).map(|puncture| needed(&base, &trees, puncture)).collect();
+        assert_eq!(cases.iter().map(|(_, sums)| sums).collect::<HashSet<_>>().len(), cases.len());
+        assert_eq!(cases.len() == 1, levels == 0, "levels {levels:b}");
+    }
+}
+
+/// A keeper that knew them in advance could make its errors cancel.
+#[test]
+fn the_coefficients_are_fresh() {
     let base = Base::new(4, 1);
-    let (keeper, _, trees) = base.keeper();
+    let trees = base.keeper().2;
     let [first, second] = [(); 2].map(|()| base.holder(&trees).unwrap());
     assert_ne!(first.challenge[..16], second.challenge[..16]);
-    let mut points = HashSet::from([keeper.public.point(1, &first.corrections[0])]);
-    for block in 0..(DEPTH - 1) * GROUP {
-        let mut corrections = first.corrections[0];
-        corrections.as_flattened_mut()[block] ^= Gf128::ONE;
-        assert!(points.insert(keeper.public.point(0, &corrections)));
-    }
 }
 
 #[test]
@@ -130,11 +157,10 @@ fn the_challenge_hides_the_punctures_under_the_mask() {
     let base = Base::new(5, 1);
     let holder = base.holder(&base.keeper().2).unwrap();
     let [seed, masked]: [Gf128; 2] = bytemuck::pod_read_unaligned(&holder.challenge());
-    let at_punctures = (0..TREES).map(|tree| {
-        let point = holder.public.point(tree / GROUP, &holder.corrections[tree / GROUP]);
-        weights(&point)[usize::from(holder.punctures[tree / GROUP][tree % GROUP])]
+    let includes = holder.punctures.iter().flat_map(|punctures| {
+        pairs().flat_map(|pair| punctures.map(|leaf| Gf128::ONE.mask(usize::from(leaf) & pair == pair)))
     });
-    let sum = dot(&at_punctures.collect::<Vec<_>>(), &Prg::new(seed).blocks(TREES));
+    let sum = dot(&includes.collect::<Vec<_>>(), &Prg::new(seed).blocks(45 * TREES));
     assert_eq!((masked ^ sum).to_bytes(), base.bits[..16]);
 }
 
@@ -165,7 +191,7 @@ fn trees_and_responses_of_another_length_are_refused() {
 /// help from the code under test: a response in the clear would give `delta` to a holder that lied.
 #[test]
 fn a_tree_and_the_response_are_as_specified() {
-    let base = Base::new(8, 1);
+    let base = Base::new(8, 2);
     let (keeper, responder, trees) = base.keeper();
     let key = blake3::derive_key("blindnotary 1 silent ot", &[&BASE_HASH[..], &trees[..16]].concat());
     let stream = |purpose: u8, group: u64, data: &[u8]| {
@@ -176,7 +202,8 @@ fn a_tree_and_the_response_are_as_specified() {
         blocks
     };
     let sent: Vec<Gf128> = pod_collect_to_vec(&trees[16..]);
-    for (group, tree) in [(0, 0), (3, 5), (16, 15)] {
+    let sums: Vec<Gf128> = responder.sums.iter().flat_map(|sums| sums.concat()).collect();
+    for (group, tree) in [(0, 0), (3, 5), (33, 15)] {
         let planting = stream(0, group as u64, &[]);
         let base_key = |level: usize| base.keys[128 + 160 * group + 16 * level + tree];
         let first = base_key(0) ^ planting[1 + tree];
@@ -192,19 +219,16 @@ fn a_tree_and_the_response_are_as_specified() {
             blindnotary_crypto::xor_into(&mut nodes, &rights);
             nodes.extend(rights);
         }
-        let point = stream(1, group as u64, cast_slice(&sent[144 * group..][..144]));
-        let weight = |leaf: usize| {
-            (0..10).filter(|j| leaf >> j & 1 == 1).fold(Gf128::ONE, |weight, j| weight * point[j])
-        };
-        assert_eq!(
-            responder.sums[16 * group + tree],
-            dot(&nodes, &(0..1024).map(weight).collect::<Vec<_>>())
-        );
+        for (number, pair) in pairs().enumerate() {
+            let sum =
+                (0..1024).filter(|leaf| leaf & pair == pair).fold(Gf128::ZERO, |sum, leaf| sum ^ nodes[leaf]);
+            assert_eq!(sums[720 * group + 16 * number + tree], sum);
+        }
     }
 
     let seed = Gf128(1);
     let x = Gf128(2);
-    let sum = dot(&responder.sums, &Prg::new(seed).blocks(272))
+    let sum = dot(&sums, &Prg::new(seed).blocks(2 * 272 * 45))
         ^ lift(base.keys.first_chunk().unwrap())
         ^ (x * base.delta);
     let response = keeper.respond(responder, &bytemuck::cast([seed, x]));

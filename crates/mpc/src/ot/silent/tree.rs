@@ -3,20 +3,18 @@
 //! A node's right child is its hash, and its left child is the rest, so every level has the same sum:
 //! Δ for the keeper, and zero for the holder. Their nodes differ, by Δ, only on the path to the puncture.
 
-use blindnotary_crypto::{
-    Ccr, Gf128, Lanes, Secret, Vectorized, dots_with_public, scale, vectorized, xor_into,
-};
-use zeroize::Zeroizing;
+use blindnotary_crypto::{Ccr, Gf128, Lanes, Vectorized, vectorized, wipe_slice, xor_into};
 
 use super::{DEPTH, GROUP, LEAVES};
 
-/// The levels that a group's trees grow side by side. Then one tree alone has enough nodes to keep the cipher busy,
-/// and grows on by itself within the nearest cache.
+/// The levels that a group's trees grow side by side on their way to the encoder. Then one tree alone has enough nodes
+/// to keep the cipher busy, and grows on by itself within the nearest cache.
 const TOP: usize = if cfg!(target_family = "wasm") { 7 } else { 5 };
 /// As many nodes as a sliced cipher takes.
 const ROWS_AT_ONCE: usize = 128 / GROUP;
-/// The blocks of working memory that a [`Grove`] borrows.
-pub(super) const ROOM: usize = GROUP << TOP;
+/// The blocks of working memory for those levels, and for whole trees.
+pub(super) const TOP_ROOM: usize = GROUP << TOP;
+pub(super) const WHOLE_ROOM: usize = GROUP * LEAVES;
 
 /// One block for each tree of a group.
 pub(super) type Row = [Gf128; GROUP];
@@ -27,13 +25,13 @@ pub(super) type Corrections = [Row; DEPTH - 1];
 /// Each tree's puncture. Bit i is the holder's base bit for level i.
 pub(super) type Punctures = [u16; GROUP];
 
-/// A group of trees whose top levels have grown.
+/// A group of trees, which grow side by side until they fill the room that they were given.
 pub(super) struct Grove<'a> {
     hash: Ccr,
-    /// The nodes at the end of those levels, with a tree to each column.
+    /// That room, with a tree to each column.
     nodes: &'a mut [Row],
     /// What the caller gave, plus the sum of the right children of each level that has grown.
-    sums: Zeroizing<Corrections>,
+    sums: Corrections,
     /// Only the holder has these.
     punctures: Option<&'a Punctures>,
 }
@@ -46,7 +44,7 @@ impl<'a> Grove<'a> {
         let nodes = room.as_chunks_mut().0;
         nodes[..2].fill(offsets);
         xor_into(&mut nodes[0], &[delta; GROUP]);
-        Self { hash, nodes, sums: Zeroizing::default(), punctures: None }.with_top()
+        Self { hash, nodes, sums: Corrections::default(), punctures: None }
     }
 
     /// The holder's trees, from their base MACs. No address depends on a puncture.
@@ -61,13 +59,14 @@ impl<'a> Grove<'a> {
         xor_into(&mut offsets, &macs[0]);
         let nodes = room.as_chunks_mut().0;
         nodes[..2].fill(offsets);
-        let mut sums = Zeroizing::new(*sent);
+        let mut sums = *sent;
         xor_into(sums.as_flattened_mut(), macs[1..].as_flattened());
-        Self { hash, nodes, sums, punctures: Some(punctures) }.with_top()
+        Self { hash, nodes, sums, punctures: Some(punctures) }
     }
 
-    fn with_top(mut self) -> Self {
-        for level in 1..TOP {
+    /// Grows the trees side by side, and shows `each` every level's right children. Call it once.
+    pub fn fill_room(&mut self, mut each: impl FnMut(&[Row])) {
+        for level in 1..self.nodes.len().ilog2() as usize {
             let (lefts, rights) = self.nodes[..2 << level].split_at_mut(1 << level);
             let sums = &mut self.sums[level - 1];
             xor_into(sums, &self.hash.branch(lefts, rights));
@@ -75,18 +74,18 @@ impl<'a> Grove<'a> {
                 let paths = punctures.map(|puncture| in_both_halves(usize::from(puncture) % (1 << level)));
                 vectorized(Repair { lefts, rights, paths: &paths, repair: sums });
             }
+            each(rights);
         }
-        self
     }
 
-    /// Overwrites `leaves` with those of one tree. Call it once for each. `meanwhile` is called at even intervals.
+    /// Overwrites `leaves` with those of one tree. Call it once for each, when the room is full. `meanwhile` is called at even intervals.
     pub fn grow(&mut self, tree: usize, leaves: &mut [Gf128], mut meanwhile: impl FnMut()) {
         for (leaf, row) in leaves.iter_mut().zip(&*self.nodes) {
             *leaf = row[tree];
         }
         // From here on, a row has nodes of this tree alone.
         let rows: &mut [Row] = leaves.as_chunks_mut().0;
-        for level in TOP..DEPTH {
+        for level in self.nodes.len().ilog2() as usize..DEPTH {
             let (lefts, rights) = rows[..(2 << level) / GROUP].split_at_mut((1 << level) / GROUP);
             let sum = &mut self.sums[level - 1][tree];
             for (lefts, rights) in lefts.chunks_mut(ROWS_AT_ONCE).zip(rights.chunks_mut(ROWS_AT_ONCE)) {
@@ -106,23 +105,16 @@ impl<'a> Grove<'a> {
         }
     }
 
-    /// Overwrites `leaves` with those of every tree, one tree after another.
-    pub fn grow_all(&mut self, leaves: &mut [Gf128]) {
-        for (tree, leaves) in leaves.chunks_mut(LEAVES).enumerate() {
-            self.grow(tree, leaves, || ());
-        }
-    }
-
     /// For a keeper, the sum of each level's right children.
     pub fn sums(&self) -> &Corrections {
         &self.sums
     }
 }
 
-/// Each tree's inner product with the weights that `point` gives, which must be public.
-pub(super) fn weigh(leaves: &[Gf128], point: &[Gf128]) -> Row {
-    let trees = leaves.as_chunks().0.first_chunk().expect("a whole group has grown");
-    vectorized(Weigh { trees, weights: &weights(point) })
+impl Drop for Grove<'_> {
+    fn drop(&mut self) {
+        wipe_slice(&mut self.sums);
+    }
 }
 
 fn in_both_halves(number: usize) -> Gf128 {
@@ -157,67 +149,4 @@ impl Vectorized for Repair<'_> {
             }
         }
     }
-}
-
-struct Weigh<'a> {
-    trees: &'a [[Gf128; LEAVES]; GROUP],
-    weights: &'a [Gf128],
-}
-
-impl Vectorized for Weigh<'_> {
-    type Output = Row;
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) -> Row {
-        let weights = &self.weights[..LEAVES];
-        if !L::CHEAP_PRODUCTS {
-            // Both parties derive the weights from what the keeper has sent.
-            return dots_with_public(&side_by_side(self.trees), weights);
-        }
-        let mut sums = [Gf128::ZERO; GROUP];
-        // Four trees share each weight.
-        for (sums, trees) in sums.chunks_mut(4).zip(self.trees.as_chunks::<4>().0) {
-            let mut four = [L::NOTHING; 4];
-            for at in (0..LEAVES).step_by(L::WIDTH) {
-                let weights = L::load(&weights[at..]);
-                for (sum, tree) in four.iter_mut().zip(trees) {
-                    *sum = *sum ^ L::load(&tree[at..]).times(weights);
-                }
-            }
-            for (sum, lanes) in sums.iter_mut().zip(four) {
-                *sum = L::reduce(lanes).total();
-            }
-        }
-        sums
-    }
-}
-
-/// The same leaves, with a tree to each column.
-fn side_by_side(trees: &[[Gf128; LEAVES]; GROUP]) -> Secret<Row> {
-    let mut rows: Secret<Row> = Secret::new(bytemuck::zeroed_vec(LEAVES));
-    // A line of the cache at a time. All the trees at once would compete for the same few places in it.
-    for (part, trees) in trees.as_chunks::<4>().0.iter().enumerate() {
-        for (leaf, row) in rows.iter_mut().enumerate().take(LEAVES) {
-            for (column, tree) in trees.iter().enumerate() {
-                row[4 * part + column] = tree[leaf];
-            }
-        }
-    }
-    rows
-}
-
-/// Each leaf's weight in the check: the product of `point`'s coordinates at the set bits of its number.
-pub(super) fn weights(point: &[Gf128]) -> Vec<Gf128> {
-    let mut weights = vec![Gf128::ONE; LEAVES];
-    for (level, &coordinate) in point[..DEPTH].iter().enumerate() {
-        let (without, with) = weights[..2 << level].split_at_mut(1 << level);
-        scale(without, coordinate, with);
-    }
-    weights
-}
-
-/// The weight of one leaf, in constant time.
-pub(super) fn weight_of(puncture: u16, point: &[Gf128]) -> Gf128 {
-    let factor = |level: usize| Gf128::ONE ^ (Gf128::ONE ^ point[level]).mask(puncture >> level & 1 == 1);
-    (0..DEPTH).fold(Gf128::ONE, |weight, level| weight * factor(level))
 }
