@@ -6,6 +6,8 @@ RUN cargo install --locked --no-default-features --path crates/cli --root /usr/l
 
 FROM debian:bookworm-slim
 RUN useradd --system --create-home --uid 10001 blindnotary && install -d -o blindnotary -m 700 /fleet /node /nodes /var/lib/blindnotary
+# An archive's store is checked against these.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /usr/local/bin/blindnotary /usr/local/bin/
 USER blindnotary
 ENTRYPOINT ["blindnotary"]

@@ -31,6 +31,13 @@ install_nextest() {
     command -v cargo-nextest >/dev/null || in_turn cargo install --quiet --locked cargo-nextest@0.9.143
 }
 
+# Puts SeaweedFS, an S3-compatible store, last on the PATH.
+install_seaweedfs() {
+    local tools=${XDG_CACHE_HOME:-$HOME/.cache}/blindnotary/seaweedfs
+    export PATH=$PATH:$tools/bin
+    command -v weed >/dev/null || in_turn micromamba create --quiet --yes --prefix "$tools" --channel conda-forge seaweedfs=4.18
+}
+
 # ignored_tests FILTER: runs those of the tests that need programs besides Rust.
 ignored_tests() {
     install_nextest

@@ -1,8 +1,10 @@
 //! What `status`, `drain` and `keys` share: the operator's way to the log and to the notaries.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use blindnotary_log_client::{LogClient, LogError, Refusal};
+use blindnotary_log_tools::ArchiveError;
 use blindnotary_net::FleetDir;
 use blindnotary_net::control::{ControlError, Operator};
 use blindnotary_notary::status::{Enrolled, Overview};
@@ -62,4 +64,19 @@ pub fn command_failed(role: Role, name: &str, error: &ControlError) -> Failure {
         ControlError::Failed(_) => "failed",
     };
     Failure::new(kind, Party::Notary, format!("{role} {name}: {error}"))
+}
+
+/// The failure of a command that reads or writes the archive at `place`.
+pub fn archive_failure(place: impl std::fmt::Display, error: ArchiveError) -> Failure {
+    let text = format!("{place}: {error}");
+    match error {
+        ArchiveError::Log(error) => log_failure(error),
+        ArchiveError::Behind { .. } => Failure::log_unavailable(text),
+        ArchiveError::Unsigned(_) => Failure::new("log_invalid", Party::Log, error),
+        ArchiveError::Store(_) => Failure::local("storage", text).retry_after(Duration::from_secs(1)),
+        ArchiveError::Folder(error) => Failure::local("storage", error),
+        ArchiveError::Place(_) | ArchiveError::Damaged(_) | ArchiveError::OtherHistory => {
+            Failure::local("storage", text)
+        }
+    }
 }

@@ -414,11 +414,15 @@ async fn a_revocation_that_lies_only_beside_the_root_key_outlasts_a_restore() {
 /// So it works on a read-only medium.
 #[tokio::test]
 async fn comparing_writes_nothing_into_the_copies() {
-    let stage = Stage::new(1, &[]);
+    let mut stage = Stage::new(1, &[]);
     stage.proved().await;
     answered(&stage, "log backup backup --config client.toml").await.ok();
-    let lock = stage.cluster.path("backup/lock");
-    fs::remove_file(&lock).unwrap();
-    compare(&stage, &["backup"]).ok();
-    assert!(!lock.exists(), "it wrote into the copy");
+    stop(&mut stage);
+    copy_folder(&replicas(&stage)[0].data_dir, &stage.cluster.path("folder")).unwrap();
+    fs::remove_file(stage.cluster.path("folder/lock")).unwrap();
+    let contents =
+        || ["backup", "folder"].map(|copy| testbed::list_folder(&stage.cluster.path(copy)).unwrap());
+    let before = contents();
+    compare(&stage, &["backup", "folder"]).ok();
+    assert_eq!(contents(), before, "it wrote into the copy");
 }

@@ -84,8 +84,12 @@ impl Description {
 }
 
 /// Checks every file of a data folder, and says how far it goes. No replica then starts on it until it has adopted an epoch.
+///
+/// An archive that was copied into the folder is unpacked first.
 pub async fn describe(config: &ReplicaConfig) -> Result<Description, ReplicaError> {
     let (keyring, _) = config.load_keys()?;
+    let unpacked = crate::archive::unpack_in_place(&config.data_dir, keyring.newest.root()).await;
+    unpacked.map_err(|error| folder::refusal(&config.data_dir, error))?;
     let copy = Checked::open_own(config, keyring.newest.certificate()).await;
     let copy = copy.and_then(|copy| nonce::fence(&config.data_dir).map(|()| copy));
     let copy = copy.map_err(|error| folder::refusal(&config.data_dir, error))?;

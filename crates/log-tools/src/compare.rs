@@ -12,7 +12,7 @@ use blindnotary_log::{
     ReplicaConfig, ReplicaError,
     judge::History,
     store::{
-        files::damage,
+        files::{self, damage},
         folder,
         label::Label,
         lost::{self, Lists},
@@ -20,10 +20,11 @@ use blindnotary_log::{
     },
 };
 use blindnotary_log_client::{ID_LEAD, ID_LIFETIME, Subject, protocol::message::MAX_READ};
-use blindnotary_trust::{Checkpoint, LossCause};
+use blindnotary_trust::{Checkpoint, LossCause, RootKey};
 
 use crate::{
     adopt::{Checked, Description, NO_LOG},
+    archive::{Archive, Shelf},
     lost_source::LostSource,
     shadow::Shadow,
 };
@@ -46,27 +47,45 @@ pub struct Comparison {
 struct Candidate<'a> {
     path: &'a Path,
     checked: Checked,
+    /// The trees of an archive's other histories.
+    earlier: Vec<Checkpoint>,
     _shadow: Shadow,
 }
 
-/// Checks every file of `copies`, which are data folders or backups of the log that `config` is for, and ranks them.
+/// What is opened in place of a copy, and the trees of any earlier histories that it has.
+async fn stand_in(path: &Path, root: RootKey) -> io::Result<(Shadow, Vec<Checkpoint>)> {
+    if Archive::is_at(path) {
+        let shelf = Shelf::open(path, root).await?;
+        let mut shadow = Shadow::of_history(path, &shelf, shelf.newest()).await?;
+        shadow.harms.extend(shelf.any_harm.clone());
+        return Ok((shadow, shelf.trees()[..shelf.newest()].to_vec()));
+    }
+    // A mistyped name must not pass for an empty folder.
+    path.read_dir()?;
+    if matches!(Label::read(path, root), Ok(None)) {
+        return Err(files::damaged("it holds no log"));
+    }
+    Ok((Shadow::of(path)?, Vec::new()))
+}
+
+/// Checks every file of `copies`, which are data folders or archives of the log that `config` is for, and ranks them.
 pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Comparison, ReplicaError> {
     let (credentials, _) = config.identify()?;
     let (mut whole, mut damaged) = (Vec::new(), Vec::new());
     for path in copies {
-        // A mistyped name must not pass for an empty folder.
-        path.read_dir().map_err(|error| folder::refusal(path, error))?;
-        if matches!(Label::read(path, credentials.root()), Ok(None)) {
-            damaged.push((path.clone(), "it holds no log".into()));
-            continue;
-        }
-        let shadow = Shadow::of(path).map_err(|error| folder::refusal(path, error))?;
+        let (shadow, earlier) = match stand_in(path, credentials.root()).await {
+            Ok(found) => found,
+            Err(error) => {
+                damaged.push((path.clone(), damage(&error).ok_or_else(|| folder::refusal(path, error))?));
+                continue;
+            }
+        };
         match Checked::open(shadow.path(), config, credentials.certificate()).await {
             Ok(checked) if !checked.has_voters() => damaged.push((path.clone(), NO_LOG.into())),
             Ok(checked) => {
-                let harm = checked.bad_end.as_ref().or(shadow.harms.first());
+                let harm = shadow.harms.first().or(checked.bad_end.as_ref());
                 damaged.extend(harm.map(|why| (path.clone(), shadow.explain(why))));
-                whole.push(Candidate { path, checked, _shadow: shadow });
+                whole.push(Candidate { path, checked, earlier, _shadow: shadow });
             }
             Err(error) => {
                 let why = damage(&error).ok_or_else(|| folder::refusal(path, error))?;
@@ -126,6 +145,11 @@ impl Candidate<'_> {
     /// Whether it has entries outside its tree: set aside, or copied by a catch-up or a backup that never finished.
     fn keeps_more(&self, best: &Self) -> io::Result<bool> {
         let ledger = &self.checked.folder.ledger;
+        for tree in &self.earlier {
+            if !best.checked.folder.ledger.begins_with(tree)? {
+                return Ok(true);
+            }
+        }
         let since_ms = best.checked.description.ends_ms.saturating_sub(ID_LIFETIME.as_millis() as u64);
         let mut overwritten = Lists::lost(&self.path.join(OVERWRITTEN))?.entries;
         overwritten

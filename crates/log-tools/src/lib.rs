@@ -3,13 +3,13 @@
 //! | To | Call |
 //! |---|---|
 //! | Check every entry and signature | [`audit()`] |
-//! | Keep a copy | [`back_up`] |
-//! | Restore the log from one | [`compare()`], [`describe`], [`check_leftovers`] and [`adopt()`] |
+//! | Keep a copy, and read it | [`Archiver`], [`Archive`] |
+//! | Restore the log from one | [`compare()`], [`fetch_for_restore`], [`describe`], [`check_leftovers`] and [`adopt()`] |
 //! | Read the entries that the log has lost | [`LostSource`] |
 
 mod adopt;
+mod archive;
 mod audit;
-mod backup;
 mod compare;
 #[cfg(feature = "testing")]
 mod fill;
@@ -23,8 +23,8 @@ mod shadow;
 mod vouched;
 
 pub use adopt::{Description, adopt, describe};
+pub use archive::{Archive, ArchiveError, Archived, Archiver, Source, fetch_for_restore, fetch_to_join};
 pub use audit::{Audit, AuditError, audit, audit_from};
-pub use backup::{Backup, BackupError, back_up};
 pub use compare::{Comparison, compare};
 #[cfg(feature = "testing")]
 pub use fill::{fill, take_seat};

@@ -21,7 +21,12 @@ use blindnotary_trust::{
     Certificate, Checkpoint, Entry, KeyCertificate, KeyId, LostEntry, LostSignature, Revocation, RootKey,
 };
 
-use crate::{mending, remains::Remains, shadow::Shadow};
+use crate::{
+    archive::{Archive, Shelf, read_range},
+    mending,
+    remains::Remains,
+    shadow::Shadow,
+};
 
 /// How many of a folder's harms its error names.
 const NAMED: usize = 3;
@@ -127,19 +132,38 @@ impl LostSource {
     ///
     /// It gives batches even if the folder doesn't know them to be committed: their receipts may have come from others.
     pub async fn open(path: &Path, root: RootKey, live: &Reader) -> Result<Self, LostSourceError> {
-        let shares = async |tree: Checkpoint| Ok(live.root(tree.size).await? == Some(tree.root));
-        let fetch = async |range: Range<u64>| {
-            let mut entries = Vec::new();
-            while let from = range.start + entries.len() as u64
-                && from < range.end
-                && let more = live.entries(from, range.end).await?
-                && !more.is_empty()
-            {
-                entries.extend(more);
-            }
-            Ok(entries)
+        Self::open_beside(
+            path,
+            root,
+            async |tree| shares(live, tree).await,
+            async |range| fetch(live, range).await,
+        )
+        .await
+    }
+
+    /// Like [`open`](Self::open), but `path` may also name an archive. That gives a source for each of its histories that
+    /// the log lacks, and an error for any damage.
+    pub async fn open_all(path: &Path, root: RootKey, live: &Reader) -> Vec<Result<Self, LostSourceError>> {
+        if !Archive::is_at(path) {
+            return vec![Self::open(path, root, live).await];
+        }
+        let (shares, fetch) = (async |tree| shares(live, tree).await, async |range| fetch(live, range).await);
+        let shelf = match Shelf::open(path, root).await {
+            Ok(shelf) => shelf,
+            Err(error) => return vec![Err(io::Error::from(error).into())],
         };
-        Self::open_beside(path, root, shares, fetch).await
+        let mut sources = Vec::from_iter(shelf.any_harm.iter().map(|why| Err(damaged(why).into())));
+        for (number, tree) in shelf.trees().into_iter().enumerate() {
+            let open = async {
+                if shares(tree).await? {
+                    return Ok(None);
+                }
+                let shadow = Shadow::of_history(path, &shelf, number).await?;
+                Self::open_shadow(path, shadow, root, &shares, &fetch).await.map(Some)
+            };
+            sources.extend(open.await.transpose());
+        }
+        sources
     }
 
     /// Opens a source as if the log shared none of its entries.
@@ -156,7 +180,16 @@ impl LostSource {
         fetch: impl AsyncFn(Range<u64>) -> Result<Vec<Entry>, LostSourceError>,
     ) -> Result<Self, LostSourceError> {
         files::names(path)?;
-        let shadow = Shadow::of(path)?;
+        Self::open_shadow(path, Shadow::of(path)?, root, shares, fetch).await
+    }
+
+    async fn open_shadow(
+        path: &Path,
+        shadow: Shadow,
+        root: RootKey,
+        shares: impl AsyncFn(Checkpoint) -> Result<bool, LostSourceError>,
+        fetch: impl AsyncFn(Range<u64>) -> Result<Vec<Entry>, LostSourceError>,
+    ) -> Result<Self, LostSourceError> {
         let explained = |error: io::Error| io::Error::new(error.kind(), shadow.explain(&error.to_string()));
         let Some(jobs) = Folder::lock_kept(shadow.path(), root).map_err(explained)? else {
             let remains = Remains::of_lost(path, root)?;
@@ -255,6 +288,14 @@ impl LostSource {
         }
         Ok(Some(part))
     }
+}
+
+async fn shares(live: &Reader, tree: Checkpoint) -> Result<bool, LostSourceError> {
+    Ok(live.root(tree.size).await? == Some(tree.root))
+}
+
+async fn fetch(live: &Reader, range: Range<u64>) -> Result<Vec<Entry>, LostSourceError> {
+    Ok(read_range(live, range).await?)
 }
 
 fn revocations(entries: &[(Option<u64>, Entry)]) -> impl Iterator<Item = Revocation> {

@@ -23,6 +23,8 @@ use blindnotary_log::store::{
 };
 use tempfile::TempDir;
 
+use crate::archive::{ArchiveError, Shelf};
+
 /// As deep as the databases of format 1 go. A link may lead in a circle.
 const DEPTH: u8 = 5;
 
@@ -52,6 +54,16 @@ impl Shadow {
         Ok(Self { original: original.into(), folder, harms, _lock: lock })
     }
 
+    /// Stands in for the history with this `number` in the archive at `original`. All of that is fetched.
+    pub async fn of_history(original: &Path, shelf: &Shelf, number: usize) -> io::Result<Self> {
+        let folder = tempfile::tempdir()?;
+        shelf.unpack(number, folder.path()).await.map_err(|error| match error {
+            ArchiveError::Folder(error) => no_room(folder.path(), error),
+            error => error.into(),
+        })?;
+        Ok(Self { original: original.into(), folder, harms: BTreeSet::new(), _lock: None })
+    }
+
     pub fn path(&self) -> &Path {
         self.folder.path()
     }
@@ -67,9 +79,7 @@ fn mirror(from: &Path, to: &Path, depth: u8, harms: &mut BTreeSet<String>) -> io
     let is_optional = to.ancestors().take(2).any(|it| it.ends_with(UNCHECKED) || it.ends_with(DROPPED));
     let noted = if is_optional && files::may_hold_any(from) { &mut *harms } else { &mut BTreeSet::new() };
     let is_sealed = to.ancestors().nth(2).is_some_and(|above| above.ends_with(ENTRIES));
-    let no_room = |error: io::Error| {
-        io::Error::other(format!("{}: {error}; set TMPDIR to a folder with room", to.display()))
-    };
+    let no_room = |error| no_room(to, error);
     if from.is_dir() && depth > 0 {
         fs::create_dir(to).map_err(no_room)?;
         let names = unless_damaged(files::names(from), noted)?.unwrap_or_default();
@@ -80,6 +90,10 @@ fn mirror(from: &Path, to: &Path, depth: u8, harms: &mut BTreeSet<String>) -> io
     }
     let bytes = unless_damaged(files::read(from), noted)?;
     bytes.map_or(Ok(()), |bytes| fs::write(to, bytes).map_err(no_room))
+}
+
+fn no_room(path: &Path, error: io::Error) -> io::Error {
+    io::Error::other(format!("{}: {error}; set TMPDIR to a folder with room", path.display()))
 }
 
 #[cfg(unix)]

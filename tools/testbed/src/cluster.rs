@@ -319,7 +319,7 @@ impl Drop for Cluster {
 }
 
 /// Starts a process that exits once our end of its standard input closes.
-fn spawn(mut command: Command, log: &Path) -> io::Result<Child> {
+pub(crate) fn spawn(mut command: Command, log: &Path) -> io::Result<Child> {
     crate::clock::impose(&mut command);
     let log = File::options().create(true).append(true).open(log)?;
     command
@@ -330,7 +330,7 @@ fn spawn(mut command: Command, log: &Path) -> io::Result<Child> {
         .spawn()
 }
 
-fn wait_until(what: &str, mut done: impl FnMut() -> io::Result<bool>) -> io::Result<()> {
+pub(crate) fn wait_until(what: &str, mut done: impl FnMut() -> io::Result<bool>) -> io::Result<()> {
     let start = Instant::now();
     while !done()? {
         if start.elapsed() > PATIENCE {

@@ -1,5 +1,7 @@
 //! What tests and benchmarks run against: a cluster of real processes, and a borrower's link to it.
 
+mod archiver;
+mod bucket;
 pub mod clock;
 mod cluster;
 mod folder;
@@ -14,6 +16,8 @@ mod route;
 mod thief;
 mod verifier;
 
+pub use archiver::Archiver;
+pub use bucket::{Bucket, aim_at_store};
 pub use cluster::{Cluster, Node, Options, binary};
 pub use folder::{copy_folder, copy_sample, list_folder, roll_back_disk};
 pub use http::http_get;

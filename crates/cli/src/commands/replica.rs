@@ -8,7 +8,7 @@ use blindnotary_log_tools::{Comparison, Description};
 
 use serde_json::json;
 
-use crate::{failure::Failure, files, output::Output, service, utc};
+use crate::{failure::Failure, files, operator::archive_failure, output::Output, service, utc};
 
 /// Run a replica of the issuance log
 ///
@@ -21,9 +21,13 @@ pub struct Args {
     /// Found a new log in the empty data folder, and exit. Needed once, on each of a fleet's first replicas
     #[arg(long)]
     create: bool,
-    /// Check these copies of the log, say which one to restore it from, and exit. Name every data folder and backup
+    /// Check these copies of the log, say which one to restore it from, and exit. Name every data folder and archive
     #[arg(long, value_name = "COPY", num_args = 1.., conflicts_with_all = ["create", "describe", "adopt"])]
     compare: Vec<PathBuf>,
+    /// Fill the empty data folder from an archive, which is a folder or s3://BUCKET/PREFIX, and exit. The replica then
+    /// copies only the rest from the running log. To restore the log from the archive, add --describe
+    #[arg(long, value_name = "ARCHIVE", conflicts_with_all = ["create", "compare", "adopt"])]
+    fetch: Option<PathBuf>,
     /// Check the copy of the log in the data folder, write how far it goes to FILE, and exit. `restore` signs that.
     /// The replica then won't start until `--adopt`
     #[arg(long, value_name = "FILE", conflicts_with = "create")]
@@ -46,14 +50,35 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             async { blindnotary_log_tools::compare(&config, &args.compare).await.map_err(failure) };
         report_choice(&crate::block_on(compared)?, output)
     } else if let Some(file) = args.describe {
-        let copy =
-            crate::block_on(async { blindnotary_log_tools::describe(&config).await.map_err(failure) })?;
+        let copy = crate::block_on(async {
+            if let Some(place) = &args.fetch {
+                let fetched = blindnotary_log_tools::fetch_for_restore(&config, place).await;
+                if let Some(harm) = fetched.map_err(|error| archive_failure(place.display(), error))? {
+                    output.note(format_args!(
+                        "{} is damaged, and may have gone further: {harm}",
+                        place.display()
+                    ));
+                }
+            }
+            blindnotary_log_tools::describe(&config).await.map_err(failure)
+        })?;
         files::write(&file, format!("{:#}\n", json!(copy)).as_bytes())?;
         let next = format!(
             "To restore the log from it, describe it on every seat, and give `blindnotary restore` {} and the other files.",
             file.display()
         );
         report(&folder, &copy, &next, output)
+    } else if let Some(place) = args.fetch {
+        let entries = crate::block_on(async {
+            let fetched = blindnotary_log_tools::fetch_to_join(&config, &place).await;
+            fetched.map_err(|error| archive_failure(place.display(), error))
+        })?;
+        output.result(
+            &json!({ "data_dir": folder, "entries": entries }),
+            format_args!(
+                "{folder} has the first {entries} entries. Now start the replica, which copies the rest."
+            ),
+        )
     } else if let Some(file) = args.adopt {
         let why = "--adopt needs the file of an epoch that the root has signed. Run `replica --describe FILE` on each \
                    seat's copy, and `blindnotary restore` with those files";

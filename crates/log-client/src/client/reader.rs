@@ -258,10 +258,16 @@ impl Reader {
         }
     }
 
+    /// A second connection to the replica, for [restore points](Self::restore_point).
+    #[doc(hidden)]
+    pub fn another<P: Peering>(&self) -> Remote<P> {
+        self.remote.another()
+    }
+
     /// What a backup needs besides the entries. It is not verified. Only a caller that links Raft can read it.
     #[doc(hidden)]
-    pub async fn restore_point<P: Peering>(&self) -> Result<P::RestorePoint, LogError> {
-        match self.ask_at(&self.remote.another::<P>(), Request::RestorePoint).await? {
+    pub async fn restore_point<P: Peering>(&self, remote: &Remote<P>) -> Result<P::RestorePoint, LogError> {
+        match self.ask_at(remote, Request::RestorePoint).await? {
             Reply::RestorePoint(point) => Ok(*point),
             _ => Err(self.failed(unexpected())),
         }

@@ -225,7 +225,7 @@ fn record_at<T: DeserializeOwned>(bytes: &[u8], start: usize) -> Option<(Range<u
 }
 
 /// The records in `bytes`, each with its place, up to the first that is torn or damaged.
-pub(super) fn records<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, T)> {
+pub fn records<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, T)> {
     let mut start = 0;
     std::iter::from_fn(move || record_at(bytes, start).inspect(|(place, _)| start = place.end as usize))
 }

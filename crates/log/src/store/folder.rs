@@ -60,6 +60,8 @@ use crate::{
 const DRAFT: &str = "replica.toml.new";
 /// The seat in a backup's label. No replica has it, so none starts on a backup without a restore.
 pub const NO_SEAT: u8 = u8::MAX;
+/// Marks a folder as an archive, which holds no data folder until it is unpacked.
+pub const ARCHIVE_LABEL: &str = "archive.toml";
 pub(super) const REWINDING: &str = "rewinding";
 /// Why [`rewind`] sets contents aside.
 pub(crate) const REWOUND: &str =
@@ -171,14 +173,15 @@ impl Folder {
         if let Some((_, why)) = Flaw::recorded(path) {
             return Err(damaged(why));
         }
-        let Some(label) = Label::read(path, root)? else {
-            return Self::prepare(path, root, RaftId::fresh(seat), None, jobs);
-        };
-        if label.id.seat() == NO_SEAT && seat != NO_SEAT {
+        let label = Label::read(path, root)?;
+        let is_backup =
+            path.join(ARCHIVE_LABEL).exists() || label.as_ref().is_some_and(|it| it.id.seat() == NO_SEAT);
+        if is_backup && seat != NO_SEAT {
             return Err(io::Error::other(
                 "it is a backup. If the log runs, start with an empty folder; to restore the log, begin with --describe",
             ));
         }
+        let Some(label) = label else { return Self::prepare(path, root, RaftId::fresh(seat), None, jobs) };
         if label.id.seat() != seat {
             return Err(io::Error::other(format!(
                 "it belongs to seat {}, not {seat}; if it was copied here to restore the log, run once with --adopt",

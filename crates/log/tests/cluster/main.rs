@@ -1,7 +1,7 @@
 //! Whole logs on real sockets and disks. Set `BLINDNOTARY_LOG=blindnotary=info` to see what the replicas do.
 
 mod appends;
-mod backup;
+mod archive;
 mod clones;
 mod damage;
 mod dates;

@@ -1,5 +1,6 @@
 //! `blindnotary log`
 
+mod archive;
 mod backup;
 mod check;
 mod gone;
@@ -63,7 +64,9 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         state: Option<PathBuf>,
     },
-    /// Copy the running log to a folder from which it can be restored. A later run copies only what is new
+    /// Keep a copy of the log in a folder or in S3, less than a second behind. It runs until SIGTERM
+    Archive(archive::Args),
+    /// Bring such a copy up to date once. The log can be restored from it, and a later run copies only what is new
     Backup(backup::Args),
     /// Print each replica's signed-note verifier key, with which a monitor checks /checkpoint
     Keys {
@@ -132,6 +135,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             let state = state.map_or_else(|| usual_audit_state(epochs.root()), Ok)?;
             audit(&epochs, &seats, &state, output).await
         }),
+        Command::Archive(args) => archive::run(args),
         Command::Backup(args) => crate::block_on(backup::run(args, output)),
         Command::Keys { config, replica } => crate::block_on(async {
             let (epochs, Located { seats, .. }) = locate_now(&config, replica).await?;

@@ -7,7 +7,7 @@ mod unconfirmed;
 use std::path::{Path, PathBuf};
 
 use blindnotary_log_client::{LostInterval, Reader};
-use blindnotary_log_tools::{LostSource, LostSourceError};
+use blindnotary_log_tools::{Archive, LostSource, LostSourceError};
 use blindnotary_net::FleetDir;
 use blindnotary_proof::FleetAttestations;
 use blindnotary_trust::Trust;
@@ -28,7 +28,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Proofs, and folders: a replica's forked/, damaged/, lost/ or overwritten/, or a data folder that no replica runs on
+    /// Proofs, archives and folders: a replica's forked/, damaged/, lost/ or overwritten/, or a data folder that no replica runs on
     #[arg(required = true, value_name = "PATH")]
     sources: Vec<PathBuf>,
     #[command(flatten)]
@@ -68,9 +68,11 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     let (mut sources, mut failures) = (Vec::new(), Vec::new());
     for path in args.sources.iter().flat_map(|path| LostSource::layers(path)) {
         // A bad source holds up no other.
-        match open(&path, fleet, &mut trust).await {
-            Ok(source) => sources.push((path, source)),
-            Err(failure) => failures.push(failure),
+        for opened in open(&path, fleet, &mut trust).await {
+            match opened {
+                Ok(source) => sources.push((path.clone(), source)),
+                Err(failure) => failures.push(failure),
+            }
         }
     }
     // A proof has its receipt, whereas a folder's last batches may never have been confirmed.
@@ -127,20 +129,29 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     tally.report(failures, output)
 }
 
-/// Adds a folder's revocations to `trust`.
-async fn open(path: &Path, fleet: &FleetDir, trust: &mut Trust) -> Result<Source, Failure> {
-    if !path.is_dir() {
-        let proof = files::read(path, blindnotary_proof::MAX_FILE)?;
-        // Revocations are left to the intake, and the dates of retirements are what may have to move.
-        let attestations = blindnotary_proof::fleet_attestations(&proof, &Trust::new(fleet.root));
-        return attestations.map(Source::Proof).map_err(|error| unreadable(path, error));
+/// Adds a folder's revocations to `trust`. An archive may hold several sources.
+async fn open(path: &Path, fleet: &FleetDir, trust: &mut Trust) -> Vec<Result<Source, Failure>> {
+    if !path.is_dir() && !Archive::is_at(path) {
+        return vec![open_proof(path, fleet)];
     }
     let epochs = crate::memory::fleets_epochs(fleet);
-    let (live, _) = Reader::up_to_date(&fleet.replicas, epochs).await.map_err(log_failure)?;
-    let folder =
-        LostSource::open(path, fleet.root, &live).await.map_err(|error| source_failure(path, error))?;
-    trust.add_revocations(folder.revocations()).map_err(|error| unreadable(path, error))?;
-    Ok(Source::Folder(folder.into()))
+    let live = match Reader::up_to_date(&fleet.replicas, epochs).await {
+        Ok((live, _)) => live,
+        Err(error) => return vec![Err(log_failure(error))],
+    };
+    let take = |folder: Result<LostSource, _>| {
+        let folder = folder.map_err(|error| source_failure(path, error))?;
+        trust.add_revocations(folder.revocations()).map_err(|error| unreadable(path, error))?;
+        Ok(Source::Folder(folder.into()))
+    };
+    LostSource::open_all(path, fleet.root, &live).await.into_iter().map(take).collect()
+}
+
+fn open_proof(path: &Path, fleet: &FleetDir) -> Result<Source, Failure> {
+    let proof = files::read(path, blindnotary_proof::MAX_FILE)?;
+    // Revocations are left to the intake, and the dates of retirements are what may have to move.
+    let attestations = blindnotary_proof::fleet_attestations(&proof, &Trust::new(fleet.root));
+    attestations.map(Source::Proof).map_err(|error| unreadable(path, error))
 }
 
 /// The losses that the log has noted, and any that the root's holder has declared. An end that is left out is the last

@@ -1,0 +1,173 @@
+//! `blindnotary log archive`
+
+use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use blindnotary_log_client::{EpochMemory, Located, Reader};
+use blindnotary_log_tools::{ArchiveError, Archiver, Source};
+use blindnotary_net::http;
+use parking_lot::Mutex;
+use prometheus_client::{metrics::counter::Counter, registry::Registry};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use crate::{failure::Failure, operator::archive_failure, service};
+
+/// How often the archive is brought up to date. Each step is three requests to the store.
+const STEP: Duration = Duration::from_millis(500);
+/// How often the archive is read as a restore would, with one of its segments.
+const CHECK: Duration = Duration::from_secs(300);
+/// The archiver isn't ready while the archive is older.
+const STALE: Duration = Duration::from_secs(5);
+/// A failure that lasts is logged this often.
+const REMINDER: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A folder or s3://BUCKET/PREFIX, which is new or holds an earlier copy. For S3, set the AWS_* variables
+    #[arg(value_name = "ARCHIVE", env = "BLINDNOTARY_ARCHIVE")]
+    place: String,
+    /// The fleet's client.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Serve /metrics, /healthz and /readyz here
+    #[arg(long, value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
+}
+
+struct Health {
+    entries: u64,
+    /// When the last step began that succeeded. The archive has all that was confirmed by then.
+    level_at: Option<Instant>,
+    started: Instant,
+    failure: Option<String>,
+    sent: Counter,
+    failures: Counter,
+    damage: Counter,
+}
+
+impl Health {
+    fn age(&self) -> Duration {
+        self.level_at.unwrap_or(self.started).elapsed()
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        match self.level_at.is_some() && self.age() < STALE {
+            true => Ok(()),
+            false => Err(self.failure.clone().unwrap_or_else(|| "the archive is behind the log".into())),
+        }
+    }
+}
+
+pub fn run(args: Args) -> Result<(), Failure> {
+    service::harden()?;
+    let _logs = service::init_logs()?;
+    let (epochs, replicas) = super::locate(&args.config, Vec::new())?;
+    crate::block_on(async {
+        let stop = service::terminated();
+        let archiver =
+            Archiver::new(&args.place, epochs.root()).map_err(|it| archive_failure(&args.place, it))?;
+        let (sent, failures, damage) = Default::default();
+        let health = Health {
+            entries: 0,
+            level_at: None,
+            started: Instant::now(),
+            failure: None,
+            sent,
+            failures,
+            damage,
+        };
+        let health = Arc::new(Mutex::new(health));
+        if let Some(address) = args.http {
+            let (listener, address) = service::listen(address)?;
+            tracing::info!(%address, "serving metrics");
+            tokio::spawn(http::serve(listener, routes(&health)));
+        }
+        tokio::select! {
+            () = stop => Ok(()),
+            error = follow(&archiver, &epochs, &replicas, &health) => Err(archive_failure(&args.place, error)),
+            never = check(&archiver, &health) => match never {},
+        }
+    })
+}
+
+/// Returns only if the place can never be used.
+async fn follow(
+    archiver: &Archiver,
+    epochs: &EpochMemory,
+    listed: &[String],
+    health: &Mutex<Health>,
+) -> ArchiveError {
+    let (mut seats, mut sources) = (Vec::new(), Vec::new());
+    let mut ticks = interval(STEP);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut is_lost, mut logged_at) = (true, None::<Instant>);
+    loop {
+        ticks.tick().await;
+        if is_lost {
+            (seats, sources) = locate(listed, &seats, epochs).await;
+        }
+        let began = Instant::now();
+        let outcome = archiver.step(&sources).await;
+        is_lost = matches!(outcome, Err(ArchiveError::Log(_)));
+        let mut health = health.lock();
+        match outcome {
+            Ok(archived) => {
+                if logged_at.take().is_some() || health.level_at.is_none() {
+                    tracing::info!(entries = archived.checkpoint.size, "the archive is level with the log");
+                }
+                (health.entries, health.level_at, health.failure) =
+                    (archived.checkpoint.size, Some(began), None);
+                health.sent.inc_by(archived.sent);
+            }
+            Err(error @ ArchiveError::Place(_)) => return error,
+            Err(error) => {
+                if logged_at.is_none_or(|at| at.elapsed() > REMINDER) {
+                    tracing::error!(%error, "can't bring the archive up to date");
+                    logged_at = Some(Instant::now());
+                }
+                health.failure = Some(error.to_string());
+                health.failures.inc();
+            }
+        }
+    }
+}
+
+/// Finds the seats, which may have moved since the file `listed` them, and since they were `last` found.
+async fn locate(listed: &[String], last: &[String], epochs: &EpochMemory) -> (Vec<String>, Vec<Source>) {
+    let mut known = listed.to_vec();
+    known.extend(last.iter().filter(|address| !listed.contains(address)).cloned());
+    let Located { mut seats, revoked } = Reader::follow_moves(&known, epochs).await;
+    seats.retain(|address| !revoked.contains(address));
+    let sources = seats.iter().map(|address| Reader::new(address, epochs).into()).collect();
+    (seats, sources)
+}
+
+async fn check(archiver: &Archiver, health: &Mutex<Health>) -> Infallible {
+    loop {
+        sleep(CHECK).await;
+        if let Err(error) = archiver.check(1).await {
+            tracing::error!(%error, "the archive fails its check; what it lacks is stored again");
+            let health = health.lock();
+            if matches!(error, ArchiveError::Damaged(_)) { &health.damage } else { &health.failures }.inc();
+        }
+    }
+}
+
+fn routes(health: &Arc<Mutex<Health>>) -> axum::Router {
+    let mut registry = Registry::with_prefix("blindnotary_archive");
+    let (measured, probed, now) = (health.clone(), health.clone(), health.lock());
+    registry.register("sent_bytes", "Bytes that successful steps have stored", now.sent.clone());
+    registry.register(
+        "failures",
+        "Steps and checks that the store or the log has failed",
+        now.failures.clone(),
+    );
+    registry.register("damage", "Checks that found an object missing or changed", now.damage.clone());
+    http::register_gauges(&mut registry, move || {
+        let health = measured.lock();
+        vec![
+            ("entries", "Entries that the archive is known to hold", health.entries as f64),
+            ("age_seconds", "Time since the archive was last level with the log", health.age().as_secs_f64()),
+        ]
+    });
+    http::probes(Arc::new(registry), move || probed.lock().readiness())
+}

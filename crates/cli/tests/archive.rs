@@ -1,0 +1,188 @@
+//! `log archive`, and the commands that start from an archive, with real processes and real stores.
+
+mod rig;
+
+use std::{fs, process::Command};
+
+use axum::http::{Method, StatusCode, Uri};
+use blindnotary_log::ReplicaConfig;
+use blindnotary_trust::{Entry, NodeId, SessionId};
+use rig::*;
+use serde_json::{Value, json};
+use testbed::{Archiver, Bucket, Node};
+
+const SEGMENT: u64 = 1 << 16;
+
+/// Where the archive is, and how a command gets at it.
+struct Place<'a> {
+    name: &'a str,
+    bucket: Option<&'a Bucket>,
+}
+
+impl Place<'_> {
+    fn command(&self, stage: &Stage) -> Command {
+        let mut command = stage.cluster.command();
+        self.bucket.inspect(|bucket| _ = bucket.admit(&mut command));
+        command
+    }
+
+    fn follow(&self, stage: &Stage) -> Archiver {
+        Archiver::start(&stage.cluster, self.command(stage), self.name).unwrap()
+    }
+
+    /// Runs a command line, in which `PLACE` stands for the archive. It must succeed.
+    fn run(&self, stage: &Stage, line: &str) -> Value {
+        let (code, result) = outcome(&mut self.command(stage), &line.replace("PLACE", self.name));
+        assert_eq!(code, 0, "{line}: {result}");
+        result
+    }
+}
+
+fn outcome(command: &mut Command, line: &str) -> (i32, Value) {
+    let output = command.args(line.split(' ')).arg("--json").output().unwrap();
+    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+fn replicas(stage: &Stage) -> Vec<Node> {
+    stage.cluster.nodes().filter(|node| node.role == "replica").cloned().collect()
+}
+
+fn destroy_disks(stage: &mut Stage) {
+    for node in replicas(stage) {
+        stage.cluster.kill(&node.name).unwrap();
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+}
+
+/// A fleet whose log begins with two full segments.
+async fn long_log() -> Stage {
+    let mut stage = Stage::new(1, &[]);
+    stage.cluster.kill(NOTARY).unwrap();
+    destroy_disks(&mut stage);
+    let configs =
+        Vec::from_iter(replicas(&stage).iter().map(|node| ReplicaConfig::load(node.config()).unwrap()));
+    let notary = NodeId::from_bytes(Default::default());
+    let commitment =
+        |time_ms| Entry::Commitment { session: SessionId::mint(time_ms, notary), digest: [1; 32] };
+    blindnotary_log::create(&configs[0]).unwrap();
+    let make = |range: std::ops::Range<u64>| range.map(commitment).collect();
+    blindnotary_log_tools::fill(&configs[0], 2 * SEGMENT, 2 * SEGMENT, make).await.unwrap();
+    for config in &configs[1..] {
+        testbed::copy_folder(&configs[0].data_dir, &config.data_dir).unwrap();
+        blindnotary_log_tools::take_seat(config).unwrap();
+    }
+    stage.cluster.restart_all().unwrap();
+    stage
+}
+
+/// Saves a proof as `name`, and gives the size of the log that has it.
+async fn prove(stage: &Stage, name: &str) -> u64 {
+    let proved = stage.proved().await;
+    fs::write(stage.cluster.path(name), proved.proof).unwrap();
+    proved.verified.log_index() + 1
+}
+
+/// Loses every disk, restores the log by the guide, and has a replica join from the archive.
+async fn outlasts_every_disk(mut stage: Stage, place: Place<'_>) {
+    let mut archivers = [place.follow(&stage), place.follow(&stage)];
+    let size = prove(&stage, "kept.proof").await;
+    archivers.iter_mut().for_each(|archiver| archiver.await_size(size).unwrap());
+    assert!(archivers.into_iter().all(|archiver| archiver.stop().unwrap().success()));
+    assert_eq!(place.run(&stage, "log backup PLACE --config client.toml --check")["copied"], 0);
+    prove(&stage, "lost.proof").await;
+    destroy_disks(&mut stage);
+
+    let nodes = replicas(&stage);
+    let on =
+        |seat: usize, flags: &str| format!("replica --config {} {flags}", nodes[seat].config().display());
+    let choice = place.run(&stage, &on(0, "--compare PLACE"));
+    assert_eq!(
+        [&choice["best"], &choice["entries"], &choice["recover"]],
+        [&json!(place.name), &json!(size), &json!([])]
+    );
+    for seat in 0..3 {
+        let copy = place.run(&stage, &on(seat, &format!("--fetch PLACE --describe {seat}.json")));
+        assert_eq!([&copy["entries"], &copy["cut_short"]], [&json!(size), &json!(false)]);
+    }
+    place.run(&stage, "restore --dir . 0.json 1.json 2.json");
+    (0..3).for_each(|seat| _ = place.run(&stage, &on(seat, "--adopt epochs/1.toml")));
+    let mut archiver = place.follow(&stage);
+    stage.cluster.restart_all().unwrap();
+    place.run(&stage, "log check kept.proof --config client.toml");
+    stage.run(&["log", "check", "lost.proof", "--config", "client.toml"]).json(1);
+    place.run(&stage, "log recover --dir . PLACE lost.proof");
+    place.run(&stage, "log check lost.proof --config client.toml");
+
+    archiver.await_size(prove(&stage, "later.proof").await).unwrap();
+    // A new history sends none of the segments that it shares.
+    assert!(archiver.metric("sent_bytes_total").unwrap() < 1e6);
+    stage.cluster.kill(&nodes[2].name).unwrap();
+    fs::remove_dir_all(&nodes[2].data_dir).unwrap();
+    assert_eq!(place.run(&stage, &on(2, "--fetch PLACE"))["entries"], 2 * SEGMENT);
+    stage.cluster.restart(&nodes[2].name).unwrap();
+    stage.until_ready(&nodes[2].name).await;
+    assert_eq!(place.run(&stage, "log backup PLACE --config client.toml")["epoch"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_in_a_folder_outlasts_every_disk() {
+    outlasts_every_disk(long_log().await, Place { name: "archive", bucket: None }).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs SeaweedFS; see .ci/interop"]
+async fn an_archive_in_a_bucket_outlasts_every_disk() {
+    let bucket = Bucket::start().unwrap();
+    outlasts_every_disk(long_log().await, Place { name: Bucket::PLACE, bucket: Some(&bucket) }).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs SeaweedFS; see .ci/interop"]
+async fn a_frozen_store_holds_up_no_proof_and_the_archive_catches_up() {
+    let (stage, bucket) = (Stage::new(1, &[]), Bucket::start().unwrap());
+    let place = Place { name: Bucket::PLACE, bucket: Some(&bucket) };
+    let backup = format!("log backup {} --config client.toml", place.name);
+    let (code, refusal) = outcome(place.command(&stage).env("AWS_SECRET_ACCESS_KEY", "wrong"), &backup);
+    assert!(code != 0 && refusal.to_string().contains("403"), "{refusal}");
+
+    let mut archiver = place.follow(&stage);
+    archiver.await_size(1).unwrap();
+    bucket.pause().unwrap();
+    let size = prove(&stage, "page.proof").await;
+    until("the archiver says that it is behind", async || !archiver.is_ready()).await;
+    assert!(
+        archiver.metric("entries").unwrap() < size as f64 && archiver.metric("age_seconds").unwrap() >= 5.0
+    );
+    bucket.resume().unwrap();
+    archiver.await_size(size).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_is_full_or_keeps_nothing_never_passes_for_a_copy() {
+    let stage = Stage::new(1, &[]);
+    for (answer, code, said) in [(StatusCode::INSUFFICIENT_STORAGE, 75, "507"), (StatusCode::OK, 1, "lacks")]
+    {
+        let store = async move |method: Method, uri: Uri, _body: axum::body::Bytes| match method {
+            Method::PUT => (answer, [("etag", "\"0\"")], ""),
+            _ if uri.query().is_some() => {
+                (StatusCode::OK, [("etag", "\"0\"")], "<ListBucketResult></ListBucketResult>")
+            }
+            _ => (StatusCode::NOT_FOUND, [("etag", "\"0\"")], ""),
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(blindnotary_net::http::serve(listener, axum::Router::new().fallback(store)));
+        let command = || {
+            let mut command = stage.cluster.command();
+            testbed::aim_at_store(&mut command, address);
+            command
+        };
+        let refusal = outcome(&mut command(), "log backup s3://logs --config client.toml");
+        assert!(refusal.0 == code && refusal.1.to_string().contains(said), "{refusal:?}");
+
+        let archiver = Archiver::start(&stage.cluster, command(), "s3://logs").unwrap();
+        until("it has failed twice", async || archiver.metric("failures_total") >= Some(2.0)).await;
+        stage.proved().await;
+        assert!(!archiver.is_ready() && archiver.metric("entries") == Some(0.0));
+    }
+}

@@ -1,0 +1,135 @@
+//! Finds a restore point that can be trusted.
+//!
+//! A quorum's signatures vouch for the entries. Log time, and Raft's position and members, aren't signed, so a quorum of
+//! replicas must agree on them.
+
+use std::collections::BTreeSet;
+
+use blindnotary_log::{
+    consensus::lineage::Lineage,
+    judge::bars,
+    protocol::{Replicas, backup::RestorePoint},
+};
+use blindnotary_log_client::{LogError, Reader, Signed, rpc::Remote};
+use blindnotary_trust::{Certificate, Revocation, RootKey};
+use futures::{StreamExt, stream::FuturesUnordered};
+use openraft::LogIdOptionExt;
+
+use super::ArchiveError;
+
+/// How far apart two sound replicas that are asked at once may be.
+const MAX_GAP_MS: u64 = 60_000;
+const MAX_GAP_BATCHES: u64 = 1 << 24;
+
+/// A replica from which the log is archived.
+pub struct Source {
+    pub(super) reader: Reader,
+    points: Remote<Replicas>,
+}
+
+impl From<Reader> for Source {
+    fn from(reader: Reader) -> Self {
+        Self { points: reader.another(), reader }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Answer<'a> {
+    pub reader: &'a Reader,
+    pub point: RestorePoint,
+    term: u64,
+    certificate: Certificate,
+}
+
+impl Source {
+    pub(super) async fn ask(&self, root: &RootKey) -> Result<Answer<'_>, ArchiveError> {
+        let reader = &self.reader;
+        let (point, status) = futures::try_join!(reader.restore_point(&self.points), reader.status())?;
+        check_signatures(&point, root)?;
+        Ok(Answer { reader, point, term: status.term, certificate: reader.certificate().await? })
+    }
+}
+
+impl Answer<'_> {
+    /// Whether a quorum of seats among `answers` is about where this says that the log is.
+    pub fn is_borne_out(&self, answers: &[Self]) -> bool {
+        let RestorePoint { saved: own, signed, .. } = &self.point;
+        let agrees = |other: &&Self| {
+            let theirs = &other.point.saved;
+            let revocations = [&own.head.revocations, &theirs.head.revocations];
+            let is_barred = |key| revocations.iter().any(|list| bars(list, key, signed.checkpoint.size));
+            own.members == theirs.members
+                && own.head.time_ms.abs_diff(theirs.head.time_ms) <= MAX_GAP_MS
+                && own.applied.next_index().abs_diff(theirs.applied.next_index()) <= MAX_GAP_BATCHES
+                && own.applied.is_none_or(|batch| batch.leader_id.term <= other.term)
+                && !is_barred(other.certificate.key())
+                && !is_barred(self.certificate.key())
+                && !has_barred_signer(signed, &theirs.head.revocations)
+        };
+        let seats: BTreeSet<_> =
+            answers.iter().filter(agrees).filter_map(|it| it.certificate.seat()).collect();
+        seats.len() >= signed.cosignatures.len()
+    }
+}
+
+/// The furthest point that the first quorum to answer bears out. A quorum signed each receipt, so it has them all. A
+/// single source is taken at its word.
+///
+/// The replica at the address `shunned` isn't asked.
+pub(super) async fn agreed<'a>(
+    sources: &'a [Source],
+    root: &RootKey,
+    shunned: Option<&str>,
+) -> Result<Answer<'a>, ArchiveError> {
+    if let [only] = sources {
+        return only.ask(root).await;
+    }
+    let others = sources.iter().filter(|source| Some(source.reader.address()) != shunned);
+    let mut failures = String::new();
+    // The members may change between two answers.
+    for _ in 0..3 {
+        let mut asked: FuturesUnordered<_> = others.clone().map(|source| source.ask(root)).collect();
+        let mut answers = Vec::new();
+        failures.clear();
+        while let Some(answer) = asked.next().await {
+            match answer {
+                Ok(answer) => answers.push(answer),
+                Err(error) => failures += &format!("; {error}"),
+            }
+            let sound = answers.iter().filter(|answer| answer.is_borne_out(&answers));
+            if let Some(furthest) = sound.max_by_key(|answer| answer.point.saved.head.checkpoint.size) {
+                return Ok(furthest.clone());
+            }
+        }
+        if answers.len() <= sources.len() / 2 {
+            break;
+        }
+    }
+    Err(LogError::Unavailable(format!("too few replicas agree on log time and the log's members{failures}"))
+        .into())
+}
+
+/// Checks all that needs no entries, and gives the number of the epoch.
+pub(super) fn check_signatures(point: &RestorePoint, root: &RootKey) -> Result<u32, ArchiveError> {
+    let RestorePoint { lineage, record, saved, signed: Signed { checkpoint, cosignatures } } = point;
+    let epoch = match record {
+        None if lineage.is_unsigned() => 0,
+        Some(record)
+            if record.has_begun() && Lineage::of(record) == *lineage && record.verify(root).is_ok() =>
+        {
+            record.epoch.number
+        }
+        _ => return Err(ArchiveError::Unsigned("an epoch that isn't signed")),
+    };
+    let counts = checkpoint.size >= saved.head.checkpoint.size
+        && cosignatures.origin.epoch() == epoch
+        && !has_barred_signer(&point.signed, &saved.head.revocations)
+        && checkpoint.verify(root, cosignatures).is_ok();
+    counts.then_some(epoch).ok_or(ArchiveError::Unsigned("no quorum's signatures on its entries"))
+}
+
+fn has_barred_signer(Signed { checkpoint, cosignatures }: &Signed, revocations: &[Revocation]) -> bool {
+    cosignatures
+        .iter()
+        .any(|signer| bars(revocations, signer.replica.key(), checkpoint.size.saturating_sub(1)))
+}

@@ -1,0 +1,116 @@
+//! The beginning of one history of the log: the names of its segments, and the entries after those. No I/O.
+
+use std::sync::Arc;
+
+use blindnotary_log::store::{
+    leaves::Leaves,
+    tree::{self, Node, Tree},
+};
+use blindnotary_trust::{Checkpoint, Digest};
+use tlog_tiles::record_hash;
+
+use super::layout::{HEIGHT, SEGMENT, SegmentName, short};
+
+#[derive(Clone, Default)]
+pub(super) struct Prefix {
+    /// With the tree above them.
+    sealed: Arc<(Vec<SegmentName>, Tree)>,
+    tail: Leaves,
+    within: Tree,
+}
+
+impl Prefix {
+    pub fn segments(&self) -> &[SegmentName] {
+        &self.sealed.0
+    }
+
+    pub fn count(&self) -> u64 {
+        self.segments().len() as u64
+    }
+
+    pub fn tail(&self) -> &Leaves {
+        &self.tail
+    }
+
+    pub fn tail_start(&self) -> u64 {
+        self.count() << HEIGHT
+    }
+
+    pub fn size(&self) -> u64 {
+        self.tail_start() + self.tail.count()
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        let size = self.size();
+        Checkpoint { size, root: self.root_at(size).expect("a tree has its own peaks") }
+    }
+
+    /// The short hash of the log at the end of its last segment.
+    pub fn base(&self) -> u64 {
+        short(self.sealed.1.root())
+    }
+
+    /// The hash of the first `size` entries, if that needs no segment's entries.
+    pub fn root_at(&self, size: u64) -> Option<Digest> {
+        let read = |Node { level, number }| match level.checked_sub(HEIGHT) {
+            Some(level) => self.sealed.1.get(Node { level, number }),
+            None => self.within.get(Node { level, number: number.checked_sub(self.tail_start() >> level)? }),
+        };
+        tree::root(size, |node| read(node).ok_or(())).ok()
+    }
+
+    /// Adds those of `leaves`, the first of which has the index `start`, that follow the tail. They must touch it, and
+    /// fit into its segment.
+    pub fn extend(&mut self, start: u64, leaves: &Leaves) {
+        let new = (self.size() - start).min(leaves.count())..leaves.count();
+        new.clone().for_each(|position| self.within.push(record_hash(leaves.get(position)).0));
+        self.tail.extend(leaves, new).expect("they are among the leaves");
+    }
+
+    /// Makes a segment of the tail, if that is full.
+    pub fn seal(&mut self) -> Option<(SegmentName, Leaves)> {
+        let hash = self.within.get(Node { level: HEIGHT, number: 0 })?;
+        let leaves = std::mem::take(&mut self.tail);
+        Some((self.push(hash), leaves))
+    }
+
+    /// Puts the segment with this hash in place of the tail.
+    pub fn push(&mut self, hash: Digest) -> SegmentName {
+        let (number, before) = (self.count(), self.base());
+        let (names, above) = Arc::make_mut(&mut self.sealed);
+        above.push(hash);
+        names.push(SegmentName { number, before, after: short(above.root()), hash });
+        (self.tail, self.within) = Default::default();
+        names[number as usize]
+    }
+
+    /// Its first `count` segments, with no tail.
+    pub fn first_segments(&self, count: u64) -> Self {
+        let sealed = match count == self.count() {
+            true => self.sealed.clone(),
+            false => {
+                let names = &self.segments()[..count as usize];
+                Arc::new((names.to_vec(), names.iter().map(|name| name.hash).collect()))
+            }
+        };
+        Self { sealed, ..Self::default() }
+    }
+
+    /// Drops the tail's entries from the index `size` on.
+    pub fn truncate(&mut self, size: u64) {
+        let mut kept = Leaves::default();
+        kept.extend(&self.tail, 0..size - self.tail_start()).expect("they are in the tail");
+        (self.tail, self.within) = Default::default();
+        self.extend(self.tail_start(), &kept);
+    }
+}
+
+/// The entries in a segment's object, if it is exactly what its name says.
+pub(super) fn check_segment(name: &SegmentName, bytes: Vec<u8>) -> Option<Leaves> {
+    let length = bytes.len();
+    let leaves = Leaves::parse(bytes);
+    let fits = leaves.count() == SEGMENT
+        && leaves.bytes().len() == length
+        && Tree::from_iter(leaves.iter().map(|leaf| record_hash(leaf).0)).root() == name.hash;
+    fits.then_some(leaves)
+}

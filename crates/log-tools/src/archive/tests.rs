@@ -1,0 +1,151 @@
+//! Replicas and stores that lie. The archive's other tests need a whole cluster, and are in the log's crate.
+
+use std::{fs, time::Duration};
+
+use blindnotary_log::{Replica, ReplicaConfig, consensus::lineage::Lineage, protocol::backup::RestorePoint};
+use blindnotary_log_client::{LogClient, Reader};
+use blindnotary_net::Credentials;
+use blindnotary_trust::{Cosignatures, Origin, Role, Root, Scope, SecretKey};
+use tokio::time::Instant;
+
+use super::{layout::Piece, *};
+
+type Lie = fn(&mut RestorePoint);
+
+/// A running log of this many seats, which holds one revocation.
+async fn start(dir: &Path, seats: u8) -> (Root, Vec<Credentials>, Vec<Source>) {
+    let root = Root::new(SecretKey::generate(), "test", seats).unwrap();
+    // A socket that is bound and doesn't listen keeps the port for the replica.
+    let holds = Vec::from_iter((0..seats).map(|_| tokio::net::TcpSocket::new_v4().unwrap()));
+    for hold in &holds {
+        hold.set_reuseaddr(true).unwrap();
+        hold.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    }
+    let addresses = Vec::from_iter(holds.iter().map(|hold| hold.local_addr().unwrap().to_string()));
+    let mut keys = Vec::new();
+    for (seat, hold) in (0..).zip(&holds) {
+        let own = Credentials::from(root.enroll("replica", Role::Replica, Some(seat)).unwrap());
+        let host = dir.join(seat.to_string());
+        own.save(&host).unwrap();
+        let config = ReplicaConfig::new(
+            host.clone(),
+            host.join("data"),
+            hold.local_addr().unwrap(),
+            addresses.clone(),
+        );
+        blindnotary_log::create(&config).unwrap();
+        tokio::spawn(Replica::open(&config, Default::default()).await.unwrap().run(std::future::pending()));
+        keys.push(own);
+    }
+    let other = root.enroll("other", Role::Operator, None).unwrap();
+    let entry = Entry::Revocation(root.revoke(other.certificate(), Scope::Retired).into());
+    let deadline = Instant::now() + Duration::from_secs(90);
+    LogClient::connect(&addresses, &keys[0]).append(&entry, deadline).await.unwrap();
+    let readers = addresses.iter().map(|address| Reader::new(address, root.key()).into()).collect();
+    (root, keys, readers)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_quorum_must_agree_on_what_no_signature_covers() {
+    let dir = tempfile::tempdir().unwrap();
+    let (root, keys, sources) = start(dir.path(), 3).await;
+    let (key, deadline) = (root.key(), Instant::now() + Duration::from_secs(120));
+    let honest = loop {
+        match futures::future::try_join_all(sources.iter().map(|source| source.ask(&key))).await {
+            Ok(answers) if answers[0].is_borne_out(&answers) => break answers,
+            _ => assert!(Instant::now() < deadline, "no quorum agrees with a sound replica"),
+        }
+    };
+    let lies: [Lie; 5] = [
+        |it| it.saved.head.time_ms += 86_400_000,
+        |it| it.saved.head.time_ms = 0,
+        |it| it.saved.members = Default::default(),
+        |it| it.saved.applied.as_mut().unwrap().leader_id.term = u64::MAX,
+        |it| it.saved.applied.as_mut().unwrap().index = u64::MAX / 2,
+    ];
+    for (number, lie) in lies.into_iter().enumerate() {
+        let mut answers = honest.clone();
+        lie(&mut answers[0].point);
+        assert!(!answers[0].is_borne_out(&answers), "lie {number} passed");
+    }
+
+    // A replica that leaves out its own revocation is given away by the others.
+    let mut answers = honest.clone();
+    let revoked = Arc::new(vec![root.revoke(keys[0].certificate(), Scope::FromIndex(0))]);
+    answers[1..].iter_mut().for_each(|answer| answer.point.saved.head.revocations = Arc::clone(&revoked));
+    assert!(!answers[0].is_borne_out(&answers));
+}
+
+#[tokio::test]
+async fn nothing_is_stored_that_the_signatures_do_not_bear_out() {
+    let dir = tempfile::tempdir().unwrap();
+    let (root, keys, sources) = start(dir.path(), 1).await;
+    let (key, place) = (root.key(), dir.path().join("archive").display().to_string());
+    let honest = sources[0].ask(&key).await.unwrap().point;
+    let lies: [(&str, Lie); 3] = [
+        ("an epoch", |it| it.lineage = Lineage::Pending),
+        ("no quorum's", |it| it.signed.checkpoint.root[0] ^= 1),
+        ("no quorum's", |it| it.saved.head.checkpoint.size += 1),
+    ];
+    for (said, lie) in lies {
+        let mut point = honest.clone();
+        lie(&mut point);
+        let error = point::check_signatures(&point, &key).unwrap_err();
+        assert!(matches!(error, ArchiveError::Unsigned(what) if what.starts_with(said)), "{error}");
+    }
+
+    let (archiver, replica) = (Archiver::new(&place, key).unwrap(), &sources[0].reader);
+    let mut forged = honest.clone();
+    forged.signed.checkpoint.root[0] ^= 1;
+    let signature = forged.signed.checkpoint.sign(keys[0].identity(), Origin::Founded);
+    forged.signed.cosignatures = Cosignatures::new(Origin::Founded, vec![signature]);
+    let error = archiver.extend_to(forged, replica, false).await.unwrap_err();
+    assert!(error.to_string().contains("other entries"), "{error}");
+
+    // A state from before the revocation doesn't hold for the tree that has it.
+    let mut early = honest.clone();
+    early.saved.head = Default::default();
+    let error = archiver.extend_to(early, replica, false).await.unwrap_err();
+    assert!(error.to_string().contains("being changed"), "{error}");
+
+    assert_eq!(Archive::new(&place, key).unwrap().latest().await.unwrap(), None);
+    assert_eq!(archiver.extend_to(honest, replica, false).await.unwrap().checkpoint.size, 1);
+}
+
+#[tokio::test]
+async fn a_store_can_change_no_entry_and_hide_no_revocation() {
+    let dir = tempfile::tempdir().unwrap();
+    let (root, _, sources) = start(dir.path(), 1).await;
+    let (key, path) = (root.key(), dir.path().join("archive"));
+    let place = path.display().to_string();
+    Archiver::new(&place, key).unwrap().step(&sources).await.unwrap();
+    let file = fs::read_dir(path.join("tails/founded")).unwrap().next().unwrap().unwrap().path();
+    let honest = fs::read(&file).unwrap();
+    let rewrite = |lie: &dyn Fn(&mut Piece)| {
+        let mut piece = Piece::decode(&honest).unwrap();
+        lie(&mut piece);
+        fs::write(&file, piece.encode()).unwrap();
+    };
+    let other = Leaves::of(&[Entry::TimeReset { from_ms: 2, to_ms: 1 }]).unwrap();
+    let lies: [&dyn Fn(&mut Piece); 4] = [
+        &|it| it.leaves = other.clone(),
+        &|it| it.leaves = Leaves::default(),
+        &|it| it.point.saved.head.checkpoint.size = 0,
+        &|it| it.point.signed.cosignatures.origin = Origin::Resumed { epoch: 0, id: [1; 8] },
+    ];
+    for lie in lies {
+        rewrite(lie);
+        let read = Archive::new(&place, key).unwrap().latest().await;
+        assert!(matches!(read, Err(ArchiveError::Damaged(_))), "{read:?}");
+    }
+
+    rewrite(&|it| it.point.saved.head.revocations = Arc::default());
+    let unpacked = dir.path().join("unpacked");
+    Shelf::open(&path, key).await.unwrap().unpack(0, &unpacked).await.unwrap();
+    let saved = blindnotary_log::store::machine::Saved::read(&unpacked.join("entries")).unwrap();
+    assert_eq!(saved.head.revocations.len(), 1);
+
+    let stranger = Root::new(SecretKey::generate(), "other", 1).unwrap().key();
+    let refusal = Archive::new(&place, stranger).unwrap().latest().await.unwrap_err();
+    assert!(refusal.to_string().contains("another fleet"), "{refusal}");
+}

@@ -1,0 +1,347 @@
+//! Adds to an archive what the log has confirmed since.
+//!
+//! A step stores each new segment, then one piece, and reads all of it back. The piece comes last, so a crash leaves the
+//! last restore point, and the next step keeps the segments. Nothing is kept on this host.
+
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use blindnotary_log::{
+    protocol::backup::RestorePoint,
+    store::{label, leaves::Leaves},
+};
+use blindnotary_log_client::{LogError, Reader, protocol::message::MAX_READ};
+use blindnotary_net::disk;
+use blindnotary_trust::{Checkpoint, Entry, RootKey};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tokio::time::timeout;
+
+use super::{
+    Archive, ArchiveError,
+    history::History,
+    layout::{self, HEIGHT, LABEL, Piece, PieceName, SEGMENT, SegmentName, TAILS, folder_of, short},
+    point::{self, Source},
+    prefix::Prefix,
+    store::{BRISK, BULK, Store},
+};
+
+/// With this many pieces in a tail, the next has all their entries. So a reader needs few requests, even for a quiet log.
+const MAX_PIECES: usize = 256;
+/// A log without new entries gets a new restore point this often, for its time.
+const IDLE_MS: u64 = 60_000;
+/// How long a replica has for a step of few entries. Another then takes its place.
+const FEW_ENTRIES: Duration = Duration::from_secs(2);
+const READ_AHEAD: usize = 8;
+/// How many replicas a step tries.
+const ATTEMPTS: usize = 3;
+
+/// What an archive holds after a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Archived {
+    /// Its tree.
+    pub checkpoint: Checkpoint,
+    /// Log time at its end, in milliseconds since the Unix epoch.
+    pub ends_ms: u64,
+    /// The number of its epoch.
+    pub epoch: u32,
+    /// How many entries this step has fetched.
+    pub copied: u64,
+    /// How many bytes it has stored.
+    pub sent: u64,
+}
+
+/// Writes an archive. Any number may write the same one at once.
+pub struct Archiver {
+    archive: Archive,
+    /// The history as the last step read it back, with the name of its folder.
+    last: Mutex<Option<(String, History)>>,
+    /// Whether the store may hold less than that.
+    is_in_doubt: AtomicBool,
+}
+
+/// One step's work.
+struct Step<'a> {
+    archive: &'a Archive,
+    replica: &'a Reader,
+    prefix: Prefix,
+    copied: u64,
+    sent: u64,
+}
+
+impl Archiver {
+    /// Like [`Archive::new`], and makes the folder if it is one.
+    pub fn new(place: &str, root: RootKey) -> Result<Self, ArchiveError> {
+        let archive = Archive::new(place, root)?;
+        if let Store::Folder(path) = &*archive.store {
+            if path.join(label::LABEL).exists() {
+                return Err(ArchiveError::Place(
+                    "it is a replica's data folder, or a backup by a release up to 0.5.0; keep it, and name a new folder"
+                        .into(),
+                ));
+            }
+            disk::create_folder(path)?;
+        }
+        Ok(Self { archive, last: Mutex::default(), is_in_doubt: false.into() })
+    }
+
+    /// Stores every entry that had a receipt at the call. `sources` are the log's replicas, or one whose word is taken.
+    pub async fn step(&self, sources: &[Source]) -> Result<Archived, ArchiveError> {
+        let (mut shunned, mut failure) = (None, None);
+        for left in (0..ATTEMPTS).rev() {
+            let answer = match point::agreed(sources, &self.archive.root, shunned).await {
+                Ok(answer) => answer,
+                Err(error) if shunned.take().is_none() => return Err(error),
+                Err(_) => continue,
+            };
+            let replica = answer.reader;
+            match self.extend_to(answer.point, replica, left > 0).await {
+                Err(error @ ArchiveError::Unsigned(_)) => {
+                    tracing::warn!(replica = replica.address(), %error, "can't archive from a replica");
+                    failure = Some(error);
+                }
+                Err(
+                    error @ (ArchiveError::Log(_) | ArchiveError::Behind { .. } | ArchiveError::OtherHistory),
+                ) => {
+                    failure = Some(error);
+                }
+                outcome => return outcome,
+            }
+            shunned = Some(replica.address());
+        }
+        Err(failure.expect("the first attempt has failed"))
+    }
+
+    /// If it `is_brisk`, it soon gives up on a replica that has only a few entries to give.
+    pub(super) async fn extend_to(
+        &self,
+        mut point: RestorePoint,
+        replica: &Reader,
+        is_brisk: bool,
+    ) -> Result<Archived, ArchiveError> {
+        let (archive, folder) = (&self.archive, folder_of(point.signed.cosignatures.origin));
+        let last =
+            self.last.lock().clone().filter(|(name, _)| *name == folder && !self.is_in_doubt.load(Relaxed));
+        let mut history = match last {
+            Some((_, history)) => history,
+            None => self.open(&folder).await?,
+        };
+        let (saved, tree, held) =
+            (point.saved.head.checkpoint, point.signed.checkpoint, history.prefix.size());
+        let mut step = Step { archive, replica, prefix: (*history.prefix).clone(), copied: 0, sent: 0 };
+        let is_news = |last: &RestorePoint| {
+            saved.size >= held
+                && (tree.size > held
+                    || last.saved.applied < point.saved.applied
+                        && (last.saved.members != point.saved.members
+                            || last.saved.head.time_ms.abs_diff(point.saved.head.time_ms) >= IDLE_MS))
+        };
+        let is_due =
+            history.point.as_ref().is_none_or(is_news) || history.harm.is_some() && saved.size >= held;
+        let fetch = async {
+            step.check_continues(&history, tree).await?;
+            if is_due { step.fetch(saved, tree).await } else { Ok(()) }
+        };
+        if is_brisk && tree.size.saturating_sub(held) <= MAX_READ && tree.size >> HEIGHT == held >> HEIGHT {
+            let late = |_| LogError::Unavailable(format!("{}: it is too slow", replica.address()));
+            timeout(FEW_ENTRIES, fetch).await.map_err(late)??;
+        } else {
+            fetch.await?;
+        }
+        self.is_in_doubt.store(true, Relaxed);
+        if is_due {
+            point.saved.head.checkpoint = tree;
+            let is_whole =
+                history.point.is_none() || history.harm.is_some() || history.length() >= MAX_PIECES;
+            step.store_piece(&folder, if is_whole { 0 } else { held }, point).await?;
+        }
+
+        let Step { copied, sent, .. } = step;
+        history = archive.history(&folder).await?;
+        let due = if is_due { tree.size } else { held };
+        let Some(RestorePoint { saved, signed, .. }) =
+            history.point.clone().filter(|point| point.signed.checkpoint.size >= due)
+        else {
+            return Err(ArchiveError::Damaged(
+                history.harm.unwrap_or_else(|| format!("{TAILS}/{folder} lacks what was stored in it")),
+            ));
+        };
+        let replaced = Vec::from_iter(history.replaced().map(|name| name.path(&folder)));
+        if !replaced.is_empty() {
+            archive.store.delete(&replaced).await?;
+        }
+        *self.last.lock() = Some((folder, history));
+        self.is_in_doubt.store(false, Relaxed);
+        let (checkpoint, epoch) = (signed.checkpoint, signed.cosignatures.origin.epoch());
+        Ok(Archived { checkpoint, ends_ms: saved.head.time_ms, epoch, copied, sent })
+    }
+
+    async fn open(&self, folder: &str) -> Result<History, ArchiveError> {
+        let archive = &self.archive;
+        if !archive.has_label().await? {
+            archive.store.put(LABEL, layout::label(archive.root), BRISK).await?;
+        }
+        archive.history(folder).await
+    }
+
+    /// Reads the last step's history anew, as a restore would, but only `segments` of its segments, chosen at random.
+    /// If that finds damage, the next step stores those entries again. It can run beside a step.
+    pub async fn check(&self, segments: usize) -> Result<(), ArchiveError> {
+        let Some((folder, stored)) = self.last.lock().clone() else { return Ok(()) };
+        let own = &self.archive;
+        let fresh = Archive::in_store(own.store.clone(), own.root, own.unreadable.clone());
+        let found = fresh.history(&folder).await?;
+        let mut harm = found.harm;
+        if !fresh.has_label().await? || found.prefix.size() < stored.prefix.size() {
+            harm.get_or_insert_with(|| "it has lost objects".into());
+        }
+        let chosen = Vec::from_iter(stored.prefix.segments().sample(&mut rand::rng(), segments).copied());
+        let mut reads = stream::iter(chosen).map(|name| fresh.segment(name)).buffer_unordered(4);
+        while let Some(read) = reads.next().await {
+            match read {
+                Err(ArchiveError::Damaged(why)) => harm = Some(why),
+                read => drop(read?),
+            }
+        }
+        let Some(why) = harm else { return Ok(()) };
+        own.histories.lock().await.entry(folder).or_default().forget();
+        self.is_in_doubt.store(true, Relaxed);
+        Err(ArchiveError::Damaged(why))
+    }
+}
+
+impl Step<'_> {
+    /// Fails unless the replica's log begins with all that the archive has had under this origin.
+    async fn check_continues(&self, history: &History, tree: Checkpoint) -> Result<(), ArchiveError> {
+        let Some(held) = history.furthest.filter(|held| *held != tree) else { return Ok(()) };
+        let lags = match self.replica.root(held.size).await? {
+            Some(root) if root == held.root => return Ok(()),
+            Some(_) => false,
+            None => {
+                self.archive.root_at(&history.prefix, tree.size).await?.is_none_or(|root| root == tree.root)
+            }
+        };
+        Err(if lags {
+            ArchiveError::Behind { has: tree.size, held: held.size }
+        } else {
+            ArchiveError::OtherHistory
+        })
+    }
+
+    /// Brings the prefix up to the signed `tree`, and stores the segments that it fills.
+    ///
+    /// Under load, signatures are often ahead of the state that a replica gives, which ends at `saved`. That state holds
+    /// for the signed tree too, if only notaries' entries lie between.
+    async fn fetch(&mut self, saved: Checkpoint, tree: Checkpoint) -> Result<(), ArchiveError> {
+        let is_far = saved.size >> HEIGHT > self.prefix.count() + 1;
+        let stored =
+            if is_far { self.archive.list_segments(self.prefix.count()).await? } else { BTreeSet::new() };
+        while self.prefix.size() < tree.size {
+            self.skip_stored(&stored, saved.size).await?;
+            let range = self.prefix.size()..tree.size.min(self.prefix.tail_start() + SEGMENT);
+            let replica = self.replica;
+            let parts = range.clone().step_by(MAX_READ as usize);
+            let read = |from: u64| read_range(replica, from..range.end.min(from + MAX_READ));
+            let mut parts = stream::iter(parts).map(read).buffered(READ_AHEAD);
+            while let Some(entries) = parts.try_next().await? {
+                let from = self.prefix.size();
+                if !entries.iter().skip(saved.size.saturating_sub(from) as usize).all(is_a_notarys) {
+                    return Err(LogError::Unavailable("the log is being changed".into()).into());
+                }
+                let leaves =
+                    Leaves::of(&entries).map_err(|_| ArchiveError::Unsigned("an entry that is too long"))?;
+                self.prefix.extend(from, &leaves);
+                self.copied += leaves.count();
+            }
+            if let Some((name, leaves)) = self.prefix.seal() {
+                self.put(&name.to_string(), leaves.bytes().to_vec()).await?;
+                self.archive.segment(name).await?;
+            }
+        }
+        match self.prefix.checkpoint() == tree {
+            true => Ok(()),
+            false => Err(ArchiveError::Unsigned("other entries than a quorum has signed")),
+        }
+    }
+
+    /// Passes over segments below `size` that an earlier run has stored, or that an earlier history shares.
+    async fn skip_stored(&mut self, stored: &BTreeSet<SegmentName>, size: u64) -> Result<(), ArchiveError> {
+        let after = |number: u64, base: u64| {
+            SegmentName::numbered(stored, number)
+                .filter(move |name| name.before == base && name.end() <= size)
+        };
+        for first in after(self.prefix.count(), self.prefix.base()) {
+            let run = std::iter::successors(Some(first), |last| after(last.number + 1, last.after).next());
+            let run = Vec::from_iter(run);
+            // The log has the first `shared`, and not the first `parted`.
+            let (mut shared, mut parted) = (0, run.len() + 1);
+            while parted - shared > 1 {
+                let count = shared.midpoint(parted);
+                let last = run[count - 1];
+                match self.replica.root(last.end()).await?.map(short) == Some(last.after) {
+                    true => shared = count,
+                    false => parted = count,
+                }
+            }
+            if shared > 0 {
+                // A segment is stored only once the one before has been read back. So only the last is in doubt.
+                let is_sound = self.archive.segment(*run[shared - 1]).await.is_ok();
+                run[..shared - usize::from(!is_sound)]
+                    .iter()
+                    .for_each(|name| _ = self.prefix.push(name.hash));
+                return if is_sound { Box::pin(self.skip_stored(stored, size)).await } else { Ok(()) };
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the tail's entries from the index `from` on, with their restore point.
+    async fn store_piece(
+        &mut self,
+        folder: &str,
+        from: u64,
+        point: RestorePoint,
+    ) -> Result<(), ArchiveError> {
+        let (tail, first, tree) = (self.prefix.tail(), self.prefix.tail_start(), self.prefix.checkpoint());
+        let name = PieceName {
+            end: tree.size,
+            start: from.max(first),
+            after: short(tree.root),
+            random: rand::random(),
+        };
+        let mut leaves = Leaves::default();
+        leaves.extend(tail, name.start - first..tail.count())?;
+        self.put(&name.path(folder), Piece { base: self.prefix.base(), leaves, point }.encode()).await
+    }
+
+    async fn put(&mut self, name: &str, bytes: Vec<u8>) -> Result<(), ArchiveError> {
+        self.sent += bytes.len() as u64;
+        let patience = if bytes.len() > 1 << 20 { BULK } else { BRISK };
+        self.archive.store.put(name, bytes, patience).await
+    }
+}
+
+/// Whether the entry leaves log time, the members and the revocations as they were.
+fn is_a_notarys(entry: &Entry) -> bool {
+    use Entry::{Attestation, Commitment, KeyRegistered, KeyRetired, Recovered};
+    matches!(
+        entry,
+        Commitment { .. } | Attestation { .. } | KeyRegistered(_) | KeyRetired { .. } | Recovered(_)
+    )
+}
+
+/// Every entry in `range`, which the replica must have.
+pub(crate) async fn read_range(replica: &Reader, range: Range<u64>) -> Result<Vec<Entry>, LogError> {
+    let mut entries = Vec::new();
+    while let from = range.start + entries.len() as u64
+        && from < range.end
+    {
+        entries.extend(replica.entries(from, range.end).await?);
+    }
+    Ok(entries)
+}
