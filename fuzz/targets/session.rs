@@ -4,7 +4,7 @@
 
 use blindnotary_fuzz::FIXTURE;
 use blindnotary_session::{Error, Link, LinkError, MAX_FRAME, Plan, borrower, notary};
-use blindnotary_tls::{Mode, Scalar, Suite, v12};
+use blindnotary_tls::{Mode, Scalar, Version, v12};
 use blindnotary_trust::{SessionId, testing::Fleet};
 use futures::{
     StreamExt,
@@ -59,16 +59,17 @@ async fn borrow(
     let prepared = proposal.prepare(link, id).await?.finish(link).await?;
     let client = prepared.notary_point().client_values();
     let server_point = Scalar::new(group, [1; 32]).point();
-    let checking = if suite == Suite::Tls13Aes128 {
-        let (_, reading) = prepared.handshake_secrets(link, client, &server_point, [2; 32]).await?;
-        reading.handshake(link, [3; 32], REQUEST.len()).await?
+    let checking = if suite.version() == Version::Tls13 {
+        let client = client.with_kem_secret(&vec![4; group.kem_secret_len()]);
+        let (_, reading) = prepared.handshake_secrets(link, client, &server_point, &vec![2; suite.hash_len()]).await?;
+        reading.handshake(link, &vec![3; suite.hash_len()], REQUEST.len()).await?
     } else {
         let exchange = v12::Exchange {
             suite,
             server_point,
             client_random: client.random(),
             server_random: [2; 32],
-            handshake_hash: vec![3; if suite == Suite::Tls12Aes256 { 48 } else { 32 }],
+            handshake_hash: vec![3; suite.hash_len()],
             extended_master: true,
         };
         prepared.handshake(link, client, &exchange, REQUEST.len()).await?.1

@@ -127,6 +127,7 @@ impl Hop {
             intermediates: Vec::new(),
             only_tls13: self.request.is_only_tls13(),
             named_mode: None,
+            hello: Default::default(),
             methods: vec![self.request.method_name().to_owned()],
             marked: with_marker(&request).ok(),
             shared_silence: None,

@@ -20,7 +20,7 @@ pub struct Plaintexts {
 pub fn cipher_of(statement: &Statement) -> Cipher {
     match statement.exchange.mode().suite {
         Suite::Tls12Aes128 | Suite::Tls13Aes128 => Cipher::Aes128,
-        Suite::Tls12Aes256 => Cipher::Aes256,
+        Suite::Tls12Aes256 | Suite::Tls13Aes256 => Cipher::Aes256,
     }
 }
 

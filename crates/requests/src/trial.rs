@@ -74,9 +74,20 @@ impl<'a, P: Platform> Sender<'a, P> {
             intermediates: request.certificate().intermediates(),
             only_tls13: request.requires_tls13(),
             named_mode: request.tls_mode(),
+            hello: request.hello(),
         };
         let time_ms = self.platform.wall_clock().as_millis() as u64;
-        let direct = target.connect_directly(self.platform, &self.surveys, time_ms).await?;
+        // Later refusals are those of a request that lacks a cookie or a header.
+        let may_be_hello = !target.wants_browser() && self.surveys.notes(target).has_let_in.get().is_none();
+        let blame_hello = || {
+            Box::pin(target.blame_hello(self.platform, bytes, request.repeatable().then(|| request.method())))
+        };
+        let direct = match target.connect_directly(self.platform, &self.surveys, time_ms).await {
+            Err(error) if may_be_hello && error.kind() != "certificate" => {
+                return Err(blame_hello().await.unwrap_or(error));
+            }
+            direct => direct?,
+        };
         let server = direct.collector.details().clone();
         if !request.repeatable() {
             self.delivered.get_or_init(|| request.method().to_owned());
@@ -84,6 +95,14 @@ impl<'a, P: Platform> Sender<'a, P> {
         let response = direct.fetch(request.method(), bytes).await?;
         if let Some(mut answer) = ResponseSummary::of(&response, request.method()) {
             target.diagnose(self.platform, &self.surveys, bytes, &mut answer).await;
+            if answer.status != 403 {
+                self.surveys.notes(target).has_let_in.get_or_init(|| ());
+            } else if may_be_hello
+                && (request.repeatable() || answer.client_refused)
+                && let Some(error) = blame_hello().await
+            {
+                return Err(error);
+            }
             if answer.client_refused {
                 return Err(client_refused());
             }

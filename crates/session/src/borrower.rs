@@ -6,7 +6,7 @@ use blindnotary_mpc::ot::HolderSetup;
 use blindnotary_mpc::{Error, Link};
 use blindnotary_statement::{Statement, received_hash};
 use blindnotary_tls::v13::HandshakeSecrets;
-use blindnotary_tls::{KeyExchange, Keys, Mode, Point, Suite, v12};
+use blindnotary_tls::{KeyExchange, Keys, Mode, Point, Version, v12};
 use blindnotary_trust::SessionId;
 use zeroize::Zeroizing;
 
@@ -87,7 +87,7 @@ impl Preparing {
 /// use blindnotary_session::{Link, borrower::Prepared};
 /// async fn redial(prepared: Prepared, link: &mut impl Link, point: &blindnotary_tls::Point) {
 ///     for client in [(); 2].map(|()| prepared.notary_point().client_values()) {
-///         let _ = prepared.handshake_secrets(link, client, point, [0; 32]).await;
+///         let _ = prepared.handshake_secrets(link, client, point, &[0; 32]).await;
 ///     }
 /// }
 /// ```
@@ -150,16 +150,22 @@ impl Prepared {
     /// In TLS 1.3: derives the handshake's traffic secrets with the notary.
     ///
     /// # Panics
-    /// Unless the plan is for TLS 1.3 in the point's group, and `client` is this session's.
+    /// Unless the plan is for TLS 1.3 with the point's group and this hash, and `client` is this session's and has that
+    /// group's [secret of ML-KEM](ClientValues::with_kem_secret).
     pub async fn handshake_secrets(
         self,
         link: &mut impl Link,
         client: ClientValues,
         server_point: &Point,
-        hello_hash: [u8; 32],
+        hello_hash: &[u8],
     ) -> Result<(HandshakeSecrets, AwaitingFlight), Failure> {
-        assert_eq!(Mode { suite: Suite::Tls13Aes128, group: server_point.group }, self.plan().mode());
-        let greeting = Greeting::Tls13 { server_point: server_point.clone(), hello_hash };
+        let Mode { suite, group } = self.plan().mode();
+        assert_eq!((suite.version(), group), (Version::Tls13, server_point.group));
+        assert_eq!(
+            [hello_hash.len(), client.half.kem_secret.len()],
+            [suite.hash_len(), group.kem_secret_len()]
+        );
+        let greeting = Greeting::Tls13 { server_point: server_point.clone(), hello_hash: hello_hash.into() };
         let Greeted::Tls13(reading) = self.greet(link, client, greeting).await? else {
             unreachable!("the greeting was of TLS 1.3")
         };
@@ -184,15 +190,19 @@ pub struct AwaitingFlight(Box<joint::AwaitingFlight>);
 
 impl AwaitingFlight {
     /// Derives the client's application key with the notary, from the hash of a flight that passed.
+    ///
+    /// # Panics
+    /// Unless the hash is a digest of the plan's suite.
     pub async fn handshake(
         mut self,
         link: &mut impl Link,
-        handshake_hash: [u8; 32],
+        handshake_hash: &[u8],
         request_len: impl Into<Option<usize>>,
     ) -> Result<Checking, Failure> {
         let request_len = request_len.into();
         self.0.plan.check_length(request_len).map_err(Failure::after_guess)?;
-        let transcript = Transcript { handshake_hash, request_len };
+        assert_eq!(handshake_hash.len(), self.0.plan.mode().suite.hash_len());
+        let transcript = Transcript { handshake_hash: handshake_hash.into(), request_len };
         transcript.send(self.0.channel());
         let unchecked = self.0.finish(link, transcript).await.map_err(Failure::after_guess)?;
         Ok(Checking(unchecked))
@@ -201,7 +211,8 @@ impl AwaitingFlight {
     /// For a flight that doesn't decrypt: plays the session out with no server and no request. If that
     /// succeeds, the secrets were the right ones, and the notary is not to blame.
     pub async fn acquit(self, link: &mut impl Link) -> Result<(), Failure> {
-        let checking = self.handshake(link, random(), 0).await?;
+        let hash = &random::<48>()[..self.0.plan.mode().suite.hash_len()];
+        let checking = self.handshake(link, hash, 0).await?;
         let (_, sent) = checking.seal(link, &[]).await?;
         sent.commit(link, &[], random()).await.map(drop)
     }

@@ -43,8 +43,8 @@ impl Plan {
     fn flights(self) -> Flights {
         let schedule = match self.mode().suite {
             Suite::Tls12Aes128 | Suite::Tls12Aes256 => 7,
-            Suite::Tls13Aes128 if self.is_chained() => 3,
-            Suite::Tls13Aes128 => 5,
+            Suite::Tls13Aes128 | Suite::Tls13Aes256 if self.is_chained() => 3,
+            Suite::Tls13Aes128 | Suite::Tls13Aes256 => 5,
         };
         // A table's round is one flight and a tower's three, both ways at once.
         let rounds = u32::from(self.rounds() / 2 + self.tower_rounds());

@@ -42,6 +42,12 @@ impl ClientValues {
         client_random(&self.session, &self.salt)
     }
 
+    /// For a hybrid group: adds the secret of ML-KEM, which the borrower has alone.
+    pub fn with_kem_secret(mut self, secret: &[u8]) -> Self {
+        self.half.kem_secret = secret.to_vec().into();
+        self
+    }
+
     /// The client's key share.
     pub fn point(&self) -> &Point {
         &self.half.point

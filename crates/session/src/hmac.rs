@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 pub(crate) fn hash_of(suite: Suite) -> Hash {
     match suite {
         Suite::Tls12Aes128 | Suite::Tls13Aes128 => Hash::Sha256,
-        Suite::Tls12Aes256 => Hash::Sha384,
+        Suite::Tls12Aes256 | Suite::Tls13Aes256 => Hash::Sha384,
     }
 }
 

@@ -81,7 +81,7 @@ impl Preparing {
         let mut connecting = Box::new(Connecting::new(link, channel, context, start, demand).await?);
         let circuits = match mode.suite.version() {
             Version::Tls12 => v12::circuits(mode).to_vec(),
-            Version::Tls13 => v13::circuits(mode.group, plan.is_chained()),
+            Version::Tls13 => v13::circuits(mode, plan.is_chained()),
         };
         let mut garbled = Vec::new();
         for circuit in circuits {
@@ -188,7 +188,7 @@ pub(crate) struct AwaitingFlight {
     pub plan: Plan,
     schedule: v13::Salted,
     server_point: Point,
-    hello_hash: [u8; 32],
+    hello_hash: Vec<u8>,
     /// The notary's are zeros.
     pub secrets: HandshakeSecrets,
 }
@@ -199,11 +199,16 @@ impl AwaitingFlight {
     }
 
     pub async fn finish(self, link: &mut impl Link, transcript: Transcript) -> Result<Box<Unchecked>, Error> {
-        let Self { mut keying, schedule, server_point, hello_hash, .. } = self;
+        let Self { mut keying, plan, schedule, server_point, hello_hash, .. } = self;
         let Transcript { handshake_hash, request_len } = transcript;
         let block = fingerprint_block(&keying.session);
         let derived = schedule.finish(&mut keying.engine, link, &handshake_hash, block).await?;
-        let exchange = blindnotary_tls::v13::Exchange { server_point, hello_hash, handshake_hash };
+        let exchange = blindnotary_tls::v13::Exchange {
+            suite: plan.mode().suite,
+            server_point,
+            hello_hash,
+            handshake_hash,
+        };
         keying.encrypt(link, KeyExchange::Tls13(exchange), derived, request_len).await.map(Box::new)
     }
 }

@@ -15,6 +15,8 @@ pub(crate) struct Half {
     pub scalar: SecretBytes,
     /// The borrower has the joint point, as TLS sends it. The notary has its own, as the borrower gets it.
     pub point: Point,
+    /// In a hybrid group, the borrower's secret of ML-KEM. The notary has as many zeros.
+    pub kem_secret: SecretBytes,
 }
 
 /// The products that turn the halves into shares of the shared secret. They depend on neither half.
@@ -39,16 +41,18 @@ impl KeyShare {
     pub fn demand(group: Group) -> Demand {
         let products = match group {
             Group::P256 => Side::<P256>::demand(),
-            Group::X25519 => Side::<X25519>::demand(),
+            Group::X25519 | Group::X25519MlKem768 => Side::<X25519>::demand(),
             Group::P384 => Side::<P384>::demand(),
         };
-        products + Demand::each(8 * group.secret_len())
+        products
+            + Demand::each(8 * group.secret_len())
+            + Demand::of(Role::Borrower, 8 * group.kem_secret_len())
     }
 
     pub fn new(engine: &mut Engine, context: &[u8; 32], group: Group) -> Self {
         match group {
             Group::P256 => Self::P256(Side::new(engine, context)),
-            Group::X25519 => Self::X25519(Side::new(engine, context)),
+            Group::X25519 | Group::X25519MlKem768 => Self::X25519(Side::new(engine, context)),
             Group::P384 => Self::P384(Side::new(engine, context)),
         }
     }
@@ -73,7 +77,8 @@ impl KeyShare {
         })
     }
 
-    /// Commits both parties' additive shares of the secret that the server's point gives. The rest of the records'
+    /// Commits both parties' additive shares of the secret that the server's point gives, and then any secret of
+    /// ML-KEM. The rest of the records'
     /// set-up shares the round trip, so that the borrower computes it while it would otherwise wait.
     pub async fn convert(
         self,
@@ -89,7 +94,7 @@ impl KeyShare {
             Self::P384(side) => side.convert(engine, link, inputs, records).await?,
             Self::X25519(side) => side.convert(engine, link, inputs, records).await?,
         };
-        Ok((commit_shares(engine, link, &share).await?, records))
+        Ok((commit_shares(engine, link, &share, &half.kem_secret).await?, records))
     }
 }
 
@@ -97,14 +102,17 @@ pub(crate) async fn commit_shares(
     engine: &mut Engine,
     link: &mut impl Link,
     share: &[u8],
+    kem_secret: &[u8],
 ) -> Result<Wires, Error> {
-    let borrower = engine.input(link, Role::Borrower, share).await?;
+    let inputs = SecretBytes::from([share, kem_secret].concat());
+    let borrower = engine.input(link, Role::Borrower, &inputs).await?;
     let notary = engine.input(link, Role::Notary, share).await?;
-    Ok(Wires::concat(&[borrower.wires(), notary.wires()]))
+    let [own, kem] = [0..share.len(), share.len()..inputs.len()].map(|part| borrower.wires().slice(part));
+    Ok(Wires::concat(&[&own, notary.wires(), &kem]))
 }
 
 /// Takes the [committed shares](KeyShare::convert) as a circuit's next inputs, and gives the shared secret as
-/// TLS spells it: big-endian on P-256 and P-384, and little-endian on X25519.
+/// TLS spells it: big-endian on P-256 and P-384, and little-endian on X25519, behind any secret of ML-KEM.
 pub(crate) fn add_shares(builder: &mut Builder, group: Group) -> Vec<Value> {
     const MAX: u32 = u32::MAX;
     let [a, b] = [(); 2].map(|()| builder.big_endian_inputs(group.secret_len()));
@@ -113,9 +121,10 @@ pub(crate) fn add_shares(builder: &mut Builder, group: Group) -> Vec<Value> {
         Group::P384 => {
             builder.add_modulo(&a, &b, &[MAX, MAX, MAX, MAX, MAX, MAX, MAX, MAX - 1, MAX, 0, 0, MAX])
         }
-        Group::X25519 => {
+        Group::X25519 | Group::X25519MlKem768 => {
             let sum = builder.add_modulo(&a, &b, &[MAX >> 1, MAX, MAX, MAX, MAX, MAX, MAX, MAX - 18]);
-            sum.into_iter().rev().map(|word| builder.swap_bytes(word)).collect()
+            let kem_secret = builder.big_endian_inputs(group.kem_secret_len());
+            kem_secret.into_iter().chain(sum.into_iter().rev().map(|word| builder.swap_bytes(word))).collect()
         }
     }
 }
@@ -125,17 +134,17 @@ impl Half {
     pub fn of_notary(group: Group) -> Self {
         let (scalar, bytes) = match group {
             Group::P256 => convert::notary_key::<P256>(),
-            Group::X25519 => convert::notary_key::<X25519>(),
+            Group::X25519 | Group::X25519MlKem768 => convert::notary_key::<X25519>(),
             Group::P384 => convert::notary_key::<P384>(),
         };
-        Self { scalar, point: Point { group, bytes } }
+        Self { scalar, point: Point { group, bytes }, kem_secret: vec![0; group.kem_secret_len()].into() }
     }
 
     /// The length of the notary's point.
     pub fn notary_point_len(group: Group) -> usize {
         match group {
             Group::P256 => convert::point_len::<P256>(),
-            Group::X25519 => convert::point_len::<X25519>(),
+            Group::X25519 | Group::X25519MlKem768 => convert::point_len::<X25519>(),
             Group::P384 => convert::point_len::<P384>(),
         }
     }
@@ -144,10 +153,10 @@ impl Half {
     pub fn of_borrower(Point { group, bytes }: &Point) -> Result<Self, Error> {
         let (scalar, bytes) = match group {
             Group::P256 => convert::joint_key::<P256>(bytes),
-            Group::X25519 => convert::joint_key::<X25519>(bytes),
+            Group::X25519 | Group::X25519MlKem768 => convert::joint_key::<X25519>(bytes),
             Group::P384 => convert::joint_key::<P384>(bytes),
         }?;
-        Ok(Self { scalar, point: Point { group: *group, bytes } })
+        Ok(Self { scalar, point: Point { group: *group, bytes }, kem_secret: SecretBytes::default() })
     }
 
     /// For the borrower: the secret that the server has, if `theirs` is the notary's true scalar. This
@@ -158,11 +167,11 @@ impl Half {
         match client.group {
             Group::P256 => convert::shared_secret::<P256>(scalars, &client.bytes, &server_point.bytes),
             Group::P384 => convert::shared_secret::<P384>(scalars, &client.bytes, &server_point.bytes),
-            Group::X25519 => {
+            Group::X25519 | Group::X25519MlKem768 => {
                 let mut secret =
                     convert::shared_secret::<X25519>(scalars, &client.bytes, &server_point.bytes)?;
                 secret.reverse();
-                Some(secret)
+                Some([&self.kem_secret[..], &secret].concat().into())
             }
         }
     }

@@ -6,7 +6,6 @@ use blindnotary_statement::client_random;
 use blindnotary_tls::{Mode, Point, Version, v12};
 use blindnotary_trust::{SessionId, canonical};
 
-use crate::hmac::hash_of;
 use crate::plan::Plan;
 
 /// The version of the joint computation. Any change to its steps, or to the statement's version, changes this.
@@ -55,7 +54,7 @@ pub(crate) enum Next {
 #[derive(Clone)]
 pub(crate) enum Greeting {
     Tls12 { exchange: v12::Exchange, request_len: RequestLen },
-    Tls13 { server_point: Point, hello_hash: [u8; 32] },
+    Tls13 { server_point: Point, hello_hash: Vec<u8> },
 }
 
 impl Next {
@@ -104,13 +103,15 @@ impl Next {
                     server_point,
                     client_random: client_random(&session, &random_salt),
                     server_random: channel.recv_array(link).await?,
-                    handshake_hash: channel.recv(link, hash_of(suite).digest_len()).await?,
+                    handshake_hash: channel.recv(link, suite.hash_len()).await?,
                     extended_master: canonical::decode(&channel.recv(link, 1).await?)
                         .map_err(|_| MALFORMED)?,
                 },
                 request_len: recv_length(channel, link, plan).await?,
             },
-            Version::Tls13 => Greeting::Tls13 { server_point, hello_hash: channel.recv_array(link).await? },
+            Version::Tls13 => {
+                Greeting::Tls13 { server_point, hello_hash: channel.recv(link, suite.hash_len()).await? }
+            }
         };
         Ok(Self::Handshake { random_salt, greeting })
     }
@@ -118,7 +119,7 @@ impl Next {
 
 /// In TLS 1.3, what the borrower has once it has checked the server.
 pub(crate) struct Transcript {
-    pub handshake_hash: [u8; 32],
+    pub handshake_hash: Vec<u8>,
     pub request_len: RequestLen,
 }
 
@@ -129,7 +130,7 @@ impl Transcript {
     }
 
     pub async fn recv(channel: &mut Channel, link: &mut impl Link, plan: Plan) -> Result<Self, Error> {
-        let handshake_hash = channel.recv_array(link).await?;
+        let handshake_hash = channel.recv(link, plan.mode().suite.hash_len()).await?;
         Ok(Self { handshake_hash, request_len: recv_length(channel, link, plan).await? })
     }
 }

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use blindnotary_engine::Towers;
 use blindnotary_mpc::Error;
-use blindnotary_tls::{Mode, Suite, Version};
+use blindnotary_tls::{Mode, Version};
 
 use crate::joint::demand;
 
@@ -51,6 +51,9 @@ impl Plan {
     /// For a request of up to this many bytes, with table S-boxes. That suits a session which is set up
     /// ahead of its request.
     pub fn new(mode: Mode, request_len: usize) -> Result<Self, Error> {
+        if !Mode::ALL.contains(&mode) {
+            return Err(Error::Malformed("mode"));
+        }
         if request_len > MAX_REQUEST {
             return Err(Error::RequestTooLong { length: request_len, limit: MAX_REQUEST });
         }
@@ -82,7 +85,7 @@ impl Plan {
 
     /// The rounds of AES.
     pub(crate) fn rounds(self) -> u8 {
-        if self.mode.suite == Suite::Tls12Aes256 { 14 } else { 10 }
+        if self.mode.suite.key_len() == 32 { 14 } else { 10 }
     }
 
     pub(crate) fn most_tower_rounds(self) -> u8 {

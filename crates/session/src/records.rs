@@ -63,7 +63,7 @@ fn shape(plan: Plan) -> (KeySize, Vec<Stream>) {
     let suite = plan.mode().suite;
     let size = match suite {
         Suite::Tls12Aes128 | Suite::Tls13Aes128 => KeySize::Aes128,
-        Suite::Tls12Aes256 => KeySize::Aes256,
+        Suite::Tls12Aes256 | Suite::Tls13Aes256 => KeySize::Aes256,
     };
     (size, streams([0; BLOCK], Iv::new(suite.version(), &[0; 12]), plan.request_capacity()))
 }

@@ -45,6 +45,7 @@ pub struct Request {
     pub(crate) allow_no_alpn: bool,
     pub(crate) require_tls13: bool,
     pub(crate) tls: Option<blindnotary_tls::Mode>,
+    pub(crate) hello: Option<blindnotary_tls::HelloStyle>,
     pub(crate) fields: Vec<Field>,
     pub(crate) neighbours: Neighbours,
     pub(crate) origin: usize,
@@ -129,6 +130,11 @@ impl Request {
     /// The cheapest mode that the server had when the template was written. No verifier requires it.
     pub fn tls_mode(&self) -> Option<blindnotary_tls::Mode> {
         self.tls
+    }
+
+    /// The TLS hello that a prover sends. No verifier requires it.
+    pub fn hello(&self) -> blindnotary_tls::HelloStyle {
+        self.hello.unwrap_or_default()
     }
 
     /// What the response must hold.

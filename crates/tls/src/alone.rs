@@ -6,7 +6,7 @@ use crate::collector::Collector;
 use crate::error::Error;
 use crate::hello::Terms;
 use crate::keys::Keys;
-use crate::mode::Version;
+use crate::mode::{Suite, Version};
 use crate::pki::{Roots, ServerName};
 use crate::point::Scalar;
 use crate::record::{CHANGE_CIPHER_SPEC, ContentType};
@@ -16,6 +16,7 @@ use crate::{v12, v13};
 pub struct Alone<'a> {
     roots: &'a Roots,
     time_ms: u64,
+    suite: Suite,
     secret: Scalar,
     /// Nothing once the handshake has ended or failed.
     state: Option<State>,
@@ -51,7 +52,7 @@ impl<'a> Alone<'a> {
                 (State::Tls13(hello), bytes)
             }
         };
-        Self { roots, time_ms, secret, state: Some(state), outgoing }
+        Self { roots, time_ms, suite: terms.mode.suite, secret, state: Some(state), outgoing }
     }
 
     /// The bytes to send now. Ask at the start, and after each [`read`](Self::read).
@@ -84,8 +85,9 @@ impl<'a> Alone<'a> {
             State::Tls12(hello) => self.finish_tls12(hello).map(Some),
             State::Tls13(hello) => {
                 let greeted = hello.check()?;
-                let shared = self.secret.shared_secret(&greeted.server_point);
-                let secrets = v13::HandshakeSecrets::derive(&shared, &greeted.hello_hash);
+                let of_curve = self.secret.shared_secret(&greeted.server_point);
+                let shared = Zeroizing::new([&greeted.kem_secret[..], &of_curve].concat());
+                let secrets = v13::HandshakeSecrets::derive(self.suite, &shared, &greeted.hello_hash);
                 self.state = Some(State::Encrypted(greeted.unlock(secrets)?, shared));
                 self.read(&[])
             }

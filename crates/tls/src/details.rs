@@ -6,6 +6,8 @@ pub struct Details {
     /// The version, the suite and the group, as a session is set up for them.
     #[serde(skip)]
     pub mode: crate::Mode,
+    /// The kind of hello that it answered. Only a probe sets this.
+    pub hello: crate::HelloStyle,
     /// The version's name.
     pub version: &'static str,
     /// The cipher suite's name.

@@ -23,8 +23,9 @@ pub enum Error {
     /// The server answered the hello with an alert, or closed without a word. See [`crate::Survey`].
     #[error("the server refused a hello for {}: it {}", .0, refusal(.1))]
     Refused(Mode, Option<Alert>),
-    /// The server chose another group than the one that the session was set up for.
-    #[error("the server chose another key exchange than it had chosen before")]
+    /// The server chose another group than the one that the session was set up for, or from a browser's hello another
+    /// version or suite.
+    #[error("the server chose another key exchange or cipher than it had chosen before")]
     OtherGroup,
     /// The server cannot do something that notarizing needs.
     #[error("{0}")]
@@ -117,7 +118,7 @@ pub enum Lack {
     #[error("the server lacks TLS 1.2 and 1.3: it speaks only {}", version_name(*.0))]
     OldVersion(u16),
     /// It has none of our cipher suites, and chose this one when offered more.
-    #[error("the server lacks AES-128-GCM with ECDHE, and AES-256-GCM in TLS 1.2: it chooses {}", suite_name(*.0))]
+    #[error("the server lacks AES-GCM with ECDHE: it chooses {}", suite_name(*.0))]
     Suite(u16),
     /// It has none of our groups, and chose this group when offered more.
     #[error("the server lacks key exchange on P-256, P-384 or X25519: it chooses {}", group_name(*.0))]
@@ -132,11 +133,11 @@ pub enum Lack {
     #[error("the server lacks secure renegotiation (RFC 5746), without which a request could be forged")]
     SecureRenegotiation,
     /// It refuses, or does not choose, HTTP/1.1.
-    #[error("the server lacks HTTP/1.1")]
+    #[error("the server lacks HTTP/1.1: it asks for another protocol by ALPN, most likely HTTP/2")]
     Http1,
     /// It caches TLS 1.2 sessions, and has TLS 1.3, but not as a session needs it.
     #[error(
-        "the server lacks TLS 1.3 with AES-128-GCM on P-256, P-384 or X25519. A server that has TLS 1.3 and \
+        "the server lacks TLS 1.3 with AES-GCM on P-256, P-384 or X25519. A server that has TLS 1.3 and \
          caches its TLS 1.2 sessions needs that, since a cached session's keys can reach the borrower"
     )]
     UncachedSession,
@@ -152,8 +153,7 @@ fn version_name(version: u16) -> String {
 }
 
 /// Suites that a server might have in place of ours.
-pub(crate) const OTHER_SUITES: [(u16, &str); 18] = [
-    (0x1302, "TLS 1.3 with AES-256-GCM"),
+pub(crate) const OTHER_SUITES: [(u16, &str); 17] = [
     (0x1303, "TLS 1.3 with ChaCha20-Poly1305"),
     (0xcca9, "ECDHE-ECDSA with ChaCha20-Poly1305"),
     (0xcca8, "ECDHE-RSA with ChaCha20-Poly1305"),

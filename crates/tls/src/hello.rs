@@ -2,12 +2,13 @@
 
 use sha2::{Digest, Sha256};
 
+use crate::browser::{self, Browser, HelloStyle, is_grease};
 use crate::codec::{Reader, codes, kind, message, vector};
 use crate::error::{Alert, Error, Lack};
 use crate::mode::{CipherSuite, Group, Mode, Version};
 use crate::pki::{SCHEMES, ServerName};
 use crate::point::Point;
-use crate::record::TLS12;
+use crate::record::{self, ContentType, TLS12};
 
 pub(crate) const P256: u16 = Group::P256.code();
 pub(crate) const X25519: u16 = Group::X25519.code();
@@ -21,10 +22,12 @@ pub(crate) mod extension {
     pub const EC_POINT_FORMATS: u16 = 11;
     pub const SIGNATURE_ALGORITHMS: u16 = 13;
     pub const ALPN: u16 = 16;
+    pub const CERTIFICATE_TIMESTAMPS: u16 = 18;
     pub const EXTENDED_MASTER_SECRET: u16 = 23;
     pub const SESSION_TICKET: u16 = 35;
     pub const SUPPORTED_VERSIONS: u16 = 43;
     pub const COOKIE: u16 = 44;
+    pub const PSK_MODES: u16 = 45;
     pub const KEY_SHARE: u16 = 51;
     pub const RENEGOTIATION_INFO: u16 = 0xff01;
 }
@@ -43,7 +46,9 @@ const HAS_TLS13: &[u8] = b"DOWNGRD\x01";
 pub struct Terms {
     /// What the server chooses.
     pub mode: Mode,
-    /// TLS 1.2 has one list of curves for key exchange and certificates, so this may go beyond the mode's.
+    /// What the hello looks like.
+    pub style: HelloStyle,
+    /// Those of a plain hello. TLS 1.2 has one list of curves for key exchange and certificates, so this may go beyond the mode's.
     pub(crate) groups: &'static [u16],
 }
 
@@ -56,8 +61,12 @@ impl From<Mode> for Terms {
             (Version::Tls13, Group::X25519) => &[X25519],
             (Version::Tls12, Group::P384) => &[P384, P256],
             (Version::Tls13, Group::P384) => &[P384],
+            // No plain hello has this group.
+            (_, Group::X25519MlKem768) => {
+                return Self { mode, style: HelloStyle::BrowserOneSuite, groups: &[] };
+            }
         };
-        Self { mode, groups }
+        Self { mode, style: HelloStyle::Plain, groups }
     }
 }
 
@@ -68,6 +77,29 @@ impl Default for Terms {
 }
 
 impl Terms {
+    /// For a server that chooses this mode from a hello of this style.
+    pub fn new(mode: Mode, style: HelloStyle) -> Self {
+        if style == HelloStyle::Plain { mode.into() } else { Self { mode, style, groups: &[] } }
+    }
+
+    /// A connection's first record. A browser's names TLS 1.0, as RFC 8446 section 5.1 allows.
+    pub(crate) fn first_record(self, hello: &[u8]) -> Vec<u8> {
+        let mut record = record::plain(ContentType::Handshake, hello);
+        if self.style != HelloStyle::Plain {
+            record[2] = 1;
+        }
+        record
+    }
+
+    /// Fails if `message` is a ServerHello that chose other terms from those that a browser's hello offers.
+    pub(crate) fn check_choice(self, message: &[u8]) -> Result<(), Error> {
+        let body = Reader::new(message, "handshake").optional(kind::SERVER_HELLO, "ServerHello")?;
+        match body.filter(|_| self.style != HelloStyle::Plain).map(ServerHello::parse).transpose()? {
+            Some(hello) if !self.mode.suite.codes().contains(&hello.suite) => Err(Error::OtherGroup),
+            _ => Ok(()),
+        }
+    }
+
     /// What an alert means before the server has sent any message.
     pub(crate) fn refusal(self, alert: Option<Alert>) -> Error {
         match alert {
@@ -78,7 +110,6 @@ impl Terms {
 }
 
 /// The parts of a ClientHello that vary. Only an inquiry goes beyond [`Offer::new`].
-#[derive(Clone)]
 pub(crate) struct Offer {
     pub suites: Vec<u16>,
     pub groups: Vec<u16>,
@@ -87,6 +118,8 @@ pub(crate) struct Offer {
     pub share: Option<Point>,
     /// The body of a HelloRetryRequest's extension.
     pub cookie: Option<Vec<u8>>,
+    /// Takes the place of the lists and the share.
+    pub browser: Option<Box<Browser>>,
 }
 
 impl Offer {
@@ -95,6 +128,7 @@ impl Offer {
             suites: terms.mode.suite.codes(),
             groups: terms.groups.into(),
             schemes: SCHEMES.iter().map(|scheme| scheme.code).collect(),
+            browser: (terms.style != HelloStyle::Plain).then(|| Browser::new(terms, share.as_ref()).into()),
             share,
             cookie: None,
         }
@@ -103,37 +137,73 @@ impl Offer {
     /// The ClientHello message.
     pub fn encode(&self, name: &ServerName, random: &[u8; 32]) -> Vec<u8> {
         let mut extensions = Vec::from_iter(server_name(name).map(|body| (SERVER_NAME, body)));
-        let mut session_id = Vec::new();
-        if let Some(Point { group, bytes }) = &self.share {
-            // Middleboxes expect one (RFC 8446 appendix D.4). It names no session.
-            session_id = Sha256::digest(random).to_vec();
-            let share = [group.code().to_be_bytes().into(), vector(2, bytes)].concat();
-            extensions.extend([(SUPPORTED_VERSIONS, ONLY_TLS13.into()), (KEY_SHARE, vector(2, &share))]);
-            extensions.extend(self.cookie.clone().map(|cookie| (COOKIE, cookie)));
+        extensions.extend(self.cookie.clone().map(|cookie| (COOKIE, cookie)));
+        let status_request = (STATUS_REQUEST, vec![1, 0, 0, 0, 0]);
+        let alpn = (ALPN, ALPN_HTTP1.into());
+        let (mut session_id, mut suites) = (Vec::new(), &self.suites);
+        if let Some(browser) = &self.browser {
+            extensions.extend([status_request, alpn]);
+            extensions = browser.mingle(extensions);
+            (session_id, suites) = (browser.session_id.clone(), &browser.suites);
         } else {
+            if let Some(Point { group, bytes }) = &self.share {
+                // Middleboxes expect one (RFC 8446 appendix D.4). It names no session.
+                session_id = Sha256::digest(random).to_vec();
+                let share = [group.code().to_be_bytes().into(), vector(2, bytes)].concat();
+                extensions.extend([(SUPPORTED_VERSIONS, ONLY_TLS13.into()), (KEY_SHARE, vector(2, &share))]);
+            } else {
+                extensions.extend(tls12_extensions());
+            }
+            let groups = (SUPPORTED_GROUPS, codes(2, &self.groups));
             extensions.extend([
-                (RENEGOTIATION_INFO, FIRST_HANDSHAKE.into()),
-                (EXTENDED_MASTER_SECRET, Vec::new()),
-                (EC_POINT_FORMATS, vec![1, 0]),
+                status_request,
+                groups,
+                alpn,
+                (SIGNATURE_ALGORITHMS, codes(2, &self.schemes)),
             ]);
         }
-        extensions.extend([
-            (STATUS_REQUEST, vec![1, 0, 0, 0, 0]),
-            (SUPPORTED_GROUPS, codes(2, &self.groups)),
-            (ALPN, ALPN_HTTP1.into()),
-            (SIGNATURE_ALGORITHMS, codes(2, &self.schemes)),
-        ]);
         let extensions =
             extensions.iter().flat_map(|(ty, body)| [ty.to_be_bytes().into(), vector(2, body)].concat());
         let parts = [
             &TLS12.to_be_bytes()[..],
             random,
             &vector(1, &session_id),
-            &codes(2, &self.suites),
+            &codes(2, suites),
             &vector(1, &[0]),
             &vector(2, &extensions.collect::<Vec<_>>()),
         ];
         message(kind::CLIENT_HELLO, &parts.concat())
+    }
+}
+
+/// What a hello that offers TLS 1.2 has for that version.
+pub(crate) fn tls12_extensions() -> [(u16, Vec<u8>); 3] {
+    [
+        (RENEGOTIATION_INFO, FIRST_HANDSHAKE.into()),
+        (EXTENDED_MASTER_SECRET, Vec::new()),
+        (EC_POINT_FORMATS, vec![1, 0]),
+    ]
+}
+
+/// Whether a plain hello of this version may have this extension.
+fn is_plain(version: Version, ty: u16, body: &[u8]) -> bool {
+    match (version, ty) {
+        (_, ALPN | SERVER_NAME | STATUS_REQUEST | SUPPORTED_GROUPS | SIGNATURE_ALGORITHMS) => true,
+        (Version::Tls12, EXTENDED_MASTER_SECRET | SESSION_TICKET) => body.is_empty(),
+        (Version::Tls12, RENEGOTIATION_INFO | EC_POINT_FORMATS) => true,
+        (Version::Tls13, SUPPORTED_VERSIONS | KEY_SHARE | COOKIE) => true,
+        _ => false,
+    }
+}
+
+/// Whether a browser's hello may have this extension.
+fn is_browsers(ty: u16, body: &[u8]) -> bool {
+    match ty {
+        CERTIFICATE_TIMESTAMPS => body.is_empty(),
+        PSK_MODES => body == browser::RESUMES_WITH_DHE,
+        RENEGOTIATION_INFO => body == FIRST_HANDSHAKE,
+        _ if is_grease(ty) => matches!(body, [] | [0]),
+        _ => is_plain(Version::Tls12, ty, body) || is_plain(Version::Tls13, ty, body),
     }
 }
 
@@ -187,12 +257,16 @@ impl<'a> ClientHello<'a> {
         let legacy_version = body.u16()?;
         let random = body.array()?;
         let session_id = body.vector(1)?.rest();
-        let has_our_suites =
-            body.vector(2)?.codes()?.iter().all(|&code| CipherSuite::find(code, version).is_some());
+        let suites = body.vector(2)?.codes()?;
         let compression = body.vector(1)?;
         let extensions = Extensions::parse(body)?;
-        let has_version =
-            extensions.get(SUPPORTED_VERSIONS) == (version == Version::Tls13).then_some(ONLY_TLS13);
+        let versions = extensions.get(SUPPORTED_VERSIONS);
+        let is_browser = versions.is_some_and(browser::offers_both_versions);
+        let has_version = is_browser || versions == (version == Version::Tls13).then_some(ONLY_TLS13);
+        let has_our_suites = suites.iter().all(|&code| match is_browser {
+            true => is_grease(code) || browser::SUITES.contains(&code),
+            false => CipherSuite::find(code, version).is_some(),
+        });
         if legacy_version != TLS12 || !has_version || !has_our_suites || compression.rest() != [0] {
             return Err(Error::Violation("the ClientHello offers another version, suite or compression"));
         }
@@ -209,12 +283,8 @@ impl<'a> ClientHello<'a> {
         if extensions.get(ALPN) != Some(ALPN_HTTP1) {
             return Err(Error::Violation("the ClientHello does not ask for HTTP/1.1"));
         }
-        let is_known = |&(ty, body): &(u16, &[u8])| match (version, ty) {
-            (_, ALPN | SERVER_NAME | STATUS_REQUEST | SUPPORTED_GROUPS | SIGNATURE_ALGORITHMS) => true,
-            (Version::Tls12, EXTENDED_MASTER_SECRET | SESSION_TICKET) => body.is_empty(),
-            (Version::Tls12, RENEGOTIATION_INFO | EC_POINT_FORMATS) => true,
-            (Version::Tls13, SUPPORTED_VERSIONS | KEY_SHARE | COOKIE) => true,
-            _ => false,
+        let is_known = |&(ty, body): &(u16, &[u8])| {
+            if is_browser { is_browsers(ty, body) } else { is_plain(version, ty, body) }
         };
         if !extensions.0.iter().all(is_known) {
             return Err(Error::Violation("the ClientHello has an extension that is not allowed"));
@@ -222,11 +292,14 @@ impl<'a> ClientHello<'a> {
         Ok(Self { random, session_id, extensions })
     }
 
-    /// Checks the extensions with which the server answers this hello.
-    pub fn check_answers(&self, answers: &Extensions<'_>) -> Result<(), Error> {
+    /// Checks the extensions with which the server answers this hello, in the version that it chose.
+    pub fn check_answers(&self, version: Version, answers: &Extensions<'_>) -> Result<(), Error> {
         for &(ty, body) in &answers.0 {
             if !self.extensions.has(ty) {
                 return Err(Error::Violation("the server sent an extension that was not offered"));
+            }
+            if !is_plain(version, ty, &[]) && (version, ty) != (Version::Tls12, CERTIFICATE_TIMESTAMPS) {
+                return Err(Error::Violation("the server sent an extension that its version has no use for"));
             }
             match ty {
                 ALPN if body != ALPN_HTTP1 => return Err(Error::Lacks(Lack::Http1)),
@@ -289,9 +362,19 @@ impl<'a> ServerHello<'a> {
         }
     }
 
+    /// The version that it claims.
+    pub fn version(&self) -> Version {
+        if self.extensions.has(SUPPORTED_VERSIONS) { Version::Tls13 } else { Version::Tls12 }
+    }
+
+    /// Whether this hello of TLS 1.2 says that the server has TLS 1.3 too.
+    pub fn has_tls13(&self) -> bool {
+        self.random.ends_with(HAS_TLS13)
+    }
+
     /// What this hello of TLS 1.2 says of the server's cache.
     pub fn caching(&self) -> Caching {
-        match (self.session_id.is_empty(), self.random.ends_with(HAS_TLS13)) {
+        match (self.session_id.is_empty(), self.has_tls13()) {
             (true, _) => Caching::None,
             (false, false) => Caching::Unavoidable,
             (false, true) => Caching::Avoidable,
@@ -321,6 +404,6 @@ impl Caching {
 }
 
 /// A group that the server chose.
-pub(crate) fn chosen_group(code: u16) -> Result<Group, Error> {
-    Group::find(code).ok_or(Error::Lacks(Lack::Group(code)))
+pub(crate) fn chosen_group(code: u16, version: Version) -> Result<Group, Error> {
+    Group::find(code, version).ok_or(Error::Lacks(Lack::Group(code)))
 }

@@ -1,11 +1,11 @@
 //! One hello whose only purpose is to see what a server chooses.
 
+use crate::browser::HelloStyle;
 use crate::codec::{Reader, kind};
 use crate::error::{Error, Lack};
 use crate::hello::{Offer, ServerHello, Terms, chosen_group, extension};
-use crate::mode::{Mode, Version};
+use crate::mode::{Mode, Suite, Version};
 use crate::pki::{SCHEMES, ServerName};
-use crate::record::{self, ContentType};
 use crate::stream::{Event, Stream};
 use crate::v12::SignedPoint;
 
@@ -13,6 +13,8 @@ use crate::v12::SignedPoint;
 pub struct Inquiry {
     /// What is asked for. Of its mode, only the suite counts.
     pub(crate) asked: Terms,
+    /// The suite of the server's hello, and until then the one that is asked for.
+    suite: Suite,
     hello: Vec<u8>,
     stream: Stream,
     answer: Option<Result<Terms, Error>>,
@@ -20,8 +22,8 @@ pub struct Inquiry {
 
 impl Inquiry {
     pub(crate) fn new(asked: Terms, offer: &Offer, name: &ServerName, random: &[u8; 32]) -> Self {
-        let hello = record::plain(ContentType::Handshake, &offer.encode(name, random));
-        Self { asked, hello, stream: Stream::default(), answer: None }
+        let hello = asked.first_record(&offer.encode(name, random));
+        Self { asked, suite: asked.mode.suite, hello, stream: Stream::default(), answer: None }
     }
 
     /// The bytes to send.
@@ -58,12 +60,17 @@ impl Inquiry {
     }
 
     /// The server's choice, if this message completes it.
-    fn choice(&self, message: &[u8]) -> Result<Option<Terms>, Error> {
-        let suite = self.asked.mode.suite;
+    fn choice(&mut self, message: &[u8]) -> Result<Option<Terms>, Error> {
+        let style = self.asked.style;
         let mut messages = Reader::new(message, "handshake");
         if let Some(body) = messages.optional(kind::SERVER_HELLO, "ServerHello")? {
             let hello = ServerHello::parse(body)?;
-            hello.check(suite.version())?;
+            if style == HelloStyle::Plain {
+                hello.check(self.suite.version())?;
+            } else {
+                self.suite = hello.check(hello.version())?.suite;
+            }
+            let suite = self.suite;
             if suite.version() == Version::Tls12 {
                 hello.caching().check()?;
                 return Ok((self.asked.groups.len() == 1).then_some(self.asked));
@@ -71,17 +78,17 @@ impl Inquiry {
             // A HelloRetryRequest names a group in the same way, unless the one that it was given will do.
             let share = hello.extensions.get(extension::KEY_SHARE);
             let code = share.map(|share| Reader::new(share, "key_share").u16()).transpose()?;
-            let group = code.map_or(Ok(self.asked.mode.group), chosen_group)?;
-            return Ok(Some(Mode { suite, group }.into()));
+            let group = code.map_or(Ok(self.asked.mode.group), |code| chosen_group(code, Version::Tls13))?;
+            return Ok(Some(Terms::new(Mode { suite, group }, style)));
         }
         let Some(body) = messages.optional(kind::SERVER_KEY_EXCHANGE, "ServerKeyExchange")? else {
             return Ok(None);
         };
         let signed = SignedPoint::parse(body)?;
-        let group = chosen_group(signed.group)?;
+        let group = chosen_group(signed.group, Version::Tls12)?;
         if SCHEMES.iter().all(|scheme| scheme.code != signed.scheme) {
             return Err(Error::Lacks(Lack::Signature(signed.scheme)));
         }
-        Ok(Some(Terms { mode: Mode { suite, group }, ..self.asked }))
+        Ok(Some(Terms { mode: Mode { suite: self.suite, group }, ..self.asked }))
     }
 }

@@ -10,6 +10,7 @@
 
 mod alone;
 mod authorities;
+mod browser;
 mod codec;
 mod collector;
 mod details;
@@ -34,6 +35,7 @@ pub mod v12;
 pub mod v13;
 
 pub use alone::Alone;
+pub use browser::HelloStyle;
 pub use collector::{Collector, MAX_RESPONSE_PLAINTEXT, MAX_RESPONSE_WIRE, Plaintext};
 pub use details::Details;
 pub use error::{Alert, CertificateError, Error, Lack};

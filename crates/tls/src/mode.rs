@@ -35,6 +35,8 @@ pub enum Suite {
     Tls12Aes256,
     /// TLS_AES_128_GCM_SHA256.
     Tls13Aes128,
+    /// TLS_AES_256_GCM_SHA384, which is the dearest.
+    Tls13Aes256,
 }
 
 /// The kind of key that signs a handshake.
@@ -58,12 +60,13 @@ const fn row(code: u16, name: &'static str, suite: Suite, signer: Option<Signer>
     CipherSuite { code, name, suite, signer }
 }
 
-static CIPHER_SUITES: [CipherSuite; 5] = [
+static CIPHER_SUITES: [CipherSuite; 6] = [
     row(0xc02b, "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256", Suite::Tls12Aes128, Some(Signer::Elliptic)),
     row(0xc02f, "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256", Suite::Tls12Aes128, Some(Signer::Rsa)),
     row(0xc02c, "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384", Suite::Tls12Aes256, Some(Signer::Elliptic)),
     row(0xc030, "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384", Suite::Tls12Aes256, Some(Signer::Rsa)),
     row(0x1301, "TLS_AES_128_GCM_SHA256", Suite::Tls13Aes128, None),
+    row(0x1302, "TLS_AES_256_GCM_SHA384", Suite::Tls13Aes256, None),
 ];
 
 impl CipherSuite {
@@ -77,7 +80,7 @@ impl Suite {
     pub fn version(self) -> Version {
         match self {
             Self::Tls12Aes128 | Self::Tls12Aes256 => Version::Tls12,
-            Self::Tls13Aes128 => Version::Tls13,
+            Self::Tls13Aes128 | Self::Tls13Aes256 => Version::Tls13,
         }
     }
 
@@ -85,14 +88,22 @@ impl Suite {
     pub fn key_len(self) -> usize {
         match self {
             Self::Tls12Aes128 | Self::Tls13Aes128 => 16,
-            Self::Tls12Aes256 => 32,
+            Self::Tls12Aes256 | Self::Tls13Aes256 => 32,
+        }
+    }
+
+    /// Bytes in a digest of its hash.
+    pub fn hash_len(self) -> usize {
+        match self {
+            Self::Tls12Aes128 | Self::Tls13Aes128 => 32,
+            Self::Tls12Aes256 | Self::Tls13Aes256 => 48,
         }
     }
 
     pub(crate) fn hash(self, bytes: &[u8]) -> Vec<u8> {
         match self {
             Self::Tls12Aes128 | Self::Tls13Aes128 => Sha256::digest(bytes).to_vec(),
-            Self::Tls12Aes256 => Sha384::digest(bytes).to_vec(),
+            Self::Tls12Aes256 | Self::Tls13Aes256 => Sha384::digest(bytes).to_vec(),
         }
     }
 
@@ -111,11 +122,14 @@ pub enum Group {
     X25519,
     /// secp384r1, with uncompressed points.
     P384,
+    /// ML-KEM-768 beside X25519, in TLS 1.3 only. The borrower has the ML-KEM key alone, so this group's points and
+    /// scalars are those of X25519.
+    X25519MlKem768,
 }
 
 impl Group {
     /// Every group.
-    pub const ALL: [Self; 3] = [Self::P256, Self::X25519, Self::P384];
+    pub const ALL: [Self; 4] = [Self::P256, Self::X25519, Self::P384, Self::X25519MlKem768];
 
     /// As people write it.
     pub fn name(self) -> &'static str {
@@ -123,24 +137,30 @@ impl Group {
             Self::P256 => "P-256",
             Self::X25519 => "X25519",
             Self::P384 => "P-384",
+            Self::X25519MlKem768 => "X25519MLKEM768",
         }
     }
 
-    /// Bytes in a key share.
+    /// Bytes in a point.
     pub fn point_len(self) -> usize {
         match self {
             Self::P256 => 65,
-            Self::X25519 => 32,
+            Self::X25519 | Self::X25519MlKem768 => 32,
             Self::P384 => 97,
         }
     }
 
-    /// Bytes in a scalar, and in the shared secret.
+    /// Bytes in a scalar, and in the curve's shared secret.
     pub fn secret_len(self) -> usize {
         match self {
-            Self::P256 | Self::X25519 => 32,
+            Self::P256 | Self::X25519 | Self::X25519MlKem768 => 32,
             Self::P384 => 48,
         }
+    }
+
+    /// Bytes in the secret of ML-KEM, which precedes the curve's. Most groups have none.
+    pub fn kem_secret_len(self) -> usize {
+        if self == Self::X25519MlKem768 { 32 } else { 0 }
     }
 
     pub(crate) const fn code(self) -> u16 {
@@ -148,11 +168,13 @@ impl Group {
             Self::P256 => 23,
             Self::X25519 => 29,
             Self::P384 => 24,
+            Self::X25519MlKem768 => 0x11ec,
         }
     }
 
-    pub(crate) fn find(code: u16) -> Option<Self> {
-        Self::ALL.into_iter().find(|group| group.code() == code)
+    pub(crate) fn find(code: u16, version: Version) -> Option<Self> {
+        let mut modes = Mode::ALL.into_iter().filter(|mode| mode.suite.version() == version);
+        modes.find(|mode| mode.group.code() == code).map(|mode| mode.group)
     }
 }
 
@@ -167,7 +189,7 @@ pub struct Mode {
 
 impl Mode {
     /// Every mode.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 14] = [
         Self { suite: Suite::Tls12Aes128, group: Group::P256 },
         Self { suite: Suite::Tls12Aes128, group: Group::X25519 },
         Self { suite: Suite::Tls12Aes256, group: Group::P256 },
@@ -177,6 +199,11 @@ impl Mode {
         Self { suite: Suite::Tls12Aes128, group: Group::P384 },
         Self { suite: Suite::Tls12Aes256, group: Group::P384 },
         Self { suite: Suite::Tls13Aes128, group: Group::P384 },
+        Self { suite: Suite::Tls13Aes256, group: Group::P256 },
+        Self { suite: Suite::Tls13Aes256, group: Group::X25519 },
+        Self { suite: Suite::Tls13Aes256, group: Group::P384 },
+        Self { suite: Suite::Tls13Aes128, group: Group::X25519MlKem768 },
+        Self { suite: Suite::Tls13Aes256, group: Group::X25519MlKem768 },
     ];
 }
 

@@ -12,7 +12,7 @@ use crate::mode::Group;
 
 const VALID: &str = "the point was checked";
 
-/// A key share, as TLS sends it.
+/// A key share as TLS sends it, less any part that is ML-KEM's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Point {
     /// Its group.
@@ -28,7 +28,7 @@ impl Point {
             _ if bytes.len() != group.point_len() => false,
             Group::P256 => p256::PublicKey::from_sec1_bytes(bytes).is_ok(),
             Group::P384 => p384::PublicKey::from_sec1_bytes(bytes).is_ok(),
-            Group::X25519 => (bytes.try_into().ok())
+            Group::X25519 | Group::X25519MlKem768 => (bytes.try_into().ok())
                 .and_then(|u| MontgomeryPoint(u).to_edwards(0))
                 .is_some_and(|point| !point.is_small_order()),
         };
@@ -55,7 +55,9 @@ impl Scalar {
     pub fn point(&self) -> Point {
         let bytes = match self.group {
             Group::P256 | Group::P384 => self.times(None).to_vec(),
-            Group::X25519 => MontgomeryPoint::mul_base_clamped(*self.bytes).0.to_vec(),
+            Group::X25519 | Group::X25519MlKem768 => {
+                MontgomeryPoint::mul_base_clamped(*self.bytes).0.to_vec()
+            }
         };
         Point { group: self.group, bytes }
     }
@@ -67,7 +69,7 @@ impl Scalar {
     pub fn shared_secret(&self, other: &Point) -> Zeroizing<Vec<u8>> {
         Zeroizing::new(match self.group {
             Group::P256 | Group::P384 => self.times(Some(&other.bytes))[1..=self.group.secret_len()].to_vec(),
-            Group::X25519 => {
+            Group::X25519 | Group::X25519MlKem768 => {
                 MontgomeryPoint(other.bytes[..].try_into().expect(VALID)).mul_clamped(*self.bytes).0.to_vec()
             }
         })

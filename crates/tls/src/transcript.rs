@@ -9,7 +9,7 @@ use crate::stream::MAX_HANDSHAKE;
 use crate::{v12, v13};
 
 /// Room in a transcript for the client's own messages, one of which may repeat the server's cookie.
-const MAX_CLIENT_MESSAGES: usize = 2048 + v13::MAX_COOKIE;
+const MAX_CLIENT_MESSAGES: usize = 4096 + v13::MAX_COOKIE;
 
 /// What a recorded handshake says. It means nothing until it has been compared with what a notary attested.
 #[derive(Clone, Debug, PartialEq, Eq)]

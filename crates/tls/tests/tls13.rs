@@ -66,13 +66,13 @@ impl Session {
             unreachable!()
         };
         let shared = Scalar::new(Group::X25519, [2; 32]).shared_secret(&exchange.server_point);
-        let secret = HandshakeSecrets::derive(&shared, &exchange.hello_hash).server;
+        let secret = HandshakeSecrets::derive(MODE.suite, &shared, &exchange.hello_hash).server;
         let expand = |info| {
-            Hmac::<Sha256>::new_from_slice(&*secret).unwrap().chain_update(info).finalize().into_bytes()
+            Hmac::<Sha256>::new_from_slice(&secret).unwrap().chain_update(info).finalize().into_bytes()
         };
         let cipher = Cipher::new(
-            &WriteKey::new(&expand(Info::key())[..16]),
-            Iv::new(Version::Tls13, &expand(Info::iv())),
+            &WriteKey::new(&expand(Info(MODE.suite).key())[..16]),
+            Iv::new(Version::Tls13, &expand(Info(MODE.suite).iv())),
         );
         let mut wire = record(&self.messages()[1]);
         wire.extend(records.iter().zip(0..).flat_map(|((ty, content), seq)| cipher.seal(*ty, seq, content)));
@@ -207,7 +207,7 @@ fn false_secrets_fail_at_the_first_record() {
     let (mut client, _) = hello();
     assert_eq!(client.read(&session.flight, &mut Vec::new()), Ok(true));
     let greeted = client.check().unwrap();
-    let secrets = HandshakeSecrets::derive(&[0; 32], &greeted.hello_hash);
+    let secrets = HandshakeSecrets::derive(MODE.suite, &[0; 32], &greeted.hello_hash);
     assert_eq!(greeted.unlock(secrets).unwrap().read(&[]), Err(Error::BadTag(0)));
 }
 

@@ -57,6 +57,7 @@ mod api;
 mod certificates;
 mod connection;
 mod graphql;
+mod hybrid;
 mod legacy;
 mod message;
 mod options;

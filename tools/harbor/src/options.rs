@@ -246,6 +246,8 @@ pub enum Only {
     X25519,
     /// P-384 key exchange.
     P384,
+    /// X25519MLKEM768 key exchange.
+    Hybrid,
     /// HTTP/2.
     Http2,
     /// Answering every hello with close_notify.

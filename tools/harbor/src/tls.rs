@@ -11,7 +11,7 @@ use rustls::{RootCertStore, ServerConfig, SignatureAlgorithm, SignatureScheme, S
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::{ClientCertificate, ExtendedMaster, Identity, Only, Options, Signature, legacy};
+use crate::{ClientCertificate, ExtendedMaster, Identity, Only, Options, Signature, hybrid::Hybrid, legacy};
 
 /// A well-formed OCSP response whose status is `tryLater`.
 const STAPLE: [u8; 5] = [0x30, 3, 0x0a, 1, 3];
@@ -25,10 +25,11 @@ fn build(
     identity: &Identity,
 ) -> Result<ServerConfig, Box<dyn std::error::Error + Send + Sync>> {
     let only = |only| options.only.contains(&only);
-    let groups = [(Only::X25519, kx_group::X25519), (Only::P384, kx_group::SECP384R1)];
+    let groups =
+        [(Only::X25519, kx_group::X25519), (Only::P384, kx_group::SECP384R1), (Only::Hybrid, &Hybrid)];
     let group =
         groups.into_iter().find(|&(name, _)| only(name)).map_or(kx_group::SECP256R1, |(_, group)| group);
-    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, which TLS 1.2 cannot use anyway")]
+    #[expect(deprecated, reason = "the groups are set here")]
     let provider = Arc::new(CryptoProvider {
         cipher_suites: suites(options),
         kx_groups: vec![group],

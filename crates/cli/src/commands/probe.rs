@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use blindnotary_client::{Error, Request, Target};
-use blindnotary_tls::{Details, ServerName, Version};
+use blindnotary_tls::{Details, HelloStyle, ServerName, Version};
 use serde::Serialize;
 
 use crate::{failure::Failure, output::Output, resolve::ServerArgs};
@@ -39,15 +39,13 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         intermediates: &[],
         only_tls13: false,
         named_mode: None,
+        hello: HelloStyle::Plain,
     };
     let now_ms = crate::now().as_millis() as u64;
     let started = Instant::now();
     let details = crate::block_on(async {
         let platform = args.server.platform();
-        let probing = async {
-            let details = target.probe(&platform, now_ms).await?;
-            target.check_admission(&platform, &request).await.map(|()| details)
-        };
+        let probing = target.probe_any_hello(&platform, now_ms, Some(&request));
         probing.await.map_err(|error| Failure::from(error).with("notarizable", false))
     })?;
     let seconds = started.elapsed().as_secs_f64();
@@ -76,6 +74,13 @@ fn describe(Report { server, port, details, unchecked, .. }: &Report) -> String 
         ("Client certificate", if details.asks_for_certificate { "optional" } else { "not asked for" }),
     ];
     let rows = rows.map(|(label, value)| format!("\n  {label:<24}{value}")).concat();
+    let rows = match details.hello {
+        HelloStyle::Plain => rows,
+        hello => format!(
+            "{rows}\nIt refuses a plain TLS hello, so a proof needs a template with \"hello\": \"{}\".",
+            hello.name()
+        ),
+    };
     if unchecked.is_empty() {
         return format!("{server} (port {port}) can be notarized.{rows}");
     }

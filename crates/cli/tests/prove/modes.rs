@@ -45,6 +45,34 @@ fn a_bank_with_both_versions_is_reached_over_tls13_where_the_lender_requires_it(
 }
 
 #[test]
+fn a_bank_that_has_only_a_hybrid_group_needs_a_browsers_hello_and_a_new_template_says_so() {
+    let mut stage = Stage::simulated(1, &[]);
+    for (flags, suite) in [("--tickets", "AES-128"), ("--only aes256", "AES-256")] {
+        stage.change_bank(&format!("--only tls13,hybrid {flags}"));
+        assert_eq!(stage.probe().ok()["hello"], "browser");
+        let resolve = format!("*:{}:127.0.0.1", stage.bank.addr().port());
+        let (url, path) = (stage.bank.url("/"), format!("{suite}.json"));
+        stage.run(&["template", "new", "-o", &path, "--cacert", "ca.pem", "--resolve", &resolve, &url]).ok();
+        let drafted: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(stage.cluster.path(&path)).unwrap()).unwrap();
+        let [hello, tls] = ["hello", "tls"].map(|key| &drafted["requests"][0][key]);
+        assert_eq!([hello, tls], ["browser", &format!("TLS 1.3 with X25519MLKEM768 and {suite}-GCM")]);
+
+        let mut request = json!({ "url": stage.bank.api_url("/v2/me"), "headers": { "Authorization": "Bearer {{token}}" } });
+        let prove = |request: &serde_json::Value| {
+            stage.write("template.json", &crate::template::showing_name(request.clone()).to_string());
+            stage.prove_template(&["--var", &stage.token_flag()])
+        };
+        prove(&request).refused(1, "refused a hello");
+        for (key, value) in [("hello", hello), ("tls", tls)] {
+            request[key] = value.clone();
+            prove(&request).ok();
+            assert_eq!(stage.verify_template(&["--inspect"]).ok()["fields"]["name"], *stage.login.name);
+        }
+    }
+}
+
+#[test]
 fn a_template_that_names_its_banks_mode_spares_the_survey_and_outlives_that_mode() {
     let mut stage = Stage::simulated(1, &[]);
     let mut prove = |bank: &str, mode: Option<&str>| {
@@ -84,6 +112,9 @@ fn a_template_that_names_its_banks_mode_spares_the_survey_and_outlives_that_mode
     };
     assert_eq!(parse(json!({}), 4), Ok(()));
     assert!(parse(json!({ "tls": "TLS 1.1" }), 4).unwrap_err().contains("expected one of"));
+    assert!(parse(json!({ "hello": "chrome" }), 4).unwrap_err().contains("expected one of"));
+    let hello = json!({ "hello": "browser", "json": { "name": "{name}" } });
+    assert!(parse(hello, 3).unwrap_err().contains("hello needs"));
     assert!(parse(json!({ "require_tls13": true }), 4).unwrap_err().contains("rules this mode out"));
     assert!(parse(json!({ "json": { "name": "{name}" } }), 3).unwrap_err().contains("tls needs"));
 }

@@ -9,12 +9,13 @@ use crate::handshakes::{assert_all_prove, assert_all_refused};
 use crate::rig::{BALANCE, Stage, whole_body};
 
 /// The bank's flags, and the version, the suite and the group that they leave.
-const MODES: [(&str, &str, &str, &str); 5] = [
+const MODES: [(&str, &str, &str, &str); 6] = [
     ("--only x25519", "TLS 1.2", "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256", "X25519"),
     ("--only aes256", "TLS 1.2", "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384", "P-256"),
     ("--only aes256,x25519", "TLS 1.2", "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384", "X25519"),
     ("--only tls13", "TLS 1.3", "TLS_AES_128_GCM_SHA256", "P-256"),
     ("--only tls13,x25519", "TLS 1.3", "TLS_AES_128_GCM_SHA256", "X25519"),
+    ("--only tls13,aes256", "TLS 1.3", "TLS_AES_256_GCM_SHA384", "P-256"),
 ];
 
 fn tls13_stage(flags: &str) -> Stage {
@@ -77,7 +78,6 @@ fn a_server_that_will_not_do_is_explained() {
         ("--only tls13 --chain wrong-name", "not valid for the name harbor.test"),
         ("--only tls13 --chain unknown-root", "trusted root"),
         ("--only tls13 --client-certificate required", "requires a client certificate"),
-        ("--only tls13,aes256", "it chooses TLS 1.3 with AES-256-GCM"),
         ("--only tls13,http2", "lacks HTTP/1.1"),
     ]);
 }

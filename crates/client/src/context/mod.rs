@@ -103,6 +103,7 @@ impl<P> Context<P> {
             intermediates: &[],
             only_tls13: only_tls13 || self.only_tls13,
             named_mode: None,
+            hello: Default::default(),
         }
     }
 

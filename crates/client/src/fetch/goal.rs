@@ -106,7 +106,7 @@ impl<'a> Goal<'a> {
         let mut survey = std::pin::pin!(self.terms(context, survey));
         let terms = match within(&*context.platform, GRACE, survey.as_mut()).await {
             Some(terms) => terms?,
-            None if !target.only_tls13 && !context.surveys.has_heard_from(target) => return Ok(guess),
+            None if context.surveys.may_guess(target) => return Ok(guess),
             None => survey.await?,
         };
         self.plan(context, terms)

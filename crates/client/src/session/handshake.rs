@@ -112,7 +112,8 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
     ) -> Result<(Keyed<'a, P>, borrower::Checking), Error> {
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
-        let secrets = prepared.handshake_secrets(link, client, &greeted.server_point, greeted.hello_hash);
+        let client = client.with_kem_secret(&greeted.kem_secret);
+        let secrets = prepared.handshake_secrets(link, client, &greeted.server_point, &greeted.hello_hash);
         let (secrets, reading) = notary.step(Phase::HANDSHAKE, secrets).await?;
         let time_ms = self.admitted.id.time_ms();
         let flight = self.target.finish_tls13(&mut server, greeted.unlock(secrets)?, time_ms);
@@ -125,7 +126,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
             said => said?,
         };
         let held_back = self.send_unless_pausing(&mut server, flight).await?;
-        let handshake = reading.handshake(link, verified.exchange.handshake_hash, self.request_len);
+        let handshake = reading.handshake(link, &verified.exchange.handshake_hash, self.request_len);
         let checking = notary.step(Phase::HANDSHAKE, handshake).await?;
         let collector = Collector::of_tls13(verified, None)?;
         Ok((Keyed { server, collector, finished_record: Vec::new(), held_back }, checking))

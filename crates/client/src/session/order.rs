@@ -8,7 +8,7 @@ use blindnotary_decisions::{
     machine::Demand,
 };
 use blindnotary_proof::{Binding, Recorded, Recording, Redirected, Template};
-use blindnotary_tls::{Intermediate, Mode, ServerName};
+use blindnotary_tls::{HelloStyle, Intermediate, Mode, ServerName};
 use blindnotary_transport::{
     Platform,
     request::MAX_REQUEST,
@@ -32,6 +32,8 @@ pub struct Order<'a> {
     pub only_tls13: bool,
     /// The mode that the template names for the server.
     pub named_mode: Option<Mode>,
+    /// The hello that the template names for it.
+    pub hello: HelloStyle,
     /// The method of each request.
     pub methods: Vec<String>,
     /// The requests, of which the last says `Connection: close`.
@@ -111,6 +113,7 @@ impl Order<'_> {
         Target {
             intermediates: &self.intermediates,
             named_mode: self.named_mode,
+            hello: self.hello,
             ..context.target(&self.name, self.port, self.only_tls13)
         }
     }

@@ -12,6 +12,7 @@ pub fn target_of<'a, P>(context: &'a Context<P>, name: &'a ServerName, request: 
     Target {
         intermediates: request.certificate().intermediates(),
         named_mode: request.tls_mode(),
+        hello: request.hello(),
         ..context.target(name, request.port(), request.requires_tls13())
     }
 }

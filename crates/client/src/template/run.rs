@@ -164,6 +164,7 @@ impl<'a> Run<'a> {
             intermediates: first.certificate().intermediates().to_vec(),
             only_tls13: first.requires_tls13(),
             named_mode: first.tls_mode(),
+            hello: first.hello(),
             methods: group.iter().map(|&index| template.request(index).method().to_owned()).collect(),
             record: template.fill_group(group, values, false)?,
             marked: template.fill_group(group, values, true).ok(),

@@ -45,7 +45,7 @@ impl Sharing {
 
         let server = |index: usize| {
             let request = template.request(index);
-            (request.host(), request.port(), request.requires_tls13())
+            (request.host(), request.port(), request.requires_tls13(), request.hello())
         };
         let with_later_pages = |origin: usize| {
             let may_go_along = move |&index: &usize| {

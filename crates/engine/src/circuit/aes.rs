@@ -1,4 +1,4 @@
-//! One block of AES-128 (FIPS 197) as a circuit, for a party that knows the key.
+//! One block of AES (FIPS 197) as a circuit, for a party that knows the key.
 //!
 //! It is bitsliced: each byte has a lane, and eight words hold the bytes' bits. So one pass through the S-box
 //! serves the state's sixteen bytes and the key schedule's four.
@@ -17,23 +17,29 @@ const ZERO: Value = Value::Constant(0);
 const BLOCK: usize = 16;
 
 impl Builder {
-    /// Encrypts a block. The key, the block and the result are four big-endian words each.
-    pub fn aes128(&mut self, key: &[Value], block: &[Value]) -> Vec<Value> {
-        let mut key = self.slice(key);
-        let block = self.slice(block);
-        let mut state = self.plus(block, key);
+    /// Encrypts a block under a key of four or eight big-endian words. The block and the result are four each.
+    pub fn aes(&mut self, key: &[Value], block: &[Value]) -> Vec<Value> {
+        let mut keys = Vec::from_iter(key.chunks(4).map(|words| self.slice(words)));
+        let (span, block) = (keys.len(), self.slice(block));
+        let rounds = 6 + 4 * span;
+        let mut state = self.plus(block, keys[0]);
         let mut round_constant = 1;
-        for round in 1..=10 {
-            let rotated = self.moved(key, |lane| (lane / 4 == 4).then_some(12 + (lane + 1) % 4));
-            let inputs = self.plus(state, rotated);
+        for round in 1..=rounds {
+            // AES-256 neither rotates nor adds a constant in odd rounds.
+            let rotation = usize::from(round % span == 0);
+            let column =
+                self.moved(keys[round - 1], |lane| (lane / 4 == 4).then_some(12 + (lane + rotation) % 4));
+            let inputs = self.plus(state, column);
             let outputs = self.substitute(inputs);
-            key = self.next_key(key, outputs, round_constant);
-            round_constant = gf8::mul(round_constant, 2);
+            if round >= span {
+                keys.push(self.next_key(keys[round - span], outputs, round_constant * rotation as u8));
+                round_constant = gf8::mul(round_constant, 1 << rotation);
+            }
             state = self.moved(outputs, |lane| (lane < BLOCK).then_some((lane + 4 * (lane % 4)) % BLOCK));
-            if round < 10 {
+            if round < rounds {
                 state = self.mix_columns(state);
             }
-            state = self.plus(state, key);
+            state = self.plus(state, keys[round]);
         }
         self.unslice(state)
     }
@@ -148,24 +154,30 @@ fn spread(byte: u8, lanes: u32) -> Planes {
 
 #[cfg(test)]
 mod tests {
-    use ::aes::Aes128;
     use ::aes::cipher::{BlockCipherEncrypt, KeyInit};
+    use ::aes::{Aes128, Aes256};
     use blindnotary_crypto::{Gf128, Prg};
 
     use super::*;
 
-    #[test]
-    fn the_circuit_agrees_with_the_standard_library() {
+    fn assert_agrees<C: BlockCipherEncrypt + KeyInit>(key_len: usize) {
         let mut builder = Builder::default();
-        let [key, block] = [(); 2].map(|()| builder.big_endian_inputs(BLOCK));
-        let encrypted = builder.aes128(&key, &block);
+        let [key, block] = [key_len, BLOCK].map(|len| builder.big_endian_inputs(len));
+        let encrypted = builder.aes(&key, &block);
         let circuit = builder.finish_big_endian(&encrypted);
         let mut prg = Prg::new(Gf128(1));
         for _ in 0..32 {
-            let [key, block] = [(); 2].map(|()| prg.block().to_bytes());
-            let mut expected = block.into();
-            Aes128::new(&key.into()).encrypt_block(&mut expected);
-            assert_eq!(circuit.compute(&[key, block].concat()), expected[..]);
+            let mut inputs = vec![0; key_len + BLOCK];
+            prg.fill_bytes(&mut inputs);
+            let mut expected = inputs[key_len..].try_into().unwrap();
+            C::new_from_slice(&inputs[..key_len]).unwrap().encrypt_block(&mut expected);
+            assert_eq!(circuit.compute(&inputs), expected[..]);
         }
+    }
+
+    #[test]
+    fn the_circuit_agrees_with_the_standard_library() {
+        assert_agrees::<Aes128>(16);
+        assert_agrees::<Aes256>(32);
     }
 }

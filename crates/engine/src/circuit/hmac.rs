@@ -35,7 +35,7 @@ impl Hash {
         CIRCUITS[self as usize].get_or_init(|| {
             let mut builder = Builder::default();
             let digest = builder.big_endian_inputs(self.digest_len());
-            let addends = self.summed_addends(&mut builder, &self.only_block(&digest));
+            let addends = self.summed_addends(&mut builder, &self.padded(&digest));
             builder.finish(&addends)
         })
     }
@@ -71,7 +71,7 @@ impl Hash {
         })
     }
 
-    /// The HMAC of a message that fits one block.
+    /// The HMAC of a message.
     pub fn mac(self, builder: &mut Builder, key: &[Value], message: &[Value]) -> Vec<Value> {
         let [inner, outer] = self.keyed_states(builder, key);
         let digest = self.digest(builder, &inner, message);
@@ -90,9 +90,11 @@ impl Hash {
         self.digest(builder, outer, &digest[..self.digest_len() / 4])
     }
 
-    /// The digest of a message that fits one block, from the state after the block of key.
+    /// The digest of a message, from the state after the block of key.
     pub fn digest(self, builder: &mut Builder, state: &[Value], message: &[Value]) -> Vec<Value> {
-        self.compress(builder, state, &self.only_block(message))[..self.digest_len() / 4].to_vec()
+        let blocks = self.padded(message);
+        let compress = |state: Vec<Value>, block| self.compress(builder, &state, block);
+        blocks.chunks(self.block_len() / 4).fold(state.to_vec(), compress)[..self.digest_len() / 4].to_vec()
     }
 
     /// Takes an inner hash's [addends](Self::digest_addends) as the next inputs, and gives the HMAC.
@@ -110,7 +112,7 @@ impl Hash {
         self.addends(builder, block).iter().flat_map(|terms| sum(builder, terms)).collect()
     }
 
-    fn only_block(self, message: &[Value]) -> Vec<Value> {
+    fn padded(self, message: &[Value]) -> Vec<Value> {
         [message, &Value::constants(&self.padding(4 * message.len()))].concat()
     }
 }

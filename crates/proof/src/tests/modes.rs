@@ -25,6 +25,11 @@ fn worlds() -> impl Iterator<Item = World> {
         "--only p384",
         "--only aes256,p384",
         "--only tls13,p384",
+        "--only tls13,aes256",
+        "--only tls13,aes256,x25519",
+        "--only tls13,aes256,p384",
+        "--only tls13,hybrid",
+        "--only tls13,aes256,hybrid",
     ];
     Mode::ALL.into_iter().zip(flags).map(|(mode, flags)| World::in_mode(mode, flags))
 }
@@ -142,6 +147,21 @@ fn tls13_must_have_given_the_notary_its_point_and_both_hashes() {
         let KeyExchange::Tls13(exchange) = &mut recording.statement.exchange else { unreachable!() };
         [&mut exchange.server_point.bytes[..], &mut exchange.hello_hash, &mut exchange.handshake_hash]
             [input][0] ^= 1;
+        refused(world.prove(&world.attest(recording), &Disclosure::body()), Kind::Statement, "handshake");
+    }
+}
+
+/// The keys are those of one group and one suite, so the statement must have the very ones that the server chose.
+#[test]
+fn a_statement_of_another_group_with_the_same_point_is_refused() {
+    use blindnotary_tls::Group::{X25519, X25519MlKem768};
+    for (world, other) in
+        [(tls13(""), X25519MlKem768), (World::in_mode(Mode::ALL[12], "--only tls13,hybrid"), X25519)]
+    {
+        let mut recording = world.exchange(GET, ok("", b"1")).recording;
+        assert!(world.prove(&world.attest(recording.clone()), &Disclosure::body()).is_ok());
+        let KeyExchange::Tls13(exchange) = &mut recording.statement.exchange else { unreachable!() };
+        exchange.server_point.group = other;
         refused(world.prove(&world.attest(recording), &Disclosure::body()), Kind::Statement, "handshake");
     }
 }

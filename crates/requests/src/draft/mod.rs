@@ -6,7 +6,7 @@ mod slots;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_decisions::Error;
 use blindnotary_proof::Template;
-use blindnotary_tls::Details;
+use blindnotary_tls::{Details, HelloStyle};
 use blindnotary_transport::request::Request;
 use serde::{Serialize, Serializer};
 use serde_json::{Map, Value, json};
@@ -93,6 +93,8 @@ struct Entry<'a> {
     certificate: Option<Value>,
     #[serde(skip_serializing_if = "Option::is_none")]
     tls: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hello: Option<HelloStyle>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     require_tls13: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -173,6 +175,7 @@ fn write(
         repeatable: stage == Stage::Final { repeatable: true },
         certificate: options.server.as_ref().map(|server| pin(server, &host)),
         tls: options.server.as_ref().map(|server| server.mode.to_string()),
+        hello: options.server.as_ref().map(|server| server.hello).filter(|&it| it != HelloStyle::Plain),
         require_tls13: request.is_only_tls13(),
         no_uploads: options.no_uploads || stage == Stage::Check,
         refuses_others: options.refuses_others,

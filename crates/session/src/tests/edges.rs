@@ -34,6 +34,14 @@ fn an_offer_has_one_length_and_one_version() {
 }
 
 #[test]
+fn tls12_has_no_hybrid_group() {
+    let mut offer = Proposal::new(Plan::new(super::modes::HYBRID, 16).unwrap()).offer().to_vec();
+    assert!(Offer::parse(&offer).is_ok());
+    offer[1] = 0;
+    assert!(matches!(Offer::parse(&offer), Err(Error::Malformed("mode"))));
+}
+
+#[test]
 fn each_party_takes_only_so_much_more_than_an_honest_one_sends() {
     let session = Fleet::new().session(0);
     let takes = |is_notary: bool, kilobytes: usize| {
@@ -107,11 +115,12 @@ fn tls13_has_no_tag_before_the_requests() {
         let half = crate::key_share::Half::of_notary(offer.plan.mode().group);
         let set_up = Preparing::new(link, channel, session, &offer, start).await?.finish(link).await?;
         let server_point = Scalar::new(tls13().group, [1; 32]).point();
-        let greeted =
-            set_up.greet(link, half, [2; 32], Greeting::Tls13 { server_point, hello_hash: [3; 32] }).await?;
+        let greeted = set_up
+            .greet(link, half, [2; 32], Greeting::Tls13 { server_point, hello_hash: vec![3; 32] })
+            .await?;
         let Greeted::Tls13(reading) = greeted else { panic!("another version") };
         let unchecked =
-            reading.finish(link, Transcript { handshake_hash: [4; 32], request_len: Some(0) }).await?;
+            reading.finish(link, Transcript { handshake_hash: vec![4; 32], request_len: Some(0) }).await?;
         let record = unchecked.finished.clone();
         unchecked.seal(link, &[]).await.map(|_| record)
     };

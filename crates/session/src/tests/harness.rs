@@ -94,7 +94,8 @@ impl Seen {
                 self.finished_record == Some(finished)
             }
             (_, Some(KeyExchange::Tls13(exchange))) => {
-                let expected = HandshakeSecrets::derive(&self.shared_secret, &exchange.hello_hash);
+                let expected =
+                    HandshakeSecrets::derive(exchange.suite, &self.shared_secret, &exchange.hello_hash);
                 let secrets = self.handshake_secrets.as_ref();
                 secrets.is_some_and(|given| {
                     (&given.client, &given.server) == (&expected.client, &expected.server)
@@ -182,20 +183,22 @@ async fn borrow(
     let server = Scalar::new(group, array());
     let preparing = proposal.prepare(link, session).await?;
     seen.abandoned = (0..case.redials).map(|_| preparing.notary_point().client_values()).collect();
-    let client = preparing.notary_point().client_values();
+    let kem_secret = &[0x4b; 32][..group.kem_secret_len()];
+    let client = preparing.notary_point().client_values().with_kem_secret(kem_secret);
     let exchange = seen.exchange.insert(match suite.version() {
         Version::Tls12 => KeyExchange::Tls12(v12::Exchange {
             suite,
             server_point: server.point(),
             client_random: client.random(),
             server_random: array(),
-            handshake_hash: [array(), array()].concat()[..crate::hmac::hash_of(suite).digest_len()].to_vec(),
+            handshake_hash: [array(), array()].concat()[..suite.hash_len()].to_vec(),
             extended_master: case.extended_master,
         }),
         Version::Tls13 => KeyExchange::Tls13(v13::Exchange {
+            suite,
             server_point: server.point(),
-            hello_hash: array(),
-            handshake_hash: array(),
+            hello_hash: [array(), array()].concat()[..suite.hash_len()].to_vec(),
+            handshake_hash: [array(), array()].concat()[..suite.hash_len()].to_vec(),
         }),
     });
 
@@ -206,7 +209,7 @@ async fn borrow(
     if case.complete_first {
         prepared = prepared.complete(link).await?;
     }
-    seen.shared_secret = server.shared_secret(client.point()).to_vec();
+    seen.shared_secret = [kem_secret, &server.shared_secret(client.point())].concat();
     TRUTH.set(Some((seen.shared_secret.clone(), exchange.clone())));
     let keys = seen.server_keys.insert(exchange.keys(&seen.shared_secret));
     if let [Iv::Tls12(client), Iv::Tls12(server)] = [keys.client_iv, keys.server_iv] {
@@ -221,13 +224,14 @@ async fn borrow(
             checking
         }
         KeyExchange::Tls13(exchange) => {
-            let (secrets, reading) =
-                prepared.handshake_secrets(link, client, &exchange.server_point, exchange.hello_hash).await?;
+            let (secrets, reading) = prepared
+                .handshake_secrets(link, client, &exchange.server_point, &exchange.hello_hash)
+                .await?;
             seen.handshake_secrets = Some(secrets);
             if case.acquits {
                 return reading.acquit(link).await;
             }
-            reading.handshake(link, exchange.handshake_hash, request_len).await?
+            reading.handshake(link, &exchange.handshake_hash, request_len).await?
         }
     };
     let (request, sent) = if case.pauses {

@@ -12,9 +12,13 @@ use sha2::{Digest, Sha256, Sha384};
 use super::cheaters::{HIDDEN_TURN, LINEAR_TEST, SHARE_TURN, failed_check, scheme};
 use super::harness::{Case, run};
 use super::honest::assert_correct;
+use crate::hmac::hash_of;
 
 pub const AES256: Mode = Mode::ALL[3];
 pub const TLS13: Mode = Mode::ALL[5];
+/// TLS 1.3 with AES-256.
+pub const SHA384: Mode = Mode::ALL[10];
+pub const HYBRID: Mode = Mode::ALL[12];
 /// With AES-128, with AES-256, and in TLS 1.3.
 pub const P384: [Mode; 3] = [Mode::ALL[6], Mode::ALL[7], Mode::ALL[8]];
 
@@ -117,6 +121,46 @@ fn a_borrower_that_cheats_in_any_step_of_a_chained_schedule_gets_no_attestation(
 #[test]
 fn a_notary_that_cheats_in_any_step_of_a_chained_schedule_gets_no_request() {
     notary_is_caught(&chained());
+}
+
+#[test]
+fn a_borrower_that_cheats_in_any_step_of_tls13_with_sha384_gets_no_attestation() {
+    borrower_is_caught(&case(SHA384));
+}
+
+#[test]
+fn a_notary_that_cheats_in_any_step_of_tls13_with_sha384_gets_no_request() {
+    notary_is_caught(&case(SHA384));
+}
+
+#[test]
+fn a_borrower_that_cheats_in_any_step_of_a_hybrid_group_gets_no_attestation() {
+    borrower_is_caught(&case(HYBRID));
+}
+
+#[test]
+fn another_secret_of_ml_kem_gives_keys_that_no_server_has() {
+    let lie =
+        Deviation { role: Borrower, kind: Kind::Commitment, turn: SHARE_TURN, change: Change::Flip(8 * 40) };
+    assert_eq!(honest(&case(HYBRID)).values(Borrower, Kind::Commitment)[lie.turn][32..], [0x4b; 32]);
+    let outcome = scheme(&case(HYBRID), &[lie], None);
+    let released = outcome.seen.released.as_ref().unwrap();
+    assert!(!outcome.seen.server_accepts() && !released.statement.is_for(&released.keys));
+}
+
+#[test]
+fn with_sha384_each_party_is_opened_the_same_values_as_with_sha256() {
+    for is_chained in [false, true] {
+        let case = Case { is_chained, ..case(SHA384) };
+        let script = honest(&case);
+        let lens = |role| {
+            Vec::from_iter(script.values(role, Kind::Opening).iter().map(|it| it.len()).filter(|&it| it > 0))
+        };
+        // A state has 64 bytes, and an inner hash 48.
+        let secrets = if is_chained { &[64 + 64, 48, 48, 64, 64][..] } else { &[64, 48, 48, 64, 64, 64] };
+        assert_eq!(lens(Notary).split_last().unwrap().1, [secrets, &[16, case.request_len + 1]].concat());
+        assert_eq!(lens(Borrower), [64, 64, 48, 16 + 16, 16 + 12]);
+    }
 }
 
 #[test]
@@ -252,7 +296,9 @@ fn in_tls13_the_borrower_tells_nothing_unproved_and_each_party_gets_only_its_due
 
 #[test]
 fn no_secret_of_tls13_crosses_the_link() {
-    [case(TLS13), chained()].iter().for_each(assert_no_secret_crosses);
+    [case(TLS13), chained(), case(SHA384), case(HYBRID), Case { mode: SHA384, ..chained() }]
+        .iter()
+        .for_each(assert_no_secret_crosses);
 }
 
 fn assert_no_secret_crosses(case: &Case) {
@@ -263,26 +309,32 @@ fn assert_no_secret_crosses(case: &Case) {
     let holds = |end: &End, secret: &[u8]| {
         end.sent.iter().any(|frame| memchr::memmem::find(frame, &secret[..16]).is_some())
     };
+    let (suite, info) = (exchange.suite, Info(exchange.suite));
     let mut secrets = vec![outcome.seen.shared_secret.to_vec()];
     let mut derive = |key: &[u8], message: &[u8]| {
-        let padded: Vec<u8> = (0..64).map(|i| key.get(i).unwrap_or(&0) ^ 0x36).collect();
-        let result = Hmac::<Sha256>::new_from_slice(key)
-            .unwrap()
-            .chain_update(message)
-            .finalize()
-            .into_bytes()
-            .to_vec();
-        secrets.extend([Sha256::digest([&padded, message].concat()).to_vec(), result.clone()]);
+        fn hashes<D: Digest, M: Mac + KeyInit>(block_len: usize, key: &[u8], message: &[u8]) -> [Vec<u8>; 2] {
+            let padded: Vec<u8> = (0..block_len).map(|i| key.get(i).unwrap_or(&0) ^ 0x36).collect();
+            let result = M::new_from_slice(key).unwrap().chain_update(message).finalize();
+            [D::digest([&padded, message].concat()).to_vec(), result.into_bytes().to_vec()]
+        }
+        let [inner, result] = match hash_of(suite) {
+            Hash::Sha256 => hashes::<Sha256, Hmac<Sha256>>(64, key, message),
+            Hash::Sha384 => hashes::<Sha384, Hmac<Sha384>>(128, key, message),
+        };
+        secrets.extend([inner, result.clone()]);
         result
     };
-    let handshake = derive(&handshake_salt(), &outcome.seen.shared_secret);
-    let [client, _] = Info::handshake_traffic(&exchange.hello_hash).map(|info| derive(&handshake, &info));
-    assert_eq!(client, *HandshakeSecrets::derive(&outcome.seen.shared_secret, &exchange.hello_hash).client);
-    let salt = derive(&handshake, &Info::derived());
-    let master = derive(&salt, &Info::master());
-    for info in Info::application_traffic(&exchange.handshake_hash) {
-        let traffic = derive(&master, &info);
-        derive(&traffic, &Info::key());
+    let handshake = derive(&handshake_salt(suite), &outcome.seen.shared_secret);
+    let [client, _] = info.handshake_traffic(&exchange.hello_hash).map(|label| derive(&handshake, &label));
+    assert_eq!(
+        client,
+        *HandshakeSecrets::derive(suite, &outcome.seen.shared_secret, &exchange.hello_hash).client
+    );
+    let salt = derive(&handshake, &info.derived());
+    let master = derive(&salt, &info.master());
+    for label in info.application_traffic(&exchange.handshake_hash) {
+        let traffic = derive(&master, &label);
+        derive(&traffic, &info.key());
     }
     // The notary opens the inner hashes of the handshake's two secrets, which it can't finish.
     for opened in [secrets.remove(5), secrets.remove(3)] {

@@ -51,7 +51,7 @@ fn a_far_fast_path_gets_the_fewest_trips_and_a_narrow_one_the_fewest_bytes() {
 fn a_plan_tells_its_round_trips_and_its_traffic() {
     let methods = [(Mode::default(), 3, false), (AES256, 9, false), (TLS13, 0, true), (TLS13, 5, true)];
     let all = Mode::ALL.map(|mode| (mode, 0, false)).into_iter().chain(methods);
-    for ((mode, tower_rounds, is_chained), capacity) in all.zip([2048, 8192].repeat(7)) {
+    for ((mode, tower_rounds, is_chained), capacity) in all.zip([2048, 8192].repeat(9)) {
         let case =
             Case { mode, tower_rounds, is_chained, capacity, request_len: capacity, ..Case::default() };
         let outcome = run(&case);

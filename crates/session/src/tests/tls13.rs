@@ -51,7 +51,7 @@ fn a_borrower_cannot_give_both_directions_one_key() {
 /// A server that reuses its point has the same master secret on a second connection.
 #[test]
 fn a_borrower_cannot_have_the_server_key_of_another_handshake_attested() {
-    let [_, other] = Info::application_traffic(&[9; 32]);
+    let [_, other] = Info(TLS13.suite).application_traffic(&[9; 32]);
     let outcome = with_addends(SERVER_HASH, Hash::Sha256.public_addends(&other).concat());
     assert_eq!(failed_check(&outcome.notary), Some("own hashing"));
     assert!(outcome.seen.request_record.is_none());

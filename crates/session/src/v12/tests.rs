@@ -35,7 +35,8 @@ fn cases(group: Group) -> Vec<(Vec<u8>, Vec<u8>)> {
         "{:0>96}",
         match group {
             Group::P256 => "ffffffff00000001000000000000000000000000ffffffffffffffffffffffff",
-            Group::X25519 => "7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed",
+            Group::X25519 | Group::X25519MlKem768 =>
+                "7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed",
             Group::P384 =>
                 "fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffeffffffff0000000000000000ffffffff",
         }
@@ -60,7 +61,10 @@ fn cases(group: Group) -> Vec<(Vec<u8>, Vec<u8>)> {
 
 #[test]
 fn the_circuits_key_each_hmac_with_the_whole_secret() {
-    for (hash, group) in HASHES.into_iter().flat_map(|hash| Group::ALL.map(|group| (hash, group))) {
+    for (hash, group) in HASHES
+        .into_iter()
+        .flat_map(|hash| [Group::P256, Group::X25519, Group::P384].map(|group| (hash, group)))
+    {
         for (shares, secret) in cases(group) {
             let states = pre_master(hash, group).compute(&shares);
             let first_block = reference(hash, &secret);

@@ -12,22 +12,20 @@ mod tests;
 
 use std::iter::repeat_n;
 
-use blindnotary_engine::circuit::Circuit;
+use blindnotary_engine::circuit::{Circuit, Hash};
 use blindnotary_engine::{Demand, Engine, Garbled, Owned, Role, Wires};
 use blindnotary_mpc::{Error, Link};
 use blindnotary_tls::v13::{HandshakeSecrets, Info};
-use blindnotary_tls::{Group, Iv, Version};
+use blindnotary_tls::{Iv, Mode, Suite, Version};
 use zeroize::Zeroizing;
 
-use self::circuits::{CLIENT_KEY, CLIENT_TRAFFIC_AND_KEY, HASH, LEN, NEXT_SECRET, SERVER_KEY};
-use crate::hmac;
+use crate::hmac::{self, hash_of};
 use crate::plan::Plan;
 use crate::records::Derived;
 
-const KEY_LEN: usize = 16;
-
 /// The garbled circuits, made ahead of the handshake.
 pub(crate) struct Schedule {
+    suite: Suite,
     is_chained: bool,
     /// Those that have yet to be evaluated.
     garbled: std::vec::IntoIter<Garbled>,
@@ -42,37 +40,39 @@ pub(crate) struct Salted {
 
 /// HMAC's states under one secret.
 struct States {
+    hash: Hash,
     inner: Owned,
     outer: Wires,
 }
 
-pub(crate) fn circuits(group: Group, is_chained: bool) -> Vec<&'static Circuit> {
-    let first = circuits::handshake_secret(group, is_chained);
+pub(crate) fn circuits(mode: Mode, is_chained: bool) -> Vec<&'static Circuit> {
+    let (first, next) = (circuits::handshake_secret(mode, is_chained), circuits::next_secret(mode.suite));
     if is_chained {
-        vec![first, &NEXT_SECRET, &CLIENT_TRAFFIC_AND_KEY]
+        vec![first, next, circuits::client_traffic_and_key(mode.suite)]
     } else {
-        vec![first, &NEXT_SECRET, &NEXT_SECRET, &NEXT_SECRET, &CLIENT_KEY]
+        vec![first, next, next, next, circuits::client_key(mode.suite)]
     }
 }
 
 impl Schedule {
     pub fn demand(plan: Plan) -> Demand {
+        let (suite, hash) = (plan.mode().suite, hash_of(plan.mode().suite));
         let proofs = |role, circuit, count| repeat_n(Demand::local_by(role, circuit), count).sum::<Demand>();
         // Each message fits one block. Those that a garbled circuit finishes also need their addends.
         let hidden =
-            |role, count| proofs(role, HASH.rounds(), count) + proofs(role, HASH.digest_addends(), count);
+            |role, count| proofs(role, hash.rounds(), count) + proofs(role, hash.digest_addends(), count);
         let unchained = usize::from(!plan.is_chained());
-        circuits(plan.mode().group, plan.is_chained()).into_iter().map(Demand::garbled).sum::<Demand>()
-            + proofs(Role::Notary, HASH.rounds(), 2)
+        circuits(plan.mode(), plan.is_chained()).into_iter().map(Demand::garbled).sum::<Demand>()
+            + proofs(Role::Notary, hash.rounds(), 2)
             + hidden(Role::Notary, unchained)
-            + proofs(Role::Borrower, HASH.rounds(), 2)
+            + proofs(Role::Borrower, hash.rounds(), 2)
             + hidden(Role::Borrower, 2 + unchained)
-            + Demand::deferred(&SERVER_KEY)
+            + Demand::deferred(circuits::server_key(suite))
     }
 
     /// From the plan's [`circuits`], garbled.
     pub fn new(plan: Plan, garbled: Vec<Garbled>) -> Self {
-        Self { is_chained: plan.is_chained(), garbled: garbled.into_iter() }
+        Self { suite: plan.mode().suite, is_chained: plan.is_chained(), garbled: garbled.into_iter() }
     }
 
     /// Runs from the shares of the shared secret to the handshake's traffic secrets. The notary's are zeros.
@@ -81,24 +81,27 @@ impl Schedule {
         engine: &mut Engine,
         link: &mut impl Link,
         shares: Wires,
-        hello_hash: &[u8; 32],
+        hello_hash: &[u8],
     ) -> Result<(HandshakeSecrets, Salted), Error> {
+        let (hash, info) = (hash_of(self.suite), Info(self.suite));
+        let len = hash.state_len();
         // The borrower gets the handshake secret's outer state, and the salt's inner one.
-        let for_borrower = if self.is_chained { LEN..3 * LEN } else { LEN..2 * LEN };
+        let for_borrower = if self.is_chained { len..3 * len } else { len..2 * len };
         let (outputs, opened) = engine.evaluate(link, self.next_circuit(), shares, for_borrower).await?;
-        let inner = engine.open(link, Role::Notary, outputs.slice(0..LEN)).await?;
-        let secret = States { inner, outer: outputs.slice(LEN..2 * LEN) };
+        let inner = engine.open(link, Role::Notary, outputs.slice(0..len)).await?;
+        let secret = States { hash, inner, outer: outputs.slice(len..2 * len) };
         let inputs = if self.is_chained {
-            let salt = States { inner: opened.slice(LEN..2 * LEN), outer: outputs.slice(3 * LEN..4 * LEN) };
-            salt.hide(engine, link, &Info::master()).await?
+            let salt =
+                States { hash, inner: opened.slice(len..2 * len), outer: outputs.slice(3 * len..4 * len) };
+            salt.hide(engine, link, &info.master()).await?
         } else {
-            secret.hide(engine, link, &Info::derived()).await?
+            secret.hide(engine, link, &info.derived()).await?
         };
 
-        let states = [&secret.inner, &opened.slice(0..LEN)];
-        let [client, server] = Info::handshake_traffic(hello_hash);
-        let client = split_mac(engine, link, states, &client).await?;
-        let server = split_mac(engine, link, states, &server).await?;
+        let states = [&secret.inner, &opened.slice(0..len)];
+        let [client, server] = info.handshake_traffic(hello_hash);
+        let client = split_mac(engine, link, hash, states, &client).await?;
+        let server = split_mac(engine, link, hash, states, &server).await?;
         let (states, _) = self.next_states(engine, link, inputs).await?;
         Ok((HandshakeSecrets { client, server }, Salted { states, schedule: self }))
     }
@@ -115,8 +118,12 @@ impl Schedule {
         link: &mut impl Link,
         inputs: Wires,
     ) -> Result<(States, Wires), Error> {
-        let (outputs, inner) = engine.evaluate(link, self.next_circuit(), inputs, 0..LEN).await?;
-        Ok((States { inner, outer: outputs.slice(LEN..2 * LEN) }, outputs.slice(2 * LEN..outputs.len())))
+        let (hash, len) = (hash_of(self.suite), hash_of(self.suite).state_len());
+        let (outputs, inner) = engine.evaluate(link, self.next_circuit(), inputs, 0..len).await?;
+        Ok((
+            States { hash, inner, outer: outputs.slice(len..2 * len) },
+            outputs.slice(2 * len..outputs.len()),
+        ))
     }
 }
 
@@ -127,36 +134,37 @@ impl Salted {
         self,
         engine: &mut Engine,
         link: &mut impl Link,
-        handshake_hash: &[u8; 32],
+        handshake_hash: &[u8],
         fingerprint_block: [u8; 16],
     ) -> Result<Derived, Error> {
         let Self { states: mut master, mut schedule } = self;
+        let (suite, hash, info) = (schedule.suite, master.hash, Info(schedule.suite));
         if !schedule.is_chained {
-            let inputs = master.hide(engine, link, &Info::master()).await?;
+            let inputs = master.hide(engine, link, &info.master()).await?;
             (master, _) = schedule.next_states(engine, link, inputs).await?;
         }
-        let [client, server] = Info::application_traffic(handshake_hash);
+        let [client, server] = info.application_traffic(handshake_hash);
         let inputs = master.hide(engine, link, &client).await?;
-        let inner_hash = hmac::prove(engine, link, HASH, &master.inner, &server).await?;
+        let inner_hash = hmac::prove(engine, link, hash, &master.inner, &server).await?;
         // The server's key takes many committed bits, which the borrower makes while it waits for labels.
         engine.party.channel.flush(link).await?;
         let deferred =
             Wires::concat(&[&master.outer, inner_hash.wires(), &engine.public(&fingerprint_block)]);
-        engine.defer(link, &SERVER_KEY, deferred).await?;
+        engine.defer(link, circuits::server_key(suite), deferred).await?;
         engine.look_ahead(link).await?;
         let (traffic, mut client_key) = schedule.next_states(engine, link, inputs).await?;
 
         let outer = engine.open(link, Role::Notary, traffic.outer.clone()).await?;
-        let iv = split_mac(engine, link, [&traffic.inner, &outer], &Info::iv()).await?;
+        let iv = split_mac(engine, link, hash, [&traffic.inner, &outer], &info.iv()).await?;
         if !schedule.is_chained {
-            let inputs = traffic.hide(engine, link, &Info::key()).await?;
+            let inputs = traffic.hide(engine, link, &info.key()).await?;
             (client_key, _) = engine.evaluate(link, schedule.next_circuit(), inputs, 0..0).await?;
         }
         // The cipher takes two keys, and encrypts nothing under the second.
-        let write_keys = Wires::concat(&[&client_key, &engine.public(&[0; KEY_LEN])]);
+        let write_keys = Wires::concat(&[&client_key, &engine.public(&vec![0; suite.key_len()])]);
         Ok(Derived {
             write_keys,
-            client_iv: Iv::new(Version::Tls13, &*iv),
+            client_iv: Iv::new(Version::Tls13, &iv),
             server_iv: None,
             finished: Vec::new(),
         })
@@ -166,8 +174,8 @@ impl Salted {
 impl States {
     /// Proves a message's inner hash, and opens none of it. Returns the inputs of a circuit that finishes it.
     async fn hide(&self, engine: &mut Engine, link: &mut impl Link, message: &[u8]) -> Result<Wires, Error> {
-        let digest = hmac::prove(engine, link, HASH, &self.inner, message).await?;
-        let addends = engine.local(link, HASH.digest_addends(), &digest, &[]).await?;
+        let digest = hmac::prove(engine, link, self.hash, &self.inner, message).await?;
+        let addends = engine.local(link, self.hash.digest_addends(), &digest, &[]).await?;
         Ok(Wires::concat(&[&self.outer, addends.wires()]))
     }
 }
@@ -177,10 +185,11 @@ impl States {
 async fn split_mac(
     engine: &mut Engine,
     link: &mut impl Link,
+    hash: Hash,
     [inner, outer]: [&Owned; 2],
     message: &[u8],
-) -> Result<Zeroizing<[u8; LEN]>, Error> {
-    let digest = hmac::prove(engine, link, HASH, inner, message).await?;
+) -> Result<Zeroizing<Vec<u8>>, Error> {
+    let digest = hmac::prove(engine, link, hash, inner, message).await?;
     let digest = Zeroizing::new(engine.publish(link, digest).await?);
-    Ok(Zeroizing::new(hmac::resume(engine.party.role(), HASH, outer, &digest).as_chunks().0[0]))
+    Ok(hmac::resume(engine.party.role(), hash, outer, &digest))
 }

@@ -232,6 +232,8 @@ fn check_requests(template: &Template, mistakes: &mut Mistakes) {
     mistakes.unless(template.version < 3 || !template.link_by_login, "link_by_login", problem);
     let names_mode = template.requests.iter().any(|request| request.tls.is_some());
     mistakes.unless(template.version >= 4 || !names_mode, "requests", "tls needs a template of version 4");
+    let names_hello = template.requests.iter().any(|request| request.hello.is_some());
+    mistakes.unless(template.version >= 4 || !names_hello, "requests", "hello needs a template of version 4");
     let pages = template.all_requests().count() * template.fetches();
     let problem =
         format_args!("they may fetch {pages} pages through all notaries, and the limit is {MAX_FETCHED}");

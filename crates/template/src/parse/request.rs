@@ -44,7 +44,7 @@ const KEYS: &[&str] = &[
 /// The keys with which versions 1 and 2 say what the page holds.
 const SELECTING_KEYS: &[&str] = &["fields", "neighbours"];
 /// The keys that only version 3 has.
-const KEYS_SINCE_3: &[&str] = &["own_keys", "tls"];
+const KEYS_SINCE_3: &[&str] = &["own_keys", "tls", "hello"];
 /// Headers that the prover writes itself, or can't send.
 const RESERVED: &[&str] = &["host", "content-length", "connection", "accept-encoding", "transfer-encoding"];
 
@@ -128,6 +128,7 @@ pub(super) fn read(
         allow_no_alpn,
         require_tls13,
         tls,
+        hello: object.parsed("hello", mistakes),
         fields,
         neighbours: readers.map(|it| (it.neighbours)(&object, mistakes)).unwrap_or_default(),
         origin: 0,

@@ -26,7 +26,7 @@ impl Hello {
     /// Starts a handshake, and returns the bytes to send. `random` must be fresh and unpredictable.
     pub fn new(name: &ServerName, terms: Terms, random: [u8; 32]) -> (Self, Vec<u8>) {
         let transcript = Offer::new(terms, None).encode(name, &random);
-        let wire = record::plain(ContentType::Handshake, &transcript);
+        let wire = terms.first_record(&transcript);
         let stream = Stream::default();
         (Self { name: name.clone(), terms, transcript, stream, answered: false, complete: false }, wire)
     }
@@ -38,6 +38,7 @@ impl Hello {
             match self.stream.next()? {
                 None => break,
                 Some(Event::Message(message)) => {
+                    self.terms.check_choice(&message)?;
                     self.answered = true;
                     self.complete = message[0] == kind::SERVER_HELLO_DONE;
                     self.transcript.extend(message);

@@ -3,6 +3,7 @@
 use rustls_pki_types::CertificateDer;
 
 use super::keys::Exchange;
+use crate::browser::HelloStyle;
 use crate::codec::{Reader, kind, message, vector};
 use crate::details::Details;
 use crate::error::Error;
@@ -34,7 +35,10 @@ impl Flight {
             ClientHello::check(messages.message(kind::CLIENT_HELLO, "ClientHello")?, Version::Tls12, name)?;
         let server = ServerHello::parse(messages.message(kind::SERVER_HELLO, "ServerHello")?)?;
         let chosen = server.check(Version::Tls12)?;
-        client.check_answers(&server.extensions)?;
+        client.check_answers(Version::Tls12, &server.extensions)?;
+        if client.extensions.has(extension::SUPPORTED_VERSIONS) && server.has_tls13() {
+            return Err(Error::Violation("the server has TLS 1.3, but did not see it offered"));
+        }
 
         let chain = certificates(messages.message(kind::CERTIFICATE, "Certificate")?)?;
         let staple = messages.optional(kind::CERTIFICATE_STATUS, "CertificateStatus")?;
@@ -54,7 +58,7 @@ impl Flight {
         }
         messages.message(kind::SERVER_HELLO_DONE, "ServerHelloDone")?.end()?;
 
-        let server_point = Point::parse(chosen_group(signed.group)?, signed.point)?;
+        let server_point = Point::parse(chosen_group(signed.group, Version::Tls12)?, signed.point)?;
         let scheme = Scheme::find(signed.scheme, chosen.signer)?;
         let covered = [&client.random, &server.random, signed.parameters].concat();
         let leaf = roots.check(&chain, name, time_ms)?;
@@ -67,6 +71,7 @@ impl Flight {
         };
         let details = Details {
             mode: crate::Mode { suite: chosen.suite, group: server_point.group },
+            hello: HelloStyle::Plain,
             version: Version::Tls12.name(),
             suite: chosen.name,
             group: server_point.group.name(),

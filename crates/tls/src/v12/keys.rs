@@ -78,7 +78,7 @@ impl Exchange {
     fn prf(&self, secret: &[u8], seed: &[u8], len: usize) -> Zeroizing<Vec<u8>> {
         match self.suite {
             Suite::Tls12Aes128 | Suite::Tls13Aes128 => p_hash::<Hmac<Sha256>>(secret, seed, len),
-            Suite::Tls12Aes256 => p_hash::<Hmac<Sha384>>(secret, seed, len),
+            Suite::Tls12Aes256 | Suite::Tls13Aes256 => p_hash::<Hmac<Sha384>>(secret, seed, len),
         }
     }
 }

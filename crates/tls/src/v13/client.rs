@@ -1,6 +1,7 @@
 //! The client's handshake. It needs the handshake's traffic secrets, and nothing that they come from.
 
 use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
 
 use super::flight::{Flight, Hellos, is_retry, transcript_hash};
 use super::keys::{self, Exchange, HandshakeSecrets};
@@ -8,6 +9,7 @@ use crate::codec::{Reader, kind, message};
 use crate::details::Details;
 use crate::error::{Alert, Error, Lack};
 use crate::hello::{Offer, Terms};
+use crate::mode::Suite;
 use crate::pki::{Roots, ServerName};
 use crate::point::Point;
 use crate::record::{self, CHANGE_CIPHER_SPEC, ContentType};
@@ -16,6 +18,7 @@ use crate::stream::{Event, Stream};
 /// What every state has.
 struct Progress {
     name: ServerName,
+    suite: Suite,
     transcript: Vec<u8>,
     stream: Stream,
     /// Whether the client has answered a HelloRetryRequest.
@@ -54,8 +57,14 @@ impl Hello {
     pub fn new(name: &ServerName, terms: Terms, random: [u8; 32], share: Point) -> (Self, Vec<u8>) {
         let offer = Offer::new(terms, Some(share));
         let transcript = offer.encode(name, &random);
-        let wire = record::plain(ContentType::Handshake, &transcript);
-        let progress = Progress { name: name.clone(), transcript, stream: Stream::default(), retried: false };
+        let wire = terms.first_record(&transcript);
+        let progress = Progress {
+            name: name.clone(),
+            suite: terms.mode.suite,
+            transcript,
+            stream: Stream::default(),
+            retried: false,
+        };
         (Self { progress, terms, offer, random, complete: false }, wire)
     }
 
@@ -69,6 +78,7 @@ impl Hello {
                 error => error,
             });
             let Some(message) = next? else { break };
+            self.terms.check_choice(&message)?;
             self.complete = self.progress.retried || !is_retry(&message);
             if !self.complete {
                 self.retry(answer)?;
@@ -95,13 +105,22 @@ impl Hello {
 
     /// Checks the hellos.
     pub fn check(self) -> Result<Greeted, Error> {
-        let Progress { name, transcript, .. } = &self.progress;
-        let server_point =
-            Hellos::check_all(&mut Reader::new(transcript, "handshake"), name)?.server_point()?;
-        if server_point.group != self.terms.mode.group {
-            return Err(Error::Violation("the server's key share is in a group that was not offered"));
+        let Progress { name, suite, transcript, .. } = &self.progress;
+        let hellos = Hellos::check_all(&mut Reader::new(transcript, "handshake"), name)?;
+        if hellos.suite.suite != *suite {
+            return Err(Error::Violation("the server chose a suite that was not offered"));
         }
-        Ok(Greeted { server_point, hello_hash: transcript_hash(transcript), progress: self.progress })
+        let (server_point, ciphertext) = hellos.server_share()?;
+        let kem_secret = match (&self.offer.browser, server_point.group == self.terms.mode.group) {
+            (None, false) => {
+                return Err(Error::Violation("the server's key share is in a group that was not offered"));
+            }
+            (Some(_), false) => return Err(Error::OtherGroup),
+            (None, true) => Zeroizing::default(),
+            (Some(browser), true) => browser.kem_secret(ciphertext),
+        };
+        let hello_hash = transcript_hash(*suite, transcript);
+        Ok(Greeted { server_point, kem_secret, hello_hash, progress: self.progress })
     }
 }
 
@@ -109,15 +128,17 @@ impl Hello {
 pub struct Greeted {
     /// The server's key share.
     pub server_point: Point,
+    /// In a hybrid group, the first part of the shared secret. Otherwise it is empty.
+    pub kem_secret: Zeroizing<Vec<u8>>,
     /// The transcript's hash so far.
-    pub hello_hash: [u8; 32],
+    pub hello_hash: Vec<u8>,
     progress: Progress,
 }
 
 impl Greeted {
-    /// Takes the secrets that those two give.
+    /// Takes the secrets that those give.
     pub fn unlock(mut self, secrets: HandshakeSecrets) -> Result<Encrypted, Error> {
-        self.progress.stream.change_key(Some(keys::cipher(&secrets.server)))?;
+        self.progress.stream.change_key(Some(keys::cipher(self.progress.suite, &secrets.server)))?;
         Ok(Encrypted { progress: self.progress, secrets, finished: None })
     }
 }
@@ -146,11 +167,11 @@ impl Encrypted {
     /// Checks the complete flight, with the chain as of `time_ms` (milliseconds since 1970). Returns the
     /// client's last flight.
     pub fn verify(self, roots: &Roots, time_ms: u64) -> Result<(Verified, Vec<u8>), Error> {
-        let Progress { name, transcript, mut stream, .. } = self.progress;
+        let Progress { name, suite, transcript, mut stream, .. } = self.progress;
         let Flight { exchange, details, .. } = Flight::check(&transcript, &name, roots, time_ms)?;
         let finished = self.finished.unwrap_or_default();
-        let hash = transcript_hash(&transcript[..transcript.len() - finished.len()]);
-        if !bool::from(finished.ct_eq(&keys::finished(&self.secrets.server, &hash))) {
+        let hash = transcript_hash(suite, &transcript[..transcript.len() - finished.len()]);
+        if !bool::from(finished.ct_eq(&keys::finished(suite, &self.secrets.server, &hash))) {
             return Err(Error::BadFinished);
         }
         stream.change_key(None)?;
@@ -158,11 +179,11 @@ impl Encrypted {
         // An empty context, and an empty list.
         let mut flight =
             if details.asks_for_certificate { message(kind::CERTIFICATE, &[0; 4]) } else { Vec::new() };
-        let hash = transcript_hash(&[&transcript[..], &flight].concat());
-        flight.extend(keys::finished(&self.secrets.client, &hash));
+        let hash = transcript_hash(suite, &[&transcript[..], &flight].concat());
+        flight.extend(keys::finished(suite, &self.secrets.client, &hash));
         // It might go before a second hello instead, but a stateless OpenSSL refuses it there.
         let mut wire = CHANGE_CIPHER_SPEC.to_vec();
-        wire.extend(keys::cipher(&self.secrets.client).seal(ContentType::Handshake, 0, &flight));
+        wire.extend(keys::cipher(suite, &self.secrets.client).seal(ContentType::Handshake, 0, &flight));
         Ok((Verified { exchange, transcript, details, early: stream.unread().to_vec() }, wire))
     }
 }

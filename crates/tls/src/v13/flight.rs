@@ -4,11 +4,12 @@ use rustls_pki_types::CertificateDer;
 use sha2::{Digest, Sha256};
 
 use super::keys::Exchange;
+use crate::browser::{HelloStyle, KEM_CIPHERTEXT_LEN};
 use crate::codec::{Reader, kind, message};
 use crate::details::Details;
 use crate::error::Error;
 use crate::hello::{ClientHello, Extensions, ServerHello, chosen_group, extension};
-use crate::mode::{CipherSuite, Version};
+use crate::mode::{CipherSuite, Group, Suite, Version};
 use crate::pki::{Peer, Roots, Scheme, ServerName};
 use crate::point::Point;
 
@@ -22,24 +23,20 @@ pub(super) fn is_retry(message: &[u8]) -> bool {
 
 /// The hash of whole messages, from the first ClientHello on. After a HelloRetryRequest, that hello's own
 /// hash stands in its place (RFC 8446 section 4.4.1).
-pub(super) fn transcript_hash(transcript: &[u8]) -> [u8; 32] {
+pub(super) fn transcript_hash(suite: Suite, transcript: &[u8]) -> Vec<u8> {
     let mut rest = Reader::new(transcript, "handshake");
     if rest.message(kind::CLIENT_HELLO, "ClientHello").is_err() || !is_retry(rest.rest()) {
-        return Sha256::digest(transcript).into();
+        return suite.hash(transcript);
     }
-    let first = Sha256::digest(rest.read_of(transcript));
-    Sha256::new()
-        .chain_update(message(kind::MESSAGE_HASH, &first))
-        .chain_update(rest.rest())
-        .finalize()
-        .into()
+    let first = message(kind::MESSAGE_HASH, &suite.hash(rest.read_of(transcript)));
+    suite.hash(&[&first, rest.rest()].concat())
 }
 
 /// A ClientHello, and the ServerHello or HelloRetryRequest that answers it.
 pub(super) struct Hellos<'a> {
     client: ClientHello<'a>,
     server: ServerHello<'a>,
-    suite: &'static CipherSuite,
+    pub suite: &'static CipherSuite,
     is_retry: bool,
 }
 
@@ -65,6 +62,7 @@ impl<'a> Hellos<'a> {
         let cookie = first.cookie()?;
         let second = Self::check(messages, name)?;
         let repeats = second.client.random == first.client.random
+            && second.suite.code == first.suite.code
             && second.client.extensions.get(extension::COOKIE) == Some(cookie);
         if second.is_retry || !repeats {
             return Err(Error::Violation("the second hellos do not follow from the HelloRetryRequest"));
@@ -84,9 +82,13 @@ impl<'a> Hellos<'a> {
         Ok(cookie)
     }
 
-    pub fn server_point(&self) -> Result<Point, Error> {
+    /// The server's point, and the ciphertext of ML-KEM that precedes it in a hybrid share.
+    pub fn server_share(&self) -> Result<(Point, &'a [u8]), Error> {
         let mut share = Reader::new(self.only_extension(extension::KEY_SHARE)?, "key_share");
-        Point::parse(chosen_group(share.u16()?)?, share.last_vector(2)?.rest())
+        let group = chosen_group(share.u16()?, Version::Tls13)?;
+        let mut share = share.last_vector(2)?;
+        let ciphertext = share.take(if group == Group::X25519MlKem768 { KEM_CIPHERTEXT_LEN } else { 0 })?;
+        Ok((Point::parse(group, share.rest())?, ciphertext))
     }
 
     /// The server's one extension besides its version. So there is no pre-shared key.
@@ -109,24 +111,25 @@ impl Flight {
     pub fn check(transcript: &[u8], name: &ServerName, roots: &Roots, time_ms: u64) -> Result<Self, Error> {
         let mut messages = Reader::new(transcript, "handshake");
         let hellos = Hellos::check_all(&mut messages, name)?;
-        let server_point = hellos.server_point()?;
-        let hello_hash = transcript_hash(messages.read_of(transcript));
+        let (server_point, _) = hellos.server_share()?;
+        let suite = hellos.suite.suite;
+        let hello_hash = transcript_hash(suite, messages.read_of(transcript));
 
         let answers =
             Extensions::parse(messages.message(kind::ENCRYPTED_EXTENSIONS, "EncryptedExtensions")?)?;
-        hellos.client.check_answers(&answers)?;
+        hellos.client.check_answers(Version::Tls13, &answers)?;
         let request = messages.optional(kind::CERTIFICATE_REQUEST, "CertificateRequest")?;
         if let Some(mut request) = request {
             request.vector(1)?.end()?;
             request.last_vector(2)?;
         }
         let (chain, ocsp_staple) = certificates(messages.message(kind::CERTIFICATE, "Certificate")?)?;
-        let signed_hash = transcript_hash(messages.read_of(transcript));
+        let signed_hash = transcript_hash(suite, messages.read_of(transcript));
         let mut verify = messages.message(kind::CERTIFICATE_VERIFY, "CertificateVerify")?;
         let scheme = Scheme::find(verify.u16()?, hellos.suite.signer)?;
         let signature = verify.last_vector(2)?.rest();
         let mut finished = messages.message(kind::FINISHED, "Finished from the server")?;
-        finished.take(32)?;
+        finished.take(suite.hash_len())?;
         finished.end()?;
         messages.end()?;
 
@@ -136,7 +139,8 @@ impl Flight {
         // The borrower alone writes the client's second flight, and no key depends on it.
         let peer = Peer { may_know_client: request.is_some(), ..leaf.peer(Version::Tls13, &answers) };
         let details = Details {
-            mode: crate::Mode { suite: hellos.suite.suite, group: server_point.group },
+            mode: crate::Mode { suite, group: server_point.group },
+            hello: HelloStyle::Plain,
             version: Version::Tls13.name(),
             suite: hellos.suite.name,
             group: server_point.group.name(),
@@ -150,7 +154,12 @@ impl Flight {
             asks_for_certificate: request.is_some(),
         };
         Ok(Self {
-            exchange: Exchange { server_point, hello_hash, handshake_hash: transcript_hash(transcript) },
+            exchange: Exchange {
+                suite,
+                server_point,
+                hello_hash,
+                handshake_hash: transcript_hash(suite, transcript),
+            },
             client_random: hellos.client.random,
             peer,
             details,

@@ -46,9 +46,9 @@ impl Target<'_> {
         surveys: &Surveys,
         time_ms: u64,
     ) -> Result<Direct<'p, P>, Error> {
-        let mut terms = match self.only_tls13 || surveys.has_heard_from(*self) {
-            true => surveys.terms(platform, *self).await?,
-            false => Terms::default(),
+        let mut terms = match surveys.may_guess(*self) {
+            true => Terms::default(),
+            false => surveys.terms(platform, *self).await?,
         };
         let mut said = self.shake_hands(platform, terms, time_ms).await?;
         // The refusal may point to other terms, which spares the wait for the survey's second round.

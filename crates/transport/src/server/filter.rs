@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindnotary_decisions::{Error, Kind, Party};
 use blindnotary_proof::Pipeline;
-use blindnotary_tls::Plaintext;
+use blindnotary_tls::{HelloStyle, Plaintext};
 
 use super::{Target, survey::Surveys};
 use crate::{
@@ -70,6 +70,33 @@ impl Target<'_> {
                 Box::pin(self.reception(platform, surveys, "/", request)).await,
                 Reception::Refused(_)
             );
+    }
+
+    /// For a server that refused `request` behind a plain hello: the keys that a template needs, if it is let in behind a
+    /// browser's. The request is sent again only if there is a `repeatable_method`, and otherwise the home page is asked for.
+    pub async fn blame_hello<P: Platform>(
+        &self,
+        platform: &P,
+        request: &[u8],
+        repeatable_method: Option<&str>,
+    ) -> Option<Error> {
+        let target = Target { hello: HelloStyle::Browser, named_mode: None, ..*self };
+        let surveys = Surveys::default();
+        let terms = surveys.terms(platform, target).await.ok()?;
+        let is_let_in = match repeatable_method {
+            Some(method) => {
+                let response = target.exchange(platform, &surveys, method, request).await?;
+                ResponseSummary::of(&response, method)?.status != 403
+            }
+            None => matches!(target.reception(platform, &surveys, "/", request).await, Reception::Answered),
+        };
+        let message = format!(
+            "the server refuses a plain TLS hello, but lets a browser's in. In the template's requests to it, set \
+             \"hello\": \"{}\" and \"tls\": \"{}\"",
+            terms.style.name(),
+            terms.mode
+        );
+        is_let_in.then(|| Error::new(Kind::ClientRefused, Party::Server, message))
     }
 
     /// Asks for `path` with the User-Agent of `request`, and nothing else of it.

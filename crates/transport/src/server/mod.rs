@@ -40,6 +40,8 @@ pub struct Target<'a> {
     pub only_tls13: bool,
     /// The mode that a template names for it. That stands in for a survey until the server refuses it.
     pub named_mode: Option<tls::Mode>,
+    /// The hello that a template names for it. Unless that is plain, it gets only hellos like a browser's.
+    pub hello: tls::HelloStyle,
 }
 
 /// An open connection to a server.
@@ -82,6 +84,11 @@ pub struct ClientHello {
 }
 
 impl Target<'_> {
+    /// Whether it gets hellos like a browser's.
+    pub fn wants_browser(&self) -> bool {
+        self.hello != tls::HelloStyle::Plain
+    }
+
     /// What judges its chain.
     fn chain_roots(&self) -> Roots {
         self.roots.with_intermediates(self.intermediates)

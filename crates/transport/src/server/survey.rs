@@ -24,11 +24,11 @@ const MAX_RELAYS_LOST: usize = 3;
 /// How many servers a client remembers.
 const MAX_KNOWN: usize = 1024;
 
-/// A server's name and port, and whether only TLS 1.3 will do.
-type Key = (String, u16, bool);
+/// A server's name and port, whether only TLS 1.3 will do, and whether only a browser's hello will.
+type Key = (String, u16, bool, bool);
 
 fn key(target: Target<'_>) -> Key {
-    (target.name.to_string(), target.port, target.only_tls13)
+    (target.name.to_string(), target.port, target.only_tls13, target.wants_browser())
 }
 
 /// What a client has learned about servers.
@@ -41,6 +41,8 @@ pub struct Notes {
     finding: Watched<Option<Finding>>,
     /// How long it took to answer a survey's first hello.
     pub round_trip: Mutex<Option<Duration>>,
+    /// Set once it has answered a template's trial with another status than 403.
+    pub has_let_in: std::sync::OnceLock<()>,
     /// Held during a survey, so that others wait for its result and start none of their own.
     surveying: lock::Mutex<()>,
     /// Held during a rehearsal, for the same reason.
@@ -73,7 +75,7 @@ impl Surveys {
         if let Some(mode) =
             target.named_mode.filter(|it| !target.only_tls13 || it.suite.version() == Version::Tls13)
         {
-            notes.finding.lock().get_or_insert(Finding::Takes(mode.into()));
+            notes.finding.lock().get_or_insert(Finding::Takes(Terms::new(mode, target.hello)));
         }
         notes
     }
@@ -91,10 +93,10 @@ impl Surveys {
     /// Returns once a session of this mode would be a bad guess: the server has refused the cheapest, or takes another.
     pub async fn rules_out(&self, target: Target<'_>, mode: Mode) {
         let notes = self.notes(target);
-        // In TLS 1.3 a server may take several groups, and the session's own hello finds out.
+        // In TLS 1.3 a server may take several groups, and the session's own hello finds out, if it offers only one.
         let fits = |terms: &Terms| match mode.suite.version() {
-            Version::Tls12 => terms.mode == mode,
-            Version::Tls13 => terms.mode.suite == mode.suite,
+            Version::Tls13 if !target.wants_browser() => terms.mode.suite == mode.suite,
+            _ => terms.mode == mode,
         };
         let is_against = |finding: &Finding| !matches!(finding, Finding::Takes(terms) | Finding::Suggests(terms) if fits(terms));
         notes.finding.until(|finding| finding.filter(is_against)).await;
@@ -113,7 +115,7 @@ impl Surveys {
     pub fn for_mode(&self, target: Target<'_>, mode: Mode) -> Terms {
         match self.finding(target) {
             Some(Finding::Takes(terms) | Finding::Suggests(terms)) if terms.mode == mode => terms,
-            _ => mode.into(),
+            _ => Terms::new(mode, target.hello),
         }
     }
 
@@ -130,9 +132,9 @@ impl Surveys {
         }
     }
 
-    /// Whether the server has answered at all, so that there is no point in guessing.
-    pub fn has_heard_from(&self, target: Target<'_>) -> bool {
-        self.finding(target).is_some()
+    /// Whether the cheapest terms are worth trying: nothing rules them out, and the server has yet to answer.
+    pub fn may_guess(&self, target: Target<'_>) -> bool {
+        !target.only_tls13 && !target.wants_browser() && self.finding(target).is_none()
     }
 
     /// Makes a connection while the client has no survey, rehearsal or handshake for tickets under way at this server.
@@ -191,7 +193,8 @@ impl Surveys {
 
     /// Asks the server afresh. If no terms will do, the error names what it lacks.
     async fn renew(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
-        let new = || if target.only_tls13 { Survey::of_tls13(target.name) } else { Survey::new(target.name) };
+        let new = if target.only_tls13 { Survey::of_tls13 } else { Survey::new };
+        let new = || new(target.name).in_style(target.hello);
         let mut first = new();
         match self.survey(platform, target, &mut first, INQUIRY).await {
             // A link that stalls or a server that is overloaded drops a hello, but seldom the same one twice.

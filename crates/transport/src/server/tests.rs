@@ -64,6 +64,7 @@ impl Relayed {
             intermediates: &[],
             only_tls13: false,
             named_mode: None,
+            hello: Default::default(),
         };
         Ok(Server::new(self, target.connect(self).await?))
     }
@@ -202,6 +203,7 @@ async fn a_survey_that_waits_for_a_relay_does_not_blame_the_bank() {
         intermediates: &[],
         only_tls13: false,
         named_mode: None,
+        hello: Default::default(),
     };
     let error = Surveys::default().terms(&Relayed::new(&["full"]), target).await.unwrap_err();
     assert_eq!((error.kind(), error.party()), ("busy", Party::Relay));

@@ -120,6 +120,7 @@ fn renewed_keys(template: &Template, server: &ServerArgs) -> Result<Vec<NewName>
             intermediates: pins.intermediates(),
             only_tls13,
             named_mode: None,
+            hello: request.hello(),
         };
         let probing = async { Ok(target.probe(&platform, crate::now().as_millis() as u64).await?) };
         let details = crate::block_on(probing)?;

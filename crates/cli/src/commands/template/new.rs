@@ -165,10 +165,11 @@ fn handshake(request: &Request, server: &ServerArgs) -> Result<Details, Failure>
         intermediates: &[],
         only_tls13: request.is_only_tls13(),
         named_mode: None,
+        hello: Default::default(),
     };
     let now_ms = crate::now().as_millis() as u64;
     crate::block_on(async {
-        target.probe(&server.platform(), now_ms).await.map_err(|error| {
+        target.probe_any_hello(&server.platform(), now_ms, None).await.map_err(|error| {
             let problem = format!(
                 "the draft can't pin the bank's certificate: {error}. To draft without a pin, add --offline"
             );

@@ -1,5 +1,6 @@
 //! Proofs from stock servers. These need the programs that `.ci/interop` installs.
 
+mod reach;
 mod sharing;
 mod stock;
 
@@ -212,7 +213,6 @@ fn gnutls() {
         &GNUTLS,
         &[
             ("--priority NORMAL:-VERS-TLS1.3:%DISABLE_SAFE_RENEGOTIATION", "secure renegotiation"),
-            ("--priority NORMAL:-CIPHER-ALL:+AES-256-GCM", "caches its TLS 1.2 sessions"),
             ("--priority NORMAL:-VERS-ALL:+VERS-TLS1.1", "only TLS 1.1"),
             ("--priority NORMAL:-VERS-TLS1.3:-KX-ALL:+RSA", "RSA key transport"),
         ],

@@ -1,0 +1,155 @@
+//! Stock servers that demand more than most: AES-256, a browser's hello or a long request, or what no session has.
+
+use serde_json::{Value, json};
+
+use super::{
+    AES256, ECDSA, RSA, assert_proves, assert_refused, identity, serve,
+    stock::{APACHE, CADDY, GNUTLS, HAPROXY, JAVA, NGINX, NODE, OPENSSL, Recipe, Server},
+};
+use crate::rig::{Ran, Stage};
+
+const LOGIN: &str = "session=9f2c41d87be04a63a5d1c07e38b6f924";
+
+/// Writes a template of the server's page, whose request has these further `keys`.
+fn write_template(stage: &Stage, server: &Server, keys: &Value) {
+    let mut request = json!({
+        "url": server.url("/page.json"),
+        "headers": {"Cookie": "session={{session}}"},
+        "allow_no_alpn": true,
+        "no_uploads": true,
+        "content_type": "application/json",
+        "json": {"number": "{skip}", "balance": "{balance}", "history": "{skip}"},
+    });
+    request.as_object_mut().unwrap().extend(keys.as_object().unwrap().clone());
+    let fields = json!({"balance": {"type": "amount", "like": "1234.56", "show": true}});
+    stage.write("t.json", &json!({"version": 4, "fields": fields, "requests": [request]}).to_string());
+}
+
+/// Proves that template, and returns what the lender learns of the session's TLS.
+fn assert_template(stage: &Stage, server: &Server, keys: &Value, cookies: &str) -> Value {
+    write_template(stage, server, keys);
+    let template = ["--template", "t.json", "--bind", "loan 7"];
+    let flags = [&template[..], &["-b", cookies, "--allow", "reads", "--will-review"]].concat();
+    stage.prove_url(&server.url("/page.json"), &flags, "").ok();
+    let verify = ["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem"];
+    let mut report = stage.run(&[&verify[..], &template].concat()).ok();
+    assert_eq!(report["fields"]["balance"], "1200.50");
+    report["tls"].take()
+}
+
+fn try_template(stage: &Stage, server: &Server) -> Ran {
+    let resolve = format!("*:{}:127.0.0.1", server.addr().port());
+    stage.run(&["template", "try", "t.json", "--var", LOGIN, "--cacert", "ca.pem", "--resolve", &resolve])
+}
+
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn a_server_that_has_only_aes256_and_caches_its_sessions() {
+    let stage = Stage::new(1, &[]);
+    let nginx = format!(
+        "ssl_protocols TLSv1.2 TLSv1.3; ssl_ciphers {AES256}; ssl_conf_command Ciphersuites TLS_AES_256_GCM_SHA384;
+         ssl_session_cache shared:S:1m; ssl_session_tickets off;"
+    );
+    for (recipe, settings) in [
+        (&NGINX, &*nginx),
+        (&HAPROXY, "ssl-min-ver TLSv1.3 ciphersuites TLS_AES_256_GCM_SHA384 curves secp384r1"),
+        (&GNUTLS, "--priority NORMAL:-CIPHER-ALL:+AES-256-GCM"),
+        (&OPENSSL, "-WWW -tls1_3 -ciphersuites TLS_AES_256_GCM_SHA384 -groups P-256"),
+        (&JAVA, "-Djdk.tls.client.cipherSuites=TLS_AES_256_GCM_SHA384"),
+    ] {
+        assert_eq!(
+            assert_proves(&stage, recipe, &identity(RSA), settings)["suite"],
+            "TLS_AES_256_GCM_SHA384"
+        );
+    }
+    let server = serve(&stage, &NGINX, &identity(ECDSA), &nginx);
+    assert_eq!(assert_template(&stage, &server, &json!({}), LOGIN)["version"], "TLS 1.3");
+}
+
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn stock_servers_take_a_browsers_hello_in_either_version() {
+    let stage = Stage::new(1, &[]);
+    for (recipe, settings, version) in [
+        (&NGINX, "ssl_protocols TLSv1.2 TLSv1.3;", "TLS 1.3"),
+        (&NGINX, "ssl_protocols TLSv1.3; ssl_ecdh_curve secp384r1;", "TLS 1.3"),
+        (
+            &NGINX,
+            "ssl_protocols TLSv1.2; ssl_prefer_server_ciphers on; ssl_ciphers CHACHA20:AESGCM;",
+            "TLS 1.2",
+        ),
+        (&APACHE, "", "TLS 1.3"),
+        (&HAPROXY, "ssl-max-ver TLSv1.2", "TLS 1.2"),
+        (&CADDY, "", "TLS 1.3"),
+        (&JAVA, "", "TLS 1.3"),
+        (&JAVA, "-Djdk.tls.client.protocols=TLSv1.2", "TLS 1.2"),
+        (&NODE, "", "TLS 1.3"),
+    ] {
+        let server = serve(&stage, recipe, &identity(ECDSA), settings);
+        assert_eq!(assert_template(&stage, &server, &json!({"hello": "browser"}), LOGIN)["version"], version);
+    }
+}
+
+/// It refuses a hello with fewer than three suites, as no browser's has. `{settings}` may refuse more.
+const FILTER: Recipe = Recipe::new(
+    "haproxy -db -f haproxy.cfg",
+    "haproxy.cfg",
+    "global
+         tune.bufsize 65536
+         tune.ssl.capture-buffer-size 512
+         maxconn 100
+     frontend bank
+         mode http
+         timeout client 60s
+         bind 127.0.0.1:{port} ssl crt identity.pem alpn h2,http/1.1
+         http-request deny if { ssl_fc_cipherlist_bin,length lt 6 }
+         {settings}
+         http-request return status 200 content-type application/json file page.json\n",
+);
+
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn an_author_is_told_of_a_filter_on_the_hello_and_the_template_then_passes_it() {
+    let stage = Stage::new(1, &[]);
+    let server = serve(&stage, &FILTER, &identity(RSA), "");
+    assert_eq!(stage.probe_url(&server.url("/")).ok()["hello"], "browser_one_suite");
+
+    // Here only a request with the login can tell. HAProxy prefers AES-256, which would double the download.
+    let server =
+        serve(&stage, &FILTER, &identity(RSA), "http-request deny unless { req.cook(session) -m found }");
+    let keys = json!({"hello": "browser_one_suite", "tls": "TLS 1.3 with X25519 and AES-128-GCM"});
+    write_template(&stage, &server, &json!({}));
+    try_template(&stage, &server)
+        .refused(1, "set \"hello\": \"browser_one_suite\" and \"tls\": \"TLS 1.3 with X25519 and AES-128");
+    for keys in [
+        json!({"hello": "browser"}),
+        json!({"hello": "browser", "tls": "TLS 1.2 with P-256 and AES-128-GCM"}),
+        keys,
+    ] {
+        assert_template(&stage, &server, &keys, LOGIN);
+        try_template(&stage, &server).ok();
+    }
+
+    let whole_list = "http-request deny if { ssl_fc_cipherlist_bin,length lt 30 }";
+    let server = serve(&stage, &FILTER, &identity(RSA), whole_list);
+    assert_template(
+        &stage,
+        &server,
+        &json!({"hello": "browser", "tls": "TLS 1.3 with X25519 and AES-256-GCM"}),
+        LOGIN,
+    );
+
+    let server = serve(&stage, &HAPROXY, &identity(RSA), "");
+    assert_eq!(stage.probe_url(&server.url("/")).ok()["hello"], "plain");
+}
+
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn a_probe_names_a_server_that_has_only_http2_or_only_chacha20() {
+    assert_refused(&HAPROXY, &[("alpn h2 proto h2", "HTTP/2")]);
+    let chacha20 = "ssl_ciphers ECDHE-RSA-CHACHA20-POLY1305; ssl_conf_command Ciphersuites TLS_CHACHA20_POLY1305_SHA256;";
+    for versions in ["TLSv1.2", "TLSv1.3", "TLSv1.2 TLSv1.3"] {
+        assert_refused(&NGINX, &[(&format!("ssl_protocols {versions}; {chacha20}"), "ChaCha20")]);
+    }
+    assert_refused(&OPENSSL, &[("-WWW -alpn h2", "HTTP/2")]);
+}
