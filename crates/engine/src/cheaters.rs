@@ -99,7 +99,7 @@ impl Case {
         let borrower = engine.input(link, Borrower, &self.share(role)).await?;
         let notary = engine.input(link, Notary, &self.share(role)).await?;
         let keys = borrower.wires.xor(&notary.wires);
-        let blocks = cipher.encrypt(&mut engine, link, &keys, &mut self.streams_of(role), true).await?;
+        let blocks = cipher.encrypt(&mut engine, link, &keys, &mut self.streams_of(role), 1).await?;
         let mut message = if role == Borrower { MESSAGE } else { [0; MESSAGE.len()] };
         let (_, frozen) = engine.check_notary(link, [blocks.slice(0..1), blocks], &mut message).await?;
         if role == Notary {

@@ -50,7 +50,7 @@ impl Opened<'_> {
         } else {
             (transcript.records.len(), self.records.count)
         };
-        (transcript.request.len() + len) / 16 + count + 4
+        (transcript.request.len() + len) / 16 + transcript.request_records().count() + count + 3
     }
 
     /// Claims that the attested keys decrypt the records to texts that have the disclosed bytes, and give the
@@ -61,8 +61,9 @@ impl Opened<'_> {
 
         let mut client =
             Direction::new(relation, statement, statement.client_fingerprint, self.sent.each_byte());
-        let nonce = statement.client_iv.nonce(transcript.version().first_data_seq());
-        client.record(&nonce, &transcript.request, transcript.request_len(), ContentType::ApplicationData);
+        for (nonce, ciphertext, len) in transcript.request_records() {
+            client.record(&nonce, ciphertext, len, ContentType::ApplicationData);
+        }
         let sent = client.text;
 
         let mut server =

@@ -48,7 +48,7 @@ pub struct Recording {
     /// The client's Finished, as it was on the wire. Empty in TLS 1.3.
     #[serde(with = "serde_bytes")]
     pub finished_record: Vec<u8>,
-    /// The request, as it was on the wire.
+    /// The request's one or two records, as they were on the wire.
     #[serde(with = "serde_bytes")]
     pub request_record: Vec<u8>,
     /// The server's encrypted records, as they were on the wire.
@@ -83,14 +83,19 @@ impl Recording {
         let records = Received::new(&self.records, self.statement.server_iv, self.endings()?)?;
         let iv = self.statement.client_iv;
         let mut request = Zeroizing::new(Vec::with_capacity(self.request_record.len()));
-        Cipher::new(&self.keys.client, iv)
-            .open(
-                &Record { seq: iv.version().first_data_seq(), ..only_record(&self.request_record, iv)? },
-                &mut request,
-            )
-            .map_err(|_| Kind::Statement.error("the request doesn't decrypt under the session's key"))?;
+        let cipher = Cipher::new(&self.keys.client, iv);
+        for (record, seq) in self.request_records()?.into_iter().zip(iv.version().first_data_seq()..) {
+            cipher
+                .open(&Record { seq, ..record }, &mut request)
+                .map_err(|_| Kind::Statement.error("the request doesn't decrypt under the session's key"))?;
+        }
         let response = records.decrypt(&self.keys.server)?;
         Ok(Texts { request, data_len: records.data_len, closed: records.closed(&response), response })
+    }
+
+    fn request_records(&self) -> Result<Vec<Record<'_>>> {
+        let count = 1 + usize::from(self.statement.request_cut().is_some());
+        exactly(count, &self.request_record, self.statement.client_iv)
     }
 
     fn endings(&self) -> Result<Vec<Ending>> {
@@ -117,7 +122,7 @@ impl Recording {
             }
         };
         let ciphertext =
-            |wire| only_record(wire, self.statement.client_iv).map(|record| record.ciphertext.to_vec());
+            |records: Vec<Record>| Vec::from_iter(records.iter().flat_map(|it| it.ciphertext).copied());
         let transcript = Transcript {
             statement: self.statement.clone(),
             statement_salt: self.statement_salt,
@@ -127,19 +132,17 @@ impl Recording {
             finished: if self.finished_record.is_empty() {
                 Vec::new()
             } else {
-                ciphertext(&self.finished_record)?
+                ciphertext(exactly(1, &self.finished_record, self.statement.client_iv)?)
             },
-            request: ciphertext(&self.request_record)?,
+            request: ciphertext(self.request_records()?),
             records: self.records.clone(),
         };
         Ok(Evidence { transcript, request: Excerpt::new(&texts.request, in_request), response })
     }
 }
 
-fn only_record(wire: &[u8], iv: Iv) -> Result<Record<'_>> {
-    let mut records = Records::new(wire, iv);
-    match (records.next(), records.next()) {
-        (Some(Ok(record)), None) => Ok(record),
-        _ => Err(Kind::Request.error("the client's Finished and its request must be one record each")),
-    }
+fn exactly(count: usize, wire: &[u8], iv: Iv) -> Result<Vec<Record<'_>>> {
+    let records = Records::new(wire, iv).take(count + 1).collect::<std::result::Result<Vec<_>, _>>();
+    let problem = "the client's Finished must be one record, and its request as many as the statement says";
+    records.ok().filter(|records| records.len() == count).ok_or_else(|| Kind::Request.error(problem))
 }

@@ -3,6 +3,7 @@
 use blindnotary_tls::{
     Version, WriteKey,
     record::{ContentType, MAX_PLAINTEXT},
+    request::may_cut,
 };
 use blindnotary_trust::{Attestation, SessionId};
 use serde::{Deserialize, Serialize};
@@ -42,7 +43,7 @@ pub struct Transcript {
     /// The ciphertext of the client's Finished. In TLS 1.3 that is under another key, and this is empty.
     #[serde(with = "serde_bytes")]
     pub finished: Vec<u8>,
-    /// The ciphertext of the request.
+    /// The ciphertext of the request. If the statement cuts that in two, the second record's follows the first's.
     #[serde(with = "serde_bytes")]
     pub request: Vec<u8>,
     /// The server's records.
@@ -98,6 +99,8 @@ impl Evidence {
         self.transcript.check_hashes()?;
         let sent = self.sent()?;
         let Transcript { records, statement, .. } = &self.transcript;
+        let problem = "the request's first record, if sent alone, could pass for another request";
+        Kind::Request.unless(statement.request_cut().is_none_or(|cut| may_cut(&sent.bytes, cut)), problem)?;
         let endings = match &self.response {
             Decryption::Key(key) => {
                 let matches = statement.fingerprint(key) == statement.server_fingerprint;
@@ -141,9 +144,19 @@ impl Transcript {
         self.statement.exchange.mode().suite.version()
     }
 
-    /// The request's length, without the type that follows it in TLS 1.3.
+    /// The request's length, without the type that ends each record in TLS 1.3.
     pub fn request_len(&self) -> usize {
-        self.request.len().saturating_sub(self.version().trailer(ContentType::ApplicationData).len())
+        self.request_records().map(|(.., len)| len).sum()
+    }
+
+    /// The nonce and the ciphertext of each of the request's records, and the length of its content.
+    pub fn request_records(&self) -> impl Iterator<Item = ([u8; 12], &[u8], usize)> {
+        let trailer = self.version().trailer(ContentType::ApplicationData).len();
+        let parts = self.statement.request_cut().and_then(|cut| self.request.split_at_checked(cut + trailer));
+        let parts = parts.map_or_else(|| vec![&self.request[..]], |(first, second)| vec![first, second]);
+        parts.into_iter().zip(self.version().first_data_seq()..).map(move |(ciphertext, seq)| {
+            (self.statement.client_iv.nonce(seq), ciphertext, ciphertext.len().saturating_sub(trailer))
+        })
     }
 
     fn check_hashes(&self) -> Result<()> {
@@ -152,7 +165,7 @@ impl Transcript {
             Kind::Statement.unless(holds, format_args!("the {what} isn't the one that the notary attested"))
         };
         check(self.binding.digest() == statement.binding, "binding")?;
-        check(self.request_len() <= MAX_PLAINTEXT, "request")?;
+        check(self.request_records().all(|(.., len)| len <= MAX_PLAINTEXT), "request")?;
         check(sent_hash(&self.finished, &self.request) == statement.sent_hash, "request")?;
         check(received_hash(&self.received_salt, &self.records) == statement.received_hash, "response")
     }

@@ -10,6 +10,7 @@ use blindnotary_tls::{KeyExchange, Keys, Mode, Point, Version, v12};
 use blindnotary_trust::SessionId;
 use zeroize::Zeroizing;
 
+use crate::extent::Extent;
 pub use crate::failure::{Failure, Fault};
 pub use crate::hello::{ClientValues, NotaryPoint};
 use crate::joint::{self, Greeted, Witness};
@@ -109,7 +110,8 @@ impl Prepared {
     /// trips, which is quicker in all, but on a slow link keeps the server waiting.
     pub async fn complete(mut self, link: &mut impl Link) -> Result<Self, Failure> {
         if !std::mem::replace(&mut self.settled, true) {
-            Next::Settle.send(self.joint.channel());
+            let plan = self.plan();
+            Next::Settle.send(self.joint.channel(), plan);
             self.joint = self.joint.settle(link).await.map_err(Failure::before_guess)?;
         }
         Ok(self)
@@ -126,7 +128,7 @@ impl Prepared {
     }
 
     /// In TLS 1.2: derives the keys with the notary, and returns the client's Finished record. With no
-    /// `request_len`, the session will [pause](Checking::pause) for a request of up to its capacity.
+    /// length in `extent`, the session will [pause](Checking::pause) for a request of up to its capacity.
     ///
     /// # Panics
     /// Unless the handshake has the plan's mode and the random of `client`, which is this session's.
@@ -135,12 +137,11 @@ impl Prepared {
         link: &mut impl Link,
         client: ClientValues,
         exchange: &v12::Exchange,
-        request_len: impl Into<Option<usize>>,
+        extent: impl Into<Extent>,
     ) -> Result<(Vec<u8>, Checking), Failure> {
         assert_eq!(Mode { suite: exchange.suite, group: exchange.server_point.group }, self.plan().mode());
         assert_eq!(exchange.client_random, client.random(), "the hello must have had this random");
-        let request_len = request_len.into();
-        self.plan().check_length(request_len).map_err(Failure::before_guess)?;
+        let request_len = self.plan().lengths(extent.into()).map_err(Failure::before_guess)?;
         match self.greet(link, client, Greeting::Tls12 { exchange: exchange.clone(), request_len }).await? {
             Greeted::Tls12(unchecked) => Ok((unchecked.finished.clone(), Checking(unchecked))),
             Greeted::Tls13(_) => unreachable!("the greeting was of TLS 1.2"),
@@ -180,7 +181,8 @@ impl Prepared {
     ) -> Result<Greeted, Failure> {
         assert_eq!(client.session, self.joint.session, "the values must be this session's");
         let random_salt = client.salt;
-        Next::Handshake { random_salt, greeting: greeting.clone() }.send(self.joint.channel());
+        let plan = self.plan();
+        Next::Handshake { random_salt, greeting: greeting.clone() }.send(self.joint.channel(), plan);
         self.joint.greet(link, client.half, random_salt, greeting).await.map_err(Failure::after_guess)
     }
 }
@@ -197,13 +199,13 @@ impl AwaitingFlight {
         mut self,
         link: &mut impl Link,
         handshake_hash: &[u8],
-        request_len: impl Into<Option<usize>>,
+        extent: impl Into<Extent>,
     ) -> Result<Checking, Failure> {
-        let request_len = request_len.into();
-        self.0.plan.check_length(request_len).map_err(Failure::after_guess)?;
+        let plan = self.0.plan;
+        let request_len = plan.lengths(extent.into()).map_err(Failure::after_guess)?;
         assert_eq!(handshake_hash.len(), self.0.plan.mode().suite.hash_len());
         let transcript = Transcript { handshake_hash: handshake_hash.into(), request_len };
-        transcript.send(self.0.channel());
+        transcript.send(self.0.channel(), plan);
         let unchecked = self.0.finish(link, transcript).await.map_err(Failure::after_guess)?;
         Ok(Checking(unchecked))
     }
@@ -222,12 +224,13 @@ impl AwaitingFlight {
 pub struct Checking(Box<joint::Unchecked>);
 
 impl Checking {
-    /// Checks the notary, then returns the request's record.
+    /// Checks the notary, then returns the request's records.
     ///
     /// # Panics
     /// If the request's length isn't the one given to the handshake.
     pub async fn seal(self, link: &mut impl Link, request: &[u8]) -> Result<(Vec<u8>, Sent), Failure> {
-        assert_eq!(Some(request.len()), self.0.request_len, "the request must have the announced length");
+        let announced = self.0.request_len.map(|lengths| lengths.iter().sum());
+        assert_eq!(Some(request.len()), announced, "the request must have the announced length");
         let (record, frozen, witness) = self.0.seal(link, request).await.map_err(Failure::after_guess)?;
         Ok((record, Sent { frozen, witness }))
     }
@@ -257,12 +260,18 @@ impl Ready {
         self.unsent.plan
     }
 
-    /// Returns the request's record, after one round trip.
-    pub async fn seal(self, link: &mut impl Link, request: &[u8]) -> Result<(Vec<u8>, Sent), Failure> {
+    /// Returns the request's records, after one round trip. If it `holds_back`, its last blank line has its own.
+    pub async fn seal(
+        self,
+        link: &mut impl Link,
+        request: &[u8],
+        holds_back: bool,
+    ) -> Result<(Vec<u8>, Sent), Failure> {
         let Self { unsent, mut sent } = self;
-        unsent.plan.check_length(Some(request.len())).map_err(Failure::after_guess)?;
+        let extent = if holds_back { Extent::HoldingBack } else { Extent::Whole };
+        let lengths = unsent.plan.lengths(extent(request.len())).map_err(Failure::after_guess)?;
         let party = &mut sent.frozen.party;
-        let (unsent, ciphertext) = unsent.send(party, request);
+        let (unsent, ciphertext) = unsent.send(party, request, lengths.expect("the length is known"));
         let record = unsent.tag(party, link, ciphertext, &mut sent.witness).await;
         Ok((record.map_err(Failure::after_guess)?, sent))
     }

@@ -233,8 +233,10 @@ impl Keying {
         request_len: RequestLen,
     ) -> Result<Unchecked, Error> {
         let Self { mut engine, session, plan, random_salt, half, records } = self;
-        let most = request_len.unwrap_or(plan.request_capacity());
-        let keyed = records.run(&mut engine, link, &mut derived, fingerprint_block(&session), most).await?;
+        let most = request_len.unwrap_or(plan.capacities());
+        let keyed = records
+            .run(&mut engine, link, &mut derived, fingerprint_block(&session), &most[..plan.records()])
+            .await?;
         let message = &mut derived.finished;
         deviate!(engine.party.role(), Plaintext, message);
         let finished = match keyed.finished {
@@ -251,9 +253,10 @@ impl Keying {
             finished: derived.finished,
             fingerprints: Secret::default(),
             sent_hash: [0; 32],
+            cut: None,
         };
         let Keyed { tagger, request, fingerprints, offset, .. } = keyed;
-        let unsent = Unsent { plan, tagger, nonce: request, finished: finished.ciphertext };
+        let unsent = Unsent { plan, tagger, nonces: request, finished: finished.ciphertext };
         Ok(Unchecked {
             engine,
             unsent,
@@ -280,13 +283,13 @@ pub(crate) struct Unchecked {
 
 impl Unchecked {
     /// Checks the notary, which gets the request's ciphertext only by passing, and then tags that. The
-    /// notary passes no bytes, and only the borrower gets the record.
+    /// notary passes no bytes, and only the borrower gets the records.
     pub async fn seal(
         self,
         link: &mut impl Link,
         request: &[u8],
     ) -> Result<(Vec<u8>, Frozen, Witness), Error> {
-        let mut ciphertext = self.unsent.nonce.encrypt(request);
+        let mut ciphertext = self.unsent.encrypt(request);
         let (unsent, mut frozen, mut witness) = self.check(link, &mut ciphertext).await?;
         let record = unsent.tag(&mut frozen.party, link, ciphertext, &mut witness).await?;
         Ok((record, frozen, witness))
@@ -331,6 +334,8 @@ pub(crate) struct Witness {
     /// release. In TLS 1.3 the notary has only the client's until the borrower has proved the rest.
     pub fingerprints: Secret<u8>,
     pub sent_hash: [u8; 32],
+    /// If the request has two records, its bytes in the first.
+    pub cut: Option<u16>,
 }
 
 impl Witness {
@@ -355,6 +360,10 @@ impl Witness {
             received_hash,
             binding,
         };
-        Statement::V6(Timed { facts, random_salt: self.random_salt, sent_ms, committed_ms })
+        let timed = Timed { facts, random_salt: self.random_salt, sent_ms, committed_ms };
+        match self.cut {
+            None => Statement::V6(timed),
+            Some(cut) => Statement::V7(timed, cut),
+        }
     }
 }

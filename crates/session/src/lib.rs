@@ -18,6 +18,7 @@ macro_rules! deviate {
 }
 
 pub mod borrower;
+mod extent;
 mod failure;
 mod flights;
 mod hello;
@@ -37,7 +38,9 @@ mod warm;
 
 pub use blindnotary_mpc::{Error, Link, LinkError, MAX_FRAME};
 pub use blindnotary_tls::Mode;
+pub use blindnotary_tls::request::MAX_REQUEST;
+pub use extent::Extent;
 pub use flights::Path;
 pub use message::VERSION;
-pub use plan::{Cost, MAX_REQUEST, Plan};
+pub use plan::{Cost, Plan};
 pub use warm::WARM_UPS;

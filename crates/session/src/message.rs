@@ -6,6 +6,7 @@ use blindnotary_statement::client_random;
 use blindnotary_tls::{Mode, Point, Version, v12};
 use blindnotary_trust::{SessionId, canonical};
 
+use crate::extent::Lengths;
 use crate::plan::Plan;
 
 /// The version of the joint computation. Any change to its steps, or to the statement's version, changes this.
@@ -21,18 +22,28 @@ pub(crate) struct Offer {
 impl Offer {
     pub fn to_bytes(&self) -> Vec<u8> {
         let capacity = (self.plan.request_capacity() as u16).to_be_bytes();
-        let methods = [self.plan.tower_rounds(), self.plan.is_chained().into()];
+        let methods =
+            [self.plan.tower_rounds(), self.plan.is_chained().into(), self.plan.can_hold_back().into()];
         [&[VERSION], &canonical::encode(&self.plan.mode())[..], &capacity, &methods, &self.first].concat()
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self, Error> {
         match bytes {
-            [VERSION, suite, group, high, low, towers, chained @ (0 | 1), first @ ..]
-                if first.len() == ot::FIRST_LEN =>
-            {
+            [
+                VERSION,
+                suite,
+                group,
+                high,
+                low,
+                towers,
+                chained @ (0 | 1),
+                holds_back @ (0 | 1),
+                first @ ..,
+            ] if first.len() == ot::FIRST_LEN => {
                 let mode = canonical::decode(&[*suite, *group]).map_err(|_| Error::Malformed("mode"))?;
                 let plan = Plan::new(mode, u16::from_be_bytes([*high, *low]).into())?;
                 let plan = plan.with_methods(*towers, *chained == 1).ok_or(Error::Malformed("plan"))?;
+                let plan = if *holds_back == 1 { plan.holding_back() } else { plan };
                 Ok(Self { plan, first: first.to_vec() })
             }
             _ => Err(Error::Malformed("offer, or one for another version of the protocol")),
@@ -61,7 +72,7 @@ impl Next {
     const SETTLE: u8 = 0;
     const HANDSHAKE: u8 = 1;
 
-    pub fn send(&self, channel: &mut Channel) {
+    pub fn send(&self, channel: &mut Channel, plan: Plan) {
         let Self::Handshake { random_salt, greeting } = self else { return channel.send(&[Self::SETTLE]) };
         channel.send(&[Self::HANDSHAKE]);
         channel.send(random_salt);
@@ -71,7 +82,7 @@ impl Next {
                 channel.send(&exchange.server_random);
                 channel.send(&exchange.handshake_hash);
                 channel.send(&[exchange.extended_master.into()]);
-                send_length(channel, *request_len);
+                plan.send_lengths(channel, *request_len);
             }
             Greeting::Tls13 { server_point, hello_hash } => {
                 channel.send(&server_point.bytes);
@@ -107,7 +118,7 @@ impl Next {
                     extended_master: canonical::decode(&channel.recv(link, 1).await?)
                         .map_err(|_| MALFORMED)?,
                 },
-                request_len: recv_length(channel, link, plan).await?,
+                request_len: plan.recv_lengths(channel, link).await?,
             },
             Version::Tls13 => {
                 Greeting::Tls13 { server_point, hello_hash: channel.recv(link, suite.hash_len()).await? }
@@ -124,33 +135,16 @@ pub(crate) struct Transcript {
 }
 
 impl Transcript {
-    pub fn send(&self, channel: &mut Channel) {
+    pub fn send(&self, channel: &mut Channel, plan: Plan) {
         channel.send(&self.handshake_hash);
-        send_length(channel, self.request_len);
+        plan.send_lengths(channel, self.request_len);
     }
 
     pub async fn recv(channel: &mut Channel, link: &mut impl Link, plan: Plan) -> Result<Self, Error> {
         let handshake_hash = channel.recv(link, plan.mode().suite.hash_len()).await?;
-        Ok(Self { handshake_hash, request_len: recv_length(channel, link, plan).await? })
+        Ok(Self { handshake_hash, request_len: plan.recv_lengths(channel, link).await? })
     }
 }
 
-/// The request's length, or none if the session will pause for a request that isn't known yet.
-pub(crate) type RequestLen = Option<usize>;
-
-/// Stands for a length that will come after the pause. No request is this long.
-const LATER: u16 = u16::MAX;
-
-pub(crate) fn send_length(channel: &mut Channel, request_len: RequestLen) {
-    channel.send(&request_len.map_or(LATER, |length| length as u16).to_be_bytes());
-}
-
-pub(crate) async fn recv_length(
-    channel: &mut Channel,
-    link: &mut impl Link,
-    plan: Plan,
-) -> Result<RequestLen, Error> {
-    let length = u16::from_be_bytes(channel.recv_array(link).await?);
-    let length = (length != LATER).then_some(length.into());
-    plan.check_length(length).map(|()| length)
-}
+/// The request's lengths, or none if the session will pause for a request that isn't known yet.
+pub(crate) type RequestLen = Option<Lengths>;

@@ -4,12 +4,10 @@ use std::sync::OnceLock;
 
 use blindnotary_engine::Towers;
 use blindnotary_mpc::Error;
+use blindnotary_tls::request::MAX_REQUEST;
 use blindnotary_tls::{Mode, Version};
 
 use crate::joint::demand;
-
-/// The longest request, in bytes: one TLS record.
-pub const MAX_REQUEST: usize = blindnotary_tls::record::MAX_PLAINTEXT;
 
 /// A capacity is a multiple of this, so the set-up shows only a rough length.
 const CAPACITY_STEP: usize = 16;
@@ -33,6 +31,8 @@ pub struct Plan {
     tower_rounds: u8,
     /// Whether TLS 1.3's key schedule has three garbled circuits in place of five, and two more compressions.
     is_chained: bool,
+    /// Whether it has a second record for the blank line that ends a request.
+    pub(crate) can_hold_back: bool,
 }
 
 /// What a session takes from its notary.
@@ -58,7 +58,7 @@ impl Plan {
             return Err(Error::RequestTooLong { length: request_len, limit: MAX_REQUEST });
         }
         let request_capacity = request_len.max(1).next_multiple_of(CAPACITY_STEP);
-        Ok(Self { mode, request_capacity, tower_rounds: 0, is_chained: false })
+        Ok(Self { mode, request_capacity, tower_rounds: 0, is_chained: false, can_hold_back: false })
     }
 
     /// For a request of up to this many bytes, whose borrower waits for the set-up's download too. If the path is
@@ -130,7 +130,7 @@ impl Plan {
         let index = Mode::ALL.iter().position(|&mode| mode == self.mode).expect("every mode is listed");
         let [none, tables, towers] = SAMPLES[index][usize::from(self.is_chained)].get_or_init(|| {
             [(0, 0), (SPAN, 0), (SPAN, self.most_tower_rounds())].map(|(request_capacity, tower_rounds)| {
-                let demand = demand(Self { request_capacity, tower_rounds, ..self });
+                let demand = demand(Self { request_capacity, tower_rounds, can_hold_back: false, ..self });
                 [demand.download() - demand.late_download(), demand.late_download()]
             })
         });
@@ -155,12 +155,5 @@ impl Plan {
             memory: WORKING_MEMORY + fixed + (growing * 11 + fold * 7) / 4,
             resting: fixed / 8 + growing * 3 / 5 + fold / 2,
         }
-    }
-
-    pub(crate) fn check_length(self, length: Option<usize>) -> Result<(), Error> {
-        let limit = self.request_capacity;
-        length
-            .filter(|&length| length > limit)
-            .map_or(Ok(()), |length| Err(Error::RequestTooLong { length, limit }))
     }
 }

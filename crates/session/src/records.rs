@@ -32,14 +32,14 @@ pub(crate) struct Derived {
     pub finished: Vec<u8>,
 }
 
-/// The length of the request's ciphertext.
+/// The length of the ciphertext of one of the request's records.
 fn text_len(version: Version, request_len: usize) -> usize {
     request_len + version.trailer(ContentType::ApplicationData).len()
 }
 
 /// The blocks to encrypt: the client's fingerprint, and in TLS 1.2 the server's; H; in TLS 1.2 Finished's tag mask
-/// and keystream; and the request's tag mask and keystream.
-fn streams(fingerprint: [u8; BLOCK], client_iv: Iv, request_len: usize) -> Vec<Stream> {
+/// and keystream; and a tag mask and keystream for each of the request's records, which have these `lengths`.
+fn streams(fingerprint: [u8; BLOCK], client_iv: Iv, lengths: &[usize]) -> Vec<Stream> {
     let version = client_iv.version();
     let single = |key, prefix, counter| Stream { key, prefix, counters: counter..counter + 1 };
     let record = |seq: u64, len: usize| Stream {
@@ -54,7 +54,9 @@ fn streams(fingerprint: [u8; BLOCK], client_iv: Iv, request_len: usize) -> Vec<S
         Version::Tls12 => vec![client, server, hash_key, record(0, FINISHED_LEN)],
         Version::Tls13 => vec![client, hash_key],
     };
-    streams.push(record(version.first_data_seq(), text_len(version, request_len)));
+    streams.extend(
+        (version.first_data_seq()..).zip(lengths).map(|(seq, &len)| record(seq, text_len(version, len))),
+    );
     streams
 }
 
@@ -65,12 +67,13 @@ fn shape(plan: Plan) -> (KeySize, Vec<Stream>) {
         Suite::Tls12Aes128 | Suite::Tls13Aes128 => KeySize::Aes128,
         Suite::Tls12Aes256 | Suite::Tls13Aes256 => KeySize::Aes256,
     };
-    (size, streams([0; BLOCK], Iv::new(suite.version(), &[0; 12]), plan.request_capacity()))
+    (size, streams([0; BLOCK], Iv::new(suite.version(), &[0; 12]), &plan.capacities()[..plan.records()]))
 }
 
 /// A tag covers the ciphertext, one block of additional data and one of lengths.
 fn highest_power(plan: Plan) -> usize {
-    text_len(plan.mode().suite.version(), plan.request_capacity()).div_ceil(BLOCK) + 2
+    let [first, second] = plan.capacities();
+    text_len(plan.mode().suite.version(), first.max(second)).div_ceil(BLOCK) + 2
 }
 
 /// What the parties make ahead of the keys.
@@ -113,7 +116,8 @@ pub(crate) struct Keyed {
     pub tagger: Tagger,
     /// Only in TLS 1.2.
     pub finished: Option<Nonce>,
-    pub request: Nonce,
+    /// One for each record.
+    pub request: Vec<Nonce>,
     /// The client's fingerprint, then in TLS 1.2 the server's. Before the release they are opened to the notary
     /// only: a cheating borrower could turn one into the key.
     pub fingerprints: Wires,
@@ -163,19 +167,19 @@ impl Records<Powers> {
         link: &mut impl Link,
         derived: &mut Derived,
         fingerprint: [u8; BLOCK],
-        request_len: usize,
+        lengths: &[usize],
     ) -> Result<Keyed, Error> {
         let version = derived.client_iv.version();
-        let mut streams = streams(fingerprint, derived.client_iv, request_len);
+        let mut streams = streams(fingerprint, derived.client_iv, lengths);
         let Self { cipher, powers } = self;
-        // In TLS 1.3 the request's nonce is the IV. Nothing vouches for it, and a false one shows at the release.
-        let is_told = version == Version::Tls13;
-        let blocks = cipher.encrypt(engine, link, &derived.write_keys, &mut streams, is_told).await?;
-        if let Some(request) = streams.last().filter(|_| is_told) {
-            derived.client_iv = Iv::new(version, &request.prefix);
+        // In TLS 1.3 the first record's nonce is the IV. Nothing vouches for it, and a false one shows at the release.
+        let told = if version == Version::Tls13 { lengths.len() } else { 0 };
+        let blocks = cipher.encrypt(engine, link, &derived.write_keys, &mut streams, told).await?;
+        if let Some(first) = streams.get(streams.len() - told) {
+            derived.client_iv = Iv::new(version, &first.prefix);
         }
         let bytes = |block: usize, len: usize| blocks.slice(BLOCK * block..BLOCK * block + len);
-        let (keys, finished_len, request_block) = match version {
+        let (keys, finished_len, mut mask_block) = match version {
             Version::Tls12 => (2, FINISHED_LEN, 5),
             Version::Tls13 => (1, 0, 2),
         };
@@ -203,15 +207,16 @@ impl Records<Powers> {
         };
         let finished =
             (finished_len > 0).then(|| nonce(ContentType::Handshake, 0, 3, finished_len, &public[BLOCK..]));
-        let len = text_len(version, request_len);
-        let keystream = engine.open(link, Role::Borrower, bytes(request_block + 1, len)).await?;
-        let request = nonce(
-            ContentType::ApplicationData,
-            version.first_data_seq(),
-            request_block,
-            len,
-            keystream.value(),
-        );
+        let mut request = Vec::new();
+        for (seq, &length) in (version.first_data_seq()..).zip(lengths) {
+            // A second record without content isn't made.
+            if request.is_empty() || length > 0 {
+                let len = text_len(version, length);
+                let keystream = engine.open(link, Role::Borrower, bytes(mask_block + 1, len)).await?;
+                request.push(nonce(ContentType::ApplicationData, seq, mask_block, len, keystream.value()));
+                mask_block += 1 + len.div_ceil(BLOCK);
+            }
+        }
         Ok(Keyed { tagger, finished, request, fingerprints, offset })
     }
 }
@@ -231,11 +236,10 @@ impl Nonce {
     }
 
     /// For a request that is shorter than the keystream that was made for it. The rest is never used.
-    pub fn shorten(mut self, content_len: usize) -> Self {
+    pub fn shorten(&mut self, content_len: usize) {
         assert!(content_len <= self.content_len(), "the length has been checked against the capacity");
         self.len = text_len(self.version, content_len);
         self.keystream.truncate(self.len);
-        self
     }
 
     /// The borrower's ciphertext, or as many zeros for the notary, which has no keystream.

@@ -17,7 +17,7 @@ pub fn fingerprint_block(session: &SessionId) -> [u8; 16] {
     block
 }
 
-/// Hashes the ciphertexts of the client's Finished and of the request, without nonces or tags.
+/// Hashes the ciphertexts of the client's Finished and of the request's records, without nonces or tags.
 /// In TLS 1.3 Finished is under another key, and counts as empty.
 pub fn sent_hash(finished: &[u8], request: &[u8]) -> [u8; 32] {
     hash("blindnotary sent v1", &[finished, request])

@@ -31,6 +31,8 @@ pub enum Statement {
     V5(Timed),
     /// Version 4 in TLS 1.2 and version 5 in TLS 1.3, which no proof of format 5 may hold.
     V6(Timed),
+    /// Version 6, of a request in two records. The number is the request's bytes in the first.
+    V7(Timed, u16),
 }
 
 /// A session's [`Facts`], tied to its id and to the notary's clock.
@@ -79,12 +81,18 @@ impl Statement {
                 hash("blindnotary keyless statement v6", &[salt, &timed.encode_without_server_key()])
             }
             Self::V6(_) => hash("blindnotary statement v6", &[salt, &canonical::encode(self)]),
+            Self::V7(timed, cut) => {
+                hash("blindnotary statement v7", &[&Self::V6(timed.clone()).digest(salt), &cut.to_be_bytes()])
+            }
         }
     }
 
     /// Whether the notary learned the server's IV and fingerprint only after the release.
     fn has_key_digest(&self) -> bool {
-        matches!((self, &self.exchange), (Self::V5(_), _) | (Self::V6(_), KeyExchange::Tls13(_)))
+        matches!(
+            (self, &self.exchange),
+            (Self::V5(_), _) | (Self::V6(_) | Self::V7(..), KeyExchange::Tls13(_))
+        )
     }
 
     /// The second digest, which an attestation of TLS 1.3 must have from version 5 on, and no other may.
@@ -103,15 +111,24 @@ impl Statement {
             Self::V4(_) => 4,
             Self::V5(_) => 5,
             Self::V6(_) => 6,
+            Self::V7(..) => 7,
         }
+    }
+
+    /// If the request has two records, its bytes in the first.
+    pub fn request_cut(&self) -> Option<usize> {
+        if let Self::V7(_, cut) = self { Some(usize::from(*cut)) } else { None }
     }
 
     fn timed(&self) -> Option<&Timed> {
         match self {
             Self::V1(_) => None,
-            Self::V2(timed) | Self::V3(timed) | Self::V4(timed) | Self::V5(timed) | Self::V6(timed) => {
-                Some(timed)
-            }
+            Self::V2(timed)
+            | Self::V3(timed)
+            | Self::V4(timed)
+            | Self::V5(timed)
+            | Self::V6(timed)
+            | Self::V7(timed, _) => Some(timed),
         }
     }
 
@@ -140,7 +157,8 @@ impl Deref for Statement {
         | Self::V3(Timed { facts, .. })
         | Self::V4(Timed { facts, .. })
         | Self::V5(Timed { facts, .. })
-        | Self::V6(Timed { facts, .. })) = self;
+        | Self::V6(Timed { facts, .. })
+        | Self::V7(Timed { facts, .. }, _)) = self;
         facts
     }
 }
@@ -152,7 +170,8 @@ impl DerefMut for Statement {
         | Self::V3(Timed { facts, .. })
         | Self::V4(Timed { facts, .. })
         | Self::V5(Timed { facts, .. })
-        | Self::V6(Timed { facts, .. })) = self;
+        | Self::V6(Timed { facts, .. })
+        | Self::V7(Timed { facts, .. }, _)) = self;
         facts
     }
 }

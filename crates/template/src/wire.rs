@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use blindnotary_error::{Error, Kind, Result};
 use blindnotary_http::marker;
-use blindnotary_tls::record::MAX_PLAINTEXT;
+use blindnotary_tls::{
+    record::MAX_PLAINTEXT,
+    request::{MAX_REQUEST, fits},
+};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -102,8 +105,8 @@ struct Writer<'a> {
 impl Pass for Writer<'_> {
     fn text(&mut self, text: &str) -> Result<()> {
         let problem =
-            format_args!("with its values, the request is longer than the limit of {MAX_PLAINTEXT} bytes");
-        Kind::TooLarge.unless(self.bytes.len() + text.len() <= MAX_PLAINTEXT, problem)?;
+            format_args!("with its values, the request is longer than the limit of {MAX_REQUEST} bytes");
+        Kind::TooLarge.unless(self.bytes.len() + text.len() <= MAX_REQUEST, problem)?;
         self.bytes.extend_from_slice(text.as_bytes());
         Ok(())
     }
@@ -144,7 +147,7 @@ impl Request {
 /// Writes a record of these requests with whatever `values` has, unchecked.
 pub(crate) fn write(requests: &[&Request], values: &Values, has_marker: bool) -> Result<Zeroizing<Vec<u8>>> {
     // Growing the buffer would leave copies of the login behind.
-    let bytes = Vec::with_capacity(MAX_PLAINTEXT).into();
+    let bytes = Vec::with_capacity(MAX_REQUEST).into();
     let mut writer = Writer { bytes, values, cookies: Vec::new().into_iter(), body_len: 0, page: 0 };
     for (position, request) in requests.iter().enumerate() {
         writer.cookies = Vec::from_iter(request.optional_cookies(values)).into_iter();
@@ -162,6 +165,10 @@ pub(crate) fn write(requests: &[&Request], values: &Values, has_marker: bool) ->
     if has_marker {
         writer.text(&marker(&requests[0].url.authority()))?;
     }
+    let problem = format_args!(
+        "with its values, what follows the request's head reaches the limit of {MAX_PLAINTEXT} bytes"
+    );
+    Kind::TooLarge.unless(fits(&writer.bytes), problem)?;
     Ok(writer.bytes)
 }
 
@@ -321,7 +328,11 @@ impl Template {
         };
         let fixed =
             write(&requests, &Values::default(), has_marker).map_or(MAX_PLAINTEXT, |bytes| bytes.len());
-        (fixed + requests.iter().map(room).sum::<usize>()).min(MAX_PLAINTEXT)
+        (fixed + requests.iter().map(room).sum::<usize>()).min(if group.len() > 1 {
+            MAX_PLAINTEXT
+        } else {
+            MAX_REQUEST
+        })
     }
 
     /// [`Template::group_len`] of one request without the marker.

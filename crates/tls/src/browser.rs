@@ -25,7 +25,7 @@ const VERSIONS: [u16; 2] = [0x0304, 0x0303];
 pub(crate) const RESUMES_WITH_DHE: &[u8] = &[1, 1];
 
 /// What a ClientHello looks like.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HelloStyle {
     /// It offers one mode and little else.

@@ -26,6 +26,7 @@ mod pem;
 mod pki;
 mod point;
 pub mod record;
+pub mod request;
 mod revocation;
 mod site;
 mod stream;

@@ -84,6 +84,15 @@ impl Version {
         }
     }
 
+    /// The bytes on the wire of a record with this much content and no padding.
+    pub fn record_len(self, content_len: usize) -> usize {
+        HEADER_LEN
+            + self.explicit_nonce_len()
+            + content_len
+            + self.trailer(ContentType::ApplicationData).len()
+            + TAG_LEN
+    }
+
     fn explicit_nonce_len(self) -> usize {
         match self {
             Self::Tls12 => 8,

@@ -48,10 +48,10 @@ impl Tapes for Opened<'_> {
     fn relate_request(&self, relations: &mut Relations, tape: &Tape) -> Result<Sealed<'_>> {
         let transcript = &self.evidence.transcript;
         let mut client = Direction::new(relations, Side::Client, &transcript.statement, tape, &[]);
-        let nonce = transcript.statement.client_iv.nonce(transcript.version().first_data_seq());
-        let len = transcript.request_len();
-        client.record(&nonce, &transcript.request[..len])?;
-        client.ending(&nonce, &transcript.request, len, ContentType::ApplicationData)?;
+        for (nonce, ciphertext, len) in transcript.request_records() {
+            client.record(&nonce, &ciphertext[..len])?;
+            client.ending(&nonce, ciphertext, len, ContentType::ApplicationData)?;
+        }
         client.finish()
     }
 

@@ -71,13 +71,11 @@ impl<'a> Goal<'a> {
     /// The plan of a session for a server that takes these terms.
     pub fn plan<P: Platform>(&self, context: &'a Context<P>, terms: Terms) -> Result<Plan, Error> {
         let plan = match self {
-            Self::StandBy { expected, .. } => Plan::new(terms.mode, expected.capacity),
+            Self::StandBy { expected, .. } => Plan::new(terms.mode, expected.capacity)
+                .map(|plan| if expected.repeatable { plan } else { plan.holding_back() }),
             _ => {
                 let habits = context.known_habits(self.target(context));
-                let order = self.order();
-                let may_mark = habits.is_none_or(|habits| habits.marker_answer().is_some());
-                let marked_len = order.marked().filter(|_| may_mark).map_or(0, <[_]>::len);
-                Plan::cold(terms.mode, marked_len.max(order.record.len()))
+                self.order().plan(terms.mode, habits.is_none_or(|habits| habits.marker_answer().is_some()))
             }
         };
         plan.map_err(Error::usage)

@@ -84,7 +84,7 @@ impl<'a, P: Platform> Held<'a, P> {
                         admitted,
                         target: goal.target(context),
                         early: None,
-                        request_len: None,
+                        extent: blindnotary_session::Extent::Later,
                     };
                     let ready = on_heap(|| handshake.make_ready(*prepared, permit)).await?;
                     ready.map(|ready| Start::Ready(ready.into()))
@@ -116,8 +116,12 @@ impl<'a, P: Platform> Held<'a, P> {
         }
         let (plan, target) = (start.plan(), order.target(context));
         // Another set-up takes far less than the silence that the marker saves.
-        let lacks_room = order.marked().is_some_and(|marked| plan.request_capacity() < marked.len());
+        let lacks_room = order.plan(plan.mode(), true).is_ok_and(|wanted| {
+            plan.request_capacity() < wanted.request_capacity()
+                || (wanted.can_hold_back() && !plan.can_hold_back())
+        });
         if lacks_room
+            && order.marked().is_some()
             && self.admitted.notary.showing_life(order.habits(context)).await.marker_answer().is_some()
         {
             return false;

@@ -10,7 +10,7 @@ use blindnotary_decisions::{
 };
 use blindnotary_proof::Binding;
 use blindnotary_session::borrower;
-use blindnotary_tls::{Collector, record::ContentType, v13::TicketLengths};
+use blindnotary_tls::{Collector, v13::TicketLengths};
 use blindnotary_transport::{
     Platform,
     platform::{on_heap, random},
@@ -84,7 +84,7 @@ impl<'a, P: Platform> Session<'a, P> {
         {
             return Err(breakdown(error, self.may_be_excused, keyed.collector));
         }
-        let response = on_heap(|| self.send_request(keyed, records, exposure)).await;
+        let response = on_heap(|| self.send_request(keyed, (sending, records), exposure)).await;
         let mut response = response.map_err(|error| Breakdown { error, excusable: None })?;
         let received = on_heap(|| self.receive(&mut response, sending.expectation)).await;
         let has_begun = response.collector.data_len() > 0;
@@ -165,9 +165,7 @@ impl<'a, P: Platform> Session<'a, P> {
         self.admitted.notary.leave();
         let released = released?;
         let keys = &released.keys;
-        let version = keys.server_iv.version();
-        let honest =
-            keys.client_cipher().seal(ContentType::ApplicationData, version.first_data_seq(), sending.record);
+        let honest = keys.client_cipher().seal_request(sending.record, released.statement.request_cut());
         let is_unchanged = collector.records().is_empty() || self.decrypt(collector, keys).is_ok();
         (honest == records.request && is_unchanged)
             .then_some(Passed::after(&released))

@@ -1,8 +1,11 @@
 //! Deriving the keys with the notary, checking the notary, and sending the request.
 
 use blindnotary_decisions::{Error, login::budget::Exposure};
-use blindnotary_session::borrower::{self, ClientValues};
-use blindnotary_tls::{self as tls, Collector, record, v12, v13};
+use blindnotary_session::{
+    Extent,
+    borrower::{self, ClientValues},
+};
+use blindnotary_tls::{self as tls, Collector, record, request::BLANK_LINE, v12, v13};
 use blindnotary_transport::{
     Platform,
     platform::on_heap,
@@ -10,7 +13,7 @@ use blindnotary_transport::{
 };
 use futures::FutureExt;
 
-use super::{Early, Session};
+use super::{Early, Sending, Session};
 use crate::{
     context::Context,
     fleet::{Admitted, notary::Phase},
@@ -23,8 +26,7 @@ pub struct Handshake<'a, 'b, P: Platform> {
     pub admitted: &'b Admitted<P>,
     pub target: Target<'b>,
     pub early: Option<&'b Early<P>>,
-    /// None for a session that will pause for its request.
-    pub request_len: Option<usize>,
+    pub extent: Extent,
 }
 
 /// A session whose server has answered its hello.
@@ -95,7 +97,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         let link = &mut self.admitted.notary.link.clone();
         let (exchanged, key_exchange) = verified.exchange(client.point());
         server.send(&key_exchange).await?;
-        let handshake = prepared.handshake(link, client, &exchanged.exchange, self.request_len);
+        let handshake = prepared.handshake(link, client, &exchanged.exchange, self.extent);
         let (finished_record, checking) = self.admitted.notary.step(Phase::HANDSHAKE, handshake).await?;
         let flight = [&record::CHANGE_CIPHER_SPEC[..], &finished_record].concat();
         let held_back = self.send_unless_pausing(&mut server, flight).await?;
@@ -126,7 +128,7 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
             said => said?,
         };
         let held_back = self.send_unless_pausing(&mut server, flight).await?;
-        let handshake = reading.handshake(link, &verified.exchange.handshake_hash, self.request_len);
+        let handshake = reading.handshake(link, &verified.exchange.handshake_hash, self.extent);
         let checking = notary.step(Phase::HANDSHAKE, handshake).await?;
         let collector = Collector::of_tls13(verified, None)?;
         Ok((Keyed { server, collector, finished_record: Vec::new(), held_back }, checking))
@@ -139,9 +141,9 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
         server: &mut Server<'a, P>,
         flight: Vec<u8>,
     ) -> Result<Vec<u8>, Error> {
-        match self.request_len {
-            Some(_) => server.send(&flight).await.map(|()| Vec::new()),
-            None => Ok(flight),
+        match self.extent {
+            Extent::Later => Ok(flight),
+            _ => server.send(&flight).await.map(|()| Vec::new()),
         }
     }
 }
@@ -152,14 +154,14 @@ impl<'a, P: Platform> Session<'a, P> {
         &self,
         keyed: &mut Keyed<'a, P>,
         sealer: Sealer,
-        record: &[u8],
+        sending: &Sending<'_>,
     ) -> Result<(borrower::Sent, SentRecords), Error> {
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
         let seal = async {
             match sealer {
-                Sealer::Unchecked(checking) => checking.seal(link, record).await,
-                Sealer::Checked(ready) => ready.seal(link, record).await,
+                Sealer::Unchecked(checking) => checking.seal(link, sending.record).await,
+                Sealer::Checked(ready) => ready.seal(link, sending.record, sending.holds_back).await,
             }
         };
         let (connected, finished) = (keyed.server.connected, keyed.finished_record.clone());
@@ -172,7 +174,7 @@ impl<'a, P: Platform> Session<'a, P> {
     pub(super) async fn send_request(
         &self,
         Keyed { mut server, collector, held_back, .. }: Keyed<'a, P>,
-        records: &SentRecords,
+        (sending, records): (&Sending<'_>, &SentRecords),
         exposure: &mut Exposure,
     ) -> Result<Response<'a, P>, Error> {
         let notary = &self.admitted.notary;
@@ -186,10 +188,15 @@ impl<'a, P: Platform> Session<'a, P> {
         } else if notary.is_irreplaceable() {
             server.becomes_irreplaceable();
         }
-        server.send(&[&held_back[..], &records.request].concat()).await?;
+        let version = collector.key_exchange().mode().suite.version();
+        let later = if sending.holds_back { version.record_len(BLANK_LINE) } else { 0 };
+        let (now, later) = records.request.split_at(records.request.len() - later);
+        server.send(&[&held_back[..], now].concat()).await?;
         if !self.order.repeatable {
             *self.context.unrepeatable_left.lock() = Some(self.context.platform.now());
         }
-        Ok(Response::new(server, collector, notary.dial_time))
+        let mut response = Response::new(server, collector, notary.dial_time);
+        response.held_back = sending.holds_back.then(|| later.to_vec());
+        Ok(response)
     }
 }

@@ -34,6 +34,8 @@ pub struct Session<'a, P: Platform> {
 /// The record that a session sends, and how its responses will end.
 pub struct Sending<'a> {
     pub record: &'a [u8],
+    /// Whether the marker's last line waits for a pause in the response.
+    pub holds_back: bool,
     pub pipeline: Pipeline,
     pub expectation: Expectation,
 }

@@ -64,7 +64,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let was_ready = matches!(sealer, Sealer::Checked(_));
 
         // Check the notary, encrypt the request with it, and collect the encrypted response.
-        let (sent, records) = on_heap(|| self.seal(&mut keyed, sealer, sending.record)).await?;
+        let (sent, records) = on_heap(|| self.seal(&mut keyed, sealer, &sending)).await?;
         self.rest().await?;
         let _in_flight = self.context.stopping.admit(self.order.repeatable).await;
         let exchange = on_heap(|| self.exchange(keyed, (&sending, &records), tickets, &mut exposure));

@@ -8,6 +8,7 @@ use blindnotary_decisions::{
     pulse::GLANCE,
 };
 use blindnotary_proof::Pipeline;
+use blindnotary_session::{Extent, Plan};
 use blindnotary_transport::{
     Platform,
     platform::{on_heap, within},
@@ -48,9 +49,9 @@ impl<'a, P: Platform> Session<'a, P> {
             admitted.notary.check_time(admitted.id)?;
             template.check_usable_at(admitted.time_now(context).as_millis() as u64).map_err(Error::usage)?;
         }
-        let capacity = start.plan().request_capacity();
+        let plan = start.plan();
         if let Start::Ready(ready) = start {
-            let sending = self.choose_unless_dropped(capacity).await?;
+            let sending = self.choose_unless_dropped(plan).await?;
             admitted.check_standing(context)?;
             let (keyed, sealer) = ready.resume();
             return Ok(Some(Opening { keyed, sealer, sending, exposure: self.expose(permit) }));
@@ -60,11 +61,12 @@ impl<'a, P: Platform> Session<'a, P> {
             admitted,
             target: order.target(context),
             early: Some(self.early),
-            request_len: None,
+            extent: Extent::Later,
         };
         let Some(greeted) = on_heap(|| handshake.greet_server(start, false)).await? else { return Ok(None) };
-        let sending = self.choose_unless_dropped(capacity).await?;
-        let handshake = Handshake { request_len: Some(sending.record.len()), ..handshake };
+        let sending = self.choose_unless_dropped(plan).await?;
+        let extent = if sending.holds_back { Extent::HoldingBack } else { Extent::Whole };
+        let handshake = Handshake { extent: extent(sending.record.len()), ..handshake };
         let (exposure, connected) = (self.expose(permit), greeted.server.connected);
         let keys = on_heap(|| handshake.derive_keys(greeted, &exposure));
         let (keyed, checking) = admitted.notary.while_server_waits(connected, keys).await?;
@@ -72,10 +74,10 @@ impl<'a, P: Platform> Session<'a, P> {
     }
 
     /// Fails if this process was suspended meanwhile, and the notary took it for gone. That costs the login nothing yet.
-    async fn choose_unless_dropped(&self, capacity: usize) -> Result<Sending<'a>, Error> {
+    async fn choose_unless_dropped(&self, plan: Plan) -> Result<Sending<'a>, Error> {
         let (platform, notary) = (&*self.context.platform, &self.admitted.notary);
         let began = platform.now();
-        let sending = notary.showing_life(self.choose(capacity)).await;
+        let sending = notary.showing_life(self.choose(plan)).await;
         if platform.now() - began > SUSPENDED {
             // After a wake, timers fire before the sockets are read.
             notary.beside(Phase::HANDSHAKE, platform.sleep(GLANCE).map(Ok)).await?;
@@ -83,10 +85,10 @@ impl<'a, P: Platform> Session<'a, P> {
         Ok(sending)
     }
 
-    /// Adds the marker if the server's habits call for it, and a session of this `capacity` has room for it.
-    async fn choose(&self, capacity: usize) -> Sending<'a> {
+    /// Adds the marker if the server's habits call for it, and a session of this `plan` has room for it.
+    async fn choose(&self, plan: Plan) -> Sending<'a> {
         let Self { context, order, expectation, .. } = *self;
-        let marked = order.marked().filter(|marked| marked.len() <= capacity);
+        let marked = order.marked().filter(|marked| marked.len() <= plan.request_capacity());
         let habits = match marked {
             Some(_) => within(&*context.platform, REHEARSAL_GRACE, order.habits(context)).await,
             None => None,
@@ -95,6 +97,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let marked = marked.filter(|_| answer.is_some());
         Sending {
             record: marked.unwrap_or(&order.record),
+            holds_back: marked.is_some() && !order.repeatable && plan.can_hold_back(),
             pipeline: Pipeline { methods: order.methods.clone(), has_marker: marked.is_some() },
             expectation: expectation.or_marker(answer),
         }

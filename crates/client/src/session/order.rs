@@ -8,10 +8,10 @@ use blindnotary_decisions::{
     machine::Demand,
 };
 use blindnotary_proof::{Binding, Recorded, Recording, Redirected, Template};
-use blindnotary_tls::{HelloStyle, Intermediate, Mode, ServerName};
+use blindnotary_session::Plan;
+use blindnotary_tls::{HelloStyle, Intermediate, Mode, ServerName, request::fits};
 use blindnotary_transport::{
     Platform,
-    request::MAX_REQUEST,
     server::{Target, habits::Habits, set_cookies::SetCookies},
 };
 use blindnotary_trust::Attestation;
@@ -87,7 +87,14 @@ impl Order<'_> {
         let expects_body = self.methods.last().is_some_and(|it| ["POST", "PUT", "PATCH"].contains(&&**it));
         let helps = self.is_shared() || !self.repeatable;
         let is_safe = expects_body || self.record.ends_with(b"\r\n\r\n");
-        self.marked.as_deref().map(Vec::as_slice).filter(|it| helps && is_safe && it.len() <= MAX_REQUEST)
+        self.marked.as_deref().map(Vec::as_slice).filter(|it| helps && is_safe && fits(it))
+    }
+
+    /// A plan for it, with room for the marker if the server may need that.
+    pub fn plan(&self, mode: Mode, may_mark: bool) -> Result<Plan, blindnotary_session::Error> {
+        let marked = self.marked().filter(|_| may_mark);
+        let plan = Plan::cold(mode, marked.unwrap_or(&self.record).len())?;
+        Ok(if marked.is_some() && !self.repeatable { plan.holding_back() } else { plan })
     }
 
     /// Passes a session on to the caller's keeper. Unless it `is_wanted`, that is only for other sessions' sake.

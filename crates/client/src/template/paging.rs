@@ -8,9 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 use blindnotary_decisions::{Advice, Error};
 use blindnotary_proof::{Pages, Template, Values, template::Request};
 use blindnotary_requests::answers::ends_before;
-use blindnotary_transport::{
-    Platform, answer::ResponseSummary, request::MAX_REQUEST, server::set_cookies::SetCookies,
-};
+use blindnotary_tls::record::MAX_PLAINTEXT;
+use blindnotary_transport::{Platform, answer::ResponseSummary, server::set_cookies::SetCookies};
 use zeroize::Zeroizing;
 
 use super::{
@@ -93,7 +92,7 @@ pub async fn next_groups<P: Platform>(
     for index in needed {
         let may_join = |group: &&mut Vec<usize>| {
             let record = template.fill_group(&[group, &[index][..]].concat(), values, true);
-            pipelines && record.is_ok_and(|record| record.len() <= MAX_REQUEST)
+            pipelines && record.is_ok_and(|record| record.len() <= MAX_PLAINTEXT)
         };
         match groups.last_mut().filter(may_join) {
             Some(group) => group.push(index),

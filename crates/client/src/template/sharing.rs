@@ -7,7 +7,8 @@
 use std::collections::BTreeSet;
 
 use blindnotary_proof::{Template, template::Request};
-use blindnotary_transport::{request::MAX_REQUEST, server::habits::Habits};
+use blindnotary_tls::record::MAX_PLAINTEXT;
+use blindnotary_transport::server::habits::Habits;
 
 /// The requests that could share sessions, if their servers pipeline.
 pub struct Sharing {
@@ -102,7 +103,7 @@ impl Sharing {
                     None if before.is_some() => continue,
                     None => {
                         groups.push(vec![index]);
-                        room = MAX_REQUEST;
+                        room = MAX_PLAINTEXT;
                     }
                 }
                 room = if may_be_followed(template, index) { room.saturating_sub(len(index)) } else { 0 };

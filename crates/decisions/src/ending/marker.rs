@@ -60,6 +60,11 @@ impl MarkerAnswer {
         None
     }
 
+    /// Whether these whole `records` hold as much as the answer does, and nothing before it.
+    pub fn fills(self, records: &[u8]) -> bool {
+        count_records(records).is_some_and(|count| records.len() == self.content_len + count * self.overhead)
+    }
+
     /// Whether the last of these whole `records` hold exactly as much as the answer does, and in what way.
     pub fn ends(self, records: &[u8]) -> Option<Cut> {
         let starts = (1..=self.content_len).map_while(|count| {
@@ -125,5 +130,6 @@ mod tests {
         let answer = MarkerAnswer::at_end_of(&lengths, OVERHEAD, 230).unwrap();
         assert_eq!(answer.ends(&wire(&[7, 230, 2])), Some(Cut::Whole));
         assert_eq!(answer.ends(&wire(&[7, 230])), None);
+        assert!(answer.fills(&wire(&[230, 2])) && !answer.fills(&wire(&[7, 230, 2])) && !answer.fills(&[]));
     }
 }

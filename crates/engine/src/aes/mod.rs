@@ -94,15 +94,15 @@ impl Cipher {
 
     /// The streams' blocks, in order, under the two keys in `keys`. Their constraints have been challenged.
     ///
-    /// If `is_told`, only the notary need know the last stream's prefix. It tells that with its first round, and the
-    /// borrower's copy is overwritten.
+    /// The borrower need know the prefixes of the last `told` streams only up to one difference. The notary tells the
+    /// first with its first round, and the borrower's copies are overwritten.
     pub async fn encrypt(
         mut self,
         engine: &mut Engine,
         link: &mut impl Link,
         keys: &Wires,
         streams: &mut [Stream],
-        is_told: bool,
+        told: usize,
     ) -> Result<Wires, Error> {
         // The rounds spread what bulk is left over their own flights.
         engine.party.channel.set_pace(Pace::default());
@@ -118,7 +118,7 @@ impl Cipher {
             }
         }
         let rounds = Rounds::new(self.size, self.masks, Wiring::new(self.size, &longest), keys);
-        let told = streams.last_mut().filter(|_| is_told).map(|stream| &mut stream.prefix);
+        let told = (told > 0).then(|| &mut streams[longest.len() - told..]);
         let outputs = rounds.run(engine, link, self.sboxes, fold, told).await?;
         let wanted = streams.iter().enumerate().map(|(i, stream)| {
             let start = 16 * blocks(&longest[..i]);

@@ -12,7 +12,7 @@ use super::constraints::{SharedBlocks, Stages};
 use super::fold::Fold;
 use super::masks::{Masks, Method, Sboxes};
 use super::steps::State;
-use super::wiring::{KEYS, KeySize, Wiring};
+use super::wiring::{KEYS, KeySize, Stream, Wiring};
 use crate::check::Challenge;
 use crate::role::Role;
 use crate::wires::{Held, Secret, Wires, shift_keys, xor_bytes};
@@ -64,7 +64,7 @@ impl Rounds {
         }
     }
 
-    /// Returns the output blocks, and adds the constraints to the list. `told` is a prefix that the notary tells.
+    /// Returns the output blocks, and adds the constraints to the list. The notary tells the prefixes of `told`.
     ///
     /// A round's constraints have all their wires once the next round has been announced. Without a fold, both
     /// parties then hash their challenge, so that most of the linear test travels during the rounds. Each party
@@ -75,7 +75,7 @@ impl Rounds {
         link: &mut impl Link,
         mut sboxes: VecDeque<Sboxes>,
         fold: Option<Box<Fold>>,
-        mut told: Option<&mut [u8; 12]>,
+        mut told: Option<&mut [Stream]>,
     ) -> Result<Wires, Error> {
         let role = engine.party.role;
         engine.start_checks(link).await?;
@@ -151,17 +151,18 @@ impl Rounds {
         Ok(outputs)
     }
 
-    /// Has the notary tell the last stream's prefix, if it is to.
+    /// Has the notary tell the first prefix of the last `streams`, if it is to. The others keep their differences from it.
     async fn tell(
         &mut self,
         engine: &mut Engine,
         link: &mut impl Link,
-        prefix: Option<&mut [u8; 12]>,
+        streams: Option<&mut [Stream]>,
     ) -> Result<(), Error> {
-        if let Some(prefix) = prefix {
-            let told = engine.tell(link, Role::Notary, prefix).await?;
-            prefix.copy_from_slice(&told);
-            self.blocks.wiring.set_last_prefix(*prefix);
+        if let Some(streams) = streams {
+            let mut change = engine.tell(link, Role::Notary, &streams[0].prefix).await?;
+            xor_bytes(&mut change, &streams[0].prefix);
+            streams.iter_mut().for_each(|stream| xor_bytes(&mut stream.prefix, &change));
+            self.blocks.wiring.set_last_prefixes(streams);
         }
         Ok(())
     }

@@ -94,8 +94,8 @@ pub(super) struct Wiring {
     pub blocks: usize,
     /// The bytes of round key that are the keys themselves.
     pub given: usize,
-    /// The first of the twelve S-boxes whose constants are the last stream's prefix.
-    last_prefix: usize,
+    /// For each stream, the first of the twelve S-boxes whose constants are its prefix.
+    prefixes: Vec<usize>,
 }
 
 /// The S-box at each position of a block, with the block's key.
@@ -132,9 +132,11 @@ impl Wiring {
         wiring
     }
 
-    /// Gives the last stream another prefix, which changes only constants.
-    pub fn set_last_prefix(&mut self, prefix: [u8; 12]) {
-        self.sboxes[self.last_prefix..].iter_mut().zip(prefix).for_each(|(sbox, byte)| sbox.1 = byte);
+    /// Gives the last streams the prefixes of these, which changes only constants.
+    pub fn set_last_prefixes(&mut self, streams: &[Stream]) {
+        for (&first, stream) in self.prefixes.iter().rev().zip(streams.iter().rev()) {
+            self.sboxes[first..].iter_mut().zip(stream.prefix).for_each(|(sbox, byte)| sbox.1 = byte);
+        }
     }
 
     /// Every byte of the blocks, as the first round adds it.
@@ -151,7 +153,7 @@ impl Wiring {
     fn first_round(&mut self, streams: &[Stream]) -> Vec<State> {
         let mut states = Vec::new();
         for stream in streams {
-            self.last_prefix = self.sboxes.len();
+            self.prefixes.push(self.sboxes.len());
             let mut known = vec![[None; 256]; 16];
             let mut block = [0; 16];
             block[..12].copy_from_slice(&stream.prefix);

@@ -26,7 +26,7 @@ fn encrypt(case: Case, tamper: Tamper) -> ([usize; 2], Script) {
         }
         let keys = engine.input(link, Borrower, &case.share(Borrower)).await?;
         let mut streams = case.streams_of(engine.party.role);
-        cipher.encrypt(&mut engine, link, keys.wires(), &mut streams, true).await
+        cipher.encrypt(&mut engine, link, keys.wires(), &mut streams, 1).await
     });
     (ends.map(|end| end.messages().len()), SCRIPT.take())
 }

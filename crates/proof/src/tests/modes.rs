@@ -5,9 +5,11 @@ use blindnotary_tls::{
     record::ContentType::{self, Alert, ApplicationData, Handshake},
 };
 
+use blindnotary_statement::sent_hash;
+
 use super::{fixture::*, liar::*};
 use crate::{
-    Capture, Disclosure, Kind, Statement, Verified,
+    Capture, Disclosure, Kind, Recording, Statement, Verified,
     error::Result,
     evidence::{Decryption, Ending},
 };
@@ -252,5 +254,49 @@ fn a_request_for_a_certificate_in_tls13_is_reported() {
         let mut claim = claim(&capture, GET, "", &Disclosure::body());
         let peer = claim.evidence().transcript.check_handshake(harbor::HOST, &world.roots).unwrap();
         assert_eq!(peer.may_know_client, expected);
+    }
+}
+
+/// What a notary attests of a session whose borrower cut its `request` in two records.
+fn cut_in_two(world: &World, request: &str, cut: usize) -> Capture {
+    use blindnotary_tls::record::{Cipher, Records};
+    let mut recording = world.exchange(request, ok("", b"1")).recording;
+    let iv = recording.statement.client_iv;
+    recording.request_record =
+        Cipher::new(&recording.keys.client, iv).seal_request(&marked(request).0, Some(cut));
+    let ciphertext =
+        |wire| Vec::from_iter(Records::new(wire, iv).flat_map(|it| it.unwrap().ciphertext).copied());
+    recording.statement.sent_hash =
+        sent_hash(&ciphertext(&recording.finished_record), &ciphertext(&recording.request_record));
+    let Statement::V6(timed) = recording.statement else { panic!("another version") };
+    world.attest(Recording { statement: Statement::V7(timed, cut as u16), ..recording })
+}
+
+/// A borrower can withhold the second record, and some servers take a short body for a whole one.
+#[test]
+fn a_request_in_two_records_is_taken_only_if_the_first_holds_no_whole_head() {
+    let head = "POST /api/accounts HTTP/1.1\r\nHost: harbor.test\r\nCookie: a-long-planted-secret\r\n\
+                Content-Length: 15\r\nConnection: close\r\n\r\n";
+    let request = format!("{head}a=1&type=credit");
+    for world in [World::in_mode(Mode::default(), ""), tls13("")] {
+        let prove = |cut| world.prove(&cut_in_two(&world, &request, cut), &Disclosure::body());
+        for cut in [1, 60, head.len() - 1] {
+            assert!(prove(cut).is_ok(), "{cut}");
+        }
+        for cut in [0, head.len(), head.len() + 3, request.len() - 2, request.len()] {
+            refused(prove(cut), Kind::Request, "could pass for another request");
+        }
+    }
+}
+
+#[test]
+fn the_attestation_covers_where_the_request_was_cut() {
+    let world = World::in_mode(Mode::default(), "");
+    let capture = cut_in_two(&world, GET, 9);
+    let Statement::V7(timed, _) = capture.recording.statement.clone() else { panic!("another version") };
+    for other in [Statement::V7(timed.clone(), 10), Statement::V6(timed)] {
+        let mut claim = claim(&capture, GET, "", &Disclosure::body());
+        claim.evidence().transcript.statement = other;
+        refused(submit(&world, &capture, &claim), Kind::Attestation, "another statement");
     }
 }

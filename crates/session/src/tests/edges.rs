@@ -119,8 +119,9 @@ fn tls13_has_no_tag_before_the_requests() {
             .greet(link, half, [2; 32], Greeting::Tls13 { server_point, hello_hash: vec![3; 32] })
             .await?;
         let Greeted::Tls13(reading) = greeted else { panic!("another version") };
-        let unchecked =
-            reading.finish(link, Transcript { handshake_hash: vec![4; 32], request_len: Some(0) }).await?;
+        let unchecked = reading
+            .finish(link, Transcript { handshake_hash: vec![4; 32], request_len: Some([0, 0]) })
+            .await?;
         let record = unchecked.finished.clone();
         unchecked.seal(link, &[]).await.map(|_| record)
     };

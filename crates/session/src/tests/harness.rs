@@ -9,7 +9,7 @@ use blindnotary_tls::{Iv, KeyExchange, Keys, Mode, Scalar, Version, v12, v13};
 use blindnotary_trust::testing::Fleet;
 
 use crate::borrower::Failure;
-use crate::{Error, Plan, borrower, notary};
+use crate::{Error, Extent, Plan, borrower, notary};
 use blindnotary_engine::testing::cheat::SCRIPT;
 use blindnotary_engine::testing::{End, Tamper, ends, run_until_stalled};
 
@@ -20,6 +20,8 @@ pub struct Case<'a> {
     pub tower_rounds: u8,
     pub is_chained: bool,
     pub request_len: usize,
+    /// Whether the plan has a record for the last blank line, and whether the request uses that.
+    pub holds_back: [bool; 2],
     pub extended_master: bool,
     /// Whether the borrower checks the notary's trees before it starts the handshake.
     pub confirms: bool,
@@ -44,6 +46,7 @@ impl Default for Case<'_> {
             tower_rounds: 0,
             is_chained: false,
             request_len: 40,
+            holds_back: [false; 2],
             extended_master: true,
             confirms: false,
             complete_first: false,
@@ -58,7 +61,10 @@ impl Default for Case<'_> {
 
 impl Case<'_> {
     pub fn plan(&self) -> Plan {
-        Plan::new(self.mode, self.capacity).unwrap().with_methods(self.tower_rounds, self.is_chained).unwrap()
+        let plan = Plan::new(self.mode, self.capacity).unwrap();
+        if self.holds_back[0] { plan.holding_back() } else { plan }
+            .with_methods(self.tower_rounds, self.is_chained)
+            .unwrap()
     }
 }
 
@@ -216,7 +222,11 @@ async fn borrow(
         SCRIPT.with_borrow_mut(|script| script.guess = [client, server].concat());
     }
 
-    let request_len = (!case.pauses).then_some(case.request_len);
+    let request_len = match (case.pauses, case.holds_back[1]) {
+        (true, _) => Extent::Later,
+        (false, true) => Extent::HoldingBack(case.request_len),
+        (false, false) => Extent::Whole(case.request_len),
+    };
     let checking = match exchange {
         KeyExchange::Tls12(exchange) => {
             let (finished, checking) = prepared.handshake(link, client, exchange, request_len).await?;
@@ -237,7 +247,7 @@ async fn borrow(
     let (request, sent) = if case.pauses {
         let ready = checking.pause(link).await?;
         seen.was_ready = true;
-        ready.seal(link, &seen.request).await?
+        ready.seal(link, &seen.request, case.holds_back[1]).await?
     } else {
         checking.seal(link, &seen.request).await?
     };

@@ -3,10 +3,11 @@
 use aes_gcm::aead::{Aead, Payload};
 use aes_gcm::{Aes128Gcm, Aes256Gcm, KeyInit};
 use blindnotary_statement::{fingerprint_block, received_hash, sent_hash};
+use blindnotary_tls::record::MAX_PLAINTEXT;
 use blindnotary_tls::{Iv, KeyExchange, Mode, WriteKey};
 
 use super::harness::{BINDING, Case, Outcome, RECORDS, run};
-use crate::{Error, MAX_REQUEST, Plan};
+use crate::{Error, Plan};
 
 /// A record, straight from RFC 5288 or RFC 8446, and its ciphertext.
 fn record(key: &WriteKey, iv: Iv, ty: u8, seq: u64, content: &[u8]) -> [Vec<u8>; 2] {
@@ -48,16 +49,24 @@ pub fn assert_correct(outcome: &Outcome) {
     assert!(seen.server_accepts());
     assert_eq!(Some(&statement.exchange), seen.exchange.as_ref());
     let clients = |ty, seq, content: &[u8]| record(&keys.client_key, keys.client_iv, ty, seq, content);
+    let records = |seq| match statement.request_cut() {
+        None => clients(23, seq, &seen.request),
+        Some(cut) => {
+            let [first, second] =
+                [clients(23, seq, &seen.request[..cut]), clients(23, seq + 1, &seen.request[cut..])];
+            [0, 1].map(|part| [&first[part][..], &second[part]].concat())
+        }
+    };
     let (finished, [request, ciphertext]) = match &statement.exchange {
         KeyExchange::Tls12(exchange) => {
             let [finished, ciphertext] = clients(22, 0, &exchange.client_finished(keys));
             assert_eq!(seen.finished_record, Some(finished));
             assert_eq!(statement.client_random(), Some(exchange.client_random));
-            (ciphertext, clients(23, 1, &seen.request))
+            (ciphertext, records(1))
         }
         KeyExchange::Tls13(_) => {
             assert!(passed.key_digest().is_some());
-            (Vec::new(), clients(23, 0, &seen.request))
+            (Vec::new(), records(0))
         }
     };
     assert_eq!(seen.request_record, Some(request));
@@ -80,14 +89,14 @@ pub fn assert_correct(outcome: &Outcome) {
 
 #[test]
 fn records_keys_and_fingerprints_match_the_standard_libraries() {
-    let lens = [1, 15, 16, 17, 31, 100, 223, 224, 225, 1000, 4064, 4065, MAX_REQUEST];
+    let lens = [1, 15, 16, 17, 31, 100, 223, 224, 225, 1000, 4064, 4065, MAX_PLAINTEXT];
     for (seed, request_len) in (0..).zip(lens) {
         // Every length meets each suite.
         for mode in Mode::ALL.into_iter().skip(seed as usize / 2 % 2).step_by(2) {
             assert_correct(&run(&Case {
                 seed,
                 mode,
-                capacity: MAX_REQUEST.min(request_len + 100 * (seed as usize % 4 / 3)),
+                capacity: MAX_PLAINTEXT.min(request_len + 100 * (seed as usize % 4 / 3)),
                 request_len,
                 extended_master: seed % 2 == 0,
                 complete_first: seed % 3 == 0,
@@ -108,7 +117,7 @@ fn the_reference_request_stays_within_its_bytes_and_trips() {
 
 #[test]
 fn a_request_over_a_limit_is_refused() {
-    assert!(matches!(Plan::new(Mode::default(), MAX_REQUEST + 1), Err(Error::RequestTooLong { .. })));
+    assert!(matches!(Plan::new(Mode::default(), crate::MAX_REQUEST + 1), Err(Error::RequestTooLong { .. })));
     for mode in [Mode::default(), Mode::ALL[4]] {
         let outcome = run(&Case { mode, capacity: 16, request_len: 17, ..Case::default() });
         assert!(matches!(outcome.borrower, Some(Err(Error::RequestTooLong { length: 17, limit: 16 }))));

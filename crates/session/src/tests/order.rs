@@ -9,7 +9,6 @@ use super::harness::{Case, run};
 use super::honest::assert_correct;
 use super::modes::{TLS13, chained};
 use super::rules::UNUSED_LANE;
-use crate::hmac::hash_of;
 
 /// How many values of these kinds a party handled in the last session.
 fn counts<const N: usize>(role: Role, kinds: [Kind; N]) -> [usize; N] {
@@ -84,8 +83,7 @@ fn a_notarys_false_trees_get_the_question_and_nothing_more() {
                 up.messages().len()
             });
         // A salt and the server's point, then the handshake's values, and two field elements.
-        let hello =
-            if mode.suite.version() == Version::Tls13 { 32 } else { 35 + hash_of(mode.suite).digest_len() };
+        let hello = if mode.suite.version() == Version::Tls13 { 0 } else { 35 } + mode.suite.hash_len();
         let question = 1 + 32 + mode.group.point_len() + hello + 2 * mode.group.secret_len();
         assert_eq!([settled, asked], [confirmed + 1, confirmed + question], "{mode}");
     }

@@ -3,13 +3,14 @@
 use blindnotary_engine::Role::{self, Borrower, Notary};
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind, SCRIPT};
 use blindnotary_tls::Mode;
+use blindnotary_tls::record::MAX_PLAINTEXT;
 
 use super::cheaters::{borrower_is_caught_in, deviations, failed_check, scheme};
 use super::harness::{Case, Outcome, run};
 use super::honest::assert_correct;
 use super::modes::{AES256, P384, TLS13};
 use super::rules::UNUSED_LANE;
-use crate::{Error, MAX_REQUEST};
+use crate::Error;
 
 fn pausing() -> Case<'static> {
     Case { pauses: true, ..Case::default() }
@@ -22,7 +23,8 @@ fn request_frame() -> usize {
 
 #[test]
 fn a_request_of_any_length_within_the_capacity_follows_the_pause() {
-    let sizes = [(16, 1), (48, 32), (48, 33), (48, 48), (2048, 600), (4096, 17), (MAX_REQUEST, MAX_REQUEST)];
+    let sizes =
+        [(16, 1), (48, 32), (48, 33), (48, 48), (2048, 600), (4096, 17), (MAX_PLAINTEXT, MAX_PLAINTEXT)];
     for (seed, (capacity, request_len)) in (0..).zip(sizes) {
         for mode in Mode::ALL.into_iter().skip(seed as usize % 2).step_by(2) {
             let complete_first = seed != 2;

@@ -3,12 +3,13 @@
 use blindnotary_engine::Role::{Borrower, Notary};
 use blindnotary_engine::testing::cheat::{Change, Deviation, Kind};
 use blindnotary_tls::Mode;
+use blindnotary_tls::record::MAX_PLAINTEXT;
 
 use super::cheaters::{borrower_is_caught_in, failed_check, kept_its_request, scheme};
 use super::harness::{Case, run};
 use super::honest::assert_correct;
 use super::modes::{AES256, TLS13};
-use crate::{MAX_REQUEST, Plan};
+use crate::Plan;
 
 fn case(mode: Mode) -> Case<'static> {
     Case { mode, tower_rounds: 8, ..Case::default() }
@@ -20,7 +21,7 @@ fn towers_serve_in_each_suite_with_a_pause_and_with_a_fold() {
     for mode in [Mode::default(), AES256, TLS13] {
         assert_correct(&run(&Case { pauses: mode == TLS13, ..case(mode) }));
     }
-    let longest = Case { capacity: MAX_REQUEST, request_len: MAX_REQUEST, ..case(Mode::default()) };
+    let longest = Case { capacity: MAX_PLAINTEXT, request_len: MAX_PLAINTEXT, ..case(Mode::default()) };
     assert_correct(&run(&Case { complete_first: true, ..longest }));
 }
 

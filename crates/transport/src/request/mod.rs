@@ -11,6 +11,7 @@ use std::fmt;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_decisions::login::{budget::Budget, secrets::Secrets};
 use blindnotary_proof::is_token;
+use blindnotary_tls::{record::MAX_PLAINTEXT, request::fits};
 use zeroize::Zeroizing;
 
 use self::{address::Address, cookies::CookieJar};
@@ -232,6 +233,11 @@ impl Request {
             let length = bytes.len();
             return refuse(format!(
                 "the request has {length} bytes, and the limit is {MAX_REQUEST}; leave out cookies and headers that the page doesn't need"
+            ));
+        }
+        if !fits(&bytes) {
+            return refuse(format!(
+                "the request's body has {length} bytes, and must have fewer than {MAX_PLAINTEXT}"
             ));
         }
         Ok(bytes)

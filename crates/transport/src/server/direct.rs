@@ -18,7 +18,7 @@ use crate::{
 /// How long a server of TLS 1.3 gets to send its tickets, or to object to an empty certificate.
 const LAST_WORD: Duration = Duration::from_secs(2);
 
-/// A connection whose server has shown a valid certificate. It can carry one record of requests.
+/// A connection whose server has shown a valid certificate. It can carry what one session can.
 pub struct Direct<'a, P: Platform> {
     /// The connection.
     pub server: Server<'a, P>,
@@ -118,9 +118,10 @@ impl<'a, P: Platform> Direct<'a, P> {
         Ok(collector)
     }
 
-    /// Sends one record of requests.
+    /// Sends requests that [fit](tls::request::fits) a session.
     pub async fn send(mut self, requests: &[u8]) -> Result<Answering<'a, P>, Error> {
-        let record = self.seal(ContentType::ApplicationData, requests);
+        let record =
+            self.keys.client_cipher().seal_request(requests, tls::request::needed_cut(requests.len()));
         self.server.send(&[&self.held_back[..], &record].concat()).await?;
         Ok(Answering { response: Response::new(self.server, self.collector, Duration::MAX), keys: self.keys })
     }

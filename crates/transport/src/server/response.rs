@@ -4,7 +4,8 @@
 //! pausing, so silence after a whole record counts too. If that guess was wrong, the keys show it, and what
 //! the rest of that response looked like tells the next session how long to wait. Where there can be no next
 //! session, a guess ends nothing: the client closes its half of the connection, and waits for the server to close
-//! the other. The marker's answer tells it when to do that: see [`habits`](super::habits).
+//! the other. The marker's answer tells it when to do that: see [`habits`](super::habits). The marker's end is held
+//! back until the page has paused, so that no proxy can put the end of the page and that answer in one record.
 
 use std::{
     future::{pending, ready},
@@ -59,6 +60,10 @@ pub struct Response<'a, P: Platform> {
     pub shared_silence: Option<Arc<SharedSilence>>,
     /// From when a longer wait would lose the page for certain, since the caller is about to give up.
     pub due: Option<Duration>,
+    /// The record that ends the marker, until it has been sent.
+    pub held_back: Option<Vec<u8>>,
+    /// The length of the server's records when that one left.
+    marked_at: usize,
 }
 
 impl<'a, P: Platform> Response<'a, P> {
@@ -76,6 +81,8 @@ impl<'a, P: Platform> Response<'a, P> {
             longest_pause: Duration::ZERO,
             shared_silence: None,
             due: None,
+            held_back: None,
+            marked_at: 0,
         }
     }
 
@@ -143,13 +150,22 @@ impl<'a, P: Platform> Response<'a, P> {
             let length = self.collector.data_len();
             let sure_length = if expectation.is_once { self.collector.sure_data_len() } else { length };
             let may_end = can_end(&self.collector, self.seen);
+            let since_marker = &self.collector.records()[self.marked_at..];
             // A page's own head is the likeliest thing to look like the answer, and nothing comes before that.
-            let marked = (expectation.marker_answer)
-                .filter(|answer| sure_length > answer.len + ALERT_LEN && !self.collector.may_all_be_tickets())
-                .and_then(|answer| answer.ends(self.collector.records()));
+            let answer = expectation.marker_answer.filter(|answer| {
+                self.held_back.is_none()
+                    && sure_length > answer.len + ALERT_LEN
+                    && !self.collector.may_all_be_tickets()
+            });
+            let marked = answer.and_then(|answer| answer.ends(since_marker));
+            // Slow start and lost packets pause a stream for a round trip or two.
+            let brief = (self.server.round_trip.saturating_mul(5) / 2).clamp(BRIEF, BRIEF_AT_MOST);
             let mut shared = None;
             let limit = match may_end {
+                // The server may be waiting for the rest of what it has begun to read.
+                false if self.held_back.is_some() => LONG,
                 false => STALL,
+                true if self.held_back.is_some() => brief * 3 / 4,
                 true if length < expectation.length.max(1) && marked.is_none() => {
                     shared = self.shared_silence.as_deref();
                     // The page may not have begun.
@@ -159,8 +175,11 @@ impl<'a, P: Platform> Response<'a, P> {
                 }
                 // A server that splits the answer splits pages too, and a part of one may end alike.
                 true if marked == Some(Cut::Split) => BRIEF_AT_MOST,
-                // Slow start and lost packets pause a stream for a round trip or two.
-                true => (self.server.round_trip * 5 / 2).clamp(BRIEF, BRIEF_AT_MOST),
+                // Most of the silence came before the answer.
+                true if self.marked_at > 0 && answer.is_some_and(|answer| answer.fills(since_marker)) => {
+                    brief / 4
+                }
+                true => brief,
             };
             if limit.is_zero() {
                 self.seen = Some(self.collector.records().len());
@@ -207,6 +226,11 @@ impl<'a, P: Platform> Response<'a, P> {
             };
             let heard = match race(self.server.receive().map(Some), silence.map(|()| None)).await {
                 Some(bytes) => Some(bytes),
+                None if let Some(record) = self.held_back.take() => {
+                    self.marked_at = if may_end { self.collector.records().len() } else { 0 };
+                    self.server.send(&record).await?;
+                    continue;
+                }
                 None if expectation.is_once
                     && may_end
                     && can_end(&self.collector, self.seen)

@@ -1,9 +1,22 @@
 //! Stock servers that demand more than most: AES-256, a browser's hello or a long request, or what no session has.
 
+use std::{
+    io::{self, BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use rand::{
+    SeedableRng,
+    distr::{Alphanumeric, SampleString},
+    rngs::StdRng,
+};
 use serde_json::{Value, json};
 
 use super::{
-    AES256, ECDSA, RSA, assert_proves, assert_refused, identity, serve,
+    AES256, ECDSA, RSA, assert_proves, assert_refused, identity, page, serve,
     stock::{APACHE, CADDY, GNUTLS, HAPROXY, JAVA, NGINX, NODE, OPENSSL, Recipe, Server},
 };
 use crate::rig::{Ran, Stage};
@@ -152,4 +165,93 @@ fn a_probe_names_a_server_that_has_only_http2_or_only_chacha20() {
         assert_refused(&NGINX, &[(&format!("ssl_protocols {versions}; {chacha20}"), "ChaCha20")]);
     }
     assert_refused(&OPENSSL, &[("-WWW -alpn h2", "HTTP/2")]);
+}
+
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn a_login_in_18_or_31_kb_of_cookies() {
+    let stage = Stage::new(1, &[]);
+    for (parts, version) in [(9, "TLSv1.2"), (16, "TLSv1.3")] {
+        let value = |part: usize| Alphanumeric.sample_string(&mut StdRng::seed_from_u64(part as u64), 1980);
+        let with = |value: &dyn Fn(usize) -> String| {
+            String::from_iter((0..parts).map(|part| format!("; part{part}={}", value(part))))
+        };
+        let (last, cookies) = (parts - 1, LOGIN.to_owned() + &with(&value));
+        let settings = format!(
+            "ssl_protocols {version}; large_client_header_buffers 4 64k;
+             if ($cookie_part{last} != {}) {{ return 403; }}",
+            value(last)
+        );
+        let server = serve(&stage, &NGINX, &identity(ECDSA), &settings);
+        let holes = with(&|part| format!("{{{{part{part}}}}}"));
+        assert_template(
+            &stage,
+            &server,
+            &json!({"headers": {"Cookie": "session={{session}}".to_owned() + &holes}}),
+            &cookies,
+        );
+        assert!(!stage.proof_holds(&value(0)[..16]) && !stage.proof_holds(&value(last)[..16]));
+        stage.prove_url(&server.url("/page.json"), &["-b", &cookies], "").ok();
+        assert!(stage.verified_body() == (200, page().into()));
+    }
+}
+
+/// Answers at once, and never closes first. It writes the answers to all the whole requests that it has together, so
+/// a proxy puts them in one record. It says how many requests each connection with a POST had when its client left.
+fn answer_together(mut stream: TcpStream, left: &mpsc::Sender<usize>) -> io::Result<()> {
+    stream.set_read_timeout(Some(Duration::from_secs(40)))?;
+    let mut reader = BufReader::new(stream.try_clone()?);
+    let (mut answers, mut requests) = (String::new(), Vec::new());
+    while !reader.fill_buf()?.is_empty() {
+        let head =
+            Vec::from_iter(reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+        let length = head.iter().find_map(|line| line.strip_prefix("Content-Length: ")?.parse().ok());
+        reader.read_exact(&mut vec![0; length.unwrap_or(0)])?;
+        let is_post = head[0].starts_with("POST");
+        let body = if is_post { page() } else { String::new() };
+        answers += &format!(
+            "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        requests.push(is_post);
+        if !reader.buffer().ends_with(b"\r\n\r\n") {
+            stream.write_all(std::mem::take(&mut answers).as_bytes())?;
+        }
+    }
+    if requests.contains(&true) {
+        left.send(requests.len()).unwrap();
+    }
+    Ok(())
+}
+
+/// A borrower that waited out its 60 s of silence would be dropped after 40, and the origin would report nothing.
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn a_post_behind_haproxy_in_tcp_mode_ends_with_the_markers_answer() {
+    let proxy = Recipe::new(
+        "haproxy -db -f haproxy.cfg",
+        "haproxy.cfg",
+        "global
+             maxconn 100
+         listen bank
+             mode tcp
+             timeout client 90s
+             timeout server 90s
+             timeout connect 5s
+             bind 127.0.0.1:{port} ssl crt identity.pem alpn http/1.1 {settings}\n",
+    );
+    let (stage, listener) = (Stage::new(1, &[]), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (origin, (left, leavings)) = (listener.local_addr().unwrap(), mpsc::channel());
+    thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let left = left.clone();
+            thread::spawn(move || answer_together(stream, &left));
+        }
+    });
+    for version in ["ssl-max-ver TLSv1.2", "ssl-min-ver TLSv1.3"] {
+        let server = serve(&stage, &proxy, &identity(ECDSA), &format!("{version}\n server origin {origin}"));
+        stage.prove_url(&server.url("/page.json"), &["-d", "a=1", "-b", LOGIN], "").ok();
+        assert!(stage.verified_body() == (200, page().into()));
+        assert_eq!(leavings.recv_timeout(Duration::from_secs(30)), Ok(2));
+    }
 }
