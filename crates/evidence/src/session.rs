@@ -3,7 +3,6 @@
 use blindnotary_tls::{
     Version, WriteKey,
     record::{ContentType, MAX_PLAINTEXT},
-    request::may_cut,
 };
 use blindnotary_trust::{Attestation, SessionId};
 use serde::{Deserialize, Serialize};
@@ -99,8 +98,6 @@ impl Evidence {
         self.transcript.check_hashes()?;
         let sent = self.sent()?;
         let Transcript { records, statement, .. } = &self.transcript;
-        let problem = "the request's first record, if sent alone, could pass for another request";
-        Kind::Request.unless(statement.request_cut().is_none_or(|cut| may_cut(&sent.bytes, cut)), problem)?;
         let endings = match &self.response {
             Decryption::Key(key) => {
                 let matches = statement.fingerprint(key) == statement.server_fingerprint;
@@ -130,6 +127,22 @@ impl Evidence {
                 Ok(text)
             }
         }
+    }
+}
+
+impl Opened<'_> {
+    /// Fails if the server may have answered only the first of the request's records. A borrower can withhold the
+    /// second, and some servers take a short head or body for a whole one. `has_marker_answer` says whether the server
+    /// answered a marker behind the request, which it can only have read in the last record.
+    pub fn check_delivery(&self, has_marker_answer: bool) -> Result<()> {
+        let Some(cut) = self.evidence.transcript.statement.request_cut() else { return Ok(()) };
+        // Without the last head's blank line, a server has the same requests or one fewer. Hidden bytes are zeros.
+        let holds_back = (self.sent.bytes.split_at_checked(cut)).is_some_and(|(first, second)| {
+            first.ends_with(b"\r\nConnection: close\r\n") && second == b"\r\n"
+        });
+        let problem =
+            "the request has two records, and no answer to a marker shows that the server got the second";
+        Kind::Response.unless(has_marker_answer || holds_back, problem)
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
 /// A busy page makes many requests, and the latest carry the live login. As many windows are followed.
 const KEPT: usize = 40;
 /// No request that can be proved has a longer body.
-const MAX_BODY: usize = blindnotary_client::MAX_REQUEST / 2;
+const MAX_BODY: usize = blindnotary_client::MAX_REQUEST;
 /// The most that is kept of one request's address, and of its headers. Servers take far less.
 const MAX_REPORT: usize = 256 << 10;
 /// How long ago the bank's page may have made a request that isn't a GET.

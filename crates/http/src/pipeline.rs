@@ -85,6 +85,11 @@ impl Pipeline {
         self.walk_with(true, tape, closed)
     }
 
+    /// Whether `data`, of which nothing is hidden, holds every response and the marker's answer.
+    pub fn is_marker_answered(&self, data: &[u8], closed: bool) -> bool {
+        self.walk(&mut Tape::open(data), closed).is_ok_and(|responses| responses.marker.is_some())
+    }
+
     /// Like [`Pipeline::walk`], but asks nothing of the hidden bytes in the marker's answer unless `searches_marker`.
     pub fn walk_with(&self, searches_marker: bool, tape: &mut Tape, closed: bool) -> Result<Responses> {
         let count = self.methods.len() + usize::from(self.has_marker);

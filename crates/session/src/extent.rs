@@ -2,6 +2,7 @@
 
 use blindnotary_engine::Channel;
 use blindnotary_mpc::{Error, Link};
+use blindnotary_tls::record::MAX_PLAINTEXT;
 use blindnotary_tls::request::{BLANK_LINE, needed_cut};
 
 use crate::plan::Plan;
@@ -13,7 +14,7 @@ pub enum Extent {
     Later,
     /// It has this many bytes, and leaves all at once.
     Whole(usize),
-    /// It has this many bytes, and its last blank line is a record of its own. The plan must [allow that](Plan::holding_back).
+    /// It has this many bytes, and its last blank line is a record of its own. The plan must [allow that](Plan::holding_back), and the rest must fit one record.
     HoldingBack(usize),
 }
 
@@ -36,9 +37,9 @@ pub(crate) type Lengths = [usize; 2];
 const LATER: u16 = u16::MAX;
 
 impl Plan {
-    /// This plan, with room to hold back a request's last blank line. One for more than a record has none to spare.
+    /// This plan, with room to hold back a request's last blank line.
     pub fn holding_back(mut self) -> Self {
-        self.can_hold_back = needed_cut(self.request_capacity()).is_none();
+        self.can_hold_back = true;
         self
     }
 
@@ -61,19 +62,22 @@ impl Plan {
         1 + usize::from(self.capacities()[1] > 0)
     }
 
-    /// Cuts a request as early as it can, so that a body lies in one record.
+    /// None for a request that comes later.
     pub(crate) fn lengths(self, extent: Extent) -> Result<Option<Lengths>, Error> {
         let (Extent::Whole(length) | Extent::HoldingBack(length)) = extent else { return Ok(None) };
         let first = match extent {
             _ if length > self.request_capacity() => {
                 return Err(Error::RequestTooLong { length, limit: self.request_capacity() });
             }
-            Extent::HoldingBack(_) if self.can_hold_back && length > BLANK_LINE => length - BLANK_LINE,
+            Extent::HoldingBack(_)
+                if self.can_hold_back && (BLANK_LINE + 1..=MAX_PLAINTEXT).contains(&length) =>
+            {
+                length - BLANK_LINE
+            }
             Extent::HoldingBack(_) => {
                 return Err(Error::Malformed("request, of which nothing can be held back"));
             }
-            _ if length <= self.capacities()[0] => length,
-            _ => needed_cut(length).unwrap_or(1),
+            _ => needed_cut(length).unwrap_or(length),
         };
         Ok(Some([first, length - first]))
     }

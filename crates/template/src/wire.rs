@@ -4,10 +4,7 @@ use std::ops::Range;
 
 use blindnotary_error::{Error, Kind, Result};
 use blindnotary_http::marker;
-use blindnotary_tls::{
-    record::MAX_PLAINTEXT,
-    request::{MAX_REQUEST, fits},
-};
+use blindnotary_tls::{record::MAX_PLAINTEXT, request::MAX_REQUEST};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -165,10 +162,6 @@ pub(crate) fn write(requests: &[&Request], values: &Values, has_marker: bool) ->
     if has_marker {
         writer.text(&marker(&requests[0].url.authority()))?;
     }
-    let problem = format_args!(
-        "with its values, what follows the request's head reaches the limit of {MAX_PLAINTEXT} bytes"
-    );
-    Kind::TooLarge.unless(fits(&writer.bytes), problem)?;
     Ok(writer.bytes)
 }
 

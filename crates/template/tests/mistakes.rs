@@ -209,7 +209,7 @@ fn the_limits_are_stated() {
     let fields: serde_json::Map<_, _> = (0..62).map(|n| (format!("f{n}"), json!({"select": "/a"}))).collect();
     mistaken("/requests/0/fields", fields.into(), Some("requests"), "limit is 64");
     mistaken("/title", json!("x".repeat(MAX_TEMPLATE / 4)), Some(""), "limit is 65536");
-    mistaken("/requests/0/body", json!("x".repeat(17_000)), Some("requests[0]"), "limit of 16384");
+    mistaken("/requests/0/body", json!("x".repeat(33_000)), Some("requests[0]"), "limit of 32768");
     mistaken("/notaries", json!(5), None, "from 1 to 4");
 }
 

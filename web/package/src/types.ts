@@ -74,7 +74,7 @@ export interface FleetOptions {
 export interface PrepareOptions extends FleetOptions {
   /** An address at the server, which is then asked what TLS it speaks. Without it, the set-up may be wasted. */
   url?: string;
-  /** The longest request that the session can carry. The default is 2048, and the limit 16384. */
+  /** The longest request that the session can carry. The default is 2048, and the limit 32768. */
   requestBytes?: number;
 }
 

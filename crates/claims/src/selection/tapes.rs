@@ -42,7 +42,10 @@ impl Tapes for Opened<'_> {
         let is_single = pipeline.methods.len() == 1 && !pipeline.has_marker;
         let problem = "a session of a release before 0.3.0 has one request, and nothing behind it";
         Kind::Request.unless(is_single || self.evidence.transcript.statement.version() >= 3, problem)?;
-        Ok(pipeline.walk_with(edition >= Edition::V4, tape, self.records.closed(&self.received.bytes))?.pages)
+        let responses =
+            pipeline.walk_with(edition >= Edition::V4, tape, self.records.closed(&self.received.bytes))?;
+        self.check_delivery(responses.marker.is_some())?;
+        Ok(responses.pages)
     }
 
     fn relate_request(&self, relations: &mut Relations, tape: &Tape) -> Result<Sealed<'_>> {

@@ -101,6 +101,8 @@ pub struct Layout {
     /// A run that must be proved to have this shape, or else the last page may not end where its length says.
     pub last_end: Option<(Shape, Range<usize>)>,
     pub stop: Stop,
+    /// Whether the marker's answer follows the last page.
+    pub has_marker_answer: bool,
 }
 
 /// What shows that nothing of the last page which matters lies beyond its framing.
@@ -422,6 +424,7 @@ impl<'a> Walker<'a> {
             [] => Ok(()),
             rest if has_marker && rest.starts_with(STATUS_LINE) => {
                 self.disclose(STATUS_LINE.len());
+                self.layout.has_marker_answer = true;
                 Ok(())
             }
             _ => {

@@ -32,8 +32,8 @@ fn a_server_that_caches_tls_12_sessions_gets_tls_13_if_it_has_that() {
         ("--also-tls13 --session-cache --tickets", "version", json!("TLS 1.3")),
         ("--also-tls13 --tickets", "version", json!("TLS 1.2")),
         ("--session-cache --tickets", "version", json!("TLS 1.2")),
+        ("--also-tls13 --session-cache --only aes256", "suite", json!("TLS_AES_256_GCM_SHA384")),
     ]);
-    assert_all_refused(&[("--also-tls13 --session-cache --only aes256", "caches its TLS 1.2 sessions")]);
 }
 
 #[test]

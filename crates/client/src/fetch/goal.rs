@@ -70,15 +70,12 @@ impl<'a> Goal<'a> {
 
     /// The plan of a session for a server that takes these terms.
     pub fn plan<P: Platform>(&self, context: &'a Context<P>, terms: Terms) -> Result<Plan, Error> {
-        let plan = match self {
-            Self::StandBy { expected, .. } => Plan::new(terms.mode, expected.capacity)
-                .map(|plan| if expected.repeatable { plan } else { plan.holding_back() }),
-            _ => {
-                let habits = context.known_habits(self.target(context));
-                self.order().plan(terms.mode, habits.is_none_or(|habits| habits.marker_answer().is_some()))
-            }
-        };
-        plan.map_err(Error::usage)
+        if let Self::StandBy { expected, .. } = self {
+            let plan = Plan::new(terms.mode, expected.capacity).map_err(Error::usage)?;
+            return Ok(if expected.repeatable { plan } else { plan.holding_back() });
+        }
+        let habits = context.known_habits(self.target(context));
+        self.order().plan(terms.mode, habits.is_none_or(|habits| habits.marker_answer().is_some()))
     }
 
     /// The `survey`'s terms. A fetch doesn't wait for it to confirm likely ones, since its own hello will.

@@ -13,6 +13,7 @@ use blindnotary_decisions::{
     machine::{Event, Link, Machine, Roster},
 };
 use blindnotary_session::{Plan, borrower};
+use blindnotary_tls::record::MAX_PLAINTEXT;
 use blindnotary_transport::{
     Platform, platform::along_with, request::MAX_REQUEST, server::habits::marker_room,
 };
@@ -112,8 +113,8 @@ impl<'a, P: Platform> Fetch<'a, P> {
             tell(if cued.is_ok() { Event::Cued } else { Event::CalledOff });
             Ok(cued)
         };
-        // A request that gets one session may need the marker.
-        if !expected.repeatable {
+        // A request that gets one session may need the marker, and one in two records does.
+        if !expected.repeatable || expected.capacity > MAX_PLAINTEXT {
             expected.capacity += marker_room(&expected.target.authority());
         }
         expected.capacity = expected.capacity.min(MAX_REQUEST);

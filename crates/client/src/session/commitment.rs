@@ -7,7 +7,7 @@ use blindnotary_decisions::{
 };
 use blindnotary_proof::{Completeness, Pipeline, completeness_of_each};
 use blindnotary_session::borrower;
-use blindnotary_tls::{Collector, Keys, Plaintext};
+use blindnotary_tls::{Collector, Keys, Plaintext, record::MAX_PLAINTEXT};
 use blindnotary_transport::{
     Platform,
     answer::ResponseSummary,
@@ -71,7 +71,7 @@ impl<P: Platform> Session<'_, P> {
         end: End,
     ) -> Result<(Contents, Passed), Error> {
         let plaintext = self.decrypt(collector, &released.keys)?;
-        let mut judged = match judge(&plaintext, pipeline) {
+        let mut judged = match self.judge(&plaintext, pipeline, end) {
             Ok(judged) if judged.len() == pipeline.methods.len() => judged,
             judged if self.order.is_shared() && self.may_repeat() => {
                 let why = judged
@@ -124,7 +124,7 @@ impl<P: Platform> Session<'_, P> {
             let end = response
                 .read(Expectation::EAGER, |bytes| context.report(Progress::Receiving { bytes }))
                 .await?;
-            match judge(&self.decrypt(&response.collector, keys)?, pipeline)?[0] {
+            match self.judge(&self.decrypt(&response.collector, keys)?, pipeline, end)?[0] {
                 Completeness::Complete { .. } => {
                     return Ok(Expectation::learned(
                         response.collector.data_len(),
@@ -139,11 +139,35 @@ impl<P: Platform> Session<'_, P> {
             }
         }
     }
+
+    /// Whether the records so far hold a whole response to each request, and to the marker behind a long one.
+    fn judge(
+        &self,
+        plaintext: &Plaintext,
+        pipeline: &Pipeline,
+        end: End,
+    ) -> Result<Vec<Completeness>, Error> {
+        let judged = completeness_of_each(plaintext, pipeline)
+            .map_err(|error| Error::new(error.kind(), Party::Server, error))?;
+        let lacks_answer = self.order.is_long()
+            && matches!(judged[0], Completeness::Complete { .. })
+            && !pipeline.is_marker_answered(&plaintext.data, plaintext.close_notify());
+        match (lacks_answer, end, &judged[0]) {
+            // A refusal says more, and many servers close after one.
+            (false, ..) | (_, _, Completeness::Complete { status: 300.., .. }) => Ok(judged),
+            (true, End::Closed, _) => Err(unanswered_marker()),
+            (true, End::Quiet, _) => Ok(vec![Completeness::Incomplete { missing: None }]),
+        }
+    }
 }
 
-/// Whether the records so far hold a whole response to each request.
-fn judge(plaintext: &Plaintext, pipeline: &Pipeline) -> Result<Vec<Completeness>, Error> {
-    completeness_of_each(plaintext, pipeline).map_err(|error| Error::new(error.kind(), Party::Server, error))
+/// For a long request at a server that answers only one on each connection.
+pub fn unanswered_marker() -> Error {
+    let message = format!(
+        "the server doesn't answer a second request on one connection, and only that could show that it got all of \
+         a request of over {MAX_PLAINTEXT} bytes; leave out cookies and headers that the page doesn't need"
+    );
+    Error::new("unsupported", Party::Server, message)
 }
 
 fn cut_short(missing: Option<u64>) -> Error {

@@ -18,6 +18,7 @@ use futures::FutureExt;
 
 use super::{
     Handshake, Sending, Session, Start,
+    commitment::unanswered_marker,
     handshake::{Keyed, Sealer},
 };
 use crate::{context::rehearsal::REHEARSAL, fleet::notary::Phase};
@@ -77,7 +78,7 @@ impl<'a, P: Platform> Session<'a, P> {
     async fn choose_unless_dropped(&self, plan: Plan) -> Result<Sending<'a>, Error> {
         let (platform, notary) = (&*self.context.platform, &self.admitted.notary);
         let began = platform.now();
-        let sending = notary.showing_life(self.choose(plan)).await;
+        let sending = notary.showing_life(self.choose(plan)).await?;
         if platform.now() - began > SUSPENDED {
             // After a wake, timers fire before the sockets are read.
             notary.beside(Phase::HANDSHAKE, platform.sleep(GLANCE).map(Ok)).await?;
@@ -85,8 +86,8 @@ impl<'a, P: Platform> Session<'a, P> {
         Ok(sending)
     }
 
-    /// Adds the marker if the server's habits call for it, and a session of this `plan` has room for it.
-    async fn choose(&self, plan: Plan) -> Sending<'a> {
+    /// Adds the marker if the request's length or the server's habits call for it, and a session of this `plan` has room for it.
+    async fn choose(&self, plan: Plan) -> Result<Sending<'a>, Error> {
         let Self { context, order, expectation, .. } = *self;
         let marked = order.marked().filter(|marked| marked.len() <= plan.request_capacity());
         let habits = match marked {
@@ -94,13 +95,16 @@ impl<'a, P: Platform> Session<'a, P> {
             None => None,
         };
         let answer = habits.and_then(Habits::marker_answer);
-        let marked = marked.filter(|_| answer.is_some());
-        Sending {
+        if order.is_long() && habits.is_some_and(|habits| !habits.pipelines()) {
+            return Err(unanswered_marker().transient());
+        }
+        let marked = marked.filter(|_| answer.is_some() || order.is_long());
+        Ok(Sending {
             record: marked.unwrap_or(&order.record),
-            holds_back: marked.is_some() && !order.repeatable && plan.can_hold_back(),
+            holds_back: marked.is_some() && order.would_hold_back() && plan.can_hold_back(),
             pipeline: Pipeline { methods: order.methods.clone(), has_marker: marked.is_some() },
             expectation: expectation.or_marker(answer),
-        }
+        })
     }
 
     fn expose(&self, permit: Permit) -> Exposure {

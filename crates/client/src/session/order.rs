@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use blindnotary_decisions::{
+    Error,
     ending::{expectation::Expectation, silence::SharedSilence},
     login::secrets::Secrets,
     machine::Demand,
 };
 use blindnotary_proof::{Binding, Recorded, Recording, Redirected, Template};
-use blindnotary_session::Plan;
-use blindnotary_tls::{HelloStyle, Intermediate, Mode, ServerName, request::fits};
+use blindnotary_session::{MAX_REQUEST, Plan};
+use blindnotary_tls::{HelloStyle, Intermediate, Mode, ServerName, record::MAX_PLAINTEXT};
 use blindnotary_transport::{
     Platform,
     server::{Target, habits::Habits, set_cookies::SetCookies},
@@ -81,20 +82,45 @@ impl Order<'_> {
         Demand { secrets: self.secrets, only_once, expectation, patience }
     }
 
-    /// The record with the marker, if that could help and do no harm. A lone repeatable request needs none, since
+    /// Whether it takes two records. Only the marker's answer then shows a lender that the server got both.
+    pub fn is_long(&self) -> bool {
+        self.record.len() > MAX_PLAINTEXT
+    }
+
+    /// The record with the marker, if that could help and do no harm. A short lone repeatable request needs none, since
     /// a brief silence ends it. A server may take a body that it doesn't expect for the next request.
     pub fn marked(&self) -> Option<&[u8]> {
         let expects_body = self.methods.last().is_some_and(|it| ["POST", "PUT", "PATCH"].contains(&&**it));
-        let helps = self.is_shared() || !self.repeatable;
         let is_safe = expects_body || self.record.ends_with(b"\r\n\r\n");
-        self.marked.as_deref().map(Vec::as_slice).filter(|it| helps && is_safe && fits(it))
+        let helps = |marked: &[u8]| match self.is_long() {
+            true => marked.len() <= MAX_REQUEST,
+            false => (self.is_shared() || !self.repeatable) && marked.len() <= MAX_PLAINTEXT,
+        };
+        self.marked.as_deref().map(Vec::as_slice).filter(|it| is_safe && helps(it))
+    }
+
+    /// The least that a session must send for it.
+    pub fn least(&self) -> Result<&[u8], Error> {
+        let problem = || {
+            Error::usage(format_args!(
+                "a request of over {MAX_PLAINTEXT} bytes is followed by `HEAD /`, so it must leave room for that within \
+                 {MAX_REQUEST}, and have a body only if it is a POST, PUT or PATCH"
+            ))
+        };
+        if self.is_long() { self.marked().ok_or_else(problem) } else { Ok(&self.record) }
+    }
+
+    /// Whether the marker's last line should wait for a pause in the response, which is worth a round trip only to a
+    /// request that can't be repeated.
+    pub fn would_hold_back(&self) -> bool {
+        !self.repeatable && !self.is_long()
     }
 
     /// A plan for it, with room for the marker if the server may need that.
-    pub fn plan(&self, mode: Mode, may_mark: bool) -> Result<Plan, blindnotary_session::Error> {
+    pub fn plan(&self, mode: Mode, may_mark: bool) -> Result<Plan, Error> {
         let marked = self.marked().filter(|_| may_mark);
-        let plan = Plan::cold(mode, marked.unwrap_or(&self.record).len())?;
-        Ok(if marked.is_some() && !self.repeatable { plan.holding_back() } else { plan })
+        let plan = Plan::cold(mode, marked.unwrap_or(self.least()?).len()).map_err(Error::usage)?;
+        Ok(if marked.is_some() && self.would_hold_back() { plan.holding_back() } else { plan })
     }
 
     /// Passes a session on to the caller's keeper. Unless it `is_wanted`, that is only for other sessions' sake.
@@ -112,7 +138,11 @@ impl Order<'_> {
     /// Its server's habits.
     pub async fn habits<P: Platform>(&self, context: &Context<P>) -> Habits {
         let target = self.target(context);
-        if self.is_shared() { context.habits(target).await } else { context.lone_habits(target).await }
+        if self.is_shared() || self.is_long() {
+            context.habits(target).await
+        } else {
+            context.lone_habits(target).await
+        }
     }
 
     /// The server that the requests go to.

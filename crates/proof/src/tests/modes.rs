@@ -258,9 +258,9 @@ fn a_request_for_a_certificate_in_tls13_is_reported() {
 }
 
 /// What a notary attests of a session whose borrower cut its `request` in two records.
-fn cut_in_two(world: &World, request: &str, cut: usize) -> Capture {
+fn cut_in_two(world: &World, (request, response): (&str, &[u8]), cut: usize) -> Capture {
     use blindnotary_tls::record::{Cipher, Records};
-    let mut recording = world.exchange(request, ok("", b"1")).recording;
+    let mut recording = world.exchange(request, response).recording;
     let iv = recording.statement.client_iv;
     recording.request_record =
         Cipher::new(&recording.keys.client, iv).seal_request(&marked(request).0, Some(cut));
@@ -272,27 +272,30 @@ fn cut_in_two(world: &World, request: &str, cut: usize) -> Capture {
     world.attest(Recording { statement: Statement::V7(timed, cut as u16), ..recording })
 }
 
-/// A borrower can withhold the second record, and some servers take a short body for a whole one.
+/// A borrower can withhold the second record, and some servers take a short head or body for a whole one.
 #[test]
-fn a_request_in_two_records_is_taken_only_if_the_first_holds_no_whole_head() {
-    let head = "POST /api/accounts HTTP/1.1\r\nHost: harbor.test\r\nCookie: a-long-planted-secret\r\n\
-                Content-Length: 15\r\nConnection: close\r\n\r\n";
-    let request = format!("{head}a=1&type=credit");
+fn a_request_in_two_records_is_taken_only_if_the_server_answered_the_marker_behind_it() {
+    let alone = "POST /api/accounts HTTP/1.1\r\nHost: harbor.test\r\nCookie: a-long-planted-secret\r\n\
+                 Content-Length: 15\r\n\r\na=1&type=credit";
+    let request = format!("{alone}{}", crate::marker("harbor.test"));
+    let page = ok("Connection: close\r\n", b"1");
+    let both = [&ok("", b"1")[..], b"HTTP/1.1 200 OK\r\n\r\n"].concat();
     for world in [World::in_mode(Mode::default(), ""), tls13("")] {
-        let prove = |cut| world.prove(&cut_in_two(&world, &request, cut), &Disclosure::body());
-        for cut in [1, 60, head.len() - 1] {
-            assert!(prove(cut).is_ok(), "{cut}");
+        let prove = |session, cut| world.prove(&cut_in_two(&world, session, cut), &Disclosure::body());
+        for cut in [1, 60, alone.len() - 12, alone.len() - 2] {
+            prove((&request, &both), cut).unwrap();
+            refused(prove((&request, &page), cut), Kind::Response, "that the server got the second");
+            refused(prove((alone, &page), cut), Kind::Response, "that the server got the second");
         }
-        for cut in [0, head.len(), head.len() + 3, request.len() - 2, request.len()] {
-            refused(prove(cut), Kind::Request, "could pass for another request");
-        }
+        // A server that closes has the whole POST, though the marker's last line was never sent.
+        prove((&request, &page), request.len() - 2).unwrap();
     }
 }
 
 #[test]
 fn the_attestation_covers_where_the_request_was_cut() {
     let world = World::in_mode(Mode::default(), "");
-    let capture = cut_in_two(&world, GET, 9);
+    let capture = cut_in_two(&world, (GET, &ok("", b"1")), 9);
     let Statement::V7(timed, _) = capture.recording.statement.clone() else { panic!("another version") };
     for other in [Statement::V7(timed.clone(), 10), Statement::V6(timed)] {
         let mut claim = claim(&capture, GET, "", &Disclosure::body());

@@ -22,9 +22,9 @@ fn cut(case: &Case) -> Option<usize> {
 }
 
 #[test]
-fn a_long_request_has_its_last_16_kib_in_the_second_record() {
+fn a_request_has_a_second_record_only_if_it_needs_one() {
     for (mode, pauses) in [(Mode::default(), false), (TLS13, true)] {
-        for (request_len, first) in [(32, None), (33, Some(1)), (MAX_PLAINTEXT + 17, Some(17))] {
+        for (request_len, first) in [(MAX_PLAINTEXT, None), (MAX_PLAINTEXT + 1, Some(MAX_PLAINTEXT))] {
             let case = Case {
                 capacity: MAX_PLAINTEXT + 32,
                 request_len,

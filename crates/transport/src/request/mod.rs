@@ -11,7 +11,6 @@ use std::fmt;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use blindnotary_decisions::login::{budget::Budget, secrets::Secrets};
 use blindnotary_proof::is_token;
-use blindnotary_tls::{record::MAX_PLAINTEXT, request::fits};
 use zeroize::Zeroizing;
 
 use self::{address::Address, cookies::CookieJar};
@@ -235,11 +234,6 @@ impl Request {
                 "the request has {length} bytes, and the limit is {MAX_REQUEST}; leave out cookies and headers that the page doesn't need"
             ));
         }
-        if !fits(&bytes) {
-            return refuse(format!(
-                "the request's body has {length} bytes, and must have fewer than {MAX_PLAINTEXT}"
-            ));
-        }
         Ok(bytes)
     }
 
@@ -419,7 +413,7 @@ mod tests {
     }
 
     #[test]
-    fn the_limit_is_one_record() {
+    fn the_limit_is_two_records() {
         let padded = |length| bank().header("X", vec![b'x'; length]).unwrap().to_bytes();
         let room = MAX_REQUEST - padded(0).unwrap().len();
         assert_eq!(padded(room).unwrap().len(), MAX_REQUEST);

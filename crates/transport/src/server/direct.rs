@@ -118,7 +118,7 @@ impl<'a, P: Platform> Direct<'a, P> {
         Ok(collector)
     }
 
-    /// Sends requests that [fit](tls::request::fits) a session.
+    /// Sends requests, in as many records as a session would.
     pub async fn send(mut self, requests: &[u8]) -> Result<Answering<'a, P>, Error> {
         let record =
             self.keys.client_cipher().seal_request(requests, tls::request::needed_cut(requests.len()));

@@ -164,7 +164,8 @@ fn a_probe_names_a_server_that_has_only_http2_or_only_chacha20() {
     for versions in ["TLSv1.2", "TLSv1.3", "TLSv1.2 TLSv1.3"] {
         assert_refused(&NGINX, &[(&format!("ssl_protocols {versions}; {chacha20}"), "ChaCha20")]);
     }
-    assert_refused(&OPENSSL, &[("-WWW -alpn h2", "HTTP/2")]);
+    let cached = format!("-WWW -cipher {AES256} -ciphersuites TLS_CHACHA20_POLY1305_SHA256");
+    assert_refused(&OPENSSL, &[("-WWW -alpn h2", "HTTP/2"), (&cached, "caches its TLS 1.2 sessions")]);
 }
 
 #[test]
@@ -194,6 +195,18 @@ fn a_login_in_18_or_31_kb_of_cookies() {
         stage.prove_url(&server.url("/page.json"), &["-b", &cookies], "").ok();
         assert!(stage.verified_body() == (200, page().into()));
     }
+}
+
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn a_long_body_is_proved_unless_the_server_answers_only_one_request() {
+    let stage = Stage::new(1, &[]);
+    let flags = ["-d", &format!("a={}", "query".repeat(4000)), "-b", LOGIN];
+    let server = serve(&stage, &NODE, &identity(ECDSA), "");
+    stage.prove_url(&server.url("/page.json"), &flags, "").ok();
+    assert!(stage.verified_body() == (200, page().into()));
+    let server = serve(&stage, &NGINX, &identity(ECDSA), "keepalive_timeout 0;");
+    stage.prove_url(&server.url("/page.json"), &flags, "").refused(1, "doesn't answer a second request");
 }
 
 /// Answers at once, and never closes first. It writes the answers to all the whole requests that it has together, so
