@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindnotary_template::{Alphabet, MAX_REQUESTS, MAX_TEMPLATE, MaxAge, Observed, Template, Values};
-use blindnotary_tls::record::MAX_PLAINTEXT;
+use blindnotary_tls::request::MAX_REQUEST;
 use blindnotary_trust::SecretKey;
 use serde_json::{Value, json};
 
@@ -152,20 +152,21 @@ fn a_request_has_a_length_if_it_has_a_body_or_its_method_takes_one() {
 }
 
 #[test]
-fn a_request_may_fill_one_record_and_its_room_is_guessed_from_its_parts() {
-    let template =
-        of_request(json!({"url": "https://bank.example/{{a}}/{{b}}", "optional_cookies": ["x", "y"]}));
+fn a_request_may_fill_two_records_and_its_room_is_guessed_from_its_parts() {
+    let template = of_request(
+        json!({"url": "https://bank.example/{{a}}/{{a}}/{{a}}/{{b}}", "optional_cookies": ["x", "y"]}),
+    );
     let fill = |len| {
         let mut values = Values::default();
         values.set("a", &"a".repeat(8192));
         values.set("b", &"b".repeat(len));
         template.fill(0, &values).map(|sent| sent.len()).ok()
     };
-    let fixed = fill(1).unwrap() - 8193;
-    let room = MAX_PLAINTEXT - 8192 - fixed;
-    assert_eq!([room, room + 1].map(fill), [Some(MAX_PLAINTEXT), None]);
+    let fixed = fill(1).unwrap() - 3 * 8192 - 1;
+    let room = MAX_REQUEST - 3 * 8192 - fixed;
+    assert_eq!([room, room + 1].map(fill), [Some(MAX_REQUEST), None]);
     // 512 bytes for each hole and each cookie, and four more digits of a Content-Length.
-    assert_eq!(template.request_len(0), fixed + 4 * 512 + 4);
+    assert_eq!(template.request_len(0), fixed + 6 * 512 + 4);
 }
 
 #[test]

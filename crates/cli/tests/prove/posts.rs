@@ -116,9 +116,9 @@ fn a_post_outlasts_a_pause_after_two_bytes_though_its_server_gives_up_at_a_half_
     stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "").ok();
 }
 
+/// The marker's last line hasn't left by then, so the record can't be its answer.
 #[test]
-#[should_panic(expected = "nothing to show that its response was complete")]
-fn known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close() {
+fn a_post_outlasts_a_first_pause_after_a_record_as_long_as_the_markers_answer() {
     let mut stage = Stage::simulated(1, &[]);
     stage.change_bank("--key p256 --ignore-close");
     stage.assert_proves("/api/accounts?size=4000", &POST);
@@ -126,12 +126,8 @@ fn known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a
     let before_pause = page.response_len - page.body.len().div_ceil(2);
     let misleading = before_pause - stage.bank.heads().pop().unwrap().response_len;
     let (host, port) = (stage.bank.host(), proxy_without_half_close(&stage, |_| false));
-    let prove = |record: usize| {
-        let url = format!("https://{host}:{port}/api/accounts?size=4000&pause_ms=40000&record={record}");
-        stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "")
-    };
-    assert_eq!(prove(misleading - 1).code, 0);
-    prove(misleading).ok();
+    let url = format!("https://{host}:{port}/api/accounts?size=4000&pause_ms=40000&record={misleading}");
+    stage.prove_url(&url, &["-d", "a=1", "-b", &stage.login.cookie], "").ok();
 }
 
 #[test]

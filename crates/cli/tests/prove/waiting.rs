@@ -372,7 +372,7 @@ async fn a_post_gets_its_marker_though_the_download_delays_the_rehearsal_or_the_
             () = show.until("the request", |world| world.has("waiting")) => {}
             never = creep(&puppet, outlast_rehearsals(markers == 0)) => never,
         }
-        show.until("the page", |world| world.has("receiving") && stage.markers() == markers).await;
+        show.until("the page", |world| world.has("receiving")).await;
         // A page that is still coming starts the silence anew.
         let began = puppet.world().now;
         while !puppet.world().has("attesting") {
@@ -671,10 +671,9 @@ async fn a_post_waits_for_both_connections_of_a_slow_rehearsal() {
     show.advance(10).await;
     puppet.change(|world| world.servers_held = false);
     tokio::select! {
-        () = show.until("the page", |world| world.has("receiving")) => {}
+        () = show.until("the marker", |_| stage.markers() == 1) => {}
         never = creep(&puppet, |_| {}) => never,
     }
-    show.until("the marker", |_| stage.markers() == 1).await;
 }
 
 /// Guessable secrets make them run in turn, so the last waits for over twice as long as a notary bears silence.

@@ -52,7 +52,19 @@ fn assert_template(stage: &Stage, server: &Server, keys: &Value, cookies: &str) 
 
 fn try_template(stage: &Stage, server: &Server) -> Ran {
     let resolve = format!("*:{}:127.0.0.1", server.addr().port());
-    stage.run(&["template", "try", "t.json", "--var", LOGIN, "--cacert", "ca.pem", "--resolve", &resolve])
+    stage.run(&[
+        "template",
+        "try",
+        "t.json",
+        "--var",
+        LOGIN,
+        "--allow",
+        harbor::HOST,
+        "--cacert",
+        "ca.pem",
+        "--resolve",
+        &resolve,
+    ])
 }
 
 #[test]
