@@ -14,4 +14,4 @@
 
 **What has no fix.** A page may also pause after a record that is just as long as the marker's answer. Until it goes on, the borrower sees the same lengths at the same times as from a page that has ended. Only [60 s for every POST](../a-half-close-ends-a-post.md) at a server that stays open would tell them apart, and that loses every proof of several such pages.
 
-**Tests.** `a_post_outlasts_a_pause_after_two_bytes_though_its_server_gives_up_at_a_half_close`, seen to fail before the fix. Its twin is `pages_by_post_keep_their_minute_at_a_server_that_keeps_its_socket_after_close_notify`. `known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close` now shows the marker's case.
+**Tests.** `a_post_outlasts_a_pause_after_two_bytes_though_its_server_gives_up_at_a_half_close`, seen to fail before the fix. Its twin is `pages_by_post_keep_their_minute_at_a_server_that_keeps_its_socket_after_close_notify`. `known_issue_a_post_is_lost_if_its_pause_misleads_and_its_server_gives_up_at_a_half_close` showed the marker's case, until [its last line was held back](../two-records.md).

@@ -10,7 +10,7 @@ use blindnotary_net::{Endpoint, FileError, check_address, check_region, check_re
 use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
-/// Enough for one session with the longest request.
+/// Enough for one session with a request of one record, in the cheapest mode.
 const MIN_MEMORY_MIB: u32 = 128;
 /// A thread finishes about twenty sessions a second, and each holds its memory for a few seconds.
 const MEMORY_PER_THREAD: u64 = 2 << 30;

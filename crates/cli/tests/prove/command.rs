@@ -109,7 +109,7 @@ fn a_login_may_come_from_standard_input_and_an_expired_one_is_named() {
 #[test]
 fn bad_input_fails_before_the_bank_is_dialled() {
     let stage = Stage::new(1, &[]);
-    let long = format!("X: {}", "x".repeat(17_000));
+    let long = format!("X: {}", "x".repeat(33_000));
     stage.write("login.txt", "Set-Cookie: a=1");
     for flags in [
         &["-H", "X: 1\r\nHost: other.test"][..],

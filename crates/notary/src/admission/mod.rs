@@ -177,7 +177,8 @@ impl Admission {
         let slot = self.hellos;
         let rank = (self.now.as_millis() as i64 - waited.as_millis() as i64, slot);
         let is_low = priority.is_low;
-        let may_ask = !is_low || self.has_spare_room(&owner.tenant);
+        // One that can never start must not reserve memory from those that can.
+        let may_ask = self.seats.could_hold(cost.memory) && (!is_low || self.has_spare_room(&owner.tenant));
         if !may_ask || !self.make_room(&owner, cost, is_low, |seats| seats.seat_use() < seats.limit(&owner)) {
             let is_over_share = may_ask && self.seats.is_over_share(&owner, !is_low);
             let reason = if is_over_share { Reason::OverShare } else { Reason::Busy };

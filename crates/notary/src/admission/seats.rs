@@ -90,6 +90,11 @@ impl Seats {
         (self.memory + more as u64) as f64 / self.capacity.memory as f64
     }
 
+    /// Whether a session of this much `memory` would fit if it were the only one.
+    pub fn could_hold(&self, memory: usize) -> bool {
+        memory as u64 <= self.capacity.memory
+    }
+
     /// Whether the sessions that had started by this millisecond leave a hello no memory, whatever else ends.
     pub fn is_kept_out(&self, slot: Slot, started_by_ms: i64) -> bool {
         let needed = self.taken[&slot].cost.memory;

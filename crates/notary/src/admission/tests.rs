@@ -364,6 +364,17 @@ fn a_hello_that_finds_no_memory_waits_for_it_but_is_answered_before_its_borrower
     assert_eq!(ledger.take_orders(), [(second, Order::Start), (third, refusal)]);
 }
 
+#[test]
+fn a_session_that_outgrows_all_the_memory_is_refused_at_once_and_keeps_no_other_out() {
+    let longest = cost(blindnotary_session::MAX_REQUEST);
+    for (spare, admitted) in [(0, Err(Some(Reason::Busy))), (1, Ok(()))] {
+        let mut ledger = Admission::new(Capacity { memory: longest.memory as u64 - 1 + spare, ..ROOMY });
+        let outcome = ledger.admit(owner("a", 1), longest, USUAL);
+        assert_eq!(outcome.map(drop), admitted);
+        assert!(outcome.is_ok() || ledger.admit(owner("b", 2), cost(2048), USUAL).is_ok());
+    }
+}
+
 /// A notary has memory for one long request, or for several short ones. Two tenants send short ones that last
 /// `short_s`, after a first that lasts `first_s`. The long one comes at 10 s, and asks again when it is told to.
 /// Returns the seconds that it waited, and how many of its tenant's short ones started meanwhile.

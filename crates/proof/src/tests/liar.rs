@@ -34,6 +34,21 @@ pub fn claim(capture: &Capture, request: &str, response: &str, disclosure: &Disc
     Claim::Page { evidence, fields: disclosure.fields().unwrap() }
 }
 
+/// Makes a recording that of a session whose request had two records, with `cut` bytes in the first.
+pub fn cut_request(recording: &mut crate::Recording, cut: usize) {
+    use blindnotary_statement::{Statement, sent_hash};
+    use blindnotary_tls::record::{Cipher, Records};
+
+    let (iv, request) = (recording.statement.client_iv, recording.decrypt().unwrap().request);
+    recording.request_record = Cipher::new(&recording.keys.client, iv).seal_request(&request, Some(cut));
+    let ciphertext =
+        |wire| Vec::from_iter(Records::new(wire, iv).flat_map(|it| it.unwrap().ciphertext).copied());
+    recording.statement.sent_hash =
+        sent_hash(&ciphertext(&recording.finished_record), &ciphertext(&recording.request_record));
+    let Statement::V6(timed) = recording.statement.clone() else { panic!("another version") };
+    recording.statement = Statement::V7(timed, cut as u16);
+}
+
 /// The parts of a claim that a liar alters.
 pub trait Parts {
     fn evidence(&mut self) -> &mut Evidence;

@@ -5,11 +5,9 @@ use blindnotary_tls::{
     record::ContentType::{self, Alert, ApplicationData, Handshake},
 };
 
-use blindnotary_statement::sent_hash;
-
 use super::{fixture::*, liar::*};
 use crate::{
-    Capture, Disclosure, Kind, Recording, Statement, Verified,
+    Capture, Disclosure, Kind, Statement, Verified,
     error::Result,
     evidence::{Decryption, Ending},
 };
@@ -259,17 +257,9 @@ fn a_request_for_a_certificate_in_tls13_is_reported() {
 
 /// What a notary attests of a session whose borrower cut its `request` in two records.
 fn cut_in_two(world: &World, (request, response): (&str, &[u8]), cut: usize) -> Capture {
-    use blindnotary_tls::record::{Cipher, Records};
     let mut recording = world.exchange(request, response).recording;
-    let iv = recording.statement.client_iv;
-    recording.request_record =
-        Cipher::new(&recording.keys.client, iv).seal_request(&marked(request).0, Some(cut));
-    let ciphertext =
-        |wire| Vec::from_iter(Records::new(wire, iv).flat_map(|it| it.unwrap().ciphertext).copied());
-    recording.statement.sent_hash =
-        sent_hash(&ciphertext(&recording.finished_record), &ciphertext(&recording.request_record));
-    let Statement::V6(timed) = recording.statement else { panic!("another version") };
-    world.attest(Recording { statement: Statement::V7(timed, cut as u16), ..recording })
+    cut_request(&mut recording, cut);
+    world.attest(recording)
 }
 
 /// A borrower can withhold the second record, and some servers take a short head or body for a whole one.

@@ -41,6 +41,7 @@ fn a_request_has_a_second_record_only_if_it_needs_one() {
 fn the_longest_request_fits_the_dearest_mode() {
     for tower_rounds in [0, 12] {
         let case = Case { capacity: MAX_REQUEST, request_len: MAX_REQUEST, tower_rounds, ..case(SHA384) };
+        assert!(case.plan().cost().memory < 512 << 20, "docs/spec/notary.md says so");
         assert_eq!(cut(&Case { complete_first: tower_rounds == 0, ..case }), Some(MAX_PLAINTEXT));
     }
 }

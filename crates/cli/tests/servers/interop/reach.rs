@@ -43,7 +43,7 @@ fn assert_template(stage: &Stage, server: &Server, keys: &Value, cookies: &str) 
     write_template(stage, server, keys);
     let template = ["--template", "t.json", "--bind", "loan 7"];
     let flags = [&template[..], &["-b", cookies, "--allow", "reads", "--will-review"]].concat();
-    stage.prove_url(&server.url("/page.json"), &flags, "").ok();
+    stage.prove_url(keys["url"].as_str().unwrap_or(&server.url("/page.json")), &flags, "").ok();
     let verify = ["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem"];
     let mut report = stage.run(&[&verify[..], &template].concat()).ok();
     assert_eq!(report["fields"]["balance"], "1200.50");
@@ -60,6 +60,8 @@ fn try_template(stage: &Stage, server: &Server) -> Ran {
         LOGIN,
         "--allow",
         harbor::HOST,
+        "--allow",
+        "reads",
         "--cacert",
         "ca.pem",
         "--resolve",
@@ -112,6 +114,23 @@ fn stock_servers_take_a_browsers_hello_in_either_version() {
     ] {
         let server = serve(&stage, recipe, &identity(ECDSA), settings);
         assert_eq!(assert_template(&stage, &server, &json!({"hello": "browser"}), LOGIN)["version"], version);
+    }
+}
+
+#[test]
+#[ignore = "needs stock servers; .ci/interop runs it"]
+fn openssl_with_only_x25519mlkem768() {
+    let (stage, mut recipe) = (Stage::new(1, &[]), OPENSSL);
+    recipe.command = "openssl-mlkem s_server -accept 127.0.0.1:{port} -cert chain.pem -cert_chain above.pem -key key.pem \
+                      -HTTP -tls1_3 -groups X25519MLKEM768 {settings}";
+    for suite in ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"] {
+        let server = serve(&stage, &recipe, &identity(ECDSA), &format!("-ciphersuites {suite}"));
+        let report = stage.probe_url(&server.url("/response")).ok();
+        assert_eq!(
+            [&report["hello"], &report["group"], &report["suite"]],
+            ["browser", "X25519MLKEM768", suite]
+        );
+        assert_template(&stage, &server, &json!({"url": server.url("/response"), "hello": "browser"}), LOGIN);
     }
 }
 

@@ -57,6 +57,23 @@ fn a_body_that_only_the_close_ends_needs_close_notify() {
     loan.only(&response).assert_valid();
 }
 
+/// A borrower can withhold the second record, and some servers take a head without its end for a whole one.
+#[test]
+fn a_request_in_two_records_needs_the_markers_answer_unless_only_its_last_line_was_held_back() {
+    for (has_marker, answer, from_end, is_valid) in
+        [(true, MARKERS_ANSWER, 90, true), (true, "", 90, false), (false, "", 40, false), (true, "", 2, true)]
+    {
+        let mut loan = Loan { has_marker, ..Loan::new(&funds()) };
+        let cut = loan.template.fill_group(&[0], &loan.values, has_marker).unwrap().len() - from_end;
+        loan.fetch_with(&[0], &(page(FUNDED) + answer), |it| crate::tests::liar::cut_request(it, cut));
+        if is_valid {
+            loan.assert_valid();
+        } else {
+            refused(loan.proof(), Kind::Response, "that the server got the second");
+        }
+    }
+}
+
 #[test]
 fn the_markers_answer_stays_hidden_and_nothing_else_may_follow() {
     let mut loan = Loan::new(&funds());
