@@ -97,13 +97,19 @@ struct Writer<'a> {
     cookies: std::vec::IntoIter<(&'a str, &'a str)>,
     body_len: usize,
     page: usize,
+    limit: usize,
+}
+
+/// The most bytes of so many requests in one session. Several keep to one record.
+fn longest(requests: usize) -> usize {
+    if requests > 1 { MAX_PLAINTEXT } else { MAX_REQUEST }
 }
 
 impl Pass for Writer<'_> {
     fn text(&mut self, text: &str) -> Result<()> {
         let problem =
-            format_args!("with its values, the request is longer than the limit of {MAX_REQUEST} bytes");
-        Kind::TooLarge.unless(self.bytes.len() + text.len() <= MAX_REQUEST, problem)?;
+            format_args!("with its values, the request is longer than the limit of {} bytes", self.limit);
+        Kind::TooLarge.unless(self.bytes.len() + text.len() <= self.limit, problem)?;
         self.bytes.extend_from_slice(text.as_bytes());
         Ok(())
     }
@@ -144,8 +150,9 @@ impl Request {
 /// Writes a record of these requests with whatever `values` has, unchecked.
 pub(crate) fn write(requests: &[&Request], values: &Values, has_marker: bool) -> Result<Zeroizing<Vec<u8>>> {
     // Growing the buffer would leave copies of the login behind.
-    let bytes = Vec::with_capacity(MAX_REQUEST).into();
-    let mut writer = Writer { bytes, values, cookies: Vec::new().into_iter(), body_len: 0, page: 0 };
+    let limit = longest(requests.len());
+    let bytes = Vec::with_capacity(limit).into();
+    let mut writer = Writer { bytes, values, cookies: Vec::new().into_iter(), body_len: 0, page: 0, limit };
     for (position, request) in requests.iter().enumerate() {
         writer.cookies = Vec::from_iter(request.optional_cookies(values)).into_iter();
         writer.page = request.page;
@@ -321,11 +328,7 @@ impl Template {
         };
         let fixed =
             write(&requests, &Values::default(), has_marker).map_or(MAX_PLAINTEXT, |bytes| bytes.len());
-        (fixed + requests.iter().map(room).sum::<usize>()).min(if group.len() > 1 {
-            MAX_PLAINTEXT
-        } else {
-            MAX_REQUEST
-        })
+        (fixed + requests.iter().map(room).sum::<usize>()).min(longest(group.len()))
     }
 
     /// [`Template::group_len`] of one request without the marker.

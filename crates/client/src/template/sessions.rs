@@ -1,6 +1,7 @@
 //! A template's open sessions: those that wait for their requests, and those that are under way.
 
 use blindnotary_decisions::{Error, login::retry::Attempts};
+use blindnotary_tls::record::MAX_PLAINTEXT;
 use blindnotary_transport::{platform::race, request::MAX_REQUEST, server::habits::Habits};
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
@@ -96,7 +97,8 @@ where
 
     fn open(&mut self, share: Share, capacity: usize, inherited: Option<Attempts>) {
         let (cue, cued) = oneshot::channel();
-        self.open.push((self.start)(share.clone(), capacity.min(MAX_REQUEST), cued));
+        let most = if share.group.len() > 1 { MAX_PLAINTEXT } else { MAX_REQUEST };
+        self.open.push((self.start)(share.clone(), capacity.min(most), cued));
         self.uncued.push(Uncued { share, cue, inherited });
     }
 
