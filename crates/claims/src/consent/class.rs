@@ -26,9 +26,8 @@ impl Class {
     /// That of a value as it is sent. Escapes and quotes make it longer, but no harder to guess.
     pub fn of(value: impl AsRef<[u8]>) -> Self {
         let text = decoded(value.as_ref());
-        match text.as_bytes() {
-            b"true" | b"false" | b"null" | [] | [_] | [_, _] => Self::Trivial,
-            three @ [_, _, _] if three.iter().all(u8::is_ascii_alphabetic) => Self::Trivial,
+        match () {
+            _ if is_trivial(&text) => Self::Trivial,
             _ if !codes::find(&text).is_empty() => Self::Token,
             _ if is_name(&text) => Self::Name,
             _ if is_structured(&text) || codes::is_plain(&text) => Self::Words,
@@ -46,6 +45,12 @@ impl Class {
 pub fn decoded(value: &[u8]) -> Zeroizing<String> {
     let text = Zeroizing::new(percent_decode(value).decode_utf8_lossy().into_owned());
     text.trim().trim_matches('"').to_owned().into()
+}
+
+/// Whether a [decoded] `text` is [`Class::Trivial`], which is quick to tell.
+pub(super) fn is_trivial(text: &str) -> bool {
+    let is_short = text.len() < 3 || (text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_alphabetic()));
+    is_short || ["true", "false", "null"].contains(&text)
 }
 
 /// Whether `text` starts as a path, a URL or JSON does.

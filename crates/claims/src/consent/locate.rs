@@ -26,8 +26,7 @@ pub struct Locator {
     secrets: Vec<Sent>,
     /// The words of the template, in small letters. A word has at most one digit, so that no PIN is one.
     words: BTreeSet<Vec<u8>>,
-    /// There is none for more than can be searched for.
-    search: OnceLock<Option<Search>>,
+    search: OnceLock<Search>,
     /// A page is read many times.
     searched: Mutex<Vec<Searched>>,
 }
@@ -46,9 +45,7 @@ impl Locator {
     }
 
     fn search(&self, text: &[u8], is_head: bool) -> Vec<Veiled> {
-        let Some(search) = self.search.get_or_init(|| search_for(&Vec::from_iter(&self.secrets)).ok()) else {
-            return vec![Veiled { range: 0..text.len(), secret: 0 }];
-        };
+        let search = self.search.get_or_init(|| search_for(&Vec::from_iter(&self.secrets)));
         let mut found = search.locate(text);
         found.retain(|it| !is_head || self.secrets[it.secret].counts_in_head());
         found.retain(|it| is_one_text(&text[it.range.clone()]) || self.secrets[it.secret].may_be_cut());
@@ -95,7 +92,7 @@ impl Secrets for Locator {
 
 /// Whether `text` has all of `value`, in any spelling that would be veiled.
 pub(crate) fn may_spell(text: &[u8], value: &[u8]) -> bool {
-    !Search::new([(value, true)].into_iter()).is_ok_and(|search| search.find(text).is_empty())
+    !Search::new([(value, true)].into_iter()).find(text).is_empty()
 }
 
 /// Whether `bytes` lie in one string of JSON or one text of markup.

@@ -1,8 +1,14 @@
 //! Finding secrets in a text, however a server has escaped, encoded or spaced them.
 
-use std::{borrow::Cow, collections::BTreeSet, ops::Range, sync::OnceLock};
+use std::{
+    array::from_fn,
+    borrow::Cow,
+    collections::BTreeSet,
+    ops::Range,
+    sync::{LazyLock, OnceLock},
+};
 
-use aho_corasick::{AhoCorasick, AhoCorasickKind, Input, Match};
+use aho_corasick::{AhoCorasick, AhoCorasickKind, BuildError, Input, Match};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_template::shape::Veiled;
 use memchr::memmem;
@@ -10,7 +16,6 @@ use percent_encoding::percent_decode;
 use zeroize::Zeroizing;
 
 use super::codes::CODE_LEN;
-use crate::error::{Kind, Result};
 
 /// A secret with this many letters and digits counts wherever they stand, whatever marks come between them.
 const LEAST_ANYWHERE: usize = 8;
@@ -21,10 +26,17 @@ const LEAST_WORD: usize = 4;
 /// How often a text may have been escaped, and still be searched.
 const LAYERS: u8 = 2;
 /// The bytes of each needle that are looked for first.
-const START: usize = 16;
+const START: usize = size_of::<u128>();
 
 type Secret = Zeroizing<Vec<u8>>;
+type ByteFlags = [bool; 256];
 type Decoder = fn(&[u8]) -> Cow<'_, [u8]>;
+
+/// ASCII's letters and digits.
+static ASCII_LETTERS: LazyLock<ByteFlags> =
+    LazyLock::new(|| from_fn(|byte| (byte as u8).is_ascii_alphanumeric()));
+/// Those, and every byte beyond ASCII.
+static LETTERS: LazyLock<ByteFlags> = LazyLock::new(|| from_fn(|byte| byte >= 128 || ASCII_LETTERS[byte]));
 
 /// A search for several secrets, each known by its position among them.
 pub(crate) struct Search {
@@ -40,14 +52,16 @@ struct Needles {
     needles: Vec<(usize, Secret)>,
     /// By [`bucket`], whether one may start so. That rules out most places faster than a searcher does.
     may_start: Vec<bool>,
-    /// For their first bytes. Most texts have none, and the searcher for the whole needles is slow to build.
-    starts: AhoCorasick,
-    wholes: OnceLock<Result<AhoCorasick>>,
+    /// The [`start`] of each, in order. Most texts have none, and the searcher for the whole needles is slow to build.
+    starts: Zeroizing<Vec<u128>>,
+    /// The lengths that those have.
+    start_lens: BTreeSet<usize>,
+    wholes: OnceLock<Result<AhoCorasick, BuildError>>,
 }
 
 impl Search {
     /// With each secret comes whether to look for its hex and Base64 too.
-    pub fn new<'s>(secrets: impl Iterator<Item = (&'s [u8], bool)>) -> Result<Self> {
+    pub fn new<'s>(secrets: impl Iterator<Item = (&'s [u8], bool)>) -> Self {
         let (mut anywhere, mut words, mut wholes) = (Vec::new(), Vec::new(), Vec::new());
         for (owner, (secret, may_be_encoded)) in secrets.enumerate() {
             let mut plain = spellings(secret);
@@ -67,7 +81,7 @@ impl Search {
                 }
             }
         }
-        Ok(Self { anywhere: Needles::new(anywhere)?, words: Needles::new(words)?, wholes })
+        Self { anywhere: Needles::new(anywhere), words: Needles::new(words), wholes }
     }
 
     /// Each secret that `text` has.
@@ -87,11 +101,11 @@ impl Search {
         found
     }
 
-    /// Each place where `text` has a secret's letters and digits, whatever marks of ASCII come between them.
-    fn locate_letters(&self, text: &[u8]) -> Vec<Veiled> {
-        let mut found = self.anywhere.find(&squeezed(text));
+    /// Each place where `text` has a secret's letters and digits, whatever bytes that aren't `kept` come between them.
+    fn locate_letters(&self, text: &[u8], kept: &ByteFlags) -> Vec<Veiled> {
+        let mut found = self.anywhere.find(&keeping(text, kept));
         if !found.is_empty() {
-            let source = unsqueezer(text);
+            let source = unsqueezer(text, kept);
             found.iter_mut().for_each(|it| it.range = source(it.range.start)..source(it.range.end - 1) + 1);
         }
         found
@@ -105,11 +119,10 @@ impl Search {
             (b'\\', unescape_script),
             (b'&', |text| htmlize::unescape_bytes_in(text, htmlize::Context::General)),
         ];
-        let mut found = self.locate_letters(text);
-        if !text.is_ascii() {
-            // A soft hyphen, or any other mark beyond ASCII, may part a secret's letters too.
-            let blanked = text.iter().map(|&byte| if byte.is_ascii() { byte } else { b' ' });
-            found.extend(self.locate_letters(&Secret::new(blanked.collect())));
+        // A soft hyphen, or any other mark beyond ASCII, may part a secret's letters too.
+        let mut found = self.locate_letters(text, &ASCII_LETTERS);
+        if !text.is_ascii() && self.anywhere.needles.iter().any(|(_, needle)| !needle.is_ascii()) {
+            found.extend(self.locate_letters(text, &LETTERS));
         }
         found.extend(self.words.find(text).into_iter().filter(|it| is_word(text, &it.range)));
         for (mark, decode) in DECODERS.into_iter().filter(|(mark, _)| layers > 0 && text.contains(mark)) {
@@ -151,10 +164,19 @@ fn sources(text: &[u8], mark: u8, decode: Decoder) -> Vec<usize> {
 }
 
 impl Needles {
-    fn new(needles: Vec<(usize, Secret)>) -> Result<Self> {
+    fn new(needles: Vec<(usize, Secret)>) -> Self {
         let mut may_start = vec![false; 1 << u16::BITS];
         needles.iter().for_each(|(_, needle)| may_start[bucket(needle)] = true);
-        Ok(Self { starts: searcher(&needles, START)?, may_start, needles, wholes: OnceLock::new() })
+        let mut starts = Zeroizing::new(Vec::from_iter(needles.iter().map(|(_, needle)| start(needle))));
+        starts.sort_unstable();
+        let start_lens = needles.iter().map(|(_, needle)| needle.len().min(START)).collect();
+        Self { needles, may_start, starts, start_lens, wholes: OnceLock::new() }
+    }
+
+    /// Whether `text` starts as some needle does.
+    fn has_start(&self, text: &[u8]) -> bool {
+        let mut starts = self.start_lens.iter().filter_map(|&len| text.get(..len));
+        starts.any(|it| self.starts.binary_search(&start(it)).is_ok())
     }
 
     /// Stretches of `text`, apart from each other, that hold every needle in it.
@@ -164,11 +186,11 @@ impl Needles {
         };
         let mut stretches: Vec<Range<usize>> = Vec::new();
         for (at, _) in text.windows(LEAST_WORD).enumerate().filter(|(_, it)| self.may_start[bucket(it)]) {
-            let end = |len: usize| text.len().min(at + len);
-            if self.starts.is_match(&text[at..end(START)]) {
+            if self.has_start(&text[at..]) {
+                let end = text.len().min(at + longest);
                 match stretches.last_mut().filter(|last| at < last.end) {
-                    Some(last) => last.end = end(longest),
-                    None => stretches.push(at..end(longest)),
+                    Some(last) => last.end = end,
+                    None => stretches.push(at..end),
                 }
             }
         }
@@ -181,7 +203,7 @@ impl Needles {
             return Vec::new();
         }
         let part = |it: Match| Veiled { range: it.range(), secret: self.needles[it.pattern()].0 };
-        match self.wholes.get_or_init(|| searcher(&self.needles, usize::MAX)) {
+        match self.wholes.get_or_init(|| searcher(&self.needles)) {
             Ok(wholes) => {
                 let matches = |stretch| wholes.find_overlapping_iter(Input::new(text).range(stretch));
                 stretches.into_iter().flat_map(matches).map(part).collect()
@@ -200,36 +222,50 @@ fn bucket(bytes: &[u8]) -> usize {
     ((first | 0x2020_2020).wrapping_mul(0x9e37_79b1) >> u16::BITS) as usize
 }
 
-/// A searcher for at most the first `len` bytes of each needle.
-fn searcher(needles: &[(usize, Secret)], len: usize) -> Result<AhoCorasick> {
+/// The first [`START`] of these `bytes`, in either case.
+fn start(bytes: &[u8]) -> u128 {
+    bytes.iter().take(START).fold(0, |start, byte| start << 8 | u128::from(byte | 0x20))
+}
+
+fn searcher(needles: &[(usize, Secret)]) -> Result<AhoCorasick, BuildError> {
     // A DFA for a few kilobytes of cookies takes longer to build than the whole proof.
     AhoCorasick::builder()
         .kind(Some(AhoCorasickKind::NoncontiguousNFA))
         .ascii_case_insensitive(true)
-        .build(needles.iter().map(|(_, needle)| &needle[..len.min(needle.len())]))
-        .map_err(|_| Kind::TooLarge.error("the session has too many credentials to look for"))
+        .build(needles.iter().map(|(_, needle)| &needle[..]))
 }
 
 /// `text` without ASCII's marks and spaces. That also makes one of the two alphabets of Base64.
 pub(super) fn squeezed(text: &[u8]) -> Secret {
-    Vec::from_iter(text.iter().copied().filter(|&byte| is_kept(byte))).into()
+    keeping(text, &LETTERS)
 }
 
-/// What tells where `text` has each byte that [`squeezed`] keeps.
-fn unsqueezer(text: &[u8]) -> impl Fn(usize) -> usize {
+/// The bytes of `text` that are `kept`. It has no branch, since a compressed file would mislead each.
+fn keeping(text: &[u8], kept: &ByteFlags) -> Secret {
+    let (mut letters, mut len) = (Secret::new(vec![0; count(text, kept) + 1]), 0);
+    let room = &mut letters[..];
+    for &byte in text {
+        room[len] = byte;
+        len += usize::from(kept[usize::from(byte)]);
+    }
+    letters.truncate(len);
+    letters
+}
+
+fn count(text: &[u8], kept: &ByteFlags) -> usize {
+    text.iter().map(|&byte| usize::from(kept[usize::from(byte)])).sum()
+}
+
+/// What tells where `text` has each byte that is `kept`.
+fn unsqueezer(text: &[u8], kept: &ByteFlags) -> impl Fn(usize) -> usize {
     const BLOCK: usize = 64;
-    let counts = text.chunks(BLOCK).map(|block| block.iter().filter(|&&byte| is_kept(byte)).count());
+    let counts = text.chunks(BLOCK).map(|block| count(block, kept));
     let before = Vec::from_iter(counts.scan(0, |sum, count| Some(std::mem::replace(sum, *sum + count))));
     move |index| {
         let block = before.partition_point(|&count| count <= index) - 1;
-        let mut kept = (block * BLOCK..text.len()).filter(|&at| is_kept(text[at]));
-        kept.nth(index - before[block]).expect("the squeezed text has that byte")
+        let mut places = (block * BLOCK..text.len()).filter(|&at| kept[usize::from(text[at])]);
+        places.nth(index - before[block]).expect("the squeezed text has that byte")
     }
-}
-
-/// Whether [`squeezed`] keeps `byte`.
-fn is_kept(byte: u8) -> bool {
-    !byte.is_ascii() || byte.is_ascii_alphanumeric()
 }
 
 /// A value as it was sent, and as a server may have read it.
@@ -332,14 +368,14 @@ mod tests {
                 let places = places.filter(|(_, it)| it.eq_ignore_ascii_case(needle));
                 expected.extend(places.map(|(at, _)| (*owner, at, at + needle.len())));
             }
-            let found = Needles::new(needles).unwrap().find(&letters);
+            let found = Needles::new(needles).find(&letters);
             long_matches += found.iter().filter(|it| it.range.len() > START).count();
             let found = found.iter().map(|it| (it.secret, it.range.start, it.range.end));
             assert_eq!(BTreeSet::from_iter(found), expected);
 
             let text = [text.clone(), draw(b"-", 0..200), text].concat();
-            let kept = Vec::from_iter((0..text.len()).filter(|&at| is_kept(text[at])));
-            assert_eq!(Vec::from_iter((0..kept.len()).map(unsqueezer(&text))), kept);
+            let kept = Vec::from_iter((0..text.len()).filter(|&at| text[at] != b'-'));
+            assert_eq!(Vec::from_iter((0..kept.len()).map(unsqueezer(&text, &LETTERS))), kept);
         }
         assert!(long_matches > 100, "{long_matches}");
     }

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 use super::{
     ConsentItem, ConsentKind,
-    class::{Class, decoded, is_structured},
+    class::{Class, decoded, is_structured, is_trivial},
     codes::{self, CODE_LEN},
     locate::Locator,
     packed,
@@ -238,7 +238,7 @@ impl SentValues {
     ) -> Result<Vec<ConsentItem>> {
         let mut settings = self.for_shape(no_secrets, Settings::Consented);
         settings.retain(|sent| sent.may_be_setting && sent.cover != Cover::All);
-        let search = search_for(&Vec::from_iter(&settings))?;
+        let search = search_for(&Vec::from_iter(&settings));
         let mut found = BTreeSet::new();
         for (text, is_head) in texts {
             // The line that sets a cookie doesn't repeat it.
@@ -409,7 +409,9 @@ impl SentValues {
     fn add_pieces(&mut self, what: &'static str, name: &str, secret: &[u8]) {
         let plain = Zeroizing::new(Vec::from_iter(secret.iter().copied().filter(u8::is_ascii_alphanumeric)));
         let pieces = plain.windows(PIECE_LEN).filter(|_| [COOKIE, HEADER, HOLE].contains(&what));
-        let is_varied = |piece: &&[u8]| BTreeSet::from_iter(*piece).len() > PIECE_LEN / 2;
+        let is_varied = |piece: &&[u8]| {
+            piece.iter().fold(0u128, |seen, byte| seen | 1 << byte).count_ones() as usize > PIECE_LEN / 2
+        };
         let start = self.0.len();
         for piece in pieces.clone().step_by(PIECE_STEP).chain(pieces.rev().take(1)).filter(is_varied) {
             self.push(what, name, piece, true);
@@ -418,18 +420,18 @@ impl SentValues {
     }
 
     fn push(&mut self, what: &'static str, name: &str, value: &[u8], is_secret: bool) {
-        let class = Class::of(value);
         // A path or JSON has its codes added apart.
-        let is_random = class.is_random() && !is_structured(&decoded(value));
+        let is_random = || Class::of(value).is_random() && !is_structured(&decoded(value));
         // Three letters count where their place makes them a secret.
-        if class != Class::Trivial || (is_secret && value.len() == 3) {
+        if !is_trivial(&decoded(value)) || (is_secret && value.len() == 3) {
+            let cover = if is_secret || is_random() { Cover::All } else { Cover::Nothing };
             let (name, value) = (name.to_owned(), value.to_vec().into());
             self.0.push(Sent {
                 what,
                 name,
                 value,
                 is_secret,
-                cover: if is_secret || is_random { Cover::All } else { Cover::Nothing },
+                cover,
                 may_log_in: false,
                 is_piece: false,
                 may_be_tested: false,
@@ -461,7 +463,7 @@ impl SentValues {
             return Ok(());
         }
         let kept = self.kept(no_secrets);
-        let search = search_for(&kept)?;
+        let search = search_for(&kept);
         refuse_secrets(texts.iter().flat_map(|text| search.find(text)).map(|index| (kept[index], "show")))
     }
 
@@ -476,7 +478,7 @@ impl SentValues {
         if values.is_empty() {
             return Ok(Vec::new());
         }
-        let search = search_for(&Vec::from_iter(&values))?;
+        let search = search_for(&Vec::from_iter(&values));
         let [shown, in_heads, in_files, unpacked, tested, constants] = texts.map(|texts| {
             let found = BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text.as_bytes())));
             found.into_iter().map(|at| &values[at])
@@ -568,7 +570,7 @@ pub(super) fn refusal(secrets: &[(&Sent, &str)]) -> Error {
     ))
 }
 
-pub(crate) fn search_for(values: &[&Sent]) -> Result<Search> {
+pub(crate) fn search_for(values: &[&Sent]) -> Search {
     Search::new(values.iter().map(|sent| (&sent.value[..], !sent.is_piece)))
 }
 

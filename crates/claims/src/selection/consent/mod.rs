@@ -62,7 +62,7 @@ impl SentValues {
         if kept.is_empty() {
             return Ok(Vec::new());
         }
-        let search = search_for(&kept)?;
+        let search = search_for(&kept);
         let find = |texts: Vec<Vec<u8>>| {
             BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text)))
                 .into_iter()
