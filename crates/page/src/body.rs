@@ -82,14 +82,17 @@ impl Page {
     pub fn shows_own_end(&self, body: &[u8]) -> bool {
         match self.is_html() {
             true => self.read_html(&mut Tape::open(body), Document::is_balanced),
-            // A PDF that was updated has that end several times, but no server counts its length in characters.
-            false => {
-                let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-                (is_json_container(text) && !self.may_lack_lines(body))
-                    || (self.has_exact_length() && is_whole_pdf(body))
-                    || (!self.has_surplus && self.may_be_xml(body) && is_whole_xml(body))
-            }
+            false => self.file_shows_own_end(body),
         }
+    }
+
+    /// [`Page::shows_own_end`] for all but HTML.
+    pub(crate) fn file_shows_own_end(&self, body: &[u8]) -> bool {
+        let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+        (is_json_container(text) && !self.may_lack_lines(body))
+            // A PDF that was updated has that end several times, but no server counts its length in characters.
+            || (self.has_exact_length() && is_whole_pdf(body))
+            || (!self.has_surplus && self.may_be_xml(body) && is_whole_xml(body))
     }
 
     /// Fails if all of a `body` shows that it was cut short: by bytes beyond its length, by HTML that breaks off where no

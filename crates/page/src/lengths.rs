@@ -46,8 +46,17 @@ impl Page {
 
     /// Whether all of a `body` may be the start of a longer text, whose length was counted in characters.
     pub fn may_go_on(&self, body: &[u8]) -> bool {
+        self.may_have_wide_characters(body) && !self.shows_own_end(body)
+    }
+
+    /// [`Page::may_go_on`] for a document, which is never HTML. It links no parser of that.
+    pub fn file_may_go_on(&self, body: &[u8]) -> bool {
+        self.may_have_wide_characters(body) && (self.is_html() || !self.file_shows_own_end(body))
+    }
+
+    fn may_have_wide_characters(&self, body: &[u8]) -> bool {
         let is_binary = str::from_utf8(body).is_err_and(|error| error.error_len().is_some());
-        (self.has_wide_charset() || !is_binary) && !body.is_ascii() && !self.shows_own_end(body)
+        (self.has_wide_charset() || !is_binary) && !body.is_ascii()
     }
 
     /// Whether a `body` of one JSON value may be the first of several lines, of which the others were cut off.

@@ -122,7 +122,7 @@ impl Asked<'_> {
         let page = Page::new(self.request.page_type().unwrap_or_default());
         match self.cut {
             _ if self.request.length_counts_bytes() => Stop::Proved,
-            _ if self.is_document && page.may_go_on(&stream[body.clone()]) => Stop::Unproved,
+            _ if self.is_document && page.file_may_go_on(&stream[body.clone()]) => Stop::Unproved,
             _ if self.is_document => Stop::Proved,
             Cut::Shows => Stop::Proved,
             Cut::IsHarmlessAfter(boundary) => Stop::If(page.sure_of_length(Some(boundary)), body),
