@@ -131,7 +131,16 @@ pub fn xor_into(sums: &mut [Gf128], terms: &[Gf128]) {
 
 /// The sum of `X^i * terms[i]`: turns the MACs or keys of 128 bits into that of the element they spell.
 pub fn lift(terms: &[Gf128; 128]) -> Gf128 {
-    terms.iter().rev().fold(Gf128::ZERO, |sum, &term| sum.mul_x() ^ term)
+    // What overflows in 32 shifts is reduced at once.
+    let sum = |terms: &[Gf128]| {
+        terms.iter().rev().fold((0, 0), |(low, high): (u128, u64), term| {
+            ((low << 1) ^ term.0, (high << 1) | (low >> 127) as u64)
+        })
+    };
+    terms.chunks(32).map(sum).rev().fold(Gf128::ZERO, |total, (low, high)| {
+        let high = u128::from(high) ^ (total.0 >> 96);
+        Gf128((total.0 << 32) ^ low ^ high ^ (high << 1) ^ (high << 2) ^ (high << 7))
+    })
 }
 
 #[cfg(test)]

@@ -191,9 +191,11 @@ impl Poly {
     }
 }
 
+// A copy of these in each rule would only enlarge a browser's module.
+
 impl BitXor for Poly {
     type Output = Self;
-    #[inline]
+    #[inline(never)]
     fn bitxor(mut self, other: Self) -> Self {
         for (sum, &term) in self.coefficients.iter_mut().zip(&other.coefficients[..=other.degree]) {
             *sum ^= term;
@@ -206,7 +208,7 @@ impl BitXor for Poly {
 
 impl Mul for Poly {
     type Output = Self;
-    #[inline]
+    #[inline(never)]
     fn mul(self, other: Self) -> Self {
         let mut product = Self::default();
         product.set_product(&self, &other);
@@ -216,7 +218,7 @@ impl Mul for Poly {
 
 impl Mul<Gf128> for Poly {
     type Output = Self;
-    #[inline]
+    #[inline(never)]
     fn mul(mut self, factor: Gf128) -> Self {
         for degree in 0..=self.degree {
             self.coefficients[degree] = self.times(degree, factor);

@@ -1,8 +1,9 @@
 //! Polynomials over GF(2^128) as straight-line programs, and those that run an [`Automaton`].
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use blindnotary_crypto::Gf128;
+use foldhash::HashMap;
 use zeroize::Zeroizing;
 
 use super::Automaton;

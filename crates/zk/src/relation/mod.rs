@@ -92,6 +92,8 @@ impl Key {
 
 /// A plaintext byte, from [`Relation::decrypt`] or known to all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+// There is one for each byte of a page or a document.
+#[repr(Rust, packed)]
 pub struct Plain {
     /// The position of its keystream byte, which is 16 times the block's number plus the place.
     at: u32,

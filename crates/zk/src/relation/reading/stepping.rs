@@ -6,6 +6,7 @@
 use std::hash::Hash;
 
 use blindnotary_crypto::{Gf128, Lanes, Vectorized, scale, vectorized};
+use bytemuck::{cast, cast_slice};
 use foldhash::HashMap;
 
 use super::Label;
@@ -67,16 +68,18 @@ impl Stepper {
             list.extend(with_label.map(|edge| labelled.of(&([edge.first, edge.end], edge.label))));
             list_of.push(lists.of(&list));
 
-            edges.sort_by_key(|edge| edge.target);
+            edges.sort_unstable_by_key(|edge| (edge.target, edge.first));
             for same in edges.chunk_by(|left, right| left.target == right.target) {
                 ranges.clear();
-                ranges.extend(same.iter().map(|edge| [edge.first, edge.end]));
+                // Whole words are hashed in one step.
+                ranges.extend(same.iter().map(|edge| cast::<_, u32>([edge.first, edge.end])));
                 uses.push((sets.of(&ranges), same[0].target, uses.len()));
             }
             bounds.push(uses.len());
         }
 
-        let mut sets = Vec::from_iter(sets.items.into_iter().map(|ranges| (ranges, Vec::new())));
+        let mut sets =
+            Vec::from_iter(sets.items.into_iter().map(|ranges| (cast_slice(&ranges).to_vec(), Vec::new())));
         let mut terms = vec![0; uses.len()];
         uses.sort_unstable_by_key(|&(set, target, _)| u64::from(set) << 32 | u64::from(target));
         for (term, same) in (0..).zip(uses.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1))) {
