@@ -7,7 +7,7 @@ const rust = bindings as typeof bindings & {
   thread_stack_size(): number;
   serve(): void;
   start_pool(workers: number): void;
-  warm_up(): void;
+  warm_up_pool(): void;
 };
 
 type Shared = { module: WebAssembly.Module; memory: WebAssembly.Memory; thread_stack_size: number };
@@ -24,7 +24,7 @@ export async function lead(ports: readonly MessagePort[]): Promise<void> {
   for (const port of ports) port.postMessage(shared);
   await Promise.all(ready);
   rust.start_pool(ports.length);
-  rust.warm_up();
+  rust.warm_up_pool();
 }
 
 /** In each of the other workers. */

@@ -51,7 +51,7 @@ pub use redirect::Redirected;
 #[doc(inline)]
 pub use selection::disclosure::{DiscloseOptions, Disclosure};
 #[doc(inline)]
-pub use shaped::{DocumentReport, IgnoredName, Pages, Trial, amend, describe_change};
+pub use shaped::{DocumentReport, IgnoredName, Pages, Trial, amend, build_readers_of_heads, describe_change};
 pub use shell::shell_word;
 pub use unattested::{Checked, Draft};
 pub use verified::Verified;

@@ -3,7 +3,7 @@
 //! A cache may report on itself under any name and in any words. So such a response passes as fresh only if each of its
 //! headers has a known meaning, or the lender has named it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use blindnotary_zk::relation::{Automaton, ByteSet, Shape};
 
@@ -51,6 +51,15 @@ fn line_starts() -> impl Iterator<Item = String> {
 /// The heads or trailers of `len` bytes in which each header [is understood](is_understood), or is one of those that
 /// are `named` in lower case.
 pub fn only_understood(named: &[String], len: usize) -> Shape {
+    static UNNAMED: LazyLock<Option<Automaton>> = LazyLock::new(|| understood_lines(&[]));
+    match if named.is_empty() { UNNAMED.clone() } else { understood_lines(named) } {
+        Some(automaton) if len <= MAX_HEAD => Shape::Automaton(automaton),
+        // No head is without one.
+        _ => Shape::Without(ByteSet::of(b"\n")),
+    }
+}
+
+fn understood_lines(named: &[String]) -> Option<Automaton> {
     // A status line, a folded line and the empty one are no headers.
     let others = ["http/", " ", "\t", "\r"].map(str::to_owned);
     let starts =
@@ -69,9 +78,5 @@ pub fn only_understood(named: &[String], len: usize) -> Shape {
             Some((start.len() > longer.len()).then(|| &start[..longer.len()]))
         }
     };
-    match Automaton::explore_kinds(kind, Some(&b""[..]), step, |_| true) {
-        Ok(automaton) if len <= MAX_HEAD => Shape::Automaton(automaton),
-        // No head is without one.
-        _ => Shape::Without(ByteSet::of(b"\n")),
-    }
+    Automaton::explore_kinds(kind, Some(&b""[..]), step, |_| true).ok()
 }

@@ -43,8 +43,8 @@ pub use blindnotary_claims::{
     DiscloseOptions, Disclosure, DocumentReport, Draft, ExpectedBody, ExpectedPage, Finding, FindingKind,
     Form, HandshakeRules, HeaderReport, IgnoredName, MAX_SELECTORS, Pages, Piece, Policy, Redirected, Report,
     RequestReport, ResponseReport, SessionReport, Summary, TemplateReport, TlsReport, Trial, TrustReport,
-    Verified, VerifyOptions, View, WINDOW_MS, amend, decoded, describe_change, escape, is_usual_accept,
-    learn, parse_arrival, roughly, shell_word, with_verify_options,
+    Verified, VerifyOptions, View, WINDOW_MS, amend, build_readers_of_heads, decoded, describe_change,
+    escape, is_usual_accept, learn, parse_arrival, roughly, shell_word, with_verify_options,
 };
 pub use blindnotary_error::{Change, Error, Kind, Mismatch, Standing};
 pub use blindnotary_evidence::{Binding, Recording, WriteKeys, check_reference, file::MAX_FILE};

@@ -34,7 +34,7 @@ impl Runtime for OnThisThread {
     }
 
     fn act(&self, action: Action) {
-        self.0.pass(&Zeroizing::new(json!(action).to_string()));
+        self.0.pass(&in_ascii(&action));
     }
 
     fn set_timer(&self, id: u32, after: Duration) {
@@ -44,6 +44,20 @@ impl Runtime for OnThisThread {
     fn dial_ahead(&self) {
         self.0.renew_spares();
     }
+}
+
+/// The JSON of an action, which may hold a document. JavaScript takes two bytes for each character of any other text.
+fn in_ascii(action: &Action) -> Zeroizing<String> {
+    let json = Zeroizing::new(serde_json::to_string(action).expect("an action is plain data"));
+    let escapes = json.chars().filter(|it| !it.is_ascii()).count();
+    let mut ascii = Zeroizing::new(String::with_capacity(json.len() + 8 * escapes));
+    for unit in json.encode_utf16() {
+        match u8::try_from(unit) {
+            Ok(byte) if byte.is_ascii() => ascii.push(byte.into()),
+            _ => ascii.push_str(&format!("\\u{unit:04x}")),
+        }
+    }
+    ascii
 }
 
 /// One ask's flow.

@@ -2,9 +2,6 @@
 
 use std::sync::{LazyLock, Mutex, mpsc};
 
-use blindnotary_session::WARM_UPS;
-use blindnotary_zk::relation::reading::{Label, Reader, Reading};
-use blindnotary_zk::relation::{Cipher, Relation};
 use rayon::{ThreadBuilder, ThreadPoolBuilder};
 use wasm_bindgen::prelude::*;
 
@@ -50,20 +47,11 @@ pub fn wipe_stacks() {
     }
 }
 
-/// Has a worker make a small proof of nothing, while the borrower reads the consent. A browser optimises only code that
-/// has run, and then does so for every thread.
+/// Has a worker of the pool [warm the module up](crate::helper::warm_up), and build what all threads share.
 #[wasm_bindgen]
-pub fn warm_up() {
+pub fn warm_up_pool() {
     rayon::spawn(|| {
-        WARM_UPS.into_iter().for_each(|build| build());
-        let mut relation = Relation::new();
-        let key = relation.key(Cipher::Aes128);
-        let page = (0..512_u128).flat_map(|block| relation.decrypt(key, block.to_be_bytes(), &[0; 16], &[]));
-        let pages = vec![page.collect()];
-        let anything = Reader::explore(|_| 0, (), |(), _, _| Some(((), Label::None)), |()| Some(Label::None));
-        let reading =
-            Reading { readers: Vec::from_iter(anything), fields: vec![], most_picks: 1, checks: vec![] };
-        relation.read(reading, pages).expect("the reading is within the limits");
-        relation.prove(&[&[0; 16]], &[0; 32]).expect("the reader takes any page");
+        crate::helper::warm_up();
+        blindnotary_proof::build_readers_of_heads();
     });
 }

@@ -30,6 +30,11 @@ static WITHOUT_AGE: LazyLock<Shape> = LazyLock::new(|| {
     Shape::Automaton(Automaton::explore(Some(0), step, |_| true).expect("it has few states"))
 });
 
+/// Builds now what a process's first proof of a template would build after its sessions.
+pub fn build_readers_of_heads() {
+    _ = ([false, true].map(reader_of_misses), only_understood(&[], 0));
+}
+
 /// What shows that no cache says it held a response.
 pub(super) struct Misses<T> {
     pub reader: &'static Reader,

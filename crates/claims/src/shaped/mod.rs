@@ -28,6 +28,7 @@ mod sharing;
 mod trial;
 mod unmet;
 
+pub use caches::build_readers_of_heads;
 pub use changes::{amend, describe_change};
 pub use documents::DocumentReport;
 pub(crate) use findings::Established;

@@ -185,7 +185,14 @@ fn blame_cookies(error: Error, left_out: &BTreeSet<String>) -> Error {
 /// Builds the readers of a template's shape, so that they are ready when its pages are.
 async fn compile<P: Platform>(context: &Context<P>, template: &Template) -> Result<(), Error> {
     let template = template.clone();
-    let compiled = context.platform.compute(move || template.compiled().map(drop)).await;
+    let compiled = context.platform.compute(move || {
+        // With one thread that would only hold the session up.
+        if !P::WORKS_AHEAD {
+            blindnotary_proof::build_readers_of_heads();
+        }
+        template.compiled().map(drop)
+    });
+    let compiled = compiled.await;
     compiled.map_err(|mistakes| Error::usage(format!("the template is invalid: {mistakes}")))
 }
 
