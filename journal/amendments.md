@@ -42,4 +42,4 @@ Eight guards were broken on purpose in one build, and each test in `proof/src/te
 - `template revise` writes `{value}` for a text or a number, which in a template also takes `true`, `false` and `null`. It says so before it asks.
 - The Python and Kotlin packages list changes and take amendments, but sign none.
 - Listing accepted edits applies each to its outline anew. That was never timed with many edits of a large outline.
-- Nobody who didn't write this has tried to get a harmful edit accepted.
+- An officer could accept a new heading above a list. [That now takes the template's key](headings-and-totals.md).

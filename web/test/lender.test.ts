@@ -162,7 +162,7 @@ before(async () => {
     );
   }
   const lacking = SAVINGS.map((line) =>
-    line.replace("<h2>Recent activity</h2>", "").replace("Savings, USD", "Savings"),
+    line.replace("<h2>Recent activity</h2>", "").replace("{sum}</b>", "{sum}</b><i>Insured</i>"),
   );
   write("edited", {
     max_age: "1h",
@@ -387,7 +387,7 @@ for (const brand of BRANDS) {
       };
       await give();
       await verdict(page, "The bank has changed its page");
-      assert.deepEqual(await textsOf(page, ".change :is(del, ins)"), ["Savings", "Savings, USD", "Recent activity"]);
+      assert.deepEqual(await textsOf(page, ".change :is(del, ins)"), ["Insured", "Recent activity"]);
       await choose(page, "#key", demo.file("template.key"));
       await press(page, "Accept");
       await see(page, "wasn't built to take amendments from the key template.key");

@@ -42,6 +42,8 @@ pub enum Standing {
     /// An officer can accept it.
     #[default]
     Open,
+    /// It may be the heading of an amount, so only the key that signed the template can accept it.
+    NeedsAuthor,
     /// It is a server's key, which only the template's author can add, from a probe of the bank.
     NeedsProbe,
     /// No amendment can cover it.

@@ -266,6 +266,7 @@ impl<'a> Author<'a> {
             value.split('<').filter_map(|it| it.split_once('>')).map(|it| it.1).find(|it| !it.is_empty());
         match text.starts_with('<') {
             true => is_void || scope != "page" && first_text.is_some_and(is_named),
+            false if text.contains("<span class=\"badge") => true,
             false => is_named(text) || text == "Total" && scope == "row",
         }
     }

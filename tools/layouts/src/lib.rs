@@ -56,6 +56,8 @@ pub struct Outcome {
     pub proved: usize,
     /// How many of those proofs are `changed`.
     pub changed: usize,
+    /// How many of those have a change that no officer may accept.
+    pub beyond_officers: usize,
     /// How many of the later half need an amendment, if every earlier change has been accepted.
     pub late_amendments: usize,
     /// How many insertions were tried.
@@ -136,6 +138,7 @@ pub fn run(program: &Path, seed: u64, folder: &Path, effort: Effort) -> Result<O
                 outcome.proved += 1;
             }
             Verdict::Changed(changes) if is_honest => {
+                outcome.beyond_officers += usize::from(!changes.iter().all(|it| product::is_open(&template, it)));
                 let needs_amendment = changes.iter().any(|it| !accepted.contains(it));
                 outcome.late_amendments += usize::from(needs_amendment && 2 * honest > effort.honest);
                 outcome.refusals.push(format!("borrower {number}: changed: {}", changes.join(" ")));

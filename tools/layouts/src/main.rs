@@ -46,11 +46,11 @@ fn main() -> Result<ExitCode> {
         families.entry("Total").or_default().push(outcome);
     }
     println!(
-        "| Claim | Banks | Refused drafts | Verdicts | Insertions | False | Honest borrowers | Proofs | Changed | Late amendments | Banks with over 3 |"
+        "| Claim | Banks | Refused drafts | Verdicts | Insertions | False | Honest borrowers | Proofs | Changed | Beyond officers | Late amendments | Banks with over 3 |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|---|---|");
     for (family, outcomes) in families {
-        let columns: [fn(&Outcome) -> usize; 10] = [
+        let columns: [fn(&Outcome) -> usize; 11] = [
             |_| 1,
             |it| it.refused_draft.iter().count(),
             |it| it.judged,
@@ -59,6 +59,7 @@ fn main() -> Result<ExitCode> {
             |it| it.honest,
             |it| it.proved,
             |it| it.changed,
+            |it| it.beyond_officers,
             |it| it.late_amendments,
             |it| (it.late_amendments > 3).into(),
         ];

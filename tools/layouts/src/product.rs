@@ -170,3 +170,10 @@ impl Product<'_> {
         Ok((names, insertions.iter().filter(is_taken).map(|it| format!("{it:?}")).collect()))
     }
 }
+
+/// Whether an officer may accept the `change` of a [`Verdict::Changed`].
+pub fn is_open(template: &Template, change: &str) -> bool {
+    let name = serde_json::from_str::<shape::NewName>(change).ok();
+    let edited = name.zip(template.shape()).and_then(|(name, shape)| shape.ignoring(&[name].into()).ok());
+    edited.is_some_and(|it| it.edits().all(|edit| edit.is_amendable && !edit.may_be_heading))
+}

@@ -84,7 +84,9 @@ impl Policy {
         }
         let judge = |name: &NewName| {
             let change = changes::change(template, name, established.edits.get(name));
-            let is_covered = self.amendments.iter().any(|it| it.covers(name));
+            let mut covering = self.amendments.iter().filter(|it| it.covers(name));
+            let is_covered =
+                covering.any(|it| change.standing != Standing::NeedsAuthor || it.is_by_author(template));
             match is_covered && change.standing != Standing::NeedsTemplate {
                 true => Change { standing: Standing::Accepted, ..change },
                 false => change,
@@ -105,6 +107,9 @@ impl Policy {
             }
             Some(Standing::NeedsProbe) => {
                 "If it is the bank's, `template amend --probe` makes this same proof valid"
+            }
+            Some(Standing::NeedsAuthor) => {
+                "If it changes no amount's meaning, --amend-with the key that signed the template accepts it"
             }
             Some(_) => "--amend-with asks you about that, and --amendment then makes this same proof valid",
         };

@@ -18,12 +18,14 @@ use crate::{
 /// The most characters of an outline's own text that a sentence quotes at once.
 const MOST_QUOTED: usize = 80;
 
-/// Accepts changes of `template`'s pages. It fails on one that isn't [open](Standing::Open) to an officer.
+/// Accepts changes of `template`'s pages. It fails on one that `key` may not accept.
 pub fn amend(template: &Template, names: &[NewName], key: &SecretKey) -> Result<Amendment> {
+    let is_author = template.check_signature(&[key.public()]).is_ok();
     for name in names {
         let change = describe_change(template, name)?;
         let problem = format_args!("{} {}", change.sentence, change.cautions.join(" "));
-        Kind::Usage.unless(change.standing == Standing::Open, problem)?;
+        let is_open = change.standing == Standing::Open || is_author && change.standing == Standing::NeedsAuthor;
+        Kind::Usage.unless(is_open, problem)?;
     }
     Ok(Amendment::sign(template, names.iter().cloned(), key))
 }
@@ -103,8 +105,8 @@ pub(super) fn of_edit(placed: &Placed) -> Change {
     let new = edit.change.markup();
     let cautions = [
         (
-            placed.heads_counted_rows || edit.in_taken_row && placed.is_between_rows,
-            "Rows that count follow it, so it may change what they mean.",
+            placed.may_be_heading && is_amendable,
+            "It may be the heading of an amount that counts, so only the key that signed the template can accept it.",
         ),
         (
             edit.in_taken_row && !placed.is_between_rows,
@@ -125,7 +127,11 @@ pub(super) fn of_edit(placed: &Placed) -> Change {
         after,
         markup,
         cautions: cautions.into_iter().filter(|it| it.0).map(|it| it.1.to_owned()).collect(),
-        standing: if is_amendable { Standing::Open } else { Standing::NeedsTemplate },
+        standing: match (is_amendable, placed.may_be_heading) {
+            (false, _) => Standing::NeedsTemplate,
+            (true, true) => Standing::NeedsAuthor,
+            (true, false) => Standing::Open,
+        },
         ..Change::default()
     }
 }

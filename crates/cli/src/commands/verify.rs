@@ -98,7 +98,10 @@ fn judge_amending(proof: &Path, args: &Args, output: &Output) -> Result<(Policy,
     if key.is_some() || !output.is_json() {
         error.changes.iter().for_each(|change| output.note(amendments::draw(change)));
     }
-    let open = Vec::from_iter(error.changes.iter().filter(|it| it.standing == Standing::Open));
+    let is_author = matches!((&key, &policy.form), (Some(key), Form::Template(template))
+        if template.check_signature(&[key.public()]).is_ok());
+    let is_open = |standing| standing == Standing::Open || is_author && standing == Standing::NeedsAuthor;
+    let open = Vec::from_iter(error.changes.iter().filter(|it| is_open(it.standing)));
     let (Some(key), Some(path), Form::Template(template), false) =
         (&key, &folder, &policy.form, open.is_empty())
     else {

@@ -138,7 +138,7 @@ components:
         after: { type: string, description: What the page has after it. }
         markup: { type: string, description: "For an edit, its tags and texts." }
         cautions: { type: array, items: { type: string }, description: What accepting it would take on trust. }
-        standing: { type: string, enum: [accepted, open, needs_probe, needs_template] }
+        standing: { type: string, enum: [accepted, open, needs_author, needs_probe, needs_template] }
     Refusal:
       type: object
       required: [valid, error]

@@ -3,6 +3,7 @@
 use std::fs;
 
 use blindnotary_client::Template;
+use blindnotary_proof::{Amendment, describe_change, template::shape::NewName};
 use blindnotary_trust::SecretKey;
 use serde_json::{Value, json};
 
@@ -126,6 +127,30 @@ fn a_revised_outline_keeps_only_the_texts_that_are_the_banks() {
     for text in ["Recent activity", "Harbor Savings"] {
         assert_eq!([personal.contains(text), banks.contains(text)], [false, true], "{personal}\n{banks}");
     }
+}
+
+#[test]
+fn a_pattern_becomes_slots_unless_they_could_hide_a_sign_or_a_debt() {
+    let office = Office::new("--key p256");
+    let revised = |outline: &str, list: Value, test: &str, pattern: &str| {
+        let request = json!({"url": "https://bank.test/", "content_type": "text/html",
+            "outline": [format!("<html>{outline}</html>")], "lists": {"rows": list}});
+        let fields = json!({"sum": {"type": "amount", "like": "1234.56", test: "100"}});
+        let template = json!({"version": 4, "requests": [request], "fields": fields}).to_string();
+        let template = Template::parse(&template).unwrap().signed(&office.offline);
+        let names = (0..20).map(|at| NewName { place: format!("/requests/0/outline#{at}"), name: pattern.into() });
+        let name = names.filter(|it| describe_change(&template, it).is_ok()).last().unwrap();
+        office.stage.write("template.json", &template.to_json());
+        office.stage.write("pattern.json", &Amendment::sign(&template, [name], &office.offline).to_json());
+        let ran = office.template("revise template.json --amendment pattern.json -o revised.json", "b\n");
+        let text = fs::read_to_string(office.stage.cluster.path("revised.json")).unwrap();
+        (ran.ok()["left_out"].as_array().unwrap().len(), text.contains(pattern.split_once(' ').unwrap().1))
+    };
+    let (rows, adviser) = ("<ul>{rows rows}<li>{sum}</li>{end}</ul>", "add <p>Adviser {text}, room {digits}</p>");
+    assert_eq!(revised(rows, json!({"take": "one"}), "at_least", adviser), (0, true));
+    assert_eq!(revised(rows, json!({"take": "one"}), "at_least", "taken swap {sum} in {text}"), (1, false));
+    let all = json!({"take": "all", "most": 3, "least": 1, "end": {"fewer_than": 4}});
+    assert_eq!(revised(rows, all, "sum_at_most", "add <p>Adviser {text}</p>"), (1, false));
 }
 
 #[test]

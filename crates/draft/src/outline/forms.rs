@@ -29,6 +29,8 @@ pub struct Forms {
     pub has_list: bool,
     /// Whether it has no form that counts.
     pub never_counts: bool,
+    /// Whether every form that counts shows something that a total wouldn't, such as an account's number or its kind.
+    pub marks_account: bool,
 }
 
 impl Forms {
@@ -49,6 +51,7 @@ impl Forms {
             fields: parts.iter().flat_map(|it| it.fields.clone()).collect(),
             has_list: parts.iter().any(|it| it.has_list),
             never_counts: parts.iter().any(|it| it.never_counts),
+            marks_account: parts.iter().any(|it| it.marks_account),
         }
     }
 
@@ -66,6 +69,7 @@ impl Forms {
             fields: counting().flat_map(|it| it.fields.clone()).collect(),
             has_list: counting().any(|it| it.has_list),
             never_counts: counting().next().is_none(),
+            marks_account: counting().all(|it| it.marks_account),
         }
     }
 

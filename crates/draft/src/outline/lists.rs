@@ -35,6 +35,7 @@ impl Writer<'_, '_, '_> {
         });
         Ok(Forms {
             never_counts: false,
+            marks_account: false,
             uncounted: barred.map(|row| forms::in_turn(&[&list.loose, &row, &list.loose])).collect(),
             ..list
         })
@@ -61,7 +62,7 @@ impl Writer<'_, '_, '_> {
         self.list(&row, runs, place)
     }
 
-    /// Asks what tells an account from a total, if a `row` has only free text beside its amount.
+    /// Asks what tells an account from a total, if a `row` may have only free text beside its amount.
     fn keep_totals_out(&mut self, row: &mut Forms) -> Result<()> {
         let Some(field) = row
             .fields
@@ -72,14 +73,12 @@ impl Writer<'_, '_, '_> {
         };
         let texts =
             String::from_iter(row.counted.split('<').map(|it| it.split_once('>').map_or(it, |it| it.1)));
-        let has_more =
-            ["{digits}", "{token", "{one of", "{either}", "{text but"].iter().any(|it| texts.contains(it));
         let question = format!("{field}.total");
-        if (has_more || !texts.contains("{text}")) && self.interview.setting(&question).is_none() {
+        if (row.marks_account || !texts.contains("{text}")) && self.interview.setting(&question).is_none() {
             return Ok(());
         }
         let text = format!(
-            "A row has only free text beside {field}, so a total would pass for an account. Which words mark a total?"
+            "A row may have only free text beside {field}, so a total would pass for an account. Which words mark a total?"
         );
         let choices = [
             ("Total|Sum", "a row with one of these words can't be picked"),

@@ -181,7 +181,28 @@ impl<'p> Writer<'_, '_, 'p> {
             let figures = if is_code(texts) { Figures::None } else { figures };
             self.with_fields(wording::written(texts, figures, self.interview.today), texts[0])
         };
-        let mut options = Vec::from_iter(wordings.iter().map(|it| plainly(it)).zip(counts.iter().copied()));
+        // A number that only one customer has is theirs, unless the author has told such numbers apart.
+        let are_own_numbers = |alike: &[usize]| {
+            alike.len() > 1
+                && alike.iter().all(|&it| counts[it] == Standing::Counts)
+                && alike.iter().any(|&it| variants[it].customers < 2 && wordings[it][0].has_long_figure())
+        };
+        let is_choice = counts.iter().filter(|&&it| it == Standing::Counts).count() > 1;
+        let option = |index: usize| {
+            let own = &wordings[index];
+            let alike =
+                Vec::from_iter((0..wordings.len()).filter(|&it| wordings[it][0].forms() == own[0].forms()));
+            let forms = match are_own_numbers(&alike) {
+                true => {
+                    let all = Vec::from_iter(alike.iter().flat_map(|&it| wordings[it].iter().copied()));
+                    self.with_fields(wording::written(&all, Figures::All, self.interview.today), all[0])
+                }
+                false => plainly(own),
+            };
+            let is_kind = is_choice && (own[0].has_words() || is_code(own));
+            (Forms { marks_account: is_kind, ..forms }, counts[index])
+        };
+        let mut options = Vec::from_iter((0..wordings.len()).map(option));
         if is_personal {
             let is_free =
                 |index: &usize| counts[*index] != Standing::Uncounted && !variants[*index].lacks_field;
@@ -199,6 +220,11 @@ impl<'p> Writer<'_, '_, 'p> {
                     .transpose()?,
             );
             variants.iter_mut().for_each(|it| it.is_open &= it.lacks_field);
+        }
+        for (forms, _) in &mut options {
+            let has_figure =
+                ["{digits}", "{token", "{one of", "{text but"].iter().any(|it| forms.counted.contains(it));
+            forms.marks_account = attribute.is_none() && (forms.marks_account || has_figure);
         }
         self.interview.ask_about(&place.path, place.scope, variants);
         Ok(Forms::choice(

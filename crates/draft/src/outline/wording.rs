@@ -48,6 +48,11 @@ impl Text {
             .map(|it| &it.plain)
     }
 
+    /// Whether it has a figure that is long enough to be an account's number.
+    pub fn has_long_figure(&self) -> bool {
+        self.tokens.iter().any(|it| it.is_figure() && it.plain.len() > LONGEST_CODE)
+    }
+
     /// Whether it has a letter outside its fields and figures.
     pub fn has_words(&self) -> bool {
         self.tokens

@@ -596,3 +596,35 @@ fn a_signed_code_in_a_rows_form_is_one_slot() {
     drafted(&samples, FUNDS)
         .judge(&[&of("IjAwMWJmZTk4.b7QQxw.-_zzLkeRt4UuvWbbNc", ["$9,000.00", "$1.00"])], &[]);
 }
+
+#[test]
+fn a_row_whose_other_cells_may_be_blank_needs_a_word_that_marks_a_total() {
+    for (blank, name) in [("", "(nothing)"), ("—", "—")] {
+        let samples = [
+            table(&format!("Main|1101|$6,000.50;Total|{blank}|$7.00;Kids|1202|$40.00")),
+            table(&format!("Home|2101|$812.25;Total|{blank}|$9.00;Trip|2202|$3.10;Spare|2303|$95.00")),
+        ];
+        let said = format!("{FUNDS}; personal Main; harmless {name}");
+        assert_eq!(drafted(&samples, &said).asked(), ["funds.total"]);
+        drafted(&samples, &format!("{said}; set funds.total=Total")).judge(
+            &[&table(&format!("Roof|{blank}|$9,000.00")), &table("Roof|7|$9,000.00")],
+            &[&table(&format!("A|1|$2,600.00;Total|{blank}|$5,200.00;B|2|$2,600.00"))],
+        );
+    }
+}
+
+#[test]
+fn account_numbers_merge_into_a_pattern_though_two_customers_share_one() {
+    let row = |number: &str, sum: &str| format!("<a href='/deposit/{number}'>View</a>|{sum};");
+    let samples = [
+        table(&(row("1185", "$6,000.50") + &row("2746", "$900.00"))),
+        table(&(row("1185", "$12.00") + &row("9021", "$3.10"))),
+    ];
+    let outcome = drafted(&samples, &format!("{FUNDS}; harmless 2746; harmless 9021"));
+    assert!(outcome.text().contains("'/deposit/{digits}'"), "{}", outcome.text());
+    assert!(["1185", "2746", "9021"].iter().all(|it| !outcome.text().contains(it)));
+    outcome.judge(&[&table(&row("7", "$9,000.00"))], &[]);
+    // Numbers that the author tells apart are codes.
+    drafted(&samples, &format!("{FUNDS}; harmless 2746; uncounted 9021"))
+        .judge(&[&table(&row("2746", "$9,000.00"))], &[&table(&row("9021", "$9,000.00"))]);
+}

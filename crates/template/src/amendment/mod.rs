@@ -67,6 +67,11 @@ impl Amendment {
         here.any(|listed| [name, &in_taken_row].iter().any(|it| pattern::matches(&listed.name, &it.name)))
     }
 
+    /// Whether its key is the one that signed `template`.
+    pub fn is_by_author(&self, template: &Template) -> bool {
+        template.check_signature(&[self.signature.key]).is_ok()
+    }
+
     /// Fails unless it amends `template`, and was signed by that template's key or by one of `online_keys`. Only the
     /// former can add a server's key.
     pub fn check(&self, template: &Template, online_keys: &[PublicKey]) -> Result<()> {
@@ -75,7 +80,7 @@ impl Amendment {
             return Err(refused("the amendment is for another template"));
         }
         let Signed { key, value } = &self.signature;
-        if template.check_signature(&[*key]).is_err() {
+        if !self.is_by_author(template) {
             if !online_keys.contains(key) {
                 return Err(refused(&format!(
                     "the amendment is signed by {key}, which didn't sign the template and is no key for amendments. \

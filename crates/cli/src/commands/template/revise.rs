@@ -7,8 +7,14 @@ use std::{
 
 use blindnotary_draft::fold_change;
 use blindnotary_proof::{
-    Amendment, Standing, describe_change,
-    template::shape::{NewName, Shape, outline::Answer},
+    Amendment, Standing, Template, describe_change,
+    template::{
+        amendment::{DIGITS, TEXT},
+        shape::{
+            NewName, Shape,
+            outline::{Answer, Edit},
+        },
+    },
 };
 use blindnotary_trust::PublicKey;
 use serde_json::{Value, json};
@@ -58,11 +64,14 @@ pub fn run(mut args: Args, output: &Output) -> Result<(), Failure> {
     for name in names.iter().rev() {
         let change = describe_change(&template, name).map_err(|error| Failure::local("template", error))?;
         let is_pattern = shape.ignoring(&[name.clone()].into()).is_err() && name.edit().is_some();
+        let name = &if is_pattern { with_stand_ins(name) } else { name.clone() };
         output.note(draw(&change));
         let answer = match change.standing {
             Standing::NeedsProbe => Some(Answer::Harmless),
-            // A slot would take more than the pattern's words allow.
-            _ if is_pattern => None,
+            _ if is_pattern && !may_have_slots(shape, &file, name) => {
+                output.note("This is left out, since a slot there could hide a sign or a debt.");
+                None
+            }
             _ => question(name, is_barred(shape, name), output)?,
         };
         match (answer, name.edit()) {
@@ -72,8 +81,7 @@ pub fn run(mut args: Args, output: &Output) -> Result<(), Failure> {
         }
     }
     for (request, answers) in edits {
-        let lines = shape.folded(request, &answers).map_err(|error| Failure::local("template", error))?;
-        file["requests"][request]["outline"] = lines.into();
+        fold(shape, &mut file, request, &answers)?;
     }
 
     let revised = super::parse_checked(&args.revised, &file.to_string())?;
@@ -86,6 +94,38 @@ pub fn run(mut args: Args, output: &Output) -> Result<(), Failure> {
         names.len()
     );
     output.result(&json!({ "wrote": args.revised, "left_out": left }), text)
+}
+
+/// What stands for each of a pattern's holes while it is folded as an edit. Like any text, each may have a digit.
+const STAND_INS: [(&str, &str); 2] = [(TEXT, "\u{e000}0\u{e000}"), (DIGITS, "\u{e001}0\u{e001}")];
+
+fn with_stand_ins(pattern: &NewName) -> NewName {
+    let name = STAND_INS.iter().fold(pattern.name.clone(), |name, (hole, it)| name.replace(hole, it));
+    NewName { name, place: pattern.place.clone() }
+}
+
+/// Writes edits into the outline of a `request`, with a slot for each stand-in.
+fn fold(
+    shape: &Shape,
+    file: &mut Value,
+    request: usize,
+    answers: &BTreeMap<Edit, Answer>,
+) -> Result<(), Failure> {
+    let lines = shape.folded(request, answers).map_err(|error| Failure::local("template", error))?;
+    let with_slots = |line: String| STAND_INS.iter().fold(line, |line, (hole, it)| line.replace(it, hole));
+    file["requests"][request]["outline"] = lines.into_iter().map(with_slots).collect();
+    Ok(())
+}
+
+/// Whether an outline may have the slots of a pattern. They take all that its holes do, and hide it.
+fn may_have_slots(shape: &Shape, file: &Value, pattern: &NewName) -> bool {
+    let (Some(edit), Ok(edited)) = (pattern.edit(), shape.ignoring(&[pattern.clone()].into())) else {
+        return false;
+    };
+    let mut file = file.clone();
+    edited.edits().all(|it| it.is_amendable)
+        && fold(shape, &mut file, edit.request, &[(edit, Answer::Harmless)].into()).is_ok()
+        && Template::parse_current(&file.to_string()).is_ok()
 }
 
 /// Whether `name` is an edit that was accepted only for a row that doesn't count.

@@ -237,3 +237,33 @@ fn no_amendment_covers_a_figure_beside_a_list_of_all() {
     office.accept(NewName { name: harmless.name.replace("Closed today", "{text}"), ..harmless }).unwrap();
     assert_eq!([office.standings(&notice), office.standings(&debt)], [vec![], vec![Standing::NeedsTemplate]]);
 }
+
+#[test]
+fn only_the_offline_key_accepts_a_heading_of_rows_that_count() {
+    let page = |rows: &str| format!("<h1>{{holder}}</h1><h2>Deposits</h2><ul>{rows}</ul><p>Goodbye</p>");
+    let mut template = of_html(&page("{rows accounts}<li>{funds}</li>{end}"));
+    template["requests"][0]["lists"] = json!({"accounts": {"take": "one"}});
+    template["fields"]["funds"] = json!({"type": "amount", "like": "1234.56", "at_least": "5000"});
+    let honest = page("<li>1.00</li><li>9000.00</li>").replace("{holder}", "Ann Archer");
+    for (old, new) in [
+        ("Deposits", "Cards"),
+        ("<ul>", "<h3>Cards</h3><ul>"),
+        ("<h2>Deposits</h2>", ""),
+        ("<ul>", "<ul class=\"cards\">"),
+        ("<li>9", "<p>Cards</p><li>9"),
+    ] {
+        let mut office = Office::new(&template);
+        let proof = office.proof(&html(&honest.replace(old, new)));
+        let name = name_of(&office.changes(&proof)[0]);
+        refused(office.accept(name.clone()), Kind::Usage, "only the key that signed");
+        office.force(name.clone());
+        office.force(NewName { name: name.name.replace("Cards", "{text}"), ..name.clone() });
+        assert_eq!(office.standings(&proof), [Standing::NeedsAuthor], "{new}");
+        office.amendments.push(crate::amend(&office.loan.template, &[name], &office.offline).unwrap());
+        assert_eq!(office.standings(&proof), []);
+    }
+    let mut office = Office::new(&template);
+    let footer = office.proof(&html(&honest.replace("Goodbye", "Thank you")));
+    office.accept(name_of(&office.changes(&footer)[0])).unwrap();
+    assert_eq!(office.standings(&footer), []);
+}

@@ -5,6 +5,7 @@
 
 mod align;
 mod fold;
+mod heading;
 mod name;
 mod reworded;
 mod spots;
@@ -75,8 +76,8 @@ pub struct Placed {
     pub is_in_counted_row: bool,
     /// Whether it may stand between any two rows of a named list. No later row can then be taken, unless it says so.
     pub is_between_rows: bool,
-    /// Whether the next list in the outline has fields, so that it may be the heading of rows that count.
-    pub heads_counted_rows: bool,
+    /// Whether it stands before an amount or before rows that count, and so may be their heading.
+    pub may_be_heading: bool,
     /// Whether an amendment may cover it. Beside a list of all, it could otherwise be the largest debt.
     pub is_amendable: bool,
 }
@@ -217,7 +218,8 @@ impl Outline {
             words: Vec::from_iter(texts).join(" "),
             is_in_counted_row: spot.counted_kind.is_some(),
             is_between_rows: spot.is_before_own_rows(),
-            heads_counted_rows: spot.heads_counted_rows() && !spot.is_between_rows,
+            may_be_heading: spot.is_between_rows && edit.in_taken_row
+                || heading::heads_amount(shape, &self.written.root, edit.place),
             is_amendable: !(takes_all && (may_hide_row || spot.is_in_unread_row || spot.heads_unread_rows())),
         };
         Ok(Applied {

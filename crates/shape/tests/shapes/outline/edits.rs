@@ -314,12 +314,12 @@ fn a_new_section_is_one_that_does_not_count_and_a_lone_account_is_no_total() {
         let edited =
             rig.mended(&(section("Deposits", "<p>$9,000.00</p>") + &section("Cards", "<p>$50.00</p>")));
         assert_eq!(
-            Vec::from_iter(edited.shape.edits().map(|it| (&*it.old, it.heads_counted_rows))),
+            Vec::from_iter(edited.shape.edits().map(|it| (&*it.old, it.may_be_heading))),
             [("Loans", false)]
         );
         let mut at_deposits =
             rig.wherever(&swap("Cards")).into_iter().map(|it| it.shape.edits().next().unwrap().clone());
-        assert!(at_deposits.find(|it| it.old == "Deposits").unwrap().heads_counted_rows);
+        assert!(at_deposits.find(|it| it.old == "Deposits").unwrap().may_be_heading);
     }
 
     let row = |name: &str, amount: &str| format!("<tr><td>{name}</td><td>{amount}</td></tr>");
@@ -444,4 +444,37 @@ fn consent_lists_the_constants_that_could_be_guesses() {
     let confirmed = rig.shape.confirmed(0, &rig.pages(page.as_bytes())[0][0]).unwrap();
     let texts = Vec::from_iter(confirmed.iter().map(|it| &it.written));
     assert_eq!(texts, ["Born 1990", "<p>", "Diabetic", "{one of Mr|Ms}", "<li class=\"vip\">", "{text}"]);
+}
+
+#[test]
+fn whatever_stands_before_an_amount_may_be_its_heading_but_for_a_row_with_its_own() {
+    let some = json!({"lists": {"accounts": {"take": "some", "most": 1}}});
+    let rows = "{rows accounts}<p>Open<b>{funds}</b></p>{or}<p>Shut<b>{like funds}</b></p>{or}<h3>Joint</h3>{end}";
+    for (outline, lists, headings, others) in [
+        (
+            format!("<h1>Top</h1>{{rows}}<i>{{text}}</i>{{end}}<h2>Deposits</h2><div>{rows}</div><p>Bye</p>"),
+            one(),
+            &["Deposits", "Joint", "Top"][..],
+            &["Bye", "Open", "Shut"][..],
+        ),
+        (
+            "{rows}<div><h2>Loans</h2>{rows}<p>{like funds}</p>{end}</div>{or}\
+             <div><h2>Deposits</h2>{rows accounts}<p>{funds}</p>{end}<i>Insured</i></div>{end}"
+                .to_owned(),
+            some,
+            &["Deposits"],
+            &["Insured", "Loans"],
+        ),
+        ("<h2>Savings</h2><p>{funds}</p><p>Bye</p>".to_owned(), json!({}), &["Savings"], &["Bye"]),
+        ("<h2>Hello</h2><p>{holder}</p>".to_owned(), json!({}), &[], &["Hello"]),
+    ] {
+        let edited = Rig::new(&outline, lists).wherever(&swap("Cards"));
+        let swapped = |is_heading: bool| {
+            let edits = edited.iter().flat_map(|it| it.shape.edits());
+            Vec::from_iter(BTreeSet::from_iter(
+                edits.filter(|it| it.may_be_heading == is_heading).map(|it| it.old.as_str()),
+            ))
+        };
+        assert_eq!([swapped(true), swapped(false)], [headings, others], "{outline}");
+    }
 }
