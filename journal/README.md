@@ -128,6 +128,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Dates after the session](dates-after-the-session.md) | Current |
 | [Closed JSON](closed-json.md) | Current |
 | [Closed CSV](closed-csv.md) | Current |
+| [Banks that read by POST](banks-that-read-by-post.md) | Current |
+| [Headings and totals that passed](headings-and-totals.md) | Current |
 | [Making `changed` cost a lender seconds](amendments.md) | Current |
 | [One class for each value, and failing closed](one-class-of-secrets.md) | Current |
 | [Outlines in templates, and freezing version 3](outlines-in-templates.md) | Current |

@@ -60,7 +60,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | Symptom | Remedy | Journal |
 |---|---|---|
 | In Firefox with first-party isolation, the extension doesn't notice a login at a bank whose page fetches nothing by script | Press "I've logged in" | [More](firefox-isolation-hides-cookies.md) |
-| The extension can't prove a POST with a one-time token | Use a GET of the same data | [More](extension-post-with-one-time-token.md) |
 | A row of markup is refused if it gains a tag outside its free cells, or if four or more of a tag's held classes change order | Hold less, or use the bank's JSON | [More](row-with-a-badge.md) |
 | An older template of markup refuses a page with a wrapper around its row, or with any amount, even `9.00`, outside a list of all | Add `depth` or `other_amounts`, or draft again | [More](depth-was-optional.md) |
 | Rows are called hidden after a hidden element that nests too deep | Use the bank's JSON | [More](hidden-menu-refuses-the-page.md) |

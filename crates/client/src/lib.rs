@@ -42,7 +42,7 @@ pub use blindnotary_proof::{
     Unfinished, Values, Verified,
 };
 pub use blindnotary_requests::{
-    draft::{DraftOptions, Drafted, draft_template},
+    draft::{DraftOptions, Drafted, TokenOptions, draft_template},
     secrets::{LoginPart, login_marks, login_parts},
     sending::{ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, check_sending},
     trial::{Needs, Sampled, TriedRequest, try_template},

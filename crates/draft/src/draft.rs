@@ -111,7 +111,7 @@ impl Draft {
     /// Starts from a file of version 3 or 4, whose shapes it replaces. `link` names the id that all pages share, and
     /// `now_ms` is the time since 1970.
     pub fn new(text: &str, pointers: Vec<Pointer>, link: Option<&str>, now_ms: u64) -> Result<Self> {
-        let mut file = file::parse(text)?;
+        let mut file = file::in_order(file::parse(text)?, text);
         if !file::has_shapes(&file) {
             return Err(Error(
                 "`version` must be the number 3 or 4. For an earlier one, run `template upgrade` first"

@@ -1,6 +1,7 @@
 //! Reading a draft's file, and writing one that a person can read.
 
 use blindnotary_template::Template;
+use serde::{Deserialize, de};
 use serde_json::Value;
 
 use crate::{Error, Result};
@@ -14,6 +15,9 @@ pub const BOUNDS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_mo
 /// The keys that come first, and those that come last, in their order.
 const FIRST: &str = "version title login link type like method url headers body pages content_type take";
 const LAST: &str = "json lists outline requests fields";
+
+/// What ends the position that [`in_order`] puts before a header's name. Unicode keeps it for a program's own use.
+const POSITION_END: char = '\u{fdd0}';
 
 /// The widest value that stays on one line.
 const WIDTH: usize = 80;
@@ -32,7 +36,7 @@ pub fn has_shapes(file: &Value) -> bool {
 
 /// The draft `text`, with the requests of the draft `other` after its own, and with its word on any new hole.
 pub fn add_requests(text: &str, other: &str) -> Result<String> {
-    let (mut file, other) = (parse(text)?, parse(other)?);
+    let (mut file, other) = (in_order(parse(text)?, text), in_order(parse(other)?, other));
     file["requests"] = [requests(&file), requests(&other)].concat().into();
     for (name, hole) in other["holes"].as_object().into_iter().flatten() {
         if let holes @ (Value::Null | Value::Object(_)) = &mut file["holes"]
@@ -62,7 +66,7 @@ pub fn for_fetching(mut file: Value) -> Result<Template> {
     for key in ["inputs", "values"] {
         retain(file.get_mut(key), |name| sent.contains(&format!("{{{{{name}}}}}")));
     }
-    Template::parse(&file.to_string()).map_err(|mistakes| Error(mistakes.to_string()))
+    Template::parse(&write(&file)).map_err(|mistakes| Error(mistakes.to_string()))
 }
 
 /// A file that is an object, with objects as its requests and its fields.
@@ -107,6 +111,55 @@ pub fn retain(object: Option<&mut Value>, is_wanted: impl Fn(&str) -> bool) {
         .for_each(|members| members.retain(|key, _| is_wanted(key)));
 }
 
+/// The text of a `file` that was read from `source`, whose headers keep their order.
+pub fn rewrite(file: Value, source: &str) -> String {
+    write(&in_order(file, source))
+}
+
+/// `file`, with each header's position in `source` before its name, for [`write`] to sort by. A [`Value`] forgets the
+/// order of its keys, and a bank may look at that of the headers.
+pub fn in_order(mut file: Value, source: &str) -> Value {
+    #[derive(Default, Deserialize)]
+    #[serde(default)]
+    struct Keyed {
+        requests: Vec<Self>,
+        headers: Names,
+    }
+    let source: Keyed = serde_json::from_str(source.trim_start_matches('\u{feff}')).unwrap_or_default();
+    for (request, Keyed { headers: Names(names), .. }) in requests_mut(&mut file).zip(source.requests) {
+        for (position, name) in names.iter().enumerate() {
+            let value = remove(&mut request["headers"], name);
+            request["headers"][format!("{position:05}{POSITION_END}{name}")] = value;
+        }
+    }
+    file
+}
+
+/// The keys of an object, in their order.
+#[derive(Default)]
+struct Names(Vec<String>);
+
+impl<'de> Deserialize<'de> for Names {
+    fn deserialize<D: de::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> de::Visitor<'de> for Names {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(mut self, mut input: A) -> Result<Self, A::Error> {
+        while let Some((name, de::IgnoredAny)) = input.next_entry()? {
+            self.0.push(name);
+        }
+        Ok(self)
+    }
+}
+
 pub fn write(file: &Value) -> String {
     layout(file, "") + "\n"
 }
@@ -120,7 +173,8 @@ fn layout(value: &Value, indent: &str) -> String {
             let rank = |keys: &str, key: &str| keys.split(' ').position(|it| it == key);
             members.sort_by_key(|(key, _)| (rank(LAST, key), rank(FIRST, key).unwrap_or(usize::MAX)));
             let member = |(key, it): (&String, &Value)| {
-                format!("{}: {}", Value::from(key.as_str()), layout(it, &inner))
+                let key = key.split_once(POSITION_END).map_or(key.as_str(), |it| it.1);
+                format!("{}: {}", Value::from(key), layout(it, &inner))
             };
             ('{', members.into_iter().map(member).collect(), '}')
         }

@@ -51,7 +51,7 @@ mod upgrade;
 pub use self::{
     amend::{check_amendment, fold_change},
     draft::{Draft, Reading, Sample, Shaped, Step},
-    file::{add_requests, is_unfinished, without_bounds},
+    file::{add_requests, is_unfinished, rewrite, without_bounds},
     interview::{Answers, Beside, Question, REST},
     outline::{Answer, Difference, Scope, Variant},
     pointer::{Kind, Pointer},

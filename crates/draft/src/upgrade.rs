@@ -85,7 +85,7 @@ pub fn upgrade(text: &str) -> Result<Upgraded> {
         }
     }
     file["fields"] = fields.into();
-    Ok(Upgraded { text: file::write(&file), ..upgraded })
+    Ok(Upgraded { text: file::rewrite(file, text), ..upgraded })
 }
 
 /// The draft for a `file` of version 3. A skeleton of JSON stays, so that the draft can ask about what it held.

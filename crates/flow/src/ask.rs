@@ -142,6 +142,11 @@ impl Accepted {
         self.template.all_requests().all(|request| request.method() == "GET")
     }
 
+    /// Whether a POST gets a new id or token, so that the bank can't know it for a replay.
+    pub fn renews(&self) -> bool {
+        self.template.requests().iter().any(|request| !request.renewals().is_empty())
+    }
+
     /// Whether an address is a secure page of one of the template's sites.
     pub fn is_at_bank(&self, address: &str) -> bool {
         address.starts_with("https://") && site_at(address).is_some_and(|site| self.sites.contains(&site))

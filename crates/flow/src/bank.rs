@@ -103,6 +103,16 @@ impl Bank {
         has_retired
     }
 
+    /// Makes each request that isn't a GET match none of the template's from now on. It has been sent again.
+    pub fn spend_posts(&mut self) {
+        self.sightings.iter_mut().filter(|it| it.seen.method != "GET").for_each(Sighting::keep_only_headers);
+    }
+
+    /// Whether the bank has yet to answer a request that may be one of the template's.
+    pub fn is_answering(&self) -> bool {
+        self.sightings.iter().any(|it| it.is_wanted && it.status.is_none())
+    }
+
     pub fn navigating(&mut self, window: u32, url: String) {
         self.destinations.retain(|(other, _)| *other != window);
         self.destinations.truncate(KEPT - 1);
@@ -203,7 +213,8 @@ impl Bank {
         // which may be unseen.
         let Some(window) = request.window else { return false };
         let own = self.destinations.iter().filter(|(other, _)| *other == window).map(|(_, url)| url.as_str());
-        let mut expected = own.chain([accepted.login.as_str()]);
+        let visits = accepted.template.requests().iter().filter_map(|it| Some(it.visit()?.url.as_str()));
+        let mut expected = own.chain([accepted.login.as_str()]).chain(visits);
         let is_expected = expected.any(|url| url.split('#').next() == request.url.split('#').next());
         request.kind == RequestKind::Page && request.method == "GET" && is_expected
     }

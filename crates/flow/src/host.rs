@@ -227,6 +227,10 @@ pub enum Reported {
     PageChanged,
     /// The bank refused the request, though it accepts the login from this device.
     TurnedAway,
+    /// The bank has done so twice running, as it would if it tied each login to its IP address.
+    TiedToAddress,
+    /// The bank has only HTTP/2 or a cipher that no session has, or lets only browsers in.
+    UnsupportedBank,
     /// The bank is down or busy.
     BankUnavailable,
     /// The notaries or the relays are down, busy or not set up for this bank.

@@ -120,6 +120,8 @@ pub(crate) struct Login {
     pub is_served: bool,
     /// Whether the bank has yet to answer its own script's request for that.
     pub is_under_way: bool,
+    /// The indexes of the template's requests that the bank's page hasn't made.
+    pub unmade: Vec<usize>,
 }
 
 impl Login {
@@ -155,6 +157,7 @@ impl Login {
             hindrance,
             is_served: requests().any(|(index, request)| has_script_got(index, Some(request.status()))),
             is_under_way: requests().any(|(index, _)| has_script_got(index, None)),
+            unmade: (0..matches.len()).filter(|&index| matches[index].is_empty()).collect(),
             values,
         }
     }

@@ -44,6 +44,8 @@ pub enum Trouble {
     Refused,
     /// The bank has turned two sessions away, one after the other.
     TiedToAddress,
+    /// The bank speaks no TLS or HTTP that a session does, or lets only browsers in.
+    Unsupported,
     /// The account doesn't meet a condition.
     Unmet,
     /// A list has a further page.
@@ -165,6 +167,9 @@ impl Failure {
             (_, "version") => return Trouble::Outdated,
             (_, "ask" | "template" | "ticket_invalid") => return Trouble::Untrusted,
             (Some("unmet"), _) => return Trouble::Unmet,
+            (_, "unsupported" | "client_refused") if self.party == Party::Server => {
+                return Trouble::Unsupported;
+            }
             _ => {}
         }
         match (self.party, self.advice) {
@@ -199,7 +204,7 @@ impl Trouble {
     pub(crate) fn remedies(self) -> &'static [Choice] {
         match self {
             Self::AskerGone | Self::Reloaded | Self::Expired | Self::Untrusted | Self::RelayRefuses => &[],
-            Self::ListGoesOn => &[],
+            Self::ListGoesOn | Self::Unsupported => &[],
             Self::Outdated => &[Choice::Update],
             Self::BankClosed | Self::BankHidden | Self::NotLoggedIn | Self::LoginLapsed => &[Choice::LogIn],
             Self::TurnedAway | Self::Refused | Self::TiedToAddress => &[Choice::LogIn],
@@ -215,7 +220,9 @@ impl Trouble {
         match self {
             Self::NotLoggedIn => Some(Reported::LoginNotSeen),
             Self::OtherPage | Self::Unreadable => Some(Reported::PageChanged),
-            Self::TurnedAway | Self::Refused | Self::TiedToAddress => Some(Reported::TurnedAway),
+            Self::TurnedAway | Self::Refused => Some(Reported::TurnedAway),
+            Self::TiedToAddress => Some(Reported::TiedToAddress),
+            Self::Unsupported => Some(Reported::UnsupportedBank),
             Self::BankUnavailable | Self::BankSilent => Some(Reported::BankUnavailable),
             Self::ServiceBusy | Self::ServiceSilent => Some(Reported::ServiceUnavailable),
             Self::RelayRefuses | Self::RelayDown => Some(Reported::ServiceUnavailable),

@@ -4,6 +4,7 @@
 
 pub mod answers;
 pub mod draft;
+pub mod renewal;
 pub mod secrets;
 pub mod sending;
 pub mod trial;

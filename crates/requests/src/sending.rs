@@ -12,10 +12,12 @@ use blindnotary_decisions::{
 };
 use blindnotary_proof::{
     Choices, Class, Template, Values, shell_word,
-    template::{Observed, Place, Request, Url},
+    template::{Observed, Place, Renewal, Request, Url},
 };
 pub(crate) use blindnotary_tls::site_of;
 use percent_encoding::percent_decode_str;
+
+use crate::renewal::is_uuid;
 
 /// In [`Choices::allow`], permits every request whose form says that it only reads. It lets no value go further.
 pub const ALLOW_READS: &str = "reads";
@@ -56,6 +58,9 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
             ));
         }
         let action = action_of(request);
+        if !request.renewals().is_empty() && rules.acts(request) {
+            return refuse(format!("{action} names an action, so it can't have a new id or token"));
+        }
         if template.fetches() > 1 && !may_repeat(request, choices) {
             return refuse(format!(
                 "the template would send {action} in your name once for each of its {} fetches, and each may take \
@@ -116,8 +121,11 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
             && !is_action_allowed(request)
             && !is_body_allowed(index)
     });
+    let renewals = template.requests().iter().flat_map(Request::renewals);
+    let for_tokens = renewals.filter_map(|it| Some(&it.page.as_ref()?.request));
+    let requests = requests.map(|it| it.1).chain(for_tokens.filter(|it| !is_action_allowed(it)));
     let (asks, flags): (Vec<_>, Vec<_>) =
-        requests.map(|(_, it)| (format!("{} {}", it.method(), it.url()), flag_for(it))).unzip();
+        requests.map(|it| (format!("{} {}", it.method(), it.url()), flag_for(it))).unzip();
     if !(asks.is_empty() || is_allowed(ALLOW_READS)) {
         return refuse(format!(
             "the template would send {} in your name, which you haven't done yourself. If that only reads, add {}",
@@ -128,8 +136,12 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
     Ok(())
 }
 
-/// Whether the form of `request`, or the borrower, says that sending it twice is harmless.
+/// Whether the form of `request`, or the borrower, says that sending it twice is harmless. Nobody's word counts for
+/// one with a new id or token, which the bank can't know for a replay.
 pub fn may_repeat(request: &Request, choices: &Choices) -> bool {
+    if !request.renewals().is_empty() {
+        return false;
+    }
     let is_read = ["GET", "HEAD"].contains(&request.method()) || request.is_graphql_query();
     // Sessions are planned before any hole's value is known.
     let only_reads = is_read && !request.parts().any(|part| names_action(&part, |_| None));
@@ -200,7 +212,7 @@ pub(super) fn is_header(place: &Place) -> bool {
 
 /// Whether a part of a request names another method or has a GraphQL mutation, as a header, a form or JSON at any
 /// depth. `value_of` gives a hole's value, if that is certain.
-fn names_action<'v>(part: &str, value_of: impl Fn(&str) -> Option<&'v str>) -> bool {
+pub(super) fn names_action<'v>(part: &str, value_of: impl Fn(&str) -> Option<&'v str>) -> bool {
     let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
     let spelled = [r"\n", r"\r", r"\t"].iter().fold(decode(part), |text, space| text.replace(space, " "));
     let text = spelled.to_ascii_lowercase();
@@ -388,7 +400,7 @@ impl Rules<'_> {
             && !path.contains("..");
         // Where real requests can be seen, nothing has to be inferred.
         let is_query = is_graphql && query.is_none() && request.is_graphql_query() && self.seen.is_empty();
-        !self.acts(request) && (is_get || is_query)
+        !self.acts(request) && (is_get || is_query) && request.renewals().is_empty()
     }
 
     /// Whether `request` [names an action](names_action).
@@ -441,7 +453,15 @@ impl Rules<'_> {
         if !self.template.take(index, seen, &mut found) {
             return false;
         }
-        let Ok(filled) = self.template.fill(index, filling) else { return false };
+        // The page's later requests have other one-time values. Only an id may become a random one, and no setting.
+        let mut filling = filling.clone();
+        for Renewal { hole, page } in request.renewals() {
+            let Some(spent) = found.get(hole).filter(|it| page.is_some() || is_uuid(it)) else {
+                return false;
+            };
+            filling.set(hole, spent);
+        }
+        let Ok(filled) = self.template.fill(index, &filling) else { return false };
         let text = String::from_utf8_lossy(&filled);
         let mut lines = text.split("\r\n").take_while(|line| !line.is_empty());
         let target = lines.next().and_then(|line| line.split(' ').nth(1)).unwrap_or_default();
@@ -472,6 +492,7 @@ impl Rules<'_> {
         };
         let mut holes = request.holes().filter(|(_, place)| !is_header(place));
         holes.all(|(name, _)| found.get(name) == self.values.get(name))
+            && self.template.has_values(index, seen, &filling)
             && sorted_query(seen.url) == sorted_query(target)
             && (seen.body.is_empty() || request.has_body())
             && chosen.all(|(name, value)| seen.header(name).any(|other| other == value))

@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, sync::OnceLock};
 
 use blindnotary_decisions::{Error, Kind, login::effects::Effects};
-use blindnotary_proof::{Choices, Pages, Template, Trial, Values, template::shape::Fields};
+use blindnotary_proof::{
+    Choices, Pages, Template, Trial, Values,
+    template::{Request, shape::Fields},
+};
 use blindnotary_tls::{Details, Plaintext, Roots};
 use blindnotary_transport::{
     Platform,
@@ -14,6 +17,7 @@ use serde::Serialize;
 
 use crate::{
     answers::{ends_before, objections},
+    renewal::renew,
     sending::{drop_spent_tokens, may_repeat},
     values,
 };
@@ -64,9 +68,8 @@ impl<'a, P: Platform> Sender<'a, P> {
         Self { platform, roots, template, surveys: Surveys::default(), delivered: OnceLock::new() }
     }
 
-    /// Sends `bytes` to the server of request `index`. Fails if the server refuses this program, whatever the login.
-    async fn send(&self, index: usize, bytes: &[u8]) -> Result<(Plaintext, Details), Error> {
-        let request = self.template.request(index);
+    /// Sends `bytes` to the server of `request`. Fails if the server refuses this program, whatever the login.
+    async fn send(&self, request: &Request, bytes: &[u8]) -> Result<(Plaintext, Details), Error> {
         let target = Target {
             name: &request.host().parse()?,
             port: request.port(),
@@ -116,6 +119,18 @@ impl<'a, P: Platform> Sender<'a, P> {
         Ok((response, server))
     }
 
+    async fn renew(&self, index: usize, values: &mut Values) -> Result<(), Error> {
+        let request = self.template.request(index);
+        for renewal in request.renewals() {
+            let response = match &renewal.page {
+                Some(page) => Some(self.send(&page.request, &page.fill(values)?).await?.0),
+                None => None,
+            };
+            renew((self.template, request), (renewal, response.as_ref()), values)?;
+        }
+        Ok(())
+    }
+
     fn advise(&self, error: Error) -> Error {
         Effects { delivered: self.delivered.get().cloned(), ..Effects::default() }.advise(error)
     }
@@ -150,8 +165,9 @@ impl<'a, P: Platform> Sender<'a, P> {
             };
             let request = template.request(index);
             pages.set_cursor(index, &mut values);
+            self.renew(index, &mut values).await?;
             let sent = template.fill(index, &values)?;
-            let (response, server) = self.send(index, &sent).await?;
+            let (response, server) = self.send(request, &sent).await?;
             let mut before = pages.clone();
             let added = pages.add_unattested(index, &sent, &response);
             stopped = added.and_then(|()| pages.learn(&[index], &mut values)).err();
@@ -166,7 +182,7 @@ impl<'a, P: Platform> Sender<'a, P> {
             }
             let again = async |bytes: &[u8]| {
                 let mut pages = pages.clone();
-                let added = pages.add_unattested(index, &sent, &self.send(index, bytes).await?.0);
+                let added = pages.add_unattested(index, &sent, &self.send(request, bytes).await?.0);
                 Ok(added.ok().and_then(|()| pages.fields_of(index)))
             };
             let needs = match pages.fields_of(index).filter(|_| request.repeatable() && request.page() == 0) {
@@ -223,9 +239,11 @@ impl TriedRequest {
         for name in template.request(index).given_holes() {
             found.get(name).into_iter().for_each(|value| values.set(name, value));
         }
-        let sent = template.fill(index, &values)?;
         let sender = Sender::new(platform, roots, template);
-        let (response, server) = sender.send(index, &sent).await.map_err(|error| sender.advise(error))?;
+        sender.renew(index, &mut values).await?;
+        let sent = template.fill(index, &values)?;
+        let (response, server) =
+            sender.send(template.request(index), &sent).await.map_err(|error| sender.advise(error))?;
         let pinned = template.request(index).check_key_pin(&server.names);
         pinned.map_err(|problem| sender.advise(Error::usage(problem)))?;
         pages.add_unattested(index, &sent, &response).map_err(|error| sender.advise(error.into()))?;

@@ -6,7 +6,7 @@ use blindnotary_proof::{
     template::{Hole, Request},
 };
 
-use crate::sending::{is_header, site_of};
+use crate::sending::{is_header, names_action, site_of};
 
 /// Fails if the lender could choose the site of `template`, or if an alphabet of it could test a guess at a secret.
 /// Every prover makes this check, and so should whoever signs a template.
@@ -18,6 +18,13 @@ pub fn vet_template(template: &Template) -> Result<(), Error> {
             "anybody can have a site under {suffix}, so a subdomain there lets the lender choose the site. Write a \
              template for each site"
         ));
+    }
+    for request in template.requests() {
+        let for_tokens = request.renewals().iter().filter_map(|it| Some(it.page.as_ref()?.request.url()));
+        let mut pages = for_tokens.chain(request.visit().map(|it| it.url.clone()));
+        if let Some(url) = pages.find(|url| names_action(url, |_| None)) {
+            return refuse(format!("{url} names an action, so it can't be opened with the borrower's login"));
+        }
     }
     let may_be_secret = |hole: &&Hole| {
         let mut places = template.all_requests().flat_map(Request::holes);

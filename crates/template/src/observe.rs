@@ -54,6 +54,13 @@ impl Template {
         true
     }
 
+    /// Whether `observed` has these `values` at each place of a hole in its URL and its body. [`Template::take`] keeps
+    /// only one value of a hole that stands in several places.
+    pub fn has_values(&self, index: usize, observed: &Observed, values: &Values) -> bool {
+        let found = in_url_and_body(self.request(index), observed);
+        found.is_some_and(|found| found.iter().all(|(name, value)| values.get(name) == Some(value)))
+    }
+
     /// Takes only the values of cookies and headers, for each request to the host of `observed`.
     pub fn take_login(&self, observed: &Observed, values: &mut Values) {
         let Ok(url) = observed.url.parse::<Url>() else { return };

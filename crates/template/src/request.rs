@@ -9,6 +9,7 @@ use crate::{
     json::Json,
     logins::{is_browsers_header, lists},
     pins::Pins,
+    renewal::{Renewal, Visit},
     url::{Url, hole_name},
 };
 
@@ -26,6 +27,8 @@ pub struct Request {
     pub(crate) optional_cookies: Vec<(String, Alphabet)>,
     pub(crate) body: Option<Body>,
     pub(crate) own_keys: Vec<String>,
+    pub(crate) visit: Option<Visit>,
+    pub(crate) renewals: Vec<Renewal>,
     pub(crate) has_lenders_host: bool,
     pub(crate) status: u16,
     /// The media type that the response must have.

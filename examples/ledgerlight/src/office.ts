@@ -21,6 +21,8 @@ const FAILURES: Record<FailureReport["failure"], string> = {
   login_not_seen: "The login wasn't noticed",
   page_changed: "The page couldn't be read",
   turned_away: "The bank turned our request away",
+  tied_to_address: "The bank seems to tie logins to an IP address",
+  unsupported_bank: "The bank doesn't accept our kind of connection",
   bank_unavailable: "The bank was down or busy",
   service_unavailable: "Our notaries or relays failed",
 };

@@ -138,7 +138,8 @@ pub fn run(program: &Path, seed: u64, folder: &Path, effort: Effort) -> Result<O
                 outcome.proved += 1;
             }
             Verdict::Changed(changes) if is_honest => {
-                outcome.beyond_officers += usize::from(!changes.iter().all(|it| product::is_open(&template, it)));
+                outcome.beyond_officers +=
+                    usize::from(!changes.iter().all(|it| product::is_open(&template, it)));
                 let needs_amendment = changes.iter().any(|it| !accepted.contains(it));
                 outcome.late_amendments += usize::from(needs_amendment && 2 * honest > effort.honest);
                 outcome.refusals.push(format!("borrower {number}: changed: {}", changes.join(" ")));

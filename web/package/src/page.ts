@@ -17,6 +17,8 @@ export type ExtensionStatus = "ready" | "not_installed" | "outdated" | "unsuppor
  * - `login_not_seen`: the bank's pages didn't send what the template needs.
  * - `page_changed`: the bank's answer doesn't have the template's fields, or can't be read.
  * - `turned_away`: the bank refused the request, though it accepts the login from the browser.
+ * - `tied_to_address`: it did so twice running, as it would if it tied each login to its IP address.
+ * - `unsupported_bank`: the bank has only HTTP/2 or a cipher that no session has, or lets only browsers in.
  * - `bank_unavailable`: the bank is down or busy.
  * - `service_unavailable`: the notaries or the relays are down, busy or not set up for this bank.
  */
@@ -24,6 +26,8 @@ export const FAILURES = [
   "login_not_seen",
   "page_changed",
   "turned_away",
+  "tied_to_address",
+  "unsupported_bank",
   "bank_unavailable",
   "service_unavailable",
 ] as const;

@@ -140,7 +140,8 @@ export class Host {
       case "open_bank":
         await this.#wiped;
         // An earlier release may have left a frame's login, and no login may begin that couldn't be wiped.
-        await wipeAndroidsStorage(this.check.origin);
+        // A later page, such as a template's `visit`, needs what the login has stored.
+        if (!this.state.bank) await wipeAndroidsStorage(this.check.origin);
         return this.#openBank(action, secret);
       case "show_bank":
         return this.#change({ isBankInFront: !!this.state.bank });

@@ -24,7 +24,8 @@ pub fn amend(template: &Template, names: &[NewName], key: &SecretKey) -> Result<
     for name in names {
         let change = describe_change(template, name)?;
         let problem = format_args!("{} {}", change.sentence, change.cautions.join(" "));
-        let is_open = change.standing == Standing::Open || is_author && change.standing == Standing::NeedsAuthor;
+        let is_open =
+            change.standing == Standing::Open || is_author && change.standing == Standing::NeedsAuthor;
         Kind::Usage.unless(is_open, problem)?;
     }
     Ok(Amendment::sign(template, names.iter().cloned(), key))

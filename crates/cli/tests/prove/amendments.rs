@@ -138,15 +138,17 @@ fn a_pattern_becomes_slots_unless_they_could_hide_a_sign_or_a_debt() {
         let fields = json!({"sum": {"type": "amount", "like": "1234.56", test: "100"}});
         let template = json!({"version": 4, "requests": [request], "fields": fields}).to_string();
         let template = Template::parse(&template).unwrap().signed(&office.offline);
-        let names = (0..20).map(|at| NewName { place: format!("/requests/0/outline#{at}"), name: pattern.into() });
-        let name = names.filter(|it| describe_change(&template, it).is_ok()).last().unwrap();
+        let names =
+            (0..20).map(|at| NewName { place: format!("/requests/0/outline#{at}"), name: pattern.into() });
+        let name = names.rev().find(|it| describe_change(&template, it).is_ok()).unwrap();
         office.stage.write("template.json", &template.to_json());
         office.stage.write("pattern.json", &Amendment::sign(&template, [name], &office.offline).to_json());
         let ran = office.template("revise template.json --amendment pattern.json -o revised.json", "b\n");
         let text = fs::read_to_string(office.stage.cluster.path("revised.json")).unwrap();
         (ran.ok()["left_out"].as_array().unwrap().len(), text.contains(pattern.split_once(' ').unwrap().1))
     };
-    let (rows, adviser) = ("<ul>{rows rows}<li>{sum}</li>{end}</ul>", "add <p>Adviser {text}, room {digits}</p>");
+    let (rows, adviser) =
+        ("<ul>{rows rows}<li>{sum}</li>{end}</ul>", "add <p>Adviser {text}, room {digits}</p>");
     assert_eq!(revised(rows, json!({"take": "one"}), "at_least", adviser), (0, true));
     assert_eq!(revised(rows, json!({"take": "one"}), "at_least", "taken swap {sum} in {text}"), (1, false));
     let all = json!({"take": "all", "most": 3, "least": 1, "end": {"fewer_than": 4}});

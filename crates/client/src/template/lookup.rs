@@ -3,9 +3,12 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use blindnotary_decisions::{Error, login::signal::AwaitedLogin};
-use blindnotary_proof::{Choices, Pipeline, Template, Values, learn, template::Request};
-use blindnotary_requests::answers::objections;
+use blindnotary_decisions::{Error, Kind, Party, login::signal::AwaitedLogin};
+use blindnotary_proof::{
+    Choices, Pipeline, Template, Values, learn,
+    template::{Request, TokenPage},
+};
+use blindnotary_requests::{answers::objections, renewal::renew};
 use blindnotary_tls::Plaintext;
 use blindnotary_transport::{
     Platform,
@@ -67,12 +70,13 @@ pub async fn connect_ahead<'a, P: Platform>(
 pub async fn look_up<'a, P: Platform>(
     context: &'a Context<P>,
     (template, sources): (&Template, &[usize]),
-    (values, choices): (&Values, &Choices),
+    (values, choices, set_cookies): (&Values, &Choices, &Arc<SetCookies>),
     mut held: Connections<'a, P>,
 ) -> Result<Foreseen, Error> {
     let lacking = Vec::from_iter(sources.iter().copied().filter(|index| !held.contains_key(index)));
     let mut fresh = connect_all(context, template, &lacking).await;
-    let mut foreseen = Foreseen { values: values.clone(), ..Foreseen::default() };
+    let mut foreseen =
+        Foreseen { values: values.clone(), set_cookies: set_cookies.clone(), sources: BTreeMap::new() };
     for &index in sources {
         if !is_in_date(context, template).await {
             break;
@@ -107,6 +111,41 @@ pub async fn look_up<'a, P: Platform>(
         foreseen.sources.extend(unknown.into_iter().map(|name| (name.to_owned(), index)));
     }
     Ok(foreseen)
+}
+
+/// Gives each POST its new ids and tokens.
+pub async fn renew_all<P: Platform>(
+    context: &Context<P>,
+    template: &Template,
+    values: &mut Values,
+    set_cookies: &SetCookies,
+) -> Result<(), Error> {
+    for request in template.requests() {
+        for renewal in request.renewals() {
+            let response = match &renewal.page {
+                Some(page) => Some(fetch_token(context, template, page, values, set_cookies).await?),
+                None => None,
+            };
+            renew((template, request), (renewal, response.as_ref()), values)?;
+        }
+    }
+    Ok(())
+}
+
+async fn fetch_token<P: Platform>(
+    context: &Context<P>,
+    template: &Template,
+    page: &TokenPage,
+    values: &Values,
+    set_cookies: &SetCookies,
+) -> Result<Plaintext, Error> {
+    let request = &page.request;
+    let connection = if is_in_date(context, template).await { connect(context, request).await } else { None };
+    let fetched = fetch(context, connection, request, &page.fill(values)?, set_cookies).await;
+    fetched.map(|it| it.1).ok_or_else(|| {
+        let problem = format!("the token in {} couldn't be fetched, so no POST was sent", request.url());
+        Error::new(Kind::Unreachable, Party::Server, problem).transient()
+    })
 }
 
 /// Whether no lookup can be sent until a notary has told the date.

@@ -8,7 +8,7 @@ mod run;
 mod sessions;
 mod sharing;
 
-use std::{collections::BTreeSet, pin::pin, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use blindnotary_decisions::{
     Error, Party,
@@ -20,7 +20,7 @@ use blindnotary_requests::{secrets, sending, values};
 use blindnotary_transport::{
     Platform,
     platform::{along_with, output, race, within},
-    server::habits::Habits,
+    server::{habits::Habits, set_cookies::SetCookies},
 };
 use blindnotary_trust::Trust;
 use futures::{
@@ -101,11 +101,13 @@ pub async fn prove<P: Platform>(
     let mut sessions = Sessions::new(template, |share: Share, capacity, cued| {
         fetch_on_cue(context, for_share(&share), template, (share, capacity), awaited, cued)
     });
+    let set_cookies = &Arc::<SetCookies>::default();
     let mut login = pin!(maybe_done(async {
         let login = login.await?;
         let started = context.platform.now();
-        let (values, attempts) = take_login(context, as_written, options, login)?;
+        let (mut values, attempts) = take_login(context, as_written, options, login)?;
         awaited.arrives(attempts.budget()).await;
+        Box::pin(lookup::renew_all(context, template, &mut values, set_cookies)).await?;
         Ok::<_, Error>((values, attempts, started))
     }));
 
@@ -129,7 +131,8 @@ pub async fn prove<P: Platform>(
     left_out.iter().for_each(|cookie| context.report(Progress::LeavingOut { cookie }));
 
     let sharing = Sharing::new(template, |name| values.get(name).is_some());
-    let looking = lookup::look_up(context, (template, &sharing.sources), (&values, &options.choices), held);
+    let known = (&values, &options.choices, set_cookies);
+    let looking = lookup::look_up(context, (template, &sharing.sources), known, held);
     let mut looking = Box::pin(maybe_done(looking));
     if habits.is_none() {
         attempts.check_unspent()?;

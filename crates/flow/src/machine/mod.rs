@@ -14,6 +14,7 @@ mod delivery;
 mod proving;
 mod resting;
 mod reviewing;
+mod visiting;
 mod watching;
 
 use std::{sync::Arc, time::Duration};
@@ -246,6 +247,7 @@ impl Machine {
         let screen = match self.phase {
             Phase::CheckingAccess => {
                 let mut screen = self.names.consent(accepted, granted);
+                self.names.tell_of_errands(&accepted.template, &mut screen);
                 self.names.ask_about_bodies(&accepted.template, &mut screen);
                 screen
             }
@@ -289,7 +291,7 @@ impl Machine {
         let is_again =
             std::mem::replace(&mut self.attempts.was_turned_away, is_turned_away) && is_turned_away;
         if is_again && self.start.host != HostKind::NativeApp {
-            diagnosis.trouble = Trouble::TiedToAddress;
+            diagnosis = Trouble::TiedToAddress.because(diagnosis.detail);
         }
         self.attempts.restarts = 0;
         let (template, mismatch) = (hex::encode(accepted.template.hash()), diagnosis.mismatch.clone());

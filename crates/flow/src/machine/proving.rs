@@ -137,6 +137,9 @@ impl Machine {
         self.attempts.account =
             self.start.counts.account((&accepted.template, &login.values), is_afresh, next_name);
         self.attempts.used = Some(login.identity);
+        if accepted.renews() {
+            self.bank.spend_posts();
+        }
         self.phase = Phase::Proving;
         self.order(Order::LogIn { values: login.values, lost: self.attempts.account.lost });
         self.show(self.names.proving());

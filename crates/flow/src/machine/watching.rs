@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use zeroize::Zeroizing;
 
-use super::{Machine, Order, Phase};
+use super::{Machine, Order, Phase, visiting::Visits};
 use crate::{
     Action, BankResponse, Event, HostKind, Trouble,
     ask::Accepted,
@@ -15,7 +15,7 @@ use crate::{
 /// How long to wait for the page's other requests. With their values, the sessions needn't wait for each other.
 const GRACE: Duration = Duration::from_millis(400);
 /// How long the bank has to answer an ordinary request.
-const REHEARSAL_MS: u32 = 10_000;
+pub(super) const REHEARSAL_MS: u32 = 10_000;
 
 /// The wait for one login.
 #[derive(Default)]
@@ -28,6 +28,7 @@ pub(super) struct Watch {
     /// Whether the bank has answered something since the cookies were last asked for.
     has_news: bool,
     grace: Grace,
+    pub visits: Visits,
     /// The bank's steps and the holes' values when the login was last tried.
     rehearsed: Option<(u64, Zeroizing<Vec<Option<String>>>)>,
 }
@@ -65,7 +66,9 @@ impl Machine {
 
     pub(super) fn show_logging_in(&mut self) {
         if let Phase::LoggingIn(watch) = &self.phase {
-            self.show_waiting(self.names.logging_in(watch.old.is_some()));
+            let mut screen = self.names.logging_in(watch.old.is_some());
+            screen.blocks.extend(self.accepted.iter().flat_map(|it| self.names.visits(&it.template)));
+            self.show_waiting(screen);
         }
     }
 
@@ -167,6 +170,7 @@ impl Machine {
         response: Option<BankResponse>,
     ) {
         response.iter().for_each(|response| self.heed(response));
+        self.hear_of_visit(accepted, answered, response.as_ref());
         let verdict = |index: usize| Rehearsed::of(&accepted.template, index, response);
         match &self.phase {
             Phase::LoggingIn(watch) => match watch.awaited {
@@ -204,6 +208,10 @@ impl Machine {
 
     fn judge_claim(&mut self, accepted: &Arc<Accepted>, login: Login) {
         let Some(hindrance) = &login.hindrance else { return self.prove(accepted, login) };
+        if self.open_page(accepted, &login, true) {
+            self.show_logging_in();
+            return self.watch_for(Awaited::News);
+        }
         let is_hidden = self.start.host == HostKind::Extension && self.bank.is_hidden(accepted);
         let trouble = if is_hidden { Trouble::BankHidden } else { Trouble::NotLoggedIn };
         self.explain(accepted, trouble.because(hindrance));
@@ -211,6 +219,9 @@ impl Machine {
 
     /// Proves if the bank has accepted a new login, and asks the bank if it may have.
     fn judge(&mut self, accepted: &Arc<Accepted>, login: Login, steps: u64) {
+        if login.hindrance.is_some() {
+            self.lead_on(accepted, &login);
+        }
         let Phase::LoggingIn(watch) = &mut self.phase else { return };
         if login.hindrance.is_some() || watch.old.as_ref() == Some(&login.identity) || !self.is_in_front {
             return self.keep_watching(accepted);

@@ -1,6 +1,6 @@
 //! What the marketplace asks, before anything is sent anywhere.
 
-use blindnotary_template::Template;
+use blindnotary_template::{Request, Template};
 
 use super::{
     Names, constants,
@@ -89,9 +89,10 @@ impl Names {
                  gives it up when you close this tab. Your browser may say “read and change”, but nothing is changed."
             ),
         };
-        let promise = match template.all_requests().all(|request| request.own_keys().is_empty()) {
+        let is_copy = |request: &Request| request.own_keys().is_empty() && request.renewals().is_empty();
+        let promise = match template.all_requests().all(is_copy) {
             true => "It will never see your password or your login, and can't move your money.",
-            // Only the marketplace vouches for what a body of its own does.
+            // Only the marketplace vouches for what a body of its own does, or a second POST.
             false => "It will never see your password or your login.",
         };
         vec![Block::text(promise), Block::quiet(access)]

@@ -54,7 +54,7 @@ impl Names {
                 format!("On {}'s side", self.market)
             }
             NotLoggedIn | LoginLapsed | BankUnavailable | BankSilent | OtherPage | TurnedAway | Refused
-            | TiedToAddress | ListGoesOn => "At your bank".into(),
+            | TiedToAddress | Unsupported | ListGoesOn => "At your bank".into(),
             Unmet => "About your account".into(),
             LoginSpent => "For your safety".into(),
             Internal => format!("In this {}", self.program()),
@@ -81,6 +81,7 @@ impl Names {
             TurnedAway => "Your bank turned the check away".into(),
             Refused => "Your bank refused the check".into(),
             TiedToAddress => "Your bank may accept your login only from this device".into(),
+            Unsupported => format!("This check doesn't work with {bank}"),
             Unmet => format!("Your account doesn't meet {market}'s condition"),
             ListGoesOn => "Your list may go on to another page".into(),
             Unreadable => format!("The details couldn't be read from {bank}"),
@@ -149,6 +150,7 @@ impl Names {
                 "The check reaches {bank} by way of {market}'s service, and your bank has turned that away again. Your \
                  login is fine. If it keeps happening, ask {market} for another way to confirm your details."
             ),
+            Unsupported => format!("Your bank doesn't accept the kind of connection that it needs. {tell}"),
             Unmet => {
                 let condition = field.and_then(unmet).unwrap_or_default();
                 format!("{condition}{market} hasn't been told this, or any amount.")

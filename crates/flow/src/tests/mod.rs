@@ -5,6 +5,7 @@ mod asks;
 mod counts;
 mod logins;
 mod phones;
+mod posts;
 mod reports;
 mod requests;
 mod reviews;

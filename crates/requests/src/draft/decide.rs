@@ -14,6 +14,7 @@ use super::{
 
 /// The types of the bodies that a draft can take apart. They say nothing about the author.
 const BODY_TYPES: [&str; 2] = ["application/json", "application/x-www-form-urlencoded"];
+const USER_AGENT: &str = "user-agent";
 /// The fewest bytes of a value that doesn't stand in two places by chance.
 const DISTINCT_LEN: usize = 16;
 
@@ -23,6 +24,8 @@ pub enum Decision {
     Constant,
     /// A constant, because another customer's request has it too.
     Shared,
+    /// A constant, because the author's browser sends it, and another value could choose another page.
+    Browsers,
     /// The hole with this name.
     Hole(String),
     LeftOut,
@@ -40,6 +43,9 @@ pub fn decide(
     check_names(slots, options)?;
     let decision = |slot: &Slot| {
         let by_default = match slot.part {
+            // A bank may refuse a request without these, or one whose User-Agent isn't that of its login.
+            Part::Header if slot.key == USER_AGENT => Decision::Hole(slot.name.clone()),
+            Part::Header if ["accept", "accept-language"].contains(&&*slot.key) => Decision::Browsers,
             _ if others.is_some_and(|others| is_shared(slot, others)) => Decision::Shared,
             Part::Cookie => Decision::LeftOut,
             Part::Header if !may_act => Decision::LeftOut,
@@ -51,7 +57,9 @@ pub fn decide(
             Decision::Hole(_) if !has_twin && slot.has_name() => Decision::Undecided,
             decision => decision,
         });
+        let is_renewed = options.renewed().any(|name| slot.is_called(name, slots));
         chosen(slot, options, |name| slot.is_called(name, slots))
+            .or_else(|| is_renewed.then(|| Decision::Hole(slot.name.clone())))
             .or_else(|| by_standard(slot))
             .or(by_part)
             .unwrap_or(by_default)
@@ -76,7 +84,7 @@ pub fn decide(
         }
     }
     if let Some(others) = others.filter(|_| !decisions.contains(&Decision::Undecided)) {
-        let has_own_login = holes.iter().any(|(hole, _)| !is_shared(hole, others));
+        let has_own_login = holes.iter().any(|(hole, _)| hole.key != USER_AGENT && !is_shared(hole, others));
         let shares_login = holes.iter().any(|(hole, _)| hole.is_authorization() && is_shared(hole, others));
         if !has_own_login || shares_login {
             return Err(Error::usage(

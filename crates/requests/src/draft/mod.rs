@@ -1,6 +1,7 @@
 //! A first template from a real request. Its author says which values are constants, and which are holes.
 
 mod decide;
+mod posts;
 mod slots;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -11,6 +12,7 @@ use blindnotary_transport::request::Request;
 use serde::{Serialize, Serializer};
 use serde_json::{Map, Value, json};
 
+pub use self::posts::TokenOptions;
 use self::{
     decide::{Decision, decide},
     slots::{Rewritten, Slot, rewrite, slots},
@@ -39,6 +41,16 @@ pub struct DraftOptions {
     pub holes: Vec<String>,
     /// The names of cookies and headers that the bank doesn't need.
     pub omitted: Vec<String>,
+    /// The author's word that a POST only reads.
+    pub repeatable: bool,
+    /// The bank's page that makes the request. For a POST, the default is a Referer that both logins have.
+    pub visit: Option<String>,
+    /// What the borrower must do on that page.
+    pub hint: Option<String>,
+    /// The names of values that are a new UUID in each request.
+    pub new_ids: Vec<String>,
+    /// A CSRF token that each request uses up.
+    pub token: Option<TokenOptions>,
     /// The same request from another customer's login. What is equal in both is a constant.
     pub other_login: Option<Request>,
     /// What a handshake with the server showed. The draft pins its certificate, and names its mode.
@@ -53,6 +65,8 @@ pub struct Drafted {
     pub undecided: Vec<(String, String)>,
     /// The values that are constants because the other login has them too.
     pub shared: Vec<(String, String)>,
+    /// The headers that are constants because the author's browser sent them.
+    pub browsers: Vec<(String, String)>,
     /// The headers and cookies that it leaves out.
     pub left_out: Vec<(String, String)>,
     /// What the template's `holes` needs before the author's own values fit them, by the holes' names.
@@ -104,6 +118,8 @@ struct Entry<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     pages: Option<Value>,
     #[serde(flatten)]
+    for_posts: Map<String, Value>,
+    #[serde(flatten)]
     stand_in: Option<Value>,
 }
 
@@ -122,6 +138,7 @@ pub fn draft_template(request: &Request, options: &DraftOptions) -> Result<Draft
         text: None,
         undecided: with(Decision::Undecided),
         shared: with(Decision::Shared),
+        browsers: with(Decision::Browsers),
         left_out: with(Decision::LeftOut),
         wider_alphabets: Map::new(),
     };
@@ -130,7 +147,7 @@ pub fn draft_template(request: &Request, options: &DraftOptions) -> Result<Draft
         let parsed = Template::parse(&write(request, options, &decisions, Map::new(), Stage::Check)?);
         let checked = parsed.and_then(|template| template.check_rules().map(|()| template));
         let template = checked.map_err(|it| Error::usage(format!("no template can say this: {it}")))?;
-        let repeatable = template.requests()[0].is_graphql_query();
+        let repeatable = options.repeatable || template.requests()[0].is_graphql_query();
         let holes = usual_lengths(&template, (&own, others.as_deref().unwrap_or_default()), &decisions);
         drafted.text = Some(write(request, options, &decisions, holes, Stage::Final { repeatable })?);
         drafted.wider_alphabets = wider_alphabets(&template, &own, &decisions);
@@ -156,9 +173,10 @@ fn write(
     // A single page's number would be a hole like any other, for the borrower to choose.
     let has_one_page = options.pages == Some(1);
     let pages = pages.filter(|_| !has_one_page);
+    let for_posts = posts::keys(request, decisions, options)?;
     let mut decisions = decisions.iter();
     let Rewritten { url, mut headers, body } = rewrite(request, &mut |slot| match decisions.next()? {
-        Decision::Constant | Decision::Shared => Some(slot.text),
+        Decision::Constant | Decision::Shared | Decision::Browsers => Some(slot.text),
         Decision::Hole(name) if name == "page" && has_one_page => Some(slot.text),
         Decision::Hole(name) => Some(format!("{{{{{name}}}}}")),
         Decision::Undecided | Decision::LeftOut => None,
@@ -180,12 +198,13 @@ fn write(
         no_uploads: options.no_uploads || stage == Stage::Check,
         refuses_others: options.refuses_others,
         pages,
+        for_posts,
         stand_in: (stage == Stage::Check).then(|| json!({"content_type": "*/*", "json": ["{_}"]})),
     };
     let file = File {
         version: 4,
         title: options.title.as_deref().unwrap_or(&host),
-        login: format!("https://{}/", request.address().authority()),
+        login: posts::login(request, options),
         holes,
         requests: [entry],
         stand_in: (stage == Stage::Check)

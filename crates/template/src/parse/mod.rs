@@ -8,6 +8,7 @@ mod neighbours;
 mod object;
 mod pages;
 mod places;
+mod renewal;
 mod request;
 
 use std::{collections::HashSet, sync::Arc};
@@ -190,6 +191,7 @@ fn read(text: &str, frozen: Option<&'static Frozen>, mistakes: &mut Mistakes) ->
             None => (frozen?.check_link)(&template, mistakes),
         }
         check_requests(&template, mistakes);
+        renewal::check(&template, mistakes);
     }
     Some(template)
 }

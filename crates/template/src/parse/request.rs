@@ -7,7 +7,7 @@ use blindnotary_page::neighbours::Neighbours;
 
 use blindnotary_tls::{MAX_INTERMEDIATES, Mode, Version};
 
-use super::{object::Object, places};
+use super::{object::Object, places, renewal};
 use crate::{
     alphabet::Alphabet,
     hole::{Pattern, Place},
@@ -44,7 +44,7 @@ const KEYS: &[&str] = &[
 /// The keys with which versions 1 and 2 say what the page holds.
 const SELECTING_KEYS: &[&str] = &["fields", "neighbours"];
 /// The keys that only version 3 has.
-const KEYS_SINCE_3: &[&str] = &["own_keys", "tls", "hello"];
+const KEYS_SINCE_3: &[&str] = &["visit", "renew", "own_keys", "tls", "hello"];
 /// Headers that the prover writes itself, or can't send.
 const RESERVED: &[&str] = &["host", "content-length", "connection", "accept-encoding", "transfer-encoding"];
 
@@ -113,6 +113,8 @@ pub(super) fn read(
         optional_cookies,
         body,
         own_keys,
+        visit: None,
+        renewals: Vec::new(),
         has_lenders_host: false,
         status,
         content_type,
@@ -142,7 +144,7 @@ pub(super) fn read(
         let sample = wire::write(&[&request], &Values::default(), false);
         mistakes.note(&object.at, sample.and_then(|bytes| http::Request::walk(&mut Tape::open(&bytes))));
     }
-    Some(request)
+    Some(renewal::read(&object, request, mistakes))
 }
 
 fn headers(request: &Object, mistakes: &mut Mistakes) -> Headers {

@@ -2,7 +2,7 @@
 
 use std::{ffi::OsString, path::PathBuf};
 
-use blindnotary_client::{DraftOptions, Drafted, Error, Request, Target, draft_template};
+use blindnotary_client::{DraftOptions, Drafted, Error, Request, Target, TokenOptions, draft_template};
 use blindnotary_draft::add_requests;
 use blindnotary_tls::Details;
 use clap::Parser;
@@ -52,6 +52,27 @@ pub struct Args {
     /// Your word that the bank refuses this request if the customer's id in it is someone else's
     #[arg(long)]
     refuses_others: bool,
+    /// Your word that this POST only reads. An extension or an app sends no other
+    #[arg(long)]
+    repeatable: bool,
+    /// The bank's page that makes this request, to open after the login [default for a POST: a Referer that both logins have]
+    #[arg(long, value_name = "URL")]
+    visit: Option<String>,
+    /// What the borrower must do on that page
+    #[arg(long, value_name = "TEXT", requires = "visit")]
+    hint: Option<String>,
+    /// Give this value of a POST a new UUID, since the bank refuses one that it has seen
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    new_id: Vec<String>,
+    /// This value of a POST is a CSRF token that each request uses up
+    #[arg(long, value_name = "NAME", requires_all = ["csrf_url", "csrf_after"])]
+    csrf: Option<String>,
+    /// The page that has the next token
+    #[arg(long, value_name = "URL", requires = "csrf")]
+    csrf_url: Option<String>,
+    /// The text just before the token, in that page or its headers
+    #[arg(long, value_name = "TEXT", requires = "csrf")]
+    csrf_after: Option<String>,
     /// Make no handshake with the server, and so pin no certificate
     #[arg(long)]
     offline: bool,
@@ -76,7 +97,7 @@ const HOW_TO_DECIDE: &str = "Run this again with --constant NAME if every borrow
     secret, --hole NAME if a borrower may send any, or --omit NAME if the bank doesn't need that cookie or header. \
     --constant path keeps the rest of the path. Make your login a hole. A hole for a date, a setting or an account \
     lets the borrower choose what the page says. Every borrower gets the names of holes too, so take a value out of \
-    the request if its name is your own.";
+    the request if its name is your own. For a value that a POST uses up, see --new-id and --csrf.";
 
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let mut sources = Sources::default();
@@ -94,6 +115,14 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
         constants: args.constant.clone(),
         holes: args.hole.clone(),
         omitted: args.omit.clone(),
+        repeatable: args.repeatable,
+        visit: args.visit.clone(),
+        hint: args.hint.clone(),
+        new_ids: args.new_id.clone(),
+        token: args.csrf.clone().map(|name| {
+            let [url, after] = [&args.csrf_url, &args.csrf_after].map(|it| it.clone().unwrap_or_default());
+            TokenOptions { name, url, after }
+        }),
         other_login: next.map(|next| next.request.build(&mut sources)).transpose()?,
         server: None,
     };
@@ -102,10 +131,12 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     if draft_template(&request, &options)?.text.is_some() && !args.offline {
         options.server = Some(handshake(&request, &args.server)?);
     }
-    let Drafted { text, undecided, shared, left_out, wider_alphabets } = draft_template(&request, &options)?;
+    let Drafted { text, undecided, shared, browsers, left_out, wider_alphabets } =
+        draft_template(&request, &options)?;
     for (what, values) in [
         ("Left out unless you name them", &left_out),
         ("Equal in both logins, so constants", &shared),
+        ("Your browser's, so constants unless you name them", &browsers),
         ("Undecided", &undecided),
     ] {
         if !values.is_empty() {

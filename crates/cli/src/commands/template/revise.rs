@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use blindnotary_draft::fold_change;
+use blindnotary_draft::{fold_change, rewrite};
 use blindnotary_proof::{
     Amendment, Standing, Template, describe_change,
     template::{
@@ -84,7 +84,7 @@ pub fn run(mut args: Args, output: &Output) -> Result<(), Failure> {
         fold(shape, &mut file, request, &answers)?;
     }
 
-    let revised = super::parse_checked(&args.revised, &file.to_string())?;
+    let revised = super::parse_checked(&args.revised, &rewrite(file, &template.to_json()))?;
     files::write(&args.revised, revised.to_json().as_bytes())?;
     let text = format!(
         "Wrote {}, with {} of {} changes. Sign it with the offline key. Keep the old template and its amendments \

@@ -64,6 +64,11 @@ pub struct Host {
 impl Host {
     /// A host whose borrower has agreed to a template, which is also left in `template.json`.
     pub async fn agreed(stage: &Stage, site: &Site, template: &Value, counts: Counts) -> Self {
+        Self::agreed_to(stage, site, &template.to_string(), counts).await
+    }
+
+    /// Like [`Host::agreed`], for a template whose keys have an order.
+    pub async fn agreed_to(stage: &Stage, site: &Site, template: &str, counts: Counts) -> Self {
         let (sender, calls) = mpsc::unbounded_channel();
         let flow = Flow::new(start(stage, template, counts.clone()), Bridge(sender)).unwrap();
         let (prover, roots, port) = (flow.clone(), stage.roots(), site.port);
@@ -221,14 +226,14 @@ impl Host {
     }
 }
 
-fn start(stage: &Stage, template: &Value, counts: Counts) -> Start {
+fn start(stage: &Stage, template: &str, counts: Counts) -> Start {
     let read = |name| fs::read_to_string(stage.cluster.path(name)).unwrap();
     let secret = SecretKey::from_pem(&read("issuer/identity.key")).unwrap();
     let issuer = Identity::new(secret, read("issuer/identity.cert").trim().parse().unwrap()).unwrap();
     let key = SecretKey::generate();
     let ask = trust::Ask {
         revoked: Vec::new(),
-        template: Template::parse(&template.to_string()).unwrap().signed(&key).to_json(),
+        template: Template::parse(template).unwrap().signed(&key).to_json(),
         bind: BIND.into(),
         origin: ORIGIN.into(),
         notaries: stage.config.notaries.clone(),

@@ -2,6 +2,7 @@
 //! Its rules and deadlines are tested in `crates/flow`, on a simulated clock.
 
 mod host;
+mod posts;
 pub mod site;
 
 use blindnotary_flow::{
@@ -290,17 +291,6 @@ async fn a_one_time_token_that_the_banks_page_has_spent_is_fetched_anew() {
     let in_query = json!({ "url": scene.site.url("/sum?once={{once}}") });
     let spend = |host: &mut Host, once: &str| host.script(&format!("GET /sum?once={once}"), &[], None);
     assert_eq!(scene.apply_with_spent_token(in_query, spend).await.reach(Review).await.values(), ["7"]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the POST has a fresh token")]
-async fn known_issue_a_post_with_a_one_time_token_can_be_proved() {
-    let scene = Scene::new();
-    let taking = json!({ "url": scene.site.url("/sum?once={{once}}"), "method": "POST", "repeatable": true });
-    let spend = |host: &mut Host, once: &str| host.script(&format!("POST /sum?once={once}"), &[], None);
-    scene.apply_with_spent_token(taking, spend).await.reach(ScreenKind::Trouble(TurnedAway)).await;
-    let is_spent = |line: &String| line.starts_with("POST") && line.ends_with("1000");
-    assert!(!scene.site.provers_requests().iter().any(is_spent), "the POST has a fresh token");
 }
 
 #[tokio::test(flavor = "multi_thread")]

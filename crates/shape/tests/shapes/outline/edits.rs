@@ -449,7 +449,8 @@ fn consent_lists_the_constants_that_could_be_guesses() {
 #[test]
 fn whatever_stands_before_an_amount_may_be_its_heading_but_for_a_row_with_its_own() {
     let some = json!({"lists": {"accounts": {"take": "some", "most": 1}}});
-    let rows = "{rows accounts}<p>Open<b>{funds}</b></p>{or}<p>Shut<b>{like funds}</b></p>{or}<h3>Joint</h3>{end}";
+    let rows =
+        "{rows accounts}<p>Open<b>{funds}</b></p>{or}<p>Shut<b>{like funds}</b></p>{or}<h3>Joint</h3>{end}";
     for (outline, lists, headings, others) in [
         (
             format!("<h1>Top</h1>{{rows}}<i>{{text}}</i>{{end}}<h2>Deposits</h2><div>{rows}</div><p>Bye</p>"),

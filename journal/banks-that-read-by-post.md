@@ -1,0 +1,49 @@
+# Banks that read by POST
+
+## The problem
+
+By a peer's public templates, four of six large American banks serve balances by POST. The extension sends only a POST that the bank's page has just made. So a borrower waited at "go to your accounts" with no word on where that was, and a bank with a one-time token or a request's id answered the copy with 403. [The specification](../docs/spec/posts.md) has the design and its argument. Only the chosen options were built, and the others were judged on paper. No real bank was tried.
+
+## Which value a page may supply
+
+The plan was to renew whatever the template declares to be a CSRF token. But the template is the attacker's.
+
+| Option | Outcome |
+|---|---|
+| The author's word | `action=list` becomes `action=pay`, from a search page that echoes its query |
+| The old and the new value both look random, and have one length | A framework's id of an operation, such as `Next-Action`, passes. So does a payee's UUID |
+| The page must not give that value without the login | Such ids are on pages behind the login too |
+| An attested request that gives the token, as for a GET | It costs a second session and needs a shape for a whole page, and says no more of what the value means |
+| **The bank's own name for the place** | Chosen. It is a list of five words, which we otherwise avoid. But it only allows, and the attacker can't write the name, since the page's request must have it. A bank that calls its token `_token` or `nonce` is refused |
+
+A random id needs no such rule, since nobody chooses it. It replaces only a UUID, or it could knock out a setting.
+
+## Once
+
+A guard against replays also made our own retries harmless, so a renewed POST is never repeated. That rules out later pages and several notaries. Paging was nearly allowed under the borrower's tick, until we wrote down `{"amount": {{page}}}`.
+
+We considered a tick for every renewed POST. A borrower can't judge an address, and would tick at most banks, which would cheapen the tick for changed bodies. The consent names the request, and drops its promise about money.
+
+A page that gives every request an id broke the first design on paper: a hole takes the latest value that any request had, so the POST no longer matched. The match now uses the values of the very request that it compares with.
+
+Writing the argument down found an older fault. A hole that stood in the body and in a header took the header's value, and the match compared only that. So `mode={{id}}` passed for the page's `mode=preview`, and was sent with another value. Each place is now compared.
+
+## When to open the page
+
+| Option | Outcome |
+|---|---|
+| When the login's cookie exists | Many banks set it before the login |
+| After a posted form | A second factor follows, and leaving its page ends the login |
+| When the address answers 200 | A single-page site always does |
+| **When it answers 200 after it has refused, or on the borrower's word** | Chosen. The first probe waits for the login page, since two first requests could each set a cookie |
+
+## The browser's headers
+
+The plan made all three holes. With Accept-Language a borrower could choose a locale in which 01/02 or 1.234 means something else, and with Accept another version of an API, while closed JSON stays the same. So only User-Agent is the borrower's own, and the other two are the author's. `template draft` had been sorting the headers by name, because `serde_json::Value` forgets their order.
+
+## Not done
+
+- A bank that keeps its token in a session cookie which the token's page rewrites. Taking that cookie could switch the login.
+- Two POSTs that each spend the same token.
+- An app opens `visit` in a new WebView, so a login in `sessionStorage` is lost.
+- A POST that is refused for its address is reported as `turned_away`, since the device may not send it again to compare.
