@@ -20,6 +20,8 @@ mod lost_source;
 mod mending;
 mod remains;
 mod shadow;
+#[cfg(feature = "testing")]
+pub mod stand_in;
 mod vouched;
 
 pub use adopt::{Description, adopt, describe};

@@ -3,10 +3,15 @@
 use std::{ops::Range, time::UNIX_EPOCH};
 
 use anyhow::Result;
-use blindnotary_log::ReplicaConfig;
+use blindnotary_log::{
+    ReplicaConfig,
+    store::{folder::ENTRIES, ledger::Ledger, machine::Applied},
+};
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Entry, SessionId, SigningKey};
 use parking_lot::Mutex;
+
+use crate::traffic::attest;
 
 /// The time between two entries, as at 4 million proofs a day.
 const PACE_MS: u64 = 10;
@@ -17,12 +22,14 @@ pub struct History {
     /// How many of those register or retire a key.
     key_entries: u64,
     end_ms: u64,
+    /// Each sealed file has two to the power of this many entries.
+    height: u8,
     sample: Mutex<Vec<SessionId>>,
 }
 
 impl History {
     /// `days` of hourly keys, spread evenly among `session_entries`.
-    pub fn new(notaries: Vec<Credentials>, session_entries: u64, days: u64) -> Self {
+    pub fn new(notaries: Vec<Credentials>, session_entries: u64, days: u64, height: u8) -> Self {
         let key_entries = 2 * 24 * days * notaries.len() as u64;
         // An hour's room, since the last segment is filled up.
         let end_ms = UNIX_EPOCH.elapsed().map_or(0, |now| now.as_millis() as u64) - 3_600_000;
@@ -31,6 +38,7 @@ impl History {
             entries: session_entries + key_entries,
             key_entries,
             end_ms,
+            height,
             sample: Mutex::default(),
         }
     }
@@ -38,6 +46,9 @@ impl History {
     /// Founds a log with this past in a replica's empty data folder.
     pub async fn found(&self, config: &ReplicaConfig) -> Result<()> {
         blindnotary_log::create(config)?;
+        let entries = config.data_dir.join(ENTRIES);
+        std::fs::remove_dir_all(&entries)?;
+        Ledger::create(&entries, self.height, &Applied::default())?;
         Ok(blindnotary_log_tools::fill(config, self.entries, self.end_ms, |range| self.make(range)).await?)
     }
 
@@ -61,7 +72,7 @@ impl History {
                 let session =
                     SessionId::mint(logged_ms - rand::random_range(0..2000), notary.certificate().node_id());
                 let digest = rand::random();
-                entries.extend([Entry::Commitment { session, digest }, key.attest(session, digest)]);
+                entries.extend([Entry::Commitment { session, digest }, attest(&key, session, digest)]);
                 if rand::random_ratio(1, 2000) {
                     self.sample.lock().push(session);
                 }

@@ -56,6 +56,10 @@ struct Args {
     /// Begin with a log in which every notary has had a new key each hour, for this many days
     #[arg(long, default_value_t = 0)]
     days: u64,
+    /// Put two to the power of this many of those entries in each file. At 4, 2,441,408 entries make as many files as
+    /// ten billion do
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(4..=16))]
+    height: u8,
     /// Begin by revoking this many former members
     #[arg(long, default_value_t = 0)]
     revocations: u64,
@@ -85,7 +89,7 @@ async fn main() -> Result<()> {
         Root::new(disk::read_key(&dir.join("root.key"))?, &fleet.name, fleet.replicas.len().try_into()?)?;
     let enroll = |number| root.enroll(&format!("load-{number}"), Role::Notary, None).map(Credentials::from);
     let notaries: Vec<_> = (0..args.notaries.get()).map(enroll).collect::<Result<_, _>>()?;
-    let history = History::new(notaries.clone(), args.entries, args.days);
+    let history = History::new(notaries.clone(), args.entries, args.days, args.height);
     if let Some(config) = &args.found {
         return history.found(&blindnotary_log::ReplicaConfig::load(config)?).await;
     }

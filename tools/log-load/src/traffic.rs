@@ -3,15 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use blindnotary_log_client::{Load, LogClient, REPORT_INTERVAL};
+use blindnotary_log_client::LogClient;
+use blindnotary_log_tools::stand_in;
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Entry, NodeId, SessionId, SigningKey};
+use blindnotary_trust::{Digest, Entry, NodeId, SessionId, SigningKey};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::{
     sync::watch,
     task::JoinSet,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep_until},
 };
 
 pub fn deadline() -> Instant {
@@ -21,8 +22,10 @@ pub fn deadline() -> Instant {
 /// How many lookups a round makes, and about how many of its sessions it keeps to be looked up.
 const LOOKUPS: u32 = 1000;
 
-/// How often a notary has its keys counted, as a real one does.
-const RECOUNT_EVERY: u32 = 5;
+/// An attestation of a TLS 1.3 session, which has a key digest.
+pub fn attest(key: &SigningKey, session: SessionId, digest: Digest) -> Entry {
+    key.attest_with(session, digest, Some(rand::random()))
+}
 
 /// When an attestation began, and the time to each of its two verified receipts.
 pub type Waits = (Instant, [Duration; 2]);
@@ -42,24 +45,7 @@ impl Notary {
         let log = LogClient::connect(replicas, &credentials);
         let key = SigningKey::generate_strict(credentials.identity());
         log.append(&Entry::KeyRegistered(Box::new(key.certificate().clone())), deadline()).await?;
-        let reporter = log.clone();
-        tokio::spawn(async move {
-            let load = Load {
-                address: format!("{name}.invalid:1"),
-                // Real borrowers of the same fleet must not be sent here.
-                accepting: false,
-                detail: vec![0; 256],
-                ..Load::default()
-            };
-            sleep(REPORT_INTERVAL.mul_f64(rand::random())).await;
-            for round in rand::random_range(0..RECOUNT_EVERY).. {
-                if round % RECOUNT_EVERY == 0 {
-                    reporter.keys_registered(deadline()).await.ok();
-                }
-                reporter.report(load.clone(), deadline()).await.ok();
-                sleep(REPORT_INTERVAL).await;
-            }
-        });
+        tokio::spawn(stand_in::routine(log.clone(), name));
         Ok(Arc::new(Self { node: credentials.certificate().node_id(), key, log, session_ms }))
     }
 
@@ -69,10 +55,14 @@ impl Notary {
         let session =
             SessionId::mint(now_ms.saturating_sub(rand::random_range(0..=self.session_ms)), self.node);
         let digest = rand::random();
-        self.log.append(&Entry::Commitment { session, digest }, deadline()).await?;
+        // A real notary asks for the time beside the session's set-up, so no receipt waits for that.
+        let asked = Instant::now();
+        let time_ms = self.log.fresh_time_ms(deadline()).await?;
+        let dating = asked.elapsed();
+        stand_in::commit(&self.log, session, digest, time_ms, deadline()).await?;
         let committed = Instant::now();
-        self.log.append(&self.key.attest(session, digest), deadline()).await?;
-        Ok((session, (due, [committed - due, committed.elapsed()])))
+        self.log.append(&attest(&self.key, session, digest), deadline()).await?;
+        Ok((session, (due, [committed - due - dating, committed.elapsed()])))
     }
 }
 
