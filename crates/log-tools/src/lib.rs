@@ -3,6 +3,7 @@
 //! | To | Call |
 //! |---|---|
 //! | Check every entry and signature | [`audit()`] |
+//! | Do so without pause, and have outsiders witness it | [`Monitor`], [`Witnesses`] |
 //! | Keep a copy, and read it | [`Archiver`], [`Archive`] |
 //! | Restore the log from one | [`compare()`], [`fetch_for_restore`], [`describe`], [`check_leftovers`] and [`adopt()`] |
 //! | Read the entries that the log has lost | [`LostSource`] |
@@ -18,11 +19,13 @@ mod holdings;
 mod leftovers;
 mod lost_source;
 mod mending;
+mod monitor;
 mod remains;
 mod shadow;
 #[cfg(feature = "testing")]
 pub mod stand_in;
 mod vouched;
+mod witnesses;
 
 pub use adopt::{Description, adopt, describe};
 pub use archive::{Archive, ArchiveError, Archived, Archiver, Source, fetch_for_restore, fetch_to_join};
@@ -34,3 +37,5 @@ pub use fill::{fill, take_seat};
 pub use holdings::{Holdings, holdings};
 pub use leftovers::{Leftovers, check_leftovers};
 pub use lost_source::{LostPart, LostSource, LostSourceError};
+pub use monitor::{Board, Monitor};
+pub use witnesses::{Witnessed, Witnesses, endpoint};

@@ -14,10 +14,14 @@ use crate::judge::{Asked, Case, requested};
 const SHARE: usize = 32;
 
 /// Its threads sleep as soon as they are idle. A pool that spins would do so between any two batches.
-static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2).min(8));
-    ThreadPool::builder().pool_size(threads).name_prefix("signatures-").create().ok()
-});
+static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| pool(|cores| cores.div_ceil(2).min(8)));
+/// An audit has nothing more urgent to leave cores for.
+static AUDIT_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| pool(|cores| cores));
+
+fn pool(threads: impl Fn(usize) -> usize) -> Option<ThreadPool> {
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    ThreadPool::builder().pool_size(threads(cores)).name_prefix("signatures-").create().ok()
+}
 
 /// For each entry of a batch, the signature of its request.
 pub(crate) type Requests = Arc<Vec<Option<RequestSignature>>>;
@@ -29,7 +33,7 @@ pub struct Checks {
     /// The signatures of their requests, unless they are read back from a log.
     requests: Option<Requests>,
     /// The key that each entry names, if it is an attestation and the key is known.
-    keys: Vec<Option<Box<KeyCertificate>>>,
+    keys: Vec<Option<Arc<KeyCertificate>>>,
     /// Which signatures hold. Whoever comes to a share first works it out, so nobody waits for a queue.
     shares: Vec<OnceLock<Vec<bool>>>,
 }
@@ -41,12 +45,26 @@ impl Checks {
         requests: Option<Requests>,
         key: impl Fn(KeyId) -> Option<Box<KeyCertificate>>,
     ) -> Arc<Self> {
+        Self::begin_on(&POOL, entries, requests, |id| key(id).map(Arc::from))
+    }
+
+    /// Like [`begin`](Self::begin), on every core, for entries that are read back from a log.
+    pub fn begin_audit(entries: Vec<Entry>, key: impl Fn(KeyId) -> Option<Arc<KeyCertificate>>) -> Arc<Self> {
+        Self::begin_on(&AUDIT_POOL, entries.into(), None, key)
+    }
+
+    fn begin_on(
+        pool: &LazyLock<Option<ThreadPool>>,
+        entries: Arc<Vec<Entry>>,
+        requests: Option<Requests>,
+        key: impl Fn(KeyId) -> Option<Arc<KeyCertificate>>,
+    ) -> Arc<Self> {
         let named =
             |entry: &Entry| if let Entry::Attestation { key_id, .. } = entry { key(*key_id) } else { None };
         let keys = entries.iter().map(named).collect();
         let shares = entries.chunks(SHARE).map(|_| OnceLock::new()).collect();
         let checks = Arc::new(Self { entries, requests, keys, shares });
-        if let Some(pool) = (checks.entries.len() >= SHARE / 4).then(|| POOL.as_ref()).flatten() {
+        if let Some(pool) = (checks.entries.len() >= SHARE / 4).then(|| pool.as_ref()).flatten() {
             for number in 0..checks.shares.len() {
                 let wanted = Arc::downgrade(&checks);
                 pool.spawn_ok(async move {
@@ -55,6 +73,10 @@ impl Checks {
             }
         }
         checks
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
     }
 
     /// The entries in order, each as soon as it is checked.
@@ -69,7 +91,7 @@ impl Checks {
     }
 
     fn share(&self, number: usize) -> &[bool] {
-        let holds = |(case, key): (Case, &Option<Box<KeyCertificate>>)| match (case.entry, key) {
+        let holds = |(case, key): (Case, &Option<Arc<KeyCertificate>>)| match (case.entry, key) {
             (Entry::Attestation { session, digest, signature, .. }, Some(key)) => {
                 key.verify_attestation(session, digest, signature).is_ok()
             }

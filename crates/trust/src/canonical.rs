@@ -59,12 +59,12 @@ pub fn labelled<T: Serialize + ?Sized>(label: &str, value: &T) -> Vec<u8> {
 }
 
 /// Encodes a value after a version byte.
-pub(crate) fn encode_versioned<T: Serialize>(version: u8, value: &T) -> Vec<u8> {
+pub fn encode_versioned<T: Serialize>(version: u8, value: &T) -> Vec<u8> {
     encode(&(version, value))
 }
 
 /// The inverse of [`encode_versioned`].
-pub(crate) fn decode_versioned<T: Serialize + DeserializeOwned>(
+pub fn decode_versioned<T: Serialize + DeserializeOwned>(
     what: &'static str,
     version: u8,
     bytes: &[u8],

@@ -2,12 +2,10 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest as _, Sha256};
 
-use crate::{Certificate, Cluster, Cosignatures, Digest, Error, Identity, Origin, Role, RootKey, Signature};
-
-/// The signed-note identifier of Ed25519.
-const ED25519: u8 = 1;
+use crate::{
+    Certificate, Cluster, Cosignatures, Digest, Error, Identity, Origin, Role, RootKey, Signature, note,
+};
 
 /// The log's first `size` entries, summed up by their RFC 6962 tree hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -54,10 +52,7 @@ impl Checkpoint {
     /// The checkpoint as a signed note, for outside monitors.
     pub fn to_note(&self, cluster: &Cluster, cosignatures: &Cosignatures) -> String {
         let name = cosignatures.origin.line(cluster);
-        let lines = cosignatures.iter().map(|Cosignature { replica, signature }| {
-            let bytes = [&replica.note_key_id(&name)[..], &signature.to_bytes()].concat();
-            format!("\u{2014} {name} {}\n", BASE64_STANDARD.encode(bytes))
-        });
+        let lines = cosignatures.iter().map(|it| note::line(&name, it.replica.key(), &it.signature));
         format!("{}\n{}", self.text(cluster, cosignatures.origin), lines.collect::<String>())
     }
 }
@@ -74,17 +69,6 @@ impl Certificate {
     /// The signed-note verifier key with which a monitor checks this replica's signatures on the tree `origin`.
     /// A tree's keys are all named after its origin, and told apart by their ids.
     pub fn note_verifier_key(&self, origin: Origin) -> String {
-        let name = origin.line(self.cluster());
-        let key = BASE64_STANDARD.encode(self.note_key());
-        format!("{name}+{}+{key}", hex::encode(self.note_key_id(&name)))
-    }
-
-    fn note_key(&self) -> Vec<u8> {
-        [&[ED25519][..], &self.key().to_bytes()].concat()
-    }
-
-    fn note_key_id(&self, name: &str) -> [u8; 4] {
-        let hash = Sha256::digest([name.as_bytes(), b"\n", &self.note_key()].concat());
-        std::array::from_fn(|i| hash[i])
+        self.key().note_verifier_key(&origin.line(self.cluster()))
     }
 }

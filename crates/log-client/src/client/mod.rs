@@ -217,6 +217,20 @@ impl LogClient {
         .await
     }
 
+    /// Whether the leader can prove that `tree` has `entry` at `index`. The caller vouches for `tree`.
+    pub async fn proves(
+        &self,
+        entry: &Entry,
+        index: u64,
+        tree: Checkpoint,
+        deadline: Instant,
+    ) -> Result<bool, LogError> {
+        let path_in = |reply| if let Reply::Path(path) = reply { Some(path) } else { None };
+        let path = self.ask(Request::Path { index, size: tree.size }, deadline, path_in).await?;
+        let receipt = |path| Receipt { index, path, checkpoint: tree, cosignatures: Cosignatures::default() };
+        Ok(path.is_some_and(|path| receipt(path).verify_inclusion(entry).is_ok()))
+    }
+
     /// The answer to a lookup, unless it is invalid.
     fn found(&self, reply: Reply) -> Option<Option<Attestation>> {
         let Reply::Found(found) = reply else { return None };
@@ -417,16 +431,8 @@ impl LogClient {
         is_valid
     }
 
-    /// A stolen key could greet in the latest epoch, and fetch its receipts from hosts of an earlier one. And hosts
-    /// whose disks have all gone back would sign with the keys of a roster that has ended.
     fn is_current(&self, receipt: &Receipt) -> bool {
-        self.signs_now(&receipt.checkpoint, &receipt.cosignatures)
-    }
-
-    fn signs_now(&self, checkpoint: &Checkpoint, signers: &Cosignatures) -> bool {
-        let epochs = &self.0.tracker.epochs;
-        epochs.rosters().note(checkpoint, signers);
-        signers.origin.epoch() >= epochs.latest_number() && signers.roster().number >= epochs.seats().roster
+        self.0.tracker.epochs.signs_now(&receipt.checkpoint, &receipt.cosignatures)
     }
 
     /// While a far leader works on a session's append, asks a near follower for the same receipt. That spares the

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use blindnotary_trust::{Epoch, PledgedEpoch, RootKey};
+use blindnotary_trust::{Checkpoint, Cosignatures, Epoch, PledgedEpoch, RootKey};
 use tokio::sync::{Mutex, watch};
 
 use super::{
@@ -127,6 +127,15 @@ impl EpochMemory {
         let proof = self.0.rosters.proof().filter(|proof| rank(&proof.cosignatures).0 >= known.number());
         let signed = proof.and_then(|proof| Some(Seats::of(&proof.cosignatures.first()?.replica)));
         restored.max(signed).unwrap_or_default()
+    }
+
+    /// Whether `signers` are of the latest epoch and roster, once this has learned what it can from them.
+    ///
+    /// A stolen key could greet in the latest epoch, and fetch its receipts from hosts of an earlier one. And hosts
+    /// whose disks have all gone back would sign with the keys of a roster that has ended.
+    pub fn signs_now(&self, checkpoint: &Checkpoint, signers: &Cosignatures) -> bool {
+        self.rosters().note(checkpoint, signers);
+        signers.origin.epoch() >= self.latest_number() && signers.roster().number >= self.seats().roster
     }
 
     pub fn rosters(&self) -> &RosterMemory {

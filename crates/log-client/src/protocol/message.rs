@@ -145,6 +145,11 @@ pub enum Request<P: Peering = Outside> {
     Shun(Box<Revocation>),
     /// [`Self::AppendSigned`] for a registration, unless its notary has registered more than this many other keys.
     RegisterAfter(u64, Box<KeyCertificate>, Box<RequestSignature>),
+    /// The audit path of entry `index` in the tree of the first `size`. Releases up to 0.5.0 don't know it.
+    Path {
+        index: u64,
+        size: u64,
+    },
 }
 
 impl<P: Peering> Request<P> {
@@ -192,6 +197,8 @@ pub enum Reply<P: Peering = Outside> {
     /// The number of entries that were searched, and the keys. There are none only if all of those are retired.
     UnretiredKeys(u64, Vec<KeyId>),
     Leader(Option<u8>),
+    /// `None` if the replica has no such tree, or that has no such entry.
+    Path(Option<Vec<Digest>>),
 }
 
 /// Why a replica can't serve a request at the moment.

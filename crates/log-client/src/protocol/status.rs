@@ -1,6 +1,6 @@
 //! What a replica says about itself and the log.
 
-use blindnotary_trust::{Certificate, Checkpoint, Cosignatures, MAX_REPLICAS, PublicKey, Revocation};
+use blindnotary_trust::{Certificate, Checkpoint, Cluster, Cosignatures, MAX_REPLICAS, PublicKey, Revocation};
 use serde::{Deserialize, Serialize};
 
 /// A checkpoint with a quorum of signatures, in order of seat.
@@ -10,6 +10,23 @@ pub struct Signed {
     pub checkpoint: Checkpoint,
     /// The signatures.
     pub cosignatures: Cosignatures,
+}
+
+impl Signed {
+    /// The fleet and the number of seats that signed. Like the next two, it panics unless the checkpoint has a signature.
+    pub fn cluster(&self) -> &Cluster {
+        self.cosignatures[0].replica.cluster()
+    }
+
+    /// The first line of its text.
+    pub fn origin_line(&self) -> String {
+        self.cosignatures.origin.line(self.cluster())
+    }
+
+    /// The checkpoint as a signed note.
+    pub fn to_note(&self) -> String {
+        self.checkpoint.to_note(self.cluster(), &self.cosignatures)
+    }
 }
 
 /// What a replica is doing.

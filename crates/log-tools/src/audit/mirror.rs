@@ -4,40 +4,45 @@
 //! one, such as an old session's after a reset of log time, has it fetched again and compared with its hash.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    cell::Cell,
+    collections::BTreeMap,
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use blindnotary_log::{
-    judge::History,
     signatures::Checks,
     store::{
         archive::Missing,
         files, folder,
+        jobs::Jobs,
         leaves::Leaves,
         ledger::{Head, Ledger, usual_height},
+        tree::Node,
     },
 };
 use blindnotary_log_client::{
-    ID_LEAD,
+    ID_LEAD, LogError,
     platform::{blocking, sized},
 };
 use blindnotary_net::disk;
-use blindnotary_trust::{Checkpoint, Digest, Entry, RootKey};
+use blindnotary_trust::{Checkpoint, Digest, Entry, Epoch, Origin, RootKey};
 use serde::{Deserialize, Serialize};
+use tlog_tiles::{Hash, HashReader};
 
 use super::AuditError;
 
 /// Names the format, which is that of a replica's ledger in a data folder of this version.
 const LEDGER: &str = "audited-v2";
+/// The extension of a ledger that doesn't count.
+const DRAFT: &str = "new";
 /// The most confirmed entries that an audit reads again after it was cut off.
 const SAVE_EVERY: u64 = 1 << 18;
 
 /// Where entries come from.
-pub(super) trait Fetch {
-    /// The entries from `from` on: at least one, and none at `end` or beyond.
+pub(crate) trait Fetch {
+    /// The entries from `from` on, and none at `end` or beyond. There are none only if it has no more.
     async fn entries(&self, from: u64, end: u64) -> Result<Vec<Entry>, AuditError>;
 }
 
@@ -48,7 +53,14 @@ struct Note {
     kinds: BTreeMap<String, u64>,
 }
 
-pub(super) struct Mirror {
+/// How far a mirror goes back.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Rewind {
+    ToSaved,
+    ToStart,
+}
+
+pub(crate) struct Mirror {
     path: PathBuf,
     ledger: Arc<Ledger>,
     note: Note,
@@ -70,23 +82,46 @@ fn failed(path: &Path, error: io::Error) -> AuditError {
 impl Mirror {
     pub async fn open(path: &Path, root: RootKey) -> Result<Self, AuditError> {
         let state = path.to_owned();
-        let open = move || {
-            let jobs = folder::lock(&state)?;
-            let place = state.join(LEDGER);
-            if !place.exists() {
-                let draft = place.with_extension("new");
-                files::remove(&draft)?;
-                Ledger::create(&draft, usual_height(), &Note { root, kinds: BTreeMap::new() })?;
-                fs::rename(draft, &place)?;
-                disk::sync_folder(&state)?;
-            }
-            let (ledger, note): (_, Note) = Ledger::open(&place, root, jobs)?;
-            if note.root != root {
-                return Err(io::Error::other("it holds the audit of another fleet"));
-            }
-            Ok(Self { path: state, saved: ledger.size(), ledger: Arc::new(ledger), note, confirmed: None })
-        };
+        let open = move || Self::open_locked(folder::lock(&state)?, state, root);
         blocking(open).await.map_err(|error| failed(path, error))
+    }
+
+    fn open_locked(jobs: Arc<Jobs>, path: PathBuf, root: RootKey) -> io::Result<Self> {
+        let place = path.join(LEDGER);
+        if !place.exists() {
+            let draft = place.with_extension(DRAFT);
+            files::remove(&draft)?;
+            Ledger::create(&draft, usual_height(), &Note { root, kinds: BTreeMap::new() })?;
+            fs::rename(draft, &place)?;
+            disk::sync_folder(&path)?;
+        }
+        let (ledger, note): (_, Note) = Ledger::open(&place, root, jobs)?;
+        if note.root != root {
+            return Err(io::Error::other("it holds the audit of another fleet"));
+        }
+        Ok(Self { path, saved: ledger.size(), ledger: Arc::new(ledger), note, confirmed: None })
+    }
+
+    /// Forgets entries. A crash leaves the saved ones or none.
+    pub async fn rewind(&mut self, how_far: Rewind) -> Result<(), AuditError> {
+        let (jobs, path, root) = (self.ledger.jobs.clone(), self.path.clone(), self.note.root);
+        let reopen = move || {
+            if how_far == Rewind::ToStart {
+                fs::rename(path.join(LEDGER), path.join(LEDGER).with_extension(DRAFT))?;
+            }
+            Self::open_locked(jobs, path, root)
+        };
+        *self = blocking(reopen).await.map_err(|error| failed(&self.path, error))?;
+        Ok(())
+    }
+
+    pub fn ledger(&self) -> Arc<Ledger> {
+        self.ledger.clone()
+    }
+
+    /// How many of its entries a quorum has vouched for.
+    pub fn confirmed_size(&self) -> u64 {
+        self.confirmed.as_ref().map_or(self.saved, |(head, _)| head.checkpoint.size)
     }
 
     pub fn size(&self) -> u64 {
@@ -128,6 +163,9 @@ impl Mirror {
         let end = first + segment.room();
         while segment.end() < end {
             let entries = sources.entries(segment.end(), end).await?;
+            if entries.is_empty() {
+                return Err(LogError::Unavailable(format!("nobody gave entry {}", segment.end())).into());
+            }
             let fill = move || segment.fill(Leaves::of(&entries)?.iter()).map(|()| segment);
             segment = blocking(fill).await.map_err(|error| AuditError::Violation(error.to_string()))?;
         }
@@ -142,18 +180,40 @@ impl Mirror {
         self.run_fetching(sources, move |ledger| ledger.root_at(size)).await
     }
 
-    /// Applies the log's rules to the next entries.
-    pub async fn add(&mut self, entries: Vec<Entry>, sources: &impl Fetch) -> Result<(), AuditError> {
-        let (entries, from) = (Arc::new(entries), self.size());
-        let judged = entries.clone();
-        let judge = move |ledger: &Ledger| match (ledger.size() - from) as usize {
-            0 => first_violation(ledger, judged),
-            done => first_violation(ledger, judged[done..].to_vec().into()),
+    /// The origin that the first `size` entries must be signed under, in `epoch`.
+    pub async fn origin_at(&self, size: u64, epoch: Option<Epoch>, sources: &impl Fetch) -> Result<Origin, AuditError> {
+        Ok(match self.run_fetching(sources, move |ledger| ledger.last_loss(size)).await? {
+            Some(index) => Origin::after_loss(epoch.as_ref(), self.root_at(index + 1, sources).await?),
+            None => Origin::Founded,
+        })
+    }
+
+    /// The RFC 6962 proof that the first `size` entries begin with the first `old`.
+    pub async fn consistency(&self, old: u64, size: u64, sources: &impl Fetch) -> Result<Vec<Hash>, AuditError> {
+        if old == 0 {
+            return Ok(Vec::new());
+        }
+        let prove = move |ledger: &Ledger| {
+            let nodes = Nodes(ledger, Cell::new(None));
+            let proof = tlog_tiles::prove_tree(size, old, &nodes);
+            proof.map_err(|error| nodes.1.take().unwrap_or_else(|| io::Error::other(error.to_string())))
         };
+        self.run_fetching(sources, prove).await
+    }
+
+    /// Applies the log's rules to the next entries.
+    pub async fn add(&mut self, checks: Arc<Checks>, sources: &impl Fetch) -> Result<(), AuditError> {
+        let (judged, from) = (checks.clone(), self.size());
+        let judge = move |ledger: &Ledger| first_violation(ledger, &judged, (ledger.size() - from) as usize);
         if let Some(why) = self.run_fetching(sources, judge).await? {
             return Err(AuditError::Violation(why));
         }
-        entries.iter().for_each(|entry| *self.note.kinds.entry(entry.kind().into()).or_default() += 1);
+        for kind in checks.entries().iter().map(Entry::kind) {
+            match self.note.kinds.get_mut(kind) {
+                Some(count) => *count += 1,
+                None => _ = self.note.kinds.insert(kind.into(), 1),
+            }
+        }
         Ok(())
     }
 
@@ -175,17 +235,23 @@ impl Mirror {
     }
 }
 
-/// Appends `entries` up to the first that breaks a rule, and says how it does.
-fn first_violation(ledger: &Ledger, entries: Arc<Vec<Entry>>) -> io::Result<Option<String>> {
-    // A key may sign among the entries that register it.
-    let fresh = entries
-        .iter()
-        .filter_map(|entry| if let Entry::KeyRegistered(key) = entry { Some(key) } else { None });
-    let fresh: HashMap<_, _> = fresh.map(|key| (key.id(), key)).collect();
-    let checks = Checks::begin(entries.clone(), None, |id| {
-        fresh.get(&id).copied().cloned().or_else(|| ledger.key(id).ok()?)
-    });
-    for case in checks.cases() {
+/// A ledger's tree, and why a node of it couldn't be read, which the library's errors can't carry.
+struct Nodes<'a>(&'a Ledger, Cell<Option<io::Error>>);
+
+impl HashReader for Nodes<'_> {
+    fn read_hashes(&self, indexes: &[u64]) -> Result<Vec<Hash>, tlog_tiles::Error> {
+        let nodes = indexes.iter().map(|index| tlog_tiles::split_stored_hash_index(*index));
+        let hashes = nodes.map(|(level, number)| self.0.node(Node { level, number }).map(Hash));
+        hashes.collect::<io::Result<_>>().map_err(|error| {
+            self.1.set(Some(error));
+            tlog_tiles::Error::IndexesNotInTree
+        })
+    }
+}
+
+/// Appends the entries after the first `done` up to the first that breaks a rule, and says how it does.
+fn first_violation(ledger: &Ledger, checks: &Checks, done: usize) -> io::Result<Option<String>> {
+    for case in checks.cases().skip(done) {
         // Entries carry no log time, but it can't have been less than this.
         ledger.advance(match case.entry {
             Entry::Commitment { session, .. } | Entry::Attestation { session, .. } => {
@@ -207,8 +273,6 @@ fn first_violation(ledger: &Ledger, entries: Arc<Vec<Entry>>) -> io::Result<Opti
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use blindnotary_trust::testing::Fleet;
 
     use super::*;
@@ -227,6 +291,10 @@ mod tests {
         }
     }
 
+    fn unchecked(entries: Vec<Entry>) -> Arc<Checks> {
+        Checks::begin_audit(entries, |_| None)
+    }
+
     fn commit(session: blindnotary_trust::SessionId, digest: u8) -> Entry {
         Entry::Commitment { session, digest: [digest; 32] }
     }
@@ -238,9 +306,9 @@ mod tests {
         let later = (1..=1000).map(|minute| commit(fleet.session(NOW + minute * 60_000), 1));
         let log = Listed(first.iter().cloned().chain(later).collect(), Cell::new(0));
         let mut mirror = Mirror::open(path, root).await.unwrap();
-        mirror.add(log.0.clone(), &log).await.unwrap();
+        mirror.add(unchecked(log.0.clone()), &log).await.unwrap();
         mirror.confirm().await.unwrap();
-        mirror.add(vec![commit(fleet.session(2 * NOW), 1)], &log).await.unwrap();
+        mirror.add(unchecked(vec![commit(fleet.session(2 * NOW), 1)]), &log).await.unwrap();
         mirror.save().await.unwrap();
         assert_eq!(fs::read_dir(path.join(LEDGER).join("segments")).unwrap().count(), 16, "of 62");
         log
@@ -260,7 +328,7 @@ mod tests {
         assert!(stranger.err().unwrap().to_string().contains("another fleet"));
         let mut mirror = Mirror::open(dir.path(), fleet.root.key()).await.unwrap();
         assert_eq!(mirror.size(), 1004, "only what was confirmed is kept");
-        let mut add = async |entries| mirror.add(entries, &log).await.map_err(|error| error.to_string());
+        let mut add = async |entries| mirror.add(unchecked(entries), &log).await.map_err(|error| error.to_string());
         let fresh = fleet.session(2 * NOW);
         add(vec![commit(fresh, 1)]).await.unwrap();
         assert_eq!(log.1.get(), 0);
@@ -295,6 +363,24 @@ mod tests {
         let tree: blindnotary_log::store::tree::Tree = log.0[..17].iter().map(Entry::leaf_hash).collect();
         let expected = blindnotary_log::store::tree::root(17, |node| tree.get(node).ok_or(())).unwrap();
         assert_eq!(mirror.root_at(17, &log).await, Ok(expected));
+    }
+
+    #[tokio::test]
+    async fn a_proof_of_consistency_reaches_into_deleted_segments_and_a_mirror_can_go_back() {
+        let (fleet, dir) = (Fleet::new(), tempfile::tempdir().unwrap());
+        let log = audit_long_log(dir.path(), &fleet, &[]).await;
+        let mut mirror = Mirror::open(dir.path(), fleet.root.key()).await.unwrap();
+        for (old, size) in [(1, 1000), (21, 77), (512, 999), (1000, 1000)] {
+            let proof = mirror.consistency(old, size, &log).await.unwrap();
+            let root = async |size| Hash(mirror.root_at(size, &log).await.unwrap());
+            tlog_tiles::check_tree(&proof, size, root(size).await, old, root(old).await).unwrap();
+        }
+        mirror.add(unchecked(vec![commit(fleet.session(2 * NOW), 1)]), &log).await.unwrap();
+        for (how_far, size) in [(Rewind::ToSaved, 1000), (Rewind::ToStart, 0), (Rewind::ToStart, 0)] {
+            mirror.rewind(how_far).await.unwrap();
+            assert_eq!(mirror.size(), size);
+            assert!(Mirror::open(dir.path(), fleet.root.key()).await.is_err(), "it stays locked");
+        }
     }
 
     #[tokio::test]

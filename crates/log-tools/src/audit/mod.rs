@@ -1,17 +1,23 @@
 //! Checks the log from outside, trusting only the root key.
 
-mod mirror;
-mod sources;
+pub(crate) mod mirror;
+mod reading;
+pub(crate) mod replicas;
+pub(crate) mod sources;
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
-use blindnotary_log_client::{EpochMemory, LogError, protocol::message::MAX_READ};
+use blindnotary_log_client::{EpochMemory, LogError};
 use blindnotary_trust::{Checkpoint, RootKey};
 
 use self::{
     mirror::Mirror,
+    replicas::Replicas,
     sources::{Source, Sources, seat_count},
 };
+
+/// More than a reader itself waits for a replica, so only one that trickles its answers meets it.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// What an audit found to be in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,18 +72,11 @@ pub async fn audit_from(
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Audit, AuditError> {
     let epochs = fleet.into();
-    let root = epochs.root();
-    let mut mirror = Mirror::open(state, root).await?;
+    let mut mirror = Mirror::open(state, epochs.root()).await?;
     let remembered = mirror.checkpoint();
     let resumed_at = remembered.size;
-    let sources = Sources::open(addresses, &epochs).await;
-    for Source { reader, signed, .. } in sources.answering() {
-        if let Some(Err(error)) =
-            signed.as_ref().map(|signed| signed.checkpoint.verify(&root, &signed.cosignatures))
-        {
-            return Err(AuditError::Violation(format!("the checkpoint from {}: {error}", reader.address())));
-        }
-    }
+    let replicas = Replicas::new(addresses, epochs, PATIENCE);
+    let sources = Sources::open(&replicas).await;
     let outcome = read_all(&mut mirror, &sources, &mut progress).await;
     let cosigned = match outcome {
         Err(AuditError::Violation(why)) if resumed_at > 0 => {
@@ -105,41 +104,24 @@ pub async fn audit_from(
 }
 
 /// Brings the mirror up to the longest replica, and returns the size of the latest cosigned checkpoint.
-async fn read_all(
+pub(crate) async fn read_all(
     mirror: &mut Mirror,
-    sources: &Sources,
+    sources: &Sources<'_>,
     progress: &mut impl FnMut(u64, u64),
 ) -> Result<u64, AuditError> {
     let violation = |why| Err(AuditError::Violation(why));
-    let (mut cosigned, mut quorum) = sources.quorum()?;
-    // A quorum held what earlier audits saved. Any quorum includes one of those seats, so it can't merely lag.
-    let shorter = || sources.answering().filter(|source| source.head.size < mirror.size());
+    if let Some((source, error)) = sources.answering().find_map(|it| Some((it, it.forgery.as_ref()?))) {
+        return violation(format!("the checkpoint from {}: {error}", source.reader.address()));
+    }
+    let (_, quorum) = sources.quorum()?;
+    // A quorum held what earlier audits confirmed. Any quorum includes one of those seats, so it can't merely lag.
+    let shorter = || sources.answering().filter(|source| source.head.size < mirror.confirmed_size());
     if seat_count(shorter()) >= quorum {
         let size = shorter().map(|source| source.head.size).max().unwrap_or(0);
         return violation(format!("the log has shrunk to {size} entries"));
     }
-    let until = |from: u64, cosigned: u64| {
-        if from < cosigned { cosigned.min(from + MAX_READ) } else { from + MAX_READ }
-    };
-    let mut entries = sources.agreed(mirror.size(), until(mirror.size(), cosigned.size)).await?;
-    (cosigned, quorum) = sources.quorum()?;
-    while !entries.is_empty() {
-        // The next entries are read while these are judged.
-        let from = mirror.size() + entries.len() as u64;
-        let (judged, next) =
-            futures::join!(mirror.add(entries, sources), sources.agreed(from, until(from, cosigned.size)));
-        judged?;
-        // A later audit must not rest on what only a minority has said, nor on entries of two histories.
-        let (size, tree) = (mirror.size(), mirror.checkpoint());
-        if tree == cosigned
-            || size < cosigned.size && mirror.is_save_due() && sources.seats_holding(tree).await >= quorum
-        {
-            mirror.confirm().await?;
-        }
-        progress(size, sources.longest());
-        entries = next?;
-        (cosigned, quorum) = sources.quorum()?;
-    }
+    reading::catch_up(mirror, sources, progress).await?;
+    let (cosigned, _) = sources.quorum()?;
     if cosigned.size > mirror.size() {
         return violation(format!(
             "{} entries were cosigned, but only {} are held",

@@ -1,39 +1,44 @@
 //! The replicas that an audit reads.
 
-use std::{collections::BTreeSet, sync::OnceLock, time::Duration};
+use std::{collections::BTreeSet, sync::{Arc, OnceLock}, time::Duration};
 
 use blindnotary_log_client::{
     EpochMemory, LogError, Reader,
-    protocol::status::{Signed, Status},
-    revoked::Revoked,
+    protocol::{message::MAX_READ, status::Signed},
 };
 use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, Origin};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{AuditError, mirror::Fetch};
+use super::{AuditError, mirror::Fetch, reading::Feed, replicas::Replicas};
 
 /// How long a replica that stops answering is waited for, so that its restart doesn't leave it unchecked.
 const RESTART: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_millis(250);
 
 /// A replica, as it was when the audit began.
-pub(super) struct Source {
-    pub reader: Reader,
+pub(crate) struct Source {
+    pub reader: Arc<Reader>,
     certificate: Certificate,
-    status: Status,
     pub head: Checkpoint,
+    /// Its latest checkpoint, which has been verified.
     pub signed: Option<Signed>,
+    /// What is wrong with the checkpoint that it gave instead.
+    pub forgery: Option<blindnotary_trust::Error>,
     /// Why it has since been left out.
     failed: OnceLock<LogError>,
 }
 
 impl Source {
-    async fn open(address: &str, epochs: &EpochMemory) -> Result<Self, LogError> {
-        let reader = Reader::new(address, epochs);
-        let (head, signed) = reader.heads().await?;
-        let (status, certificate) = (reader.status().await?, reader.certificate().await?);
-        Ok(Self { reader, certificate, status, head, signed, failed: OnceLock::new() })
+    async fn open(reader: Arc<Reader>, replicas: &Replicas) -> Result<Self, LogError> {
+        let ask = async { Ok::<_, LogError>((reader.heads().await?, reader.status().await?, reader.certificate().await?)) };
+        let late = |_| LogError::Unavailable(format!("{}: it is silent, or recovering", reader.address()));
+        let ((head, signed), status, certificate) = timeout(replicas.patience, ask).await.map_err(late)??;
+        replicas.revoked.lock().learn(&status.revocations, status.size);
+        let root = replicas.epochs.root();
+        let forgery = signed.as_ref().and_then(|it| it.checkpoint.verify(&root, &it.cosignatures).err());
+        let signed = signed.filter(|_| forgery.is_none());
+        Ok(Self { reader, certificate, head, signed, forgery, failed: OnceLock::new() })
     }
 
     async fn entries(&self, from: u64, end: u64) -> Result<Vec<Entry>, LogError> {
@@ -52,16 +57,17 @@ pub(super) fn seat_count<'a>(sources: impl Iterator<Item = &'a Source>) -> usize
     sources.map(|source| source.certificate.seat()).collect::<BTreeSet<_>>().len()
 }
 
-/// Each address, with its replica or the reason why that is left out.
-pub(super) struct Sources(Vec<Result<Source, LogError>>);
+pub(crate) struct Sources<'a> {
+    /// Each address, with its replica or the reason why that is left out.
+    all: Vec<Result<Source, LogError>>,
+    replicas: &'a Replicas,
+}
 
-impl Sources {
-    pub async fn open(addresses: &[String], epochs: &EpochMemory) -> Self {
-        let sources = Self(join_all(addresses.iter().map(|address| Source::open(address, epochs))).await);
-        let mut revoked = Revoked::new(epochs.root());
-        for Source { status, .. } in sources.answering() {
-            revoked.learn(&status.revocations, status.size);
-        }
+impl<'a> Sources<'a> {
+    pub async fn open(replicas: &'a Replicas) -> Self {
+        let all = join_all(replicas.readers().into_iter().map(|reader| Source::open(reader, replicas))).await;
+        let sources = Self { all, replicas };
+        let revoked = replicas.revoked.lock();
         for source in sources.answering().filter(|source| revoked.contains(source.certificate.key())) {
             let why = format!("{}: {} is revoked", source.reader.address(), source.certificate.name());
             source.failed.set(LogError::Unavailable(why)).ok();
@@ -69,11 +75,19 @@ impl Sources {
         sources
     }
 
+    pub fn epochs(&self) -> &EpochMemory {
+        &self.replicas.epochs
+    }
+
     /// Each replica that can give the hash of its first `size` entries, with that hash.
     async fn roots_at(&self, size: u64) -> impl Iterator<Item = (&Source, Digest)> {
         let asked: Vec<_> = self.answering().collect();
-        let roots = join_all(asked.iter().map(|source| source.reader.root(size))).await;
-        asked.into_iter().zip(roots).filter_map(|(source, root)| Some((source, root.ok()??)))
+        let ask = |source: &&Source| {
+            let reader = source.reader.clone();
+            timeout(self.replicas.patience, async move { reader.root(size).await })
+        };
+        let roots = join_all(asked.iter().map(ask)).await;
+        asked.into_iter().zip(roots).filter_map(|(source, root)| Some((source, root.ok()?.ok()??)))
     }
 
     /// How many seats say that their log begins with this tree.
@@ -89,7 +103,7 @@ impl Sources {
     }
 
     fn each(&self) -> impl Iterator<Item = Result<&Source, &LogError>> {
-        self.0
+        self.all
             .iter()
             .map(|source| source.as_ref().and_then(|source| source.failed.get().map_or(Ok(source), Err)))
     }
@@ -103,11 +117,26 @@ impl Sources {
         self.each().map(|source| source.map(|source| source.head.size).map_err(LogError::clone))
     }
 
-    pub fn longest(&self) -> u64 {
-        self.answering().map(|source| source.head.size).max().unwrap_or(0)
+    /// The most entries among a quorum of seats that have fewer than `signed`, which is from before this look. Any
+    /// quorum of its roster includes a seat that signed it, so they can't merely lag.
+    pub fn shrunk_from(&self, signed: &Signed) -> Option<u64> {
+        let is_seated = |source: &&Source| source.certificate.seat() < Some(signed.cluster().replicas);
+        let shorter = || self.answering().filter(is_seated).filter(|it| it.head.size < signed.checkpoint.size);
+        shorter().map(|source| source.head.size).max().filter(|_| seat_count(shorter()) >= signed.cosignatures.len())
     }
 
-    fn latest_signed(&self) -> Option<&Signed> {
+    /// The latest checkpoint, if the log's present roster signed it and a quorum of unrevoked seats has its tree.
+    /// Signatures alone may be by keys that were stolen and revoked since.
+    pub async fn vouched(&self) -> Result<&Signed, LogError> {
+        let (tree, quorum) = self.quorum()?;
+        let is_held = self.seats_holding(tree).await >= quorum;
+        let signed = self.latest_signed().filter(|it| is_held && it.checkpoint == tree);
+        signed.filter(|it| self.epochs().signs_now(&tree, &it.cosignatures)).ok_or_else(|| {
+            LogError::Unavailable("the latest checkpoint is not one that a quorum of the present seats holds".into())
+        })
+    }
+
+    pub fn latest_signed(&self) -> Option<&Signed> {
         self.answering()
             .filter_map(|source| source.signed.as_ref())
             .max_by_key(|signed| signed.checkpoint.size)
@@ -133,7 +162,7 @@ impl Sources {
 
     /// Some entries from `from` on and before `end`, which every replica that has them gives alike. A replica that
     /// gives none is left out from now on, so there are none only if no replica that is left has any.
-    pub async fn agreed(&self, from: u64, end: u64) -> Result<Vec<Entry>, AuditError> {
+    async fn agreed(&self, from: u64, end: u64) -> Result<Vec<Entry>, AuditError> {
         let holders: Vec<_> = self.answering().filter(|source| source.head.size > from).collect();
         let end = holders.iter().map(|source| source.head.size).fold(end, u64::min);
         let copies = join_all(holders.iter().map(|source| source.entries(from, end))).await;
@@ -157,9 +186,23 @@ impl Sources {
     }
 }
 
-impl Fetch for Sources {
+impl Fetch for Sources<'_> {
     async fn entries(&self, from: u64, end: u64) -> Result<Vec<Entry>, AuditError> {
-        let entries = Some(self.agreed(from, end).await?).filter(|entries| !entries.is_empty());
-        Ok(entries.ok_or_else(|| LogError::Unavailable(format!("no replica gave entry {from}")))?)
+        self.agreed(from, end).await
+    }
+}
+
+impl Feed for Sources<'_> {
+    const STEP: u64 = MAX_READ;
+
+    /// Any replica's checkpoint is the latest once those with later ones have been left out.
+    fn stops(&self) -> BTreeSet<u64> {
+        let signed = self.answering().filter_map(|source| Some(source.signed.as_ref()?.checkpoint.size));
+        signed.chain(self.answering().map(|source| source.head.size).max()).collect()
+    }
+
+    async fn vouches(&self, tree: Checkpoint, is_wanted: bool) -> Result<bool, AuditError> {
+        let (cosigned, quorum) = self.quorum()?;
+        Ok(tree == cosigned || tree.size < cosigned.size && is_wanted && self.seats_holding(tree).await >= quorum)
     }
 }

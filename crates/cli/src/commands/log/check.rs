@@ -1,11 +1,12 @@
 //! `blindnotary log check`
 
-use std::{path::Path, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
-use blindnotary_log_client::{EpochMemory, LogClient};
-use blindnotary_trust::{Entry, Origin, Trust};
+use blindnotary_log_client::LogClient;
+use blindnotary_log_tools::{Witnessed, Witnesses, endpoint};
+use blindnotary_trust::{Entry, Origin, Receipt, Trust};
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     failure::{Failure, Party},
@@ -15,14 +16,33 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
-pub async fn run(
-    path: &Path,
-    epochs: &EpochMemory,
-    replicas: &[String],
-    output: &Output,
-) -> Result<(), Failure> {
-    let proof = files::read(path, blindnotary_proof::MAX_FILE)?;
-    let log = LogClient::anonymous(replicas, epochs);
+/// The pause between two questions to a monitor.
+const RETRY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The proof
+    proof: PathBuf,
+    /// The fleet's client.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Also require that the witnesses in this file have signed a checkpoint which covers the attestations
+    #[arg(long, value_name = "FILE", requires = "monitor")]
+    witnesses: Option<PathBuf>,
+    /// The `log monitor` that collects their signatures, such as http://monitor.internal:9102. It need not be trusted
+    #[arg(long, value_name = "URL", requires = "witnesses", value_parser = monitor_url)]
+    monitor: Option<String>,
+}
+
+fn monitor_url(text: &str) -> Result<String, String> {
+    endpoint(text, "checkpoint").map(|_| text.into())
+}
+
+pub async fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    let witnesses = args.witnesses.as_deref().map(Witnesses::load).transpose()?.zip(args.monitor);
+    let (epochs, replicas) = super::locate_unrevoked(&args.config).await?;
+    let proof = files::read(&args.proof, blindnotary_proof::MAX_FILE)?;
+    let log = LogClient::anonymous(&replicas, &epochs);
     let deadline = Instant::now() + PATIENCE;
     let mut trust = Trust::new(epochs.root());
     let revocations = log.status(deadline).await.map_err(Failure::log_unavailable)?.revocations;
@@ -42,9 +62,9 @@ pub async fn run(
         }
         let session = attestation.session;
         let index = attestation.receipt.index;
-        let live = log.find(session, true, deadline).await.map_err(Failure::log_unavailable)?;
+        let live = log.find(session, true, Instant::now() + PATIENCE).await.map_err(Failure::log_unavailable)?;
         let is_recovered = matches!(live, Some((Entry::Recovered(_), _)));
-        let Some((_, receipt)) = live.filter(|(entry, receipt)| {
+        let Some((entry, receipt)) = live.filter(|(entry, receipt)| {
             // A restore may keep a deposed leader's copy of the attestation, at another index or under an earlier key.
             let follows_loss = receipt.cosignatures.origin != attestation.receipt.cosignatures.origin
                 && receipt.cosignatures.origin != Origin::Founded;
@@ -66,9 +86,15 @@ pub async fn run(
             "Session {session} of {} {how} entry {now_at} of {size} in the log",
             escape(notary)
         ));
-        sessions.push(json!({
+        let mut found = json!({
             "session": session, "notary": notary, "index": now_at, "entries": size, "recovered": is_recovered,
-        }));
+        });
+        if let Some((witnesses, monitor)) = &witnesses {
+            let Witnessed { checkpoint, by } = witnessed(witnesses, monitor, &log, &entry, &receipt).await?;
+            lines.push(format!("It is among the {} entries that {} signed", checkpoint.size, by.join(", ")));
+            found["witnessed"] = json!({ "entries": checkpoint.size, "by": by });
+        }
+        sessions.push(found);
     }
     let unchecked = Vec::from_iter(attestations.unchecked.iter().map(|other| other.session));
     lines.extend(
@@ -78,4 +104,34 @@ pub async fn run(
         "No revocation in the log voids it. To check what the proof says, use `blindnotary verify`.".into(),
     );
     output.result(&json!({ "logged": true, "sessions": sessions, "unchecked": unchecked }), lines.join("\n"))
+}
+
+/// A checkpoint that the witnesses have signed, and that holds `entry` where the live log's `receipt` has it.
+async fn witnessed(
+    witnesses: &Witnesses,
+    monitor: &str,
+    log: &LogClient,
+    entry: &Entry,
+    Receipt { index, cosignatures, .. }: &Receipt,
+) -> Result<Witnessed, Failure> {
+    let deadline = Instant::now() + PATIENCE;
+    let failure = |why: String| Failure::new("not_witnessed", Party::Log, why).with("logged", false);
+    let witnessed = loop {
+        let why = match witnesses.fetch(monitor, cosignatures[0].replica.cluster(), cosignatures.origin).await {
+            Ok(witnessed) if witnessed.checkpoint.size > *index => break witnessed,
+            Ok(witnessed) => format!("they have signed only the first {}", witnessed.checkpoint.size),
+            Err(why) => why,
+        };
+        if Instant::now() > deadline {
+            return Err(failure(format!("the witnesses haven't signed entry {index}: {why}")).retry_after(PATIENCE));
+        }
+        sleep(RETRY).await;
+    };
+    let proved = log.proves(entry, *index, witnessed.checkpoint, Instant::now() + PATIENCE).await;
+    if !proved.map_err(Failure::log_unavailable)? {
+        return Err(failure(format!(
+            "the log can't prove that entry {index} is in the tree which the witnesses signed; it has two histories"
+        )));
+    }
+    Ok(witnessed)
 }

@@ -5,6 +5,7 @@ mod backup;
 mod check;
 mod gone;
 mod list;
+mod monitor;
 mod operate;
 mod recover;
 mod seats;
@@ -64,6 +65,8 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         state: Option<PathBuf>,
     },
+    /// Audit without pause, report a rollback, a fork or a stalled archive, and have outside witnesses sign checkpoints
+    Monitor(monitor::Args),
     /// Keep a copy of the log in a folder or in S3, less than a second behind. It runs until SIGTERM
     Archive(archive::Args),
     /// Bring such a copy up to date once. The log can be restored from it, and a later run copies only what is new
@@ -78,13 +81,7 @@ enum Command {
         replica: Vec<String>,
     },
     /// Check that the live log holds a proof's attestations, and no revocation that voids them
-    Check {
-        /// The proof
-        proof: PathBuf,
-        /// The fleet's client.toml
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    Check(check::Args),
     /// Print what one notary attested, one JSON object a line, in order of admission
     List {
         /// The fleet's client.toml
@@ -135,16 +132,14 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             let state = state.map_or_else(|| usual_audit_state(epochs.root()), Ok)?;
             audit(&epochs, &seats, &state, output).await
         }),
+        Command::Monitor(args) => monitor::run(args),
         Command::Archive(args) => archive::run(args),
         Command::Backup(args) => crate::block_on(backup::run(args, output)),
         Command::Keys { config, replica } => crate::block_on(async {
             let (epochs, Located { seats, .. }) = locate_now(&config, replica).await?;
             keys(&epochs, &seats, output).await
         }),
-        Command::Check { proof, config } => crate::block_on(async {
-            let (epochs, replicas) = locate_unrevoked(&config).await?;
-            check::run(&proof, &epochs, &replicas, output).await
-        }),
+        Command::Check(args) => crate::block_on(check::run(args, output)),
         Command::List { config, notary, since, until, replica } => {
             let period_ms = since.unwrap_or(0)..until.unwrap_or(u64::MAX);
             if period_ms.is_empty() {
@@ -324,6 +319,14 @@ fn usual_audit_state(root: RootKey) -> Result<PathBuf, Failure> {
     Ok(memory::user_state().ok_or_else(|| Failure::local("audit_state", why))?.join(format!("audits/{root}")))
 }
 
+fn audit_failure(error: AuditError) -> Failure {
+    match error {
+        AuditError::State(why) => Failure::local("audit_state", why),
+        AuditError::Incomplete(error) => Failure::log_unavailable(error),
+        AuditError::Violation(why) => Failure::new("log_invalid", Party::Log, why).with("valid", false),
+    }
+}
+
 async fn audit(
     epochs: &EpochMemory,
     replicas: &[String],
@@ -338,11 +341,7 @@ async fn audit(
         }
     };
     let audit = blindnotary_log_tools::audit_from(state, replicas, epochs, progress).await;
-    let audit = audit.map_err(|error| match error {
-        AuditError::State(why) => Failure::local("audit_state", why),
-        AuditError::Incomplete(error) => Failure::log_unavailable(error),
-        AuditError::Violation(why) => Failure::new("log_invalid", Party::Log, why).with("valid", false),
-    })?;
+    let audit = audit.map_err(audit_failure)?;
     let size = audit.head.size;
     let hash = hex::encode(audit.head.root);
     let mut text =

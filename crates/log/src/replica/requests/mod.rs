@@ -199,6 +199,7 @@ impl Desk {
             | Request::Read(_)
             | Request::Attested { .. }
             | Request::Root(_)
+            | Request::Path { .. }
             | Request::RestorePoint
             | Request::Lookup(_)
             | Request::LookupLatest
