@@ -39,7 +39,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A new log that crashes before all of its first replicas have joined waits for the missing seat | Run `log declare-gone` | [More](new-log-crashed-before-a-founder-had-a-batch.md) |
 | A seat that starts twice from one backup halts the log if the power fails before it catches up. No test | Run `log declare-gone` | |
 | A backup with entries that were never confirmed can raise the `lost/` alarm | Run `log recover` on that folder | |
-| Nothing sends the log's checkpoints to outside witnesses, and their signers vary. One replica's tiles can lag another's checkpoint. Sending has no test | Read both from one replica | |
+| The signers of a replica's checkpoints vary, and one replica's tiles can lag another's checkpoint | Read both from one replica. `log monitor` signs under one key | |
 | A replica that loses power just after a change of seats may catch up 30 s late. The likely cause is fixed, but no test confirms that | None | [More](append-waited-on-a-replaced-connection.md) |
 
 ### Load

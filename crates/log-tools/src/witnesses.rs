@@ -111,6 +111,7 @@ pub fn endpoint(prefix: &str, page: &str) -> Result<Url, String> {
 
 /// It follows no redirect, so it dials only what the operator has named.
 pub(crate) fn client() -> Result<Client, String> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
     rustls::crypto::ring::default_provider().install_default().ok();
     let builder = Client::builder().redirect(redirect::Policy::none()).timeout(PATIENCE);
     builder.build().map_err(describe)
@@ -158,7 +159,9 @@ mod tests {
             assert!(listing(&[&key], None).unwrap_err().contains("malformed witness key"));
         }
         assert_eq!(endpoint("https://w.example/x/", "page").unwrap().as_str(), "https://w.example/x/page");
-        assert!(["w.example", "file:///x", "http://w.example/?a"].iter().all(|it| endpoint(it, "page").is_err()));
+        assert!(
+            ["w.example", "file:///x", "http://w.example/?a"].iter().all(|it| endpoint(it, "page").is_err())
+        );
     }
 
     #[test]

@@ -114,6 +114,7 @@ impl FromStr for WitnessKey {
             let fits = is_name && id == hex::encode(key_id(name, COSIGNATURE_V1, key));
             fits.then(|| Self { name: name.into(), key })
         };
-        parse().ok_or(Error::Malformed("witness key: expected NAME+ID+KEY, for Ed25519 cosignatures (type 4)"))
+        parse()
+            .ok_or(Error::Malformed("witness key: expected NAME+ID+KEY, for Ed25519 cosignatures (type 4)"))
     }
 }

@@ -41,6 +41,7 @@ impl LogClient {
         let Reply::Heads(_, Some(signed)) = reply else { return None };
         let is_genuine =
             signed.checkpoint.verify(&self.0.tracker.epochs.root(), &signed.cosignatures).is_ok();
-        (is_genuine && self.0.tracker.epochs.signs_now(&signed.checkpoint, &signed.cosignatures)).then_some(signed)
+        (is_genuine && self.0.tracker.epochs.signs_now(&signed.checkpoint, &signed.cosignatures))
+            .then_some(signed)
     }
 }

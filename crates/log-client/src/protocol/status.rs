@@ -1,6 +1,8 @@
 //! What a replica says about itself and the log.
 
-use blindnotary_trust::{Certificate, Checkpoint, Cluster, Cosignatures, MAX_REPLICAS, PublicKey, Revocation};
+use blindnotary_trust::{
+    Certificate, Checkpoint, Cluster, Cosignatures, MAX_REPLICAS, PublicKey, Revocation,
+};
 use serde::{Deserialize, Serialize};
 
 /// A checkpoint with a quorum of signatures, in order of seat.

@@ -181,7 +181,12 @@ impl Mirror {
     }
 
     /// The origin that the first `size` entries must be signed under, in `epoch`.
-    pub async fn origin_at(&self, size: u64, epoch: Option<Epoch>, sources: &impl Fetch) -> Result<Origin, AuditError> {
+    pub async fn origin_at(
+        &self,
+        size: u64,
+        epoch: Option<Epoch>,
+        sources: &impl Fetch,
+    ) -> Result<Origin, AuditError> {
         Ok(match self.run_fetching(sources, move |ledger| ledger.last_loss(size)).await? {
             Some(index) => Origin::after_loss(epoch.as_ref(), self.root_at(index + 1, sources).await?),
             None => Origin::Founded,
@@ -189,7 +194,12 @@ impl Mirror {
     }
 
     /// The RFC 6962 proof that the first `size` entries begin with the first `old`.
-    pub async fn consistency(&self, old: u64, size: u64, sources: &impl Fetch) -> Result<Vec<Hash>, AuditError> {
+    pub async fn consistency(
+        &self,
+        old: u64,
+        size: u64,
+        sources: &impl Fetch,
+    ) -> Result<Vec<Hash>, AuditError> {
         if old == 0 {
             return Ok(Vec::new());
         }
@@ -328,7 +338,8 @@ mod tests {
         assert!(stranger.err().unwrap().to_string().contains("another fleet"));
         let mut mirror = Mirror::open(dir.path(), fleet.root.key()).await.unwrap();
         assert_eq!(mirror.size(), 1004, "only what was confirmed is kept");
-        let mut add = async |entries| mirror.add(unchecked(entries), &log).await.map_err(|error| error.to_string());
+        let mut add =
+            async |entries| mirror.add(unchecked(entries), &log).await.map_err(|error| error.to_string());
         let fresh = fleet.session(2 * NOW);
         add(vec![commit(fresh, 1)]).await.unwrap();
         assert_eq!(log.1.get(), 0);

@@ -1,6 +1,10 @@
 //! The replicas that an audit reads.
 
-use std::{collections::BTreeSet, sync::{Arc, OnceLock}, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use blindnotary_log_client::{
     EpochMemory, LogError, Reader,
@@ -31,7 +35,9 @@ pub(crate) struct Source {
 
 impl Source {
     async fn open(reader: Arc<Reader>, replicas: &Replicas) -> Result<Self, LogError> {
-        let ask = async { Ok::<_, LogError>((reader.heads().await?, reader.status().await?, reader.certificate().await?)) };
+        let ask = async {
+            Ok::<_, LogError>((reader.heads().await?, reader.status().await?, reader.certificate().await?))
+        };
         let late = |_| LogError::Unavailable(format!("{}: it is silent, or recovering", reader.address()));
         let ((head, signed), status, certificate) = timeout(replicas.patience, ask).await.map_err(late)??;
         replicas.revoked.lock().learn(&status.revocations, status.size);
@@ -121,8 +127,12 @@ impl<'a> Sources<'a> {
     /// quorum of its roster includes a seat that signed it, so they can't merely lag.
     pub fn shrunk_from(&self, signed: &Signed) -> Option<u64> {
         let is_seated = |source: &&Source| source.certificate.seat() < Some(signed.cluster().replicas);
-        let shorter = || self.answering().filter(is_seated).filter(|it| it.head.size < signed.checkpoint.size);
-        shorter().map(|source| source.head.size).max().filter(|_| seat_count(shorter()) >= signed.cosignatures.len())
+        let shorter =
+            || self.answering().filter(is_seated).filter(|it| it.head.size < signed.checkpoint.size);
+        shorter()
+            .map(|source| source.head.size)
+            .max()
+            .filter(|_| seat_count(shorter()) >= signed.cosignatures.len())
     }
 
     /// The latest checkpoint, if the log's present roster signed it and a quorum of unrevoked seats has its tree.
@@ -132,7 +142,9 @@ impl<'a> Sources<'a> {
         let is_held = self.seats_holding(tree).await >= quorum;
         let signed = self.latest_signed().filter(|it| is_held && it.checkpoint == tree);
         signed.filter(|it| self.epochs().signs_now(&tree, &it.cosignatures)).ok_or_else(|| {
-            LogError::Unavailable("the latest checkpoint is not one that a quorum of the present seats holds".into())
+            LogError::Unavailable(
+                "the latest checkpoint is not one that a quorum of the present seats holds".into(),
+            )
         })
     }
 
@@ -203,6 +215,7 @@ impl Feed for Sources<'_> {
 
     async fn vouches(&self, tree: Checkpoint, is_wanted: bool) -> Result<bool, AuditError> {
         let (cosigned, quorum) = self.quorum()?;
-        Ok(tree == cosigned || tree.size < cosigned.size && is_wanted && self.seats_holding(tree).await >= quorum)
+        Ok(tree == cosigned
+            || tree.size < cosigned.size && is_wanted && self.seats_holding(tree).await >= quorum)
     }
 }

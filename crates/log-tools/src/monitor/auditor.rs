@@ -51,7 +51,11 @@ impl Auditor {
                 Ok(()) => board.show_audit_passed(),
                 Err(AuditError::Incomplete(error)) => tracing::debug!(%error, "the audit is incomplete"),
                 Err(AuditError::Violation(why)) => {
-                    findings.report(Kind::Invalid, &why, self.audited.current().into_iter().chain(sources.latest_signed()))?;
+                    findings.report(
+                        Kind::Invalid,
+                        &why,
+                        self.audited.current().into_iter().chain(sources.latest_signed()),
+                    )?;
                     // It may hold entries that one replica has made up.
                     self.mirror.rewind(Rewind::ToSaved).await?;
                     sleep(AFTER_VIOLATION).await;

@@ -56,7 +56,8 @@ impl Findings {
         let path = self.path(kind);
         if !path.exists() {
             tracing::error!(kind = kind.name(), why, file = %path.display(), "the log is not in order");
-            let notes = String::from_iter(evidence.into_iter().map(|signed| format!("\n{}", signed.to_note())));
+            let notes =
+                String::from_iter(evidence.into_iter().map(|signed| format!("\n{}", signed.to_note())));
             disk::write_text(&path, &format!("{why}\n{notes}")).map_err(unusable)?;
             self.show();
         }

@@ -28,7 +28,9 @@ impl Latest {
         };
         // A flipped bit must not pass for a fork.
         let is_sound = |Signed { checkpoint, cosignatures }: &Signed| {
-            cosignatures.first().is_some_and(|it| checkpoint.verify(&it.replica.cluster().root, cosignatures).is_ok())
+            cosignatures
+                .first()
+                .is_some_and(|it| checkpoint.verify(&it.replica.cluster().root, cosignatures).is_ok())
         };
         if !all.iter().all(is_sound) {
             return Err(failed("it is damaged".into()));

@@ -78,7 +78,11 @@ impl Board {
         let shown = self.shown.lock();
         let age = |at: Option<Instant>| at.unwrap_or(self.begun).elapsed().as_secs_f64();
         let (log, heard) = shown.log.as_ref().map(|(signed, at)| (signed, *at)).unzip();
-        let entries = ("entries", "Entries under the latest checkpoint.", log.map_or(0, |it| it.checkpoint.size) as f64);
+        let entries = (
+            "entries",
+            "Entries under the latest checkpoint.",
+            log.map_or(0, |it| it.checkpoint.size) as f64,
+        );
         vec![
             entries,
             ("audited_entries", "Entries that have been judged.", shown.audited as f64),

@@ -39,7 +39,12 @@ impl Sentry {
         }
     }
 
-    async fn look(&mut self, sources: &Sources<'_>, findings: &Findings, board: &Board) -> Result<(), AuditError> {
+    async fn look(
+        &mut self,
+        sources: &Sources<'_>,
+        findings: &Findings,
+        board: &Board,
+    ) -> Result<(), AuditError> {
         let (departure, vouched) = futures::join!(self.departure(sources), sources.vouched());
         if let Some((kind, why)) = &departure {
             findings.report(*kind, why, self.seen.current().into_iter().chain(sources.latest_signed()))?;
@@ -55,7 +60,8 @@ impl Sentry {
         // A loss begins a new origin. Whatever it lacks has been reported, and from here on it must only grow.
         let is_new = self.seen.of(next.cosignatures.origin).is_none();
         let extends = |last: &Signed| {
-            last.cosignatures.origin == next.cosignatures.origin && last.checkpoint.size <= next.checkpoint.size
+            last.cosignatures.origin == next.cosignatures.origin
+                && last.checkpoint.size <= next.checkpoint.size
         };
         if is_new || departure.is_none() && self.seen.current().is_some_and(extends) {
             self.seen.note(next.clone()).await?;
@@ -69,9 +75,15 @@ impl Sentry {
         let last = self.seen.current()?;
         let size = last.checkpoint.size;
         if let Some(address) = sources.contradicting(last.checkpoint).await {
-            return Some((Kind::Fork, format!("{address} gives another hash for the {size} entries that a quorum signed")));
+            return Some((
+                Kind::Fork,
+                format!("{address} gives another hash for the {size} entries that a quorum signed"),
+            ));
         }
         let held = sources.shrunk_from(last)?;
-        Some((Kind::Rollback, format!("a quorum signed {size} entries, and now a quorum holds {held} at most")))
+        Some((
+            Kind::Rollback,
+            format!("a quorum signed {size} entries, and now a quorum holds {held} at most"),
+        ))
     }
 }

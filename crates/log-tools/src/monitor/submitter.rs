@@ -49,7 +49,13 @@ impl Submitter {
         for witness in witnesses.all {
             let name = witness.key.name();
             let url = witness.url.ok_or_else(|| unusable(format!("the witness {name} needs a url")))?;
-            peers.push(Peer { key: witness.key, url, client: client().map_err(unusable)?, size: 0, trouble: None });
+            peers.push(Peer {
+                key: witness.key,
+                url,
+                client: client().map_err(unusable)?,
+                size: 0,
+                trouble: None,
+            });
         }
         Ok(Self { key, peers, quorum: witnesses.quorum, last: None, board })
     }
@@ -104,18 +110,22 @@ impl Peer {
     ) -> Result<String, String> {
         // If it has signed another size than is known here, it says which.
         for _ in 0..2 {
-            let proof = mirror.consistency(self.size, size, sources).await.map_err(|error| error.to_string())?;
+            let proof =
+                mirror.consistency(self.size, size, sources).await.map_err(|error| error.to_string())?;
             let proof = String::from_iter(proof.into_iter().map(|hash| format!("{hash}\n")));
             let body = format!("old {}\n{proof}\n{note}", self.size);
             match send(self.client.post(self.url.clone()).body(body)).await? {
                 (StatusCode::OK, lines) => {
-                    let line = self.key.find_cosignature(text, &lines).ok_or("its signature doesn't verify")?;
+                    let line =
+                        self.key.find_cosignature(text, &lines).ok_or("its signature doesn't verify")?;
                     self.size = size;
                     return Ok(format!("{line}\n"));
                 }
                 (StatusCode::CONFLICT, known) => match known.trim_end().parse() {
                     Ok(known) if known <= size => self.size = known,
-                    Ok(known) => return Err(format!("it has signed {known} entries, and the log has {size}")),
+                    Ok(known) => {
+                        return Err(format!("it has signed {known} entries, and the log has {size}"));
+                    }
                     Err(_) => break,
                 },
                 (StatusCode::NOT_FOUND | StatusCode::FORBIDDEN, _) => {

@@ -189,9 +189,14 @@ async fn an_audit_that_is_cut_off_in_another_history_keeps_none_of_it() {
     cluster.crash(0);
     cluster.nodes[0].config.data_dir = cluster.path("second");
     blindnotary_log::create(&cluster.nodes[0].config).unwrap();
+    // More than an audit reads ahead of its judge.
+    let (node, now_ms) = (notary.credentials.certificate().node_id(), notary.session(0).time_ms());
+    let commitment =
+        |_| Entry::Commitment { session: blindnotary_trust::SessionId::mint(now_ms, node), digest: [0; 32] };
+    let make = |range: std::ops::Range<u64>| range.map(commitment).collect();
+    blindnotary_log_tools::fill(&cluster.nodes[0].config, 1 << 18, now_ms, make).await.unwrap();
     cluster.boot(0);
-    // More than three reads' worth.
-    commit(13_000).await;
+    commit(1).await;
     let cut_off = audit_from(&state, &addresses, root, |_, _| cluster.crash(0)).await;
     assert!(matches!(cut_off, Err(AuditError::Incomplete(_))), "{cut_off:?}");
 

@@ -62,7 +62,8 @@ pub async fn run(args: Args, output: &Output) -> Result<(), Failure> {
         }
         let session = attestation.session;
         let index = attestation.receipt.index;
-        let live = log.find(session, true, Instant::now() + PATIENCE).await.map_err(Failure::log_unavailable)?;
+        let live =
+            log.find(session, true, Instant::now() + PATIENCE).await.map_err(Failure::log_unavailable)?;
         let is_recovered = matches!(live, Some((Entry::Recovered(_), _)));
         let Some((entry, receipt)) = live.filter(|(entry, receipt)| {
             // A restore may keep a deposed leader's copy of the attestation, at another index or under an earlier key.
@@ -117,13 +118,16 @@ async fn witnessed(
     let deadline = Instant::now() + PATIENCE;
     let failure = |why: String| Failure::new("not_witnessed", Party::Log, why).with("logged", false);
     let witnessed = loop {
-        let why = match witnesses.fetch(monitor, cosignatures[0].replica.cluster(), cosignatures.origin).await {
+        let why = match witnesses.fetch(monitor, cosignatures[0].replica.cluster(), cosignatures.origin).await
+        {
             Ok(witnessed) if witnessed.checkpoint.size > *index => break witnessed,
             Ok(witnessed) => format!("they have signed only the first {}", witnessed.checkpoint.size),
             Err(why) => why,
         };
         if Instant::now() > deadline {
-            return Err(failure(format!("the witnesses haven't signed entry {index}: {why}")).retry_after(PATIENCE));
+            return Err(
+                failure(format!("the witnesses haven't signed entry {index}: {why}")).retry_after(PATIENCE)
+            );
         }
         sleep(RETRY).await;
     };

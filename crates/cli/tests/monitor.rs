@@ -1,0 +1,264 @@
+//! `log monitor`, and `log check --witnesses`, as real processes.
+
+mod rig;
+
+use std::{
+    fs::{self, File},
+    net::SocketAddr,
+    process::{Child, Command},
+};
+
+use blindnotary_trust::{Checkpoint, SecretKey};
+use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, until};
+use signed_note::{Note, StandardVerifier, VerifierList};
+use testbed::{copy_folder, free_address, roll_back_disk};
+
+const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
+
+/// A process that serves HTTP, and is killed when this is dropped.
+struct Server {
+    child: Child,
+    http: SocketAddr,
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}
+
+impl Server {
+    fn monitor(stage: &Stage, flags: &[&str]) -> Self {
+        let http = free_address();
+        let log = File::options().create(true).append(true).open(stage.cluster.path("monitor.log")).unwrap();
+        let mut command = stage.cluster.command();
+        command.args(["log", "monitor", "--config", "client.toml", "--state", "monitor", "--http"]);
+        Self { child: command.arg(http.to_string()).args(flags).stderr(log).spawn().unwrap(), http }
+    }
+
+    /// The body of a page, or nothing unless it is served.
+    fn get(&self, path: &str) -> String {
+        let reply =
+            String::from_utf8(testbed::http_get(self.http, path, PATIENCE).unwrap_or_default()).unwrap();
+        let parts = reply.split_once("\r\n\r\n").filter(|(head, _)| &head[9..12] == "200");
+        parts.map_or(String::new(), |(_, body)| body.into())
+    }
+
+    fn metric(&self, name: &str) -> Option<f64> {
+        let prefix = format!("blindnotary_monitor_{name} ");
+        self.get("/metrics").lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+    }
+
+    fn finds(&self, kind: &str) -> bool {
+        self.metric(&format!("finding{{kind=\"{kind}\"}}")) == Some(1.0)
+    }
+
+    /// Makes a proof, and waits until the monitor has seen it, and serves a checkpoint that covers it.
+    async fn sees_a_proof(&self, stage: &Stage) {
+        let proved = stage.proved().await;
+        fs::write(stage.cluster.path("last.proof"), &proved.proof).unwrap();
+        let covers = |name| self.metric(name) > Some(proved.verified.log_index() as f64);
+        until("a checkpoint", async || covers("entries") && covers("witnessed_entries")).await;
+    }
+}
+
+fn stop_fleet(stage: &mut Stage) {
+    [NOTARY].iter().chain(&REPLICAS).for_each(|name| stage.cluster.kill(name).unwrap());
+}
+
+fn snapshot(stage: &Stage) {
+    for data in REPLICAS.map(|name| &stage.cluster.node(name).data_dir) {
+        copy_folder(data, &data.with_extension("old")).unwrap();
+    }
+}
+
+/// Every disk goes back, and the notary forgets its receipts, so nobody but a monitor can tell.
+fn roll_back(stage: &mut Stage) {
+    stop_fleet(stage);
+    for data in REPLICAS.map(|name| &stage.cluster.node(name).data_dir) {
+        roll_back_disk(&data.with_extension("old"), data).unwrap();
+    }
+}
+
+/// The data folder of the replica whose log is longest.
+fn best_copy(stage: &Stage, extension: &str) -> std::path::PathBuf {
+    let copies = REPLICAS.map(|name| stage.cluster.node(name).data_dir.with_extension(extension));
+    let config = stage.cluster.node(REPLICAS[0]).config().to_str().unwrap();
+    let flags = [
+        &["replica", "--config", config, "--compare"][..],
+        &copies.each_ref().map(|it| it.to_str().unwrap()),
+    ];
+    let (chosen, copy) = (stage.run(&flags.concat()).ok(), stage.cluster.path("chosen"));
+    copy_folder(chosen["best"].as_str().unwrap_or_else(|| panic!("{chosen}")).as_ref(), &copy).unwrap();
+    copy
+}
+
+fn findings(stage: &Stage) -> String {
+    let files = fs::read_dir(stage.cluster.path("monitor/findings")).into_iter().flatten();
+    files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()).collect()
+}
+
+fn check(stage: &Stage, monitor: SocketAddr) -> Ran {
+    let witnessed = ["--witnesses", "witnesses.toml", "--monitor", &format!("http://{monitor}")];
+    stage.run(&[&["log", "check", "last.proof", "--config", "client.toml"], &witnessed[..]].concat())
+}
+
+#[tokio::test]
+async fn outages_are_no_finding_and_a_rollback_is_one_until_its_file_is_moved() {
+    let mut stage = Stage::new(1, &[]);
+    let mut monitor = Server::monitor(&stage, &[]);
+    monitor.sees_a_proof(&stage).await;
+    let verifiers =
+        VerifierList::new(vec![Box::new(StandardVerifier::new(monitor.get("/key").trim()).unwrap())]);
+    let (own, replicas) =
+        Note::from_bytes(monitor.get("/checkpoint").as_bytes()).unwrap().verify(&verifiers).unwrap();
+    assert_eq!((own.len(), replicas.len(), &*monitor.get("/readyz")), (1, 2, "ready\n"));
+    let second = stage.run(&["log", "monitor", "--config", "client.toml", "--state", "monitor"]);
+    assert_eq!(second.failed(1, "local")["kind"], "audit_state");
+
+    stage.cluster.pause(REPLICAS[0]).unwrap();
+    stage.until_ready(NOTARY).await;
+    monitor.sees_a_proof(&stage).await;
+    stop_fleet(&mut stage);
+    snapshot(&stage);
+    stage.cluster.restart_all().unwrap();
+    monitor.sees_a_proof(&stage).await;
+    assert_eq!(findings(&stage), "");
+
+    roll_back(&mut stage);
+    REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    until("the rollback is reported", async || monitor.finds("rollback")).await;
+    assert!(findings(&stage).contains("and now a quorum holds") && !monitor.finds("fork"));
+
+    // With the log gone, only the file can tell a restarted monitor of it.
+    drop(monitor);
+    REPLICAS.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    monitor = Server::monitor(&stage, &[]);
+    until("it is still reported", async || monitor.finds("rollback")).await;
+    fs::remove_dir_all(stage.cluster.path("monitor/findings")).unwrap();
+    until("it is withdrawn", async || monitor.metric("finding{kind=\"rollback\"}") == Some(0.0)).await;
+}
+
+#[tokio::test]
+async fn a_fork_behind_a_stopped_monitor_is_reported_and_never_signed() {
+    let mut stage = Stage::new(1, &[]);
+    stop_fleet(&mut stage);
+    snapshot(&stage);
+    stage.cluster.restart_all().unwrap();
+    Server::monitor(&stage, &[]).sees_a_proof(&stage).await;
+    roll_back(&mut stage);
+    stage.cluster.restart_all().unwrap();
+    for _ in 0..2 {
+        stage.proved().await;
+    }
+    let monitor = Server::monitor(&stage, &[]);
+    until("both parts report it", async || monitor.finds("fork") && monitor.finds("invalid")).await;
+    assert!(findings(&stage).contains("are not those that a quorum signed"), "{}", findings(&stage));
+    assert_eq!(monitor.get("/checkpoint"), "");
+}
+
+#[tokio::test]
+async fn it_follows_a_restore_and_reports_only_one_that_loses_entries() {
+    let mut stage = Stage::new(1, &[]);
+    let monitor = Server::monitor(&stage, &[]);
+    monitor.sees_a_proof(&stage).await;
+    stop_fleet(&mut stage);
+    snapshot(&stage);
+    let copy = best_copy(&stage, "old");
+    for (epoch, flags) in [(1, &[][..]), (2, &["--abandon", "1"])] {
+        assert_eq!(findings(&stage), "");
+        adopt_everywhere(&stage.cluster, &copy, flags);
+        stage.cluster.restart_all().unwrap();
+        let origin = format!("/epoch/{epoch}-");
+        until("the new origin", async || monitor.get("/checkpoint").contains(&origin)).await;
+        monitor.sees_a_proof(&stage).await;
+        assert!(monitor.get("/key").contains(&origin));
+        stop_fleet(&mut stage);
+    }
+    assert!(monitor.finds("rollback") || monitor.finds("fork"));
+    fs::remove_dir_all(stage.cluster.path("monitor/findings")).unwrap();
+    stage.cluster.restart_all().unwrap();
+    monitor.sees_a_proof(&stage).await;
+    assert_eq!(findings(&stage), "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_takes_only_a_witnessed_tree_that_holds_the_proof() {
+    let stage = Stage::new(1, &[]);
+    let proved = stage.proved().await;
+    fs::write(stage.cluster.path("last.proof"), &proved.proof).unwrap();
+    let (witness, receipt) = (SecretKey::generate(), &proved.capture.attestation.receipt);
+    stage.write("witnesses.toml", &format!("version = 1\n[[witness]]\nkey = {:?}", witness.witness_key("w")));
+    let check_with = |signer: &SecretKey, tree: Checkpoint| {
+        let text = tree.text(receipt.cosignatures[0].replica.cluster(), receipt.cosignatures.origin);
+        let note = format!("{text}\n{}", signer.cosign("w", 1, &text));
+        let listener = blindnotary_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(blindnotary_net::http::serve(listener, axum::Router::new().fallback(async || note)));
+        check(&stage, address)
+    };
+    let tree = receipt.checkpoint;
+    assert_eq!(check_with(&witness, tree).ok()["sessions"][0]["witnessed"]["by"][0], "w");
+    check_with(&witness, Checkpoint { root: [0; 32], ..tree }).refused(1, "two histories");
+    check_with(&witness, Checkpoint { size: u64::MAX, ..tree }).refused(1, "two histories");
+    check_with(&SecretKey::generate(), tree).refused(75, "0 of the 1 witnesses");
+}
+
+#[tokio::test]
+#[ignore = "needs aics-witness, which .ci/interop installs"]
+async fn an_outside_witness_signs_what_the_monitor_submits() {
+    let mut stage = Stage::new(1, &[]);
+    let folder = stage.cluster.path("witness");
+    fs::create_dir(&folder).unwrap();
+    let command = |args: &[&str]| {
+        let mut command = Command::new("aics-witness");
+        command.current_dir(&folder).args(args);
+        command
+    };
+    let run = |args: &[&str]| {
+        let output = command(args).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let http = free_address();
+    let key = run(&["init", "--name", "witness.localhost/w1", "--listen", &http.to_string()]);
+    let serve = || Server { child: command(&["serve"]).spawn().unwrap(), http };
+    stage.write(
+        "witnesses.toml",
+        &format!("version = 1\n[[witness]]\nkey = {:?}\nurl = \"http://{http}\"", key.trim()),
+    );
+    let (flags, failing) =
+        (["--witnesses", "witnesses.toml"], "witness_failing{witness=\"witness.localhost/w1\"}");
+    stop_fleet(&mut stage);
+    snapshot(&stage);
+    stage.cluster.restart_all().unwrap();
+
+    let (witness, monitor) = (serve(), Server::monitor(&stage, &flags));
+    until("it is turned away", async || monitor.metric(failing) == Some(1.0)).await;
+    assert_eq!(monitor.get("/checkpoint"), "");
+    let own = monitor.get("/key");
+    run(&["add-log", "--origin", own.split('+').next().unwrap(), "--vkey", own.trim()]);
+    drop(witness);
+    let _witness = serve();
+    for _ in 0..2 {
+        monitor.sees_a_proof(&stage).await;
+    }
+    assert_eq!(check(&stage, monitor.http).ok()["sessions"][0]["witnessed"]["by"][0], "witness.localhost/w1");
+    drop(monitor);
+    // It must now learn from the witness how far that has come.
+    Server::monitor(&stage, &flags).sees_a_proof(&stage).await;
+
+    // A monitor that has forgotten all but its key signs a fork, and the witness doesn't.
+    roll_back(&mut stage);
+    stage.cluster.restart_all().unwrap();
+    for _ in 0..5 {
+        fs::write(stage.cluster.path("last.proof"), stage.proved().await.proof).unwrap();
+    }
+    for name in ["monitor/seen", "monitor/audited"] {
+        fs::remove_file(stage.cluster.path(name)).unwrap();
+    }
+    let monitor = Server::monitor(&stage, &flags);
+    let logged = || fs::read_to_string(stage.cluster.path("monitor.log")).unwrap();
+    until("it is refused", async || logged().contains("it has signed another history")).await;
+    check(&stage, monitor.http).refused(75, "no witnessed checkpoint");
+}
