@@ -27,6 +27,20 @@ install_python_tools() {
     export PATH=$venv/bin:$PATH
 }
 
+# Puts a C2SP witness by another author last on the PATH. It needs Python 3.12.
+install_witness() {
+    local place=${XDG_CACHE_HOME:-$HOME/.cache}/blindnotary/witness-0.1.0
+    export PATH=$PATH:$place/bin
+    [[ ! -x $place/bin/aics-witness ]] || return 0
+    rm -rf "$place"
+    if python3 -c 'import sys; sys.exit(sys.version_info < (3, 12))'; then
+        in_turn python3 -m venv "$place"
+    else
+        in_turn micromamba create --quiet --yes --prefix "$place" --channel conda-forge python=3.12 pip
+    fi
+    in_turn "$place/bin/python" -m pip install --quiet --disable-pip-version-check aics-witness==0.1.0 aics-tlog==0.2.1
+}
+
 install_nextest() {
     command -v cargo-nextest >/dev/null || in_turn cargo install --quiet --locked cargo-nextest@0.9.143
 }

@@ -2,12 +2,13 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine as _};
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::fixed_bytes;
-use crate::{Error, Lease, PublicKey, Role, Roster, SecretKey, Signature, canonical};
+use crate::{Error, Lease, PublicKey, Role, Roster, SecretKey, Signature, Signer, canonical};
 
 /// The public key that a whole fleet chains to.
 pub type RootKey = PublicKey;
@@ -203,7 +204,7 @@ impl FromStr for Certificate {
 
 /// The root's private key. It signs certificates and revocations, and belongs offline.
 pub struct Root {
-    pub(crate) secret: SecretKey,
+    pub(crate) signer: Arc<dyn Signer>,
     cluster: Cluster,
     roster: Roster,
     seats: u8,
@@ -211,11 +212,11 @@ pub struct Root {
 
 impl Root {
     /// The root of the fleet `name`, whose log was founded with `replicas` seats.
-    pub fn new(secret: SecretKey, name: &str, replicas: u8) -> Result<Self, Error> {
+    pub fn new(signer: impl Signer + 'static, name: &str, replicas: u8) -> Result<Self, Error> {
         check_name("cluster", name)?;
         check_seats(replicas)?;
-        let cluster = Cluster { root: secret.public(), name: name.to_owned(), replicas };
-        Ok(Self { secret, cluster, roster: Roster::FOUNDING, seats: replicas })
+        let cluster = Cluster { root: signer.public(), name: name.to_owned(), replicas };
+        Ok(Self { signer: Arc::new(signer), cluster, roster: Roster::FOUNDING, seats: replicas })
     }
 
     /// A copy that certifies replicas, and signs epochs, for `roster`, which has `seats` seats.
@@ -224,7 +225,7 @@ impl Root {
         if roster.number == 0 && (roster, seats) != (Roster::FOUNDING, self.cluster.replicas) {
             return Err(Error::Invalid("roster 0 is the one that the log was founded with"));
         }
-        Ok(Self { secret: self.secret.duplicate(), cluster: self.cluster.clone(), roster, seats })
+        Ok(Self { signer: self.signer.clone(), cluster: self.cluster.clone(), roster, seats })
     }
 
     /// The roster for which it certifies replicas and signs epochs.
@@ -271,8 +272,11 @@ impl Root {
             Some(seat) => (Tenure::Seat(self.roster, seat), self.seats),
         };
         let cluster = Cluster { replicas, ..self.cluster.clone() };
-        let subject = Subject { cluster, name: name.to_owned(), role, tenure, key };
-        Ok(subject.sign(&self.secret))
+        self.issue(Subject { cluster, name: name.to_owned(), role, tenure, key })
+    }
+
+    pub(crate) fn issue(&self, subject: Subject) -> Result<Certificate, Error> {
+        Ok(Certificate { signature: self.sign(&subject.message())?, subject })
     }
 
     /// Makes a key and certifies it.

@@ -119,7 +119,7 @@ impl Root {
             start,
             signature: Signature::from_bytes([0; 64]),
         };
-        Ok(Epoch { signature: self.secret.sign(&unsigned.message()), ..unsigned })
+        Ok(Epoch { signature: self.sign(&unsigned.message())?, ..unsigned })
     }
 }
 

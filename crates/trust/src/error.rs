@@ -25,6 +25,9 @@ pub enum Error {
     /// The arguments describe something that can't be certified.
     #[error("{0}")]
     Invalid(&'static str),
+    /// Whatever holds the root's private key gave no valid signature.
+    #[error("the root key didn't sign: {0}")]
+    Signer(String),
     /// The certificate belongs to another fleet.
     #[error("the certificate was issued under another root key")]
     ForeignRoot,

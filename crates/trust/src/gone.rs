@@ -55,7 +55,7 @@ impl GoneWord {
 
 impl Root {
     /// Gives the word that these seats are gone.
-    pub fn declare_gone(&self, gone: GoneSeats) -> GoneWord {
-        GoneWord { signature: self.secret.sign(&gone.message()), gone }
+    pub fn sign_gone(&self, gone: GoneSeats) -> Result<GoneWord, Error> {
+        Ok(GoneWord { signature: self.sign(&gone.message())?, gone })
     }
 }

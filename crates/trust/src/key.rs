@@ -1,8 +1,9 @@
 //! Ed25519 keys and signatures.
 
+use base64::prelude::{BASE64_STANDARD, Engine as _};
 use ed25519_dalek::Signer;
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
-use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey, KeypairBytes};
+use ed25519_dalek::pkcs8::{DecodePrivateKey, DecodePublicKey, EncodePrivateKey, KeypairBytes};
 use sha2::{Digest as _, Sha256};
 use zeroize::Zeroizing;
 
@@ -21,7 +22,29 @@ fixed_bytes!(
     Signature, 64, "signature"
 );
 
+impl Signature {
+    /// Reads what a signing program prints: the 64 bytes themselves, or those in hexadecimal or base64.
+    pub fn from_output(output: &[u8]) -> Result<Self, Error> {
+        let text = Vec::from_iter(output.iter().copied().filter(|byte| !byte.is_ascii_whitespace()));
+        let readings = [Some(output.to_vec()), hex::decode(&text).ok(), BASE64_STANDARD.decode(&text).ok()];
+        let bytes = readings.into_iter().flatten().find_map(|bytes| bytes.try_into().ok());
+        bytes
+            .map(Self)
+            .ok_or(Error::Malformed("signature: expected 64 bytes, raw or in hexadecimal or base64"))
+    }
+}
+
 impl PublicKey {
+    /// Reads a SubjectPublicKeyInfo in DER or PEM. A key for which anyone could sign is refused.
+    pub fn from_spki(bytes: &[u8]) -> Result<Self, Error> {
+        use ed25519_dalek::VerifyingKey;
+        let from_pem = || VerifyingKey::from_public_key_pem(str::from_utf8(bytes).ok()?.trim()).ok();
+        let key =
+            VerifyingKey::from_public_key_der(bytes).ok().or_else(from_pem).filter(|key| !key.is_weak());
+        key.map(|key| Self(key.to_bytes()))
+            .ok_or(Error::Malformed("public key: expected Ed25519 in PEM or DER"))
+    }
+
     /// Checks a signature strictly: small-order points and non-canonical encodings are refused, so
     /// nobody but the signer can turn one valid signature into another. `what` names the message in the error.
     pub fn verify(&self, what: &'static str, message: &[u8], signature: &Signature) -> Result<(), Error> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::{Subject, Tenure, check_name};
-use crate::{Certificate, Error, Identity, PublicKey, Role, Root, RootKey, SecretKey, Signature};
+use crate::{Certificate, Error, Identity, PublicKey, Role, Root, RootKey, Signature};
 
 /// The longest that a lease runs from the moment that it is given.
 pub const MAX_LEASE: Duration = Duration::from_secs(7 * 86_400);
@@ -72,25 +72,24 @@ pub fn registrar_in(name: &str) -> Option<&str> {
 }
 
 impl Root {
-    /// Makes the credential with which any number of processes get leases as `role` from `registrar`.
-    pub fn enroll_workload(
+    /// Certifies `key` as the credential with which any number of processes get leases as `role` from `registrar`.
+    pub fn certify_workload(
         &self,
         name: &str,
         role: Role,
         registrar: &Certificate,
-    ) -> Result<Identity, Error> {
+        key: PublicKey,
+    ) -> Result<Certificate, Error> {
         check_name("node", name)?;
         check_role(role)?;
         registrar.verify(&self.key(), Role::Registrar)?;
-        let secret = SecretKey::generate();
-        let subject = Subject {
+        self.issue(Subject {
             cluster: self.cluster().clone(),
             name: name.to_owned(),
             role: Role::Workload,
             tenure: Tenure::Workload { registrar: registrar.key(), role },
-            key: secret.public(),
-        };
-        Identity::new(secret, subject.sign(&self.secret))
+            key,
+        })
     }
 }
 
@@ -151,7 +150,9 @@ fn check_term(term: Duration) -> Result<(), Error> {
 mod tests {
     use super::*;
     use crate::testing::Fleet;
-    use crate::{Attestation, BACKDATING_MS, LostEntry, Roster, Scope, SessionId, SigningKey, canonical};
+    use crate::{
+        Attestation, BACKDATING_MS, LostEntry, Roster, Scope, SecretKey, SessionId, SigningKey, canonical,
+    };
 
     const NOW: u64 = 1_800_000_000_000;
     const HOUR: u64 = 3_600_000;

@@ -116,7 +116,7 @@ impl Recovered {
 
 impl Root {
     /// Approves logging `lost` again. The caller sees to it that its session is from a time in which the log lost entries.
-    pub fn recover(&self, lost: LostEntry) -> Recovered {
-        Recovered { approval: self.secret.sign(&canonical::labelled(LABEL, &lost)), lost }
+    pub fn sign_recovery(&self, lost: LostEntry) -> Result<Recovered, Error> {
+        Ok(Recovered { approval: self.sign(&canonical::labelled(LABEL, &lost))?, lost })
     }
 }

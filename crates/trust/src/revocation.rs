@@ -6,7 +6,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::time::Rfc3339;
-use crate::{Certificate, Error, PublicKey, Root, RootKey, Scope, SessionId, Signature, canonical};
+use crate::{Error, PublicKey, Root, RootKey, Scope, SessionId, Signature, canonical};
 
 /// How far before the theft a thief's session may be dated. The log takes ids that are 15 minutes old,
 /// and the rest allows for replicas whose clocks lag.
@@ -48,15 +48,14 @@ impl Revocation {
 }
 
 impl Root {
-    /// Revokes a member.
-    pub fn revoke(&self, member: &Certificate, scope: Scope) -> Revocation {
-        self.revoke_key(member.name(), member.key(), scope)
-    }
-
     /// Revokes the member that has this name and key, whose certificate need not be at hand.
-    pub fn revoke_key(&self, name: &str, key: PublicKey, scope: Scope) -> Revocation {
-        let signature = self.secret.sign(&message(name, key, scope));
-        Revocation { name: name.to_owned(), key, scope, signature }
+    pub fn sign_revocation(&self, name: &str, key: PublicKey, scope: Scope) -> Result<Revocation, Error> {
+        Ok(Revocation {
+            name: name.to_owned(),
+            key,
+            scope,
+            signature: self.sign(&message(name, key, scope))?,
+        })
     }
 }
 

@@ -82,7 +82,7 @@ impl Root {
         if roster == Roster::FOUNDING {
             return Err(Error::Invalid("later rosters are numbered from 1"));
         }
-        Ok(Reseat { roster, seats, parent, signature: self.secret.sign(&message(roster, seats, parent)) })
+        Ok(Reseat { roster, seats, parent, signature: self.sign(&message(roster, seats, parent))? })
     }
 }
 

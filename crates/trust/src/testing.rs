@@ -3,9 +3,45 @@
 use tlog_tiles::{Hash, node_hash};
 
 use crate::{
-    Attestation, Checkpoint, Digest, Entry, Identity, LoggedCommitment, Origin, Receipt, Role, Root,
+    Attestation, Certificate, Checkpoint, Digest, Entry, Error, GoneSeats, GoneWord, Identity,
+    LoggedCommitment, LostEntry, Origin, PublicKey, Receipt, Recovered, Revocation, Role, Root, Scope,
     SecretKey, SessionId, SigningKey, Trust,
 };
+
+/// Shorthands for a root whose key is in memory, and so can't fail to sign.
+impl Root {
+    /// Revokes a member.
+    pub fn revoke(&self, member: &Certificate, scope: Scope) -> Revocation {
+        self.revoke_key(member.name(), member.key(), scope)
+    }
+
+    /// Revokes the member that has this name and key.
+    pub fn revoke_key(&self, name: &str, key: PublicKey, scope: Scope) -> Revocation {
+        self.sign_revocation(name, key, scope).expect("the key is in memory")
+    }
+
+    /// Gives the word that these seats are gone.
+    pub fn declare_gone(&self, gone: GoneSeats) -> GoneWord {
+        self.sign_gone(gone).expect("the key is in memory")
+    }
+
+    /// Approves logging `lost` again.
+    pub fn recover(&self, lost: LostEntry) -> Recovered {
+        self.sign_recovery(lost).expect("the key is in memory")
+    }
+
+    /// Makes a key, and certifies it as a workload's.
+    pub fn enroll_workload(
+        &self,
+        name: &str,
+        role: Role,
+        registrar: &Certificate,
+    ) -> Result<Identity, Error> {
+        let secret = SecretKey::generate();
+        let certificate = self.certify_workload(name, role, registrar, secret.public())?;
+        Identity::new(secret, certificate)
+    }
+}
 
 /// A fresh root with three replicas, one notary and a ticket issuer.
 pub struct Fleet {

@@ -9,8 +9,8 @@ use blindnotary_net::web::{IpRange, WebSettings};
 use blindnotary_trust::Role;
 use serde_json::json;
 
-use crate::deploy::AllowArgs;
 use crate::deploy::authority::{Authority, Location, Member, Placement, endpoint, region};
+use crate::deploy::{AllowArgs, root_key};
 use crate::{failure::Failure, output::Output};
 
 /// Certify a new member of the fleet, and write its credentials and configuration to DIR/nodes/NAME
@@ -24,6 +24,9 @@ pub struct Args {
     /// A name that no earlier member has had
     #[arg(long)]
     name: String,
+    /// Certify this Ed25519 public key, in PEM or DER, and make no private one. Its holder adds that as identity.key
+    #[arg(long, value_name = "FILE")]
+    public_key: Option<PathBuf>,
     /// A replica's seat. To replace a replica, enroll its successor in the same seat
     #[arg(long, required_if_eq("role", "replica"))]
     seat: Option<u8>,
@@ -62,6 +65,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
+    let key = args.public_key.as_deref().map(root_key::read_public).transpose()?;
     let mut authority = Authority::open(&args.location)?;
     let placed =
         args.listen.is_some() || args.http.is_some() || args.data_dir.is_some() || args.region.is_some();
@@ -133,12 +137,13 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             ));
         }
     };
-    let folder = authority.enroll(&args.name, member)?;
+    let folder = authority.enroll(&args.name, member, key)?;
+    let rest = if key.is_some() { ", and put the private key in it as identity.key" } else { "" };
     authority.register.keep_certificates(&authority.fleet);
     output.result(
         &json!({ "name": args.name, "role": args.role, "folder": folder.to_string_lossy() }),
         format_args!(
-            "Enrolled {} {}. Move {} to where it will be used.",
+            "Enrolled {} {}. Move {} to where it will be used{rest}.",
             args.role,
             args.name,
             folder.display()

@@ -78,7 +78,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let epoch = authority
         .root()
         .sign_restore(number, copy.to_restore(crate::now().as_millis() as u64), folders)
-        .map_err(Failure::usage)?;
+        .map_err(crate::deploy::root_key::unsigned)?;
     let path = fleet.path().join(format!("epochs/{number}.toml"));
     // The copy may lack a revocation, and the command that publishes it again may run without the root key's copies.
     mend_trust(fleet, &authority.register)?;

@@ -20,6 +20,7 @@ use std::fs::File;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use blindnotary_log::ReplicaConfig;
 use blindnotary_net::lease::RegistrarConfig;
@@ -28,13 +29,14 @@ use blindnotary_net::{Credentials, Endpoint, FileError, FleetDir, disk};
 use blindnotary_notary::NotaryConfig;
 use blindnotary_relay::RelayConfig;
 use blindnotary_trust::{
-    Certificate, Identity, Revocation, Role, Root, Scope, SecretKey, Trust, registrar_in,
+    Certificate, PublicKey, Revocation, Role, Root, Scope, SecretKey, Signer, Trust, registrar_in,
 };
 
 use super::{
     AllowArgs,
     interrupted::{self, Enrolment},
     register::Register,
+    root_key::{self, unsigned},
     unfinished,
 };
 use crate::{failure::Failure, files};
@@ -49,7 +51,7 @@ pub struct Location {
     /// The operator's folder
     #[arg(long)]
     pub dir: PathBuf,
-    /// The root's private key [default: DIR/root.key]
+    /// The root's private key, or a .toml file that names a command which signs with it [default: DIR/root.key]
     #[arg(long, value_name = "FILE")]
     pub root_key: Option<PathBuf>,
 }
@@ -62,7 +64,8 @@ impl Location {
     /// Fails if founding a fleet here would overwrite anything.
     pub fn check_new(&self) -> Result<(), Failure> {
         let ours = [FleetDir::FILE, TRUST_FILE, FleetDir::OPERATOR, FleetDir::ISSUER];
-        let mut paths = ours.map(|name| self.dir.join(name)).into_iter().chain([self.root_key()]);
+        let key = root_key::command_file(self).is_none().then(|| self.root_key());
+        let mut paths = ours.map(|name| self.dir.join(name)).into_iter().chain(key);
         let Some(taken) = paths.find(|path| path.exists()) else { return Ok(()) };
         let message = format!("{} exists, and a fleet's keys are never overwritten", taken.display());
         Err(Failure::local("exists", message))
@@ -123,10 +126,13 @@ impl Authority {
         {
             return Err(Failure::usage(format!("two replicas can't both be at {}", twice.1)));
         }
-        let secret = SecretKey::generate();
-        let pem = secret.to_pem();
+        let secret = root_key::command_file(location).is_none().then(|| Arc::new(SecretKey::generate()));
+        let signer: Arc<dyn Signer> = match secret.clone() {
+            Some(secret) => secret,
+            None => root_key::open(location)?,
+        };
         let fresh =
-            Root::new(secret, name, replicas.len().try_into().unwrap_or(0)).map_err(Failure::usage)?;
+            Root::new(signer, name, replicas.len().try_into().unwrap_or(0)).map_err(Failure::usage)?;
 
         disk::create_folder(dir).map_err(FileError::at(dir))?;
         let _lock = location.lock()?;
@@ -134,8 +140,11 @@ impl Authority {
             Some(root) => root,
             None => {
                 location.check_new()?;
+                if secret.is_none() {
+                    check_outside(location, &fresh)?;
+                }
                 interrupted::begin_founding(location, fresh.cluster())?;
-                disk::write_key(&key_path, &SecretKey::from_pem(&pem).map_err(FileError::at(&key_path))?)?;
+                secret.iter().try_for_each(|secret| disk::write_key(&key_path, secret))?;
                 fresh
             }
         };
@@ -143,11 +152,16 @@ impl Authority {
         let authority = Self { register: Register::open(location, &fleet), fleet, root, _lock };
         for (name, role) in [(FleetDir::OPERATOR, Role::Operator), (FleetDir::ISSUER, Role::TicketIssuer)] {
             if Enrolment::is_free(&authority.fleet, name) {
-                authority.issue(name, role, None, &dir.join(name))?.finish()?;
+                authority
+                    .issue(name, None, &dir.join(name), |root, key| root.certify(name, role, None, key))?
+                    .finish()?;
             }
         }
         if !dir.join(TRUST_FILE).exists() {
             write_trust(&authority.fleet, &Trust::new(authority.root.key()))?;
+        }
+        if secret.is_none() {
+            authority.register.keep_certificates(&authority.fleet);
         }
         authority.fleet.save()?;
         Ok(authority)
@@ -164,7 +178,7 @@ impl Authority {
             return Err(FileError::at(&key_path)(reason).into());
         }
         let first = Credentials::read_certificate(&record(&fleet, FleetDir::OPERATOR))?;
-        let root = Root::new(disk::read_key(&key_path)?, &fleet.name, first.cluster().replicas)
+        let root = Root::new(root_key::open(location)?, &fleet.name, first.cluster().replicas)
             .map_err(FileError::at(&location.dir.join(FleetDir::FILE)))?;
         if root.key() != fleet.root {
             return Err(FileError::at(&key_path)("this is the root key of another fleet").into());
@@ -192,8 +206,10 @@ impl Authority {
         Ok(trust)
     }
 
-    /// Makes a member's credentials, and a node's configuration, in `DIR/nodes/NAME`, which it returns.
-    pub fn enroll(&mut self, name: &str, member: Member) -> Result<PathBuf, Failure> {
+    /// Makes a member's credentials, and a node's configuration, in `DIR/nodes/NAME`, which it returns. Given
+    /// the member's own public `key`, it makes no private one.
+    pub fn enroll(&mut self, name: &str, member: Member, key: Option<PublicKey>) -> Result<PathBuf, Failure> {
+        key.map_or(Ok(()), |key| self.check_unused(name, key))?;
         let mut fleet = self.fleet.clone();
         let registrar = match &member {
             Member::Notary(at, _) | Member::Relay(at, _) => at.registrar.as_deref(),
@@ -266,12 +282,10 @@ impl Authority {
             return Err(name_taken(name));
         }
         let out = node_dir(fleet.path(), name);
-        let enrolment = match registrar {
-            Some(registrar) => {
-                self.keep(self.root.enroll_workload(name, role, &registrar).map_err(Failure::usage)?, &out)?
-            }
-            None => self.issue(name, role, seat, &out)?,
-        };
+        let enrolment = self.issue(name, key, &out, |root, key| match &registrar {
+            Some(registrar) => root.certify_workload(name, role, registrar, key),
+            None => root.certify(name, role, seat, key),
+        })?;
         fleet.save()?;
         self.fleet = fleet;
         if let Some(config) = config {
@@ -304,9 +318,13 @@ impl Authority {
             return Err(Failure::local("unknown_node", message));
         }
         let known = trust.revocations().len();
-        trust
-            .add_revocations(keys.into_iter().map(|key| self.root.revoke_key(name, key, scope)))
-            .map_err(FileError::at(&self.fleet.path().join(TRUST_FILE)))?;
+        // Each signature may cost the operator a PIN.
+        let is_new = |key: &PublicKey| {
+            !trust.revocations().iter().any(|it| (&*it.name, it.key, it.scope) == (name, *key, scope))
+        };
+        let signed = keys.into_iter().filter(is_new).map(|key| self.root.sign_revocation(name, key, scope));
+        let signed = signed.collect::<Result<Vec<_>, _>>().map_err(unsigned)?;
+        trust.add_revocations(signed).map_err(FileError::at(&self.fleet.path().join(TRUST_FILE)))?;
         unfinished::note(&self.fleet, [(name.to_owned(), scope)])?;
         write_trust(&self.fleet, &trust)?;
         Ok(trust.revocations().len() > known)
@@ -324,21 +342,62 @@ impl Authority {
         Ok((certificate, addr.clone()))
     }
 
-    fn issue(&self, name: &str, role: Role, seat: Option<u8>, out: &Path) -> Result<Enrolment, Failure> {
-        self.keep(self.root.enroll(name, role, seat).map_err(Failure::usage)?, out)
+    /// A key in two seats would count twice towards a quorum, and a revoked one stays revoked.
+    fn check_unused(&self, name: &str, key: PublicKey) -> Result<(), Failure> {
+        let holders = self.fleet.certificates(|member| member.key() == key);
+        let is_repeat = !holders.is_empty() && holders.iter().all(|member| member.name() == name);
+        let is_known = !holders.is_empty() || self.register.has_certified(key) || key == self.root.key();
+        if is_known && !is_repeat || self.trust()?.revocations().iter().any(|it| it.key == key) {
+            return Err(Failure::local(
+                "exists",
+                "the fleet knows this public key already; each member needs a new one",
+            ));
+        }
+        Ok(())
     }
 
+    /// Has the root `certify` the `given` key or a new one, and writes the credentials to `out`.
+    ///
     /// The record comes first, so that a crash never leaves a certificate that can't be revoked.
-    fn keep(&self, identity: Identity, out: &Path) -> Result<Enrolment, Failure> {
-        let name = identity.certificate().name();
+    fn issue(
+        &self,
+        name: &str,
+        given: Option<PublicKey>,
+        out: &Path,
+        certify: impl FnOnce(&Root, PublicKey) -> Result<Certificate, blindnotary_trust::Error>,
+    ) -> Result<Enrolment, Failure> {
+        let secret = SecretKey::generate();
+        let certificate = certify(&self.root, given.unwrap_or(secret.public())).map_err(unsigned)?;
         if !Enrolment::is_free(&self.fleet, name) {
             return Err(name_taken(name));
         }
         let enrolment = Enrolment::begin(&self.fleet, name, out)?;
-        Credentials::write_certificate(&record(&self.fleet, name), identity.certificate())?;
-        Credentials::from(identity).save(out)?;
+        Credentials::write_certificate(&record(&self.fleet, name), &certificate)?;
+        if given.is_none() {
+            disk::write_key(&out.join(Credentials::KEY_FILE), &secret)?;
+        }
+        Credentials::write_certificate(&out.join(Credentials::CERTIFICATE_FILE), &certificate)?;
         Ok(enrolment)
     }
+}
+
+/// Checks that a key which a command holds can be a new fleet's root.
+fn check_outside(location: &Location, root: &Root) -> Result<(), Failure> {
+    let fleet = FleetDir::new(&location.dir, String::new(), root.key(), Vec::new());
+    if Register::open(location, &fleet).exists() {
+        return Err(Failure::local(
+            "exists",
+            "this root key has a fleet already, and two must never share one",
+        ));
+    }
+    // The log takes a repeated revocation for the same one only if its bytes are.
+    let nobody = SecretKey::generate().public();
+    let probe = || root.sign_revocation("nobody", nobody, Scope::Retired).map_err(unsigned);
+    if probe()? != probe()? {
+        let why = "the root key's command signs one message in two ways; it must sign as RFC 8032 does";
+        return Err(Failure::local("root_signer", why));
+    }
+    Ok(())
 }
 
 impl Placement {

@@ -27,7 +27,7 @@ pub(super) fn begin_founding(location: &Location, cluster: &Cluster) -> Result<(
 pub(super) fn founder(location: &Location, wanted: &Cluster) -> Option<Root> {
     let dir = &location.dir;
     let begun = fs::read_to_string(dir.join(FOUNDER_FILE)).ok()?;
-    let root = Root::new(disk::read_key(&location.root_key()).ok()?, &wanted.name, wanted.replicas).ok()?;
+    let root = Root::new(super::root_key::open(location).ok()?, &wanted.name, wanted.replicas).ok()?;
     let fleet = FleetDir::new(dir, wanted.name.clone(), root.key(), Vec::new());
     let members = fleet.certificates(|it| ![FleetDir::OPERATOR, FleetDir::ISSUER].contains(&it.name()));
     (begun == spell(root.cluster()) && members.is_empty() && !dir.join(FleetDir::FILE).exists())

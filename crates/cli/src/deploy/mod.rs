@@ -4,6 +4,7 @@ pub mod authority;
 mod interrupted;
 pub mod local;
 pub mod register;
+pub mod root_key;
 pub mod rosters;
 pub mod unfinished;
 

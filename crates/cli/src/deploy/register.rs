@@ -11,7 +11,7 @@
 use std::{fs, ops::RangeBounds, path::PathBuf};
 
 use blindnotary_net::{Credentials, FileError, FleetDir, disk};
-use blindnotary_trust::{Certificate, Revocation, Trust};
+use blindnotary_trust::{Certificate, PublicKey, Revocation, Trust};
 
 use super::authority::{Location, TRUST_FILE, merge_copy, recover_record};
 use crate::memory;
@@ -36,6 +36,17 @@ impl Register {
 
     fn within(folders: impl IntoIterator<Item = PathBuf>, fleet: &FleetDir) -> Self {
         Self { places: folders.into_iter().map(|it| it.join(format!("signed/{}", fleet.root))).collect() }
+    }
+
+    /// Whether the root is known to have signed anything.
+    pub fn exists(&self) -> bool {
+        self.places.iter().any(|place| place.exists())
+    }
+
+    /// Whether the root is known to have certified `key`.
+    pub fn has_certified(&self, key: PublicKey) -> bool {
+        let (files, ending) = (self.places.iter().flat_map(fs::read_dir), format!("+{}.cert", key.node_id()));
+        files.flatten().flatten().any(|file| file.file_name().to_string_lossy().ends_with(&ending))
     }
 
     /// Adds each certificate of the root's in the operator's folder, whichever release or machine issued it.

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::authority::{node_dir, recover_record};
+use super::root_key::unsigned;
 use crate::{failure::Failure, files, memory::fleets_epochs};
 
 /// How long each replica has to answer.
@@ -120,11 +121,13 @@ impl SignedChange {
         for seat in (0..root.seats()).take(fleet.replicas.len()) {
             give_key(fleet, root, seat, &own)?;
         }
-        let sign = |epoch: Option<&Epoch>| root.sign_reseat(epoch.map(Epoch::id)).map_err(Failure::usage);
+        let sign = |epoch: Option<&Epoch>| root.sign_reseat(epoch.map(Epoch::id)).map_err(unsigned);
+        let retire =
+            |it: &Certificate| root.sign_revocation(it.name(), it.key(), Scope::Retired).map_err(unsigned);
         let change = Self {
             record: sign(epochs.latest().as_ref())?,
             in_later_epochs: epochs.signed_since().iter().map(Some).map(sign).collect::<Result<_, _>>()?,
-            retirements: former.iter().map(|replica| root.revoke(replica, Scope::Retired)).collect(),
+            retirements: former.iter().map(retire).collect::<Result<_, _>>()?,
         };
         disk::write_text(&Self::path(fleet, root.roster()), &format!("{:#}\n", serde_json::json!(change)))?;
         Ok(change)
@@ -157,7 +160,7 @@ fn give_key(fleet: &FleetDir, root: &Root, seat: u8, certified: &[Certificate]) 
         Some(certificate) if path.exists() => certificate.clone(),
         _ if certified.iter().any(|replica| replica.seat() == Some(seat)) => return Ok(()),
         _ => {
-            let identity = root.enroll(&name, Role::Replica, Some(seat)).map_err(Failure::usage)?;
+            let identity = root.enroll(&name, Role::Replica, Some(seat)).map_err(unsigned)?;
             erase(path.clone())?;
             disk::write_key(&path, identity.secret())?;
             recover_record(fleet, identity.certificate())?;

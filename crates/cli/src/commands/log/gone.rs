@@ -95,7 +95,7 @@ fn sign(args: &Args, gone: GoneSeats) -> Result<GoneWord, Failure> {
     let authority = Authority::open(&args.location)?;
     let seen = crate::memory::roots_epochs(&args.location, &authority.fleet);
     check_abandoned(gone.epoch, &seen, args.abandon).map_err(refused)?;
-    Ok(authority.root().declare_gone(gone))
+    authority.root().sign_gone(gone).map_err(crate::deploy::root_key::unsigned)
 }
 
 /// What the root must sign, dated by this machine's clock.

@@ -187,7 +187,7 @@ impl Members {
             }
             let name = self.unused_name(Role::Replica);
             let placement = place(&format!("{}-{seat}", Role::Replica), addr, &mut self.ports)?;
-            self.authority.enroll(&name, Member::Replica { seat, placement })?;
+            self.authority.enroll(&name, Member::Replica { seat, placement }, None)?;
             names.push(name);
         }
         Ok(names)
@@ -205,7 +205,7 @@ impl Members {
                 let name = self.unused_name(Role::Notary);
                 let placement = place(&name, take(&mut self.ports)?.to_string(), &mut self.ports)?;
                 let placement = Placement { region: plan.region(index), ..placement };
-                self.authority.enroll(&name, Member::Notary(placement, None))?;
+                self.authority.enroll(&name, Member::Notary(placement, None), None)?;
                 settings.entry("threads").or_insert((share as i64).into());
                 settings.entry("bandwidth_mbit").or_insert(LOOPBACK_MBIT.into());
                 names.push(name);
@@ -229,7 +229,7 @@ impl Members {
                     region: plan.region(index),
                     ..place(&name, format!("ws://{listen}"), &mut self.ports)?
                 };
-                self.authority.enroll(&name, Member::Relay(placement, plan.servers.clone()))?;
+                self.authority.enroll(&name, Member::Relay(placement, plan.servers.clone()), None)?;
                 names.push(name);
             } else if allows {
                 let path = config_path(self.dir(), &names[index]);
@@ -252,7 +252,7 @@ impl Members {
                 return Ok(issuer);
             }
         }
-        let folder = self.authority.enroll(&self.unused_name(role), Member::TicketIssuer)?;
+        let folder = self.authority.enroll(&self.unused_name(role), Member::TicketIssuer, None)?;
         Ok(Credentials::load(&folder, role)?)
     }
 }

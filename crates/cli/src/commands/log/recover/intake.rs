@@ -112,7 +112,7 @@ impl<'a> Intake<'a> {
             entries.into_iter().partition(|it| it.signed.is_none());
         for kind in [commitments, attestations] {
             let outcomes = stream::iter(&kind).map(|lost| self.settle(lost, receipt)).buffered(AT_ONCE);
-            let outcomes: Vec<_> = outcomes.try_collect().await.map_err(log_failure)?;
+            let outcomes: Vec<_> = outcomes.try_collect().await?;
             for (lost, outcome) in kind.iter().zip(outcomes) {
                 if let Some(signed) = &lost.signed
                     && matches!(outcome, Outcome::Recovered(_) | Outcome::RecoveredBefore)
@@ -146,14 +146,18 @@ impl<'a> Intake<'a> {
         (self.trust, self.tally)
     }
 
-    async fn settle(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Result<Outcome, LogError> {
+    async fn settle(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Result<Outcome, Failure> {
         let objection = match self.unconfirmed.as_ref().and_then(|it| it.objection(lost)) {
             // No proof needs it, so its date and its signer fail nothing.
             Some(Outcome::Unneeded) => Some(Outcome::Unneeded),
             doubt => self.objection(lost, receipt).or(doubt),
         };
         let held = match objection {
-            None => self.log.recover(&self.root.recover(lost.clone()), deadline()).await,
+            None => {
+                let recovered =
+                    self.root.sign_recovery(lost.clone()).map_err(crate::deploy::root_key::unsigned)?;
+                self.log.recover(&recovered, deadline()).await
+            }
             Some(objection) => return Ok(self.compare(lost).await?.unwrap_or(objection)),
         };
         match held {
@@ -167,13 +171,14 @@ impl<'a> Intake<'a> {
             }
             Err(LogError::Refused(Refusal::Revoked)) => Ok(Outcome::Revoked),
             Err(LogError::Refused(Refusal::BadSignature | Refusal::NoCommitment)) => Ok(Outcome::Invalid),
-            Err(error) => Err(error),
+            Err(error) => Err(log_failure(error)),
         }
     }
 
     /// Whether the log's own entry of that session and kind agrees with `lost`, if it has one.
-    async fn compare(&self, lost: &LostEntry) -> Result<Option<Outcome>, LogError> {
-        let logged = self.log.find(lost.session, lost.signed.is_some(), deadline()).await?;
+    async fn compare(&self, lost: &LostEntry) -> Result<Option<Outcome>, Failure> {
+        let logged =
+            self.log.find(lost.session, lost.signed.is_some(), deadline()).await.map_err(log_failure)?;
         Ok(logged.map(
             |(entry, _)| if entry.agrees_with(&lost.original()) { Outcome::Held } else { Outcome::Conflict },
         ))
