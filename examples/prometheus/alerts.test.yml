@@ -18,6 +18,15 @@ tests:
       - { series: blindnotary_log_clock_offset_seconds, values: 1x30 }
       - { series: blindnotary_log_disk_left_seconds, values: 34560000x30 }
       - { series: blindnotary_log_disk_free_bytes, values: 1e11x30 }
+      - { series: 'blindnotary_monitor_finding{kind="fork"}', values: 0x30 }
+      - { series: 'blindnotary_monitor_witness_failing{witness="w"}', values: 0 1 1 0x27 }
+      - { series: blindnotary_monitor_archive_lag_seconds, values: 1x30 }
+      - { series: blindnotary_archive_age_seconds, values: 1x30 }
+      - { series: blindnotary_monitor_log_age_seconds, values: 1x30 }
+      # A first audit is under way.
+      - { series: blindnotary_monitor_audit_age_seconds, values: 0+60x30 }
+      - { series: blindnotary_monitor_audited_entries, values: 0+9000000x30 }
+      - { series: blindnotary_monitor_entries, values: 1e9+120000x30 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: [] }
   - name: sick
@@ -38,12 +47,19 @@ tests:
       - { series: blindnotary_log_clock_offset_seconds, values: -60x1500 }
       - { series: blindnotary_relay_connections, values: 4000x1500 }
       - { series: blindnotary_relay_max_connections, values: 4096x1500 }
+      - { series: 'blindnotary_monitor_finding{kind="fork"}', values: 1x1500 }
+      - { series: 'blindnotary_monitor_witness_failing{witness="w"}', values: 1x1500 }
+      - { series: blindnotary_monitor_archive_lag_seconds, values: 6x1500 }
+      - { series: blindnotary_monitor_log_age_seconds, values: 0+60x1500 }
+      - { series: blindnotary_monitor_audit_age_seconds, values: 0+60x1500 }
+      - { series: blindnotary_monitor_audited_entries, values: 9x1500 }
+      - { series: blindnotary_monitor_entries, values: 9x1500 }
       - { series: 'blindnotary_build_info{version="0.1.0"}', values: 1x1500 }
       - { series: 'blindnotary_build_info{version="0.2.0"}', values: 1x1500 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1500m
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 21 }]
   - name: a queue that refuses nobody
     interval: 1m
     input_series:

@@ -34,6 +34,37 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A notary has signed twice for one session, as `log recover` has shown. Revoke it as compromised.
+      - alert: LogIsNotInOrder
+        expr: blindnotary_monitor_finding == 1
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The log's monitor has a finding of the kind {{ $labels.kind }}. Read findings/{{ $labels.kind }}.txt in its
+            folder, and move that away once you have dealt with it.
+      - alert: ArchiveStalled
+        expr: blindnotary_monitor_archive_lag_seconds > 5 or blindnotary_archive_age_seconds > 30
+        labels: { severity: ticket }
+        annotations:
+          summary: The archive is behind the log, so losing every replica would lose more than seconds. Read the archiver's log.
+      - alert: MonitorIsBlind
+        expr: blindnotary_monitor_log_age_seconds > 60
+        labels: { severity: ticket }
+        annotations:
+          summary: No quorum of replicas answers the log's monitor, which would so miss a rollback.
+      - alert: AuditIsBehind
+        # A first audit that makes headway is no trouble.
+        expr: >
+          blindnotary_monitor_audit_age_seconds > 600
+          and delta(blindnotary_monitor_audited_entries[10m]) <= delta(blindnotary_monitor_entries[10m])
+        labels: { severity: ticket }
+        annotations:
+          summary: The monitor's audit has stopped, or is slower than the log grows.
+      - alert: WitnessDoesNotSign
+        expr: blindnotary_monitor_witness_failing == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.witness }} doesn't sign the log's checkpoints, and the monitor's log says why. A new origin must be registered with it."
       - alert: IdentityUsedTwice
         expr: blindnotary_notary_foreign_keys_total > 0 or blindnotary_log_twins > 0
         labels: { severity: page }

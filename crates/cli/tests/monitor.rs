@@ -182,6 +182,35 @@ async fn it_follows_a_restore_and_reports_only_one_that_loses_entries() {
     assert_eq!(findings(&stage), "");
 }
 
+#[tokio::test]
+async fn an_archive_serves_an_audit_shows_a_stall_and_remembers_for_a_new_monitor() {
+    let mut stage = Stage::new(1, &[]);
+    stop_fleet(&mut stage);
+    snapshot(&stage);
+    stage.cluster.restart_all().unwrap();
+    let log =
+        |stage: &Stage, args: &[&str]| stage.run(&[&["log"], args, &["--config", "client.toml"]].concat());
+    stage.proved().await;
+    log(&stage, &["audit", "--archive", "archive"]).refused(75, "the archive");
+    log(&stage, &["backup", "archive"]).ok();
+    let monitor = Server::monitor(&stage, &["--archive", "archive"]);
+    monitor.sees_a_proof(&stage).await;
+    assert_eq!(log(&stage, &["audit", "--archive", "archive"]).ok()["kinds"]["attestation"], 2);
+    let is_logged = |words| fs::read_to_string(stage.cluster.path("monitor.log")).unwrap().contains(words);
+    until("the stall is logged", async || is_logged("the archive has stalled")).await;
+    assert!(monitor.metric("archive_lag_seconds") > Some(5.0));
+    log(&stage, &["backup", "archive"]).ok();
+    until("its end is", async || is_logged("the archive has caught up")).await;
+    assert_eq!(findings(&stage), "");
+
+    drop(monitor);
+    fs::remove_dir_all(stage.cluster.path("monitor")).unwrap();
+    roll_back(&mut stage);
+    REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    let monitor = Server::monitor(&stage, &["--archive", "archive"]);
+    until("the rollback is reported", async || monitor.finds("rollback")).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_check_takes_only_a_witnessed_tree_that_holds_the_proof() {
     let stage = Stage::new(1, &[]);

@@ -1,5 +1,6 @@
 //! Checks the log from outside, trusting only the root key.
 
+mod archived;
 pub(crate) mod mirror;
 mod reading;
 pub(crate) mod replicas;
@@ -11,10 +12,12 @@ use blindnotary_log_client::{EpochMemory, LogError};
 use blindnotary_trust::{Checkpoint, RootKey};
 
 use self::{
+    archived::Archived,
     mirror::Mirror,
     replicas::Replicas,
     sources::{Source, Sources, seat_count},
 };
+use crate::Archive;
 
 /// More than a reader itself waits for a replica, so only one that trickles its answers meets it.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -43,7 +46,7 @@ pub enum AuditError {
     /// The log breaks a rule.
     #[error("{0}")]
     Violation(String),
-    /// The audit's own folder can't be read or written.
+    /// The audit's own folder, or the archive that it reads, can't be used.
     #[error("{0}")]
     State(String),
 }
@@ -69,6 +72,18 @@ pub async fn audit_from(
     state: &Path,
     addresses: &[String],
     fleet: impl Into<EpochMemory>,
+    progress: impl FnMut(u64, u64),
+) -> Result<Audit, AuditError> {
+    audit_with(state, addresses, fleet, None, progress).await
+}
+
+/// Like [`audit_from`], but reads the entries that `archive` has from there. For those, only the replicas' hashes are
+/// compared, and not their files.
+pub async fn audit_with(
+    state: &Path,
+    addresses: &[String],
+    fleet: impl Into<EpochMemory>,
+    archive: Option<&Archive>,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Audit, AuditError> {
     let epochs = fleet.into();
@@ -77,7 +92,7 @@ pub async fn audit_from(
     let resumed_at = remembered.size;
     let replicas = Replicas::new(addresses, epochs, PATIENCE);
     let sources = Sources::open(&replicas).await;
-    let outcome = read_all(&mut mirror, &sources, &mut progress).await;
+    let outcome = read_all(&mut mirror, &sources, archive, &mut progress).await;
     let cosigned = match outcome {
         Err(AuditError::Violation(why)) if resumed_at > 0 => {
             // Sound entries of another history may seem to break any rule, when they are judged on top of this one.
@@ -107,6 +122,7 @@ pub async fn audit_from(
 pub(crate) async fn read_all(
     mirror: &mut Mirror,
     sources: &Sources<'_>,
+    archive: Option<&Archive>,
     progress: &mut impl FnMut(u64, u64),
 ) -> Result<u64, AuditError> {
     let violation = |why| Err(AuditError::Violation(why));
@@ -119,6 +135,9 @@ pub(crate) async fn read_all(
     if seat_count(shorter()) >= quorum {
         let size = shorter().map(|source| source.head.size).max().unwrap_or(0);
         return violation(format!("the log has shrunk to {size} entries"));
+    }
+    if let Some(archive) = archive {
+        reading::catch_up(mirror, &Archived::open(archive, sources).await?, progress).await?;
     }
     reading::catch_up(mirror, sources, progress).await?;
     let (cosigned, _) = sources.quorum()?;

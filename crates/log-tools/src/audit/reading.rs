@@ -80,10 +80,13 @@ async fn read_ahead(
 ) -> Option<()> {
     let mut reads = pin!(stream::iter(ranges).map(|range| read(feed, range)).buffered(READS));
     loop {
-        let (mut entries, outcome) = reads.next().await?;
-        while !entries.is_empty() {
-            let rest = entries.split_off(entries.len().min(MAX_READ as usize));
-            batches.send(Ok(keys.check(std::mem::replace(&mut entries, rest)).await)).await.ok()?;
+        let (entries, outcome) = reads.next().await?;
+        let mut entries = entries.into_iter();
+        while entries.len() > 0 {
+            batches
+                .send(Ok(keys.check(entries.by_ref().take(MAX_READ as usize).collect()).await))
+                .await
+                .ok()?;
         }
         match outcome {
             Ok(true) => {}

@@ -72,7 +72,7 @@ impl Auditor {
             self.follow(signed, sources).await?;
         }
         // Replicas that disagree vouch for nothing, and this says how they do.
-        read_all(&mut self.mirror, sources, &mut |done, _| board.show_audited(done)).await?;
+        read_all(&mut self.mirror, sources, None, &mut |done, _| board.show_audited(done)).await?;
         board.show_audited(self.mirror.size());
         let signed = vouched?;
         if self.extends_audited(signed, sources).await? {

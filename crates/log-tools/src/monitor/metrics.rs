@@ -36,6 +36,9 @@ struct Shown {
     /// The latest note that enough witnesses signed, and its number of entries.
     note: Option<String>,
     witnessed: u64,
+    /// The archive's latest checkpoint and its lag, if one is watched.
+    archived: Option<Signed>,
+    archive_lag: Option<Duration>,
 }
 
 impl Board {
@@ -55,6 +58,22 @@ impl Board {
 
     pub(super) fn show_log(&self, signed: &Signed) {
         self.shown.lock().log = Some((signed.clone(), Instant::now()));
+    }
+
+    pub(super) fn log(&self) -> Option<Signed> {
+        Some(self.shown.lock().log.clone()?.0)
+    }
+
+    pub(super) fn show_archived(&self, signed: Option<Signed>) {
+        self.shown.lock().archived = signed;
+    }
+
+    pub(super) fn archived(&self) -> Option<Signed> {
+        self.shown.lock().archived.clone()
+    }
+
+    pub(super) fn show_archive_lag(&self, lag: Duration) {
+        self.shown.lock().archive_lag = Some(lag);
     }
 
     pub(super) fn show_audited(&self, entries: u64) {
@@ -83,13 +102,16 @@ impl Board {
             "Entries under the latest checkpoint.",
             log.map_or(0, |it| it.checkpoint.size) as f64,
         );
-        vec![
+        let mut gauges = vec![
             entries,
             ("audited_entries", "Entries that have been judged.", shown.audited as f64),
             ("witnessed_entries", "Entries under the checkpoint at /checkpoint.", shown.witnessed as f64),
             ("log_age_seconds", "Time since a quorum last vouched for a checkpoint.", age(heard)),
             ("audit_age_seconds", "Time since an audit last got to the log's end.", age(shown.passed)),
-        ]
+        ];
+        let help = "For how long the archive has lacked a checkpoint, or couldn't be read.";
+        gauges.extend(shown.archive_lag.map(|lag| ("archive_lag_seconds", help, lag.as_secs_f64())));
+        gauges
     }
 
     /// `/metrics`, `/healthz`, `/readyz`, `/key` and `/checkpoint`.

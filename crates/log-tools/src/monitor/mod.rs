@@ -5,6 +5,7 @@
 //! | `sentry` | asks the replicas each second whether they still have the latest checkpoint |
 //! | `auditor` | judges every entry, and recomputes the tree |
 //! | `submitter` | signs what the auditor has passed, and has witnesses sign it |
+//! | `lookout` | measures how far the archive is behind |
 //!
 //! Its folder holds what an audit's does, and:
 //!
@@ -17,6 +18,7 @@
 mod auditor;
 mod findings;
 mod latest;
+mod lookout;
 mod metrics;
 mod sentry;
 mod submitter;
@@ -31,7 +33,7 @@ use tokio::time::sleep;
 pub use self::metrics::Board;
 use self::{auditor::Auditor, findings::Findings, latest::Latest, sentry::Sentry, submitter::Submitter};
 use crate::{
-    AuditError, Witnesses,
+    Archive, AuditError, Witnesses,
     audit::{mirror::Mirror, replicas::Replicas},
 };
 
@@ -84,8 +86,8 @@ impl Monitor {
         self.board.clone()
     }
 
-    /// Runs until its folder fails. No finding ends it.
-    pub async fn run(self) -> Result<Infallible, AuditError> {
+    /// Runs until its folder fails. No finding ends it. It also watches `archive`, if there is one.
+    pub async fn run(self, archive: Option<Archive>) -> Result<Infallible, AuditError> {
         let Self { configured, replicas, sentry, auditor, findings, board } = self;
         let relocate = async {
             loop {
@@ -93,7 +95,14 @@ impl Monitor {
                 sleep(RELOCATE).await;
             }
         };
+        let look_out = async {
+            match &archive {
+                Some(archive) => lookout::watch(archive, &board).await,
+                None => std::future::pending().await,
+            }
+        };
         tokio::select! {
+            never = look_out => Ok(never),
             failed = sentry.run(&replicas, &findings, &board) => failed,
             failed = auditor.run(&replicas, &findings, &board) => failed,
             failed = relocate => failed,

@@ -33,7 +33,7 @@ impl Sentry {
         board: &Board,
     ) -> Result<Infallible, AuditError> {
         loop {
-            self.look(&Sources::open(replicas).await, findings, board).await?;
+            self.look(replicas, findings, board).await?;
             findings.show();
             sleep(PAUSE).await;
         }
@@ -41,13 +41,26 @@ impl Sentry {
 
     async fn look(
         &mut self,
-        sources: &Sources<'_>,
+        replicas: &Replicas,
         findings: &Findings,
         board: &Board,
     ) -> Result<(), AuditError> {
-        let (departure, vouched) = futures::join!(self.departure(sources), sources.vouched());
+        // The archive may have a later checkpoint, as when the log went back while the monitor was down.
+        let seen = self.seen.current();
+        let archived = board.archived().filter(|archived| seen.is_some_and(|seen| extends(archived, seen)));
+        let sources = &Sources::open(replicas).await;
+        let (of_seen, of_archived, vouched) = futures::join!(
+            departure(seen, sources),
+            departure(archived.as_ref(), sources),
+            sources.vouched()
+        );
+        let departure = of_seen.or(of_archived);
         if let Some((kind, why)) = &departure {
-            findings.report(*kind, why, self.seen.current().into_iter().chain(sources.latest_signed()))?;
+            findings.report(
+                *kind,
+                why,
+                [seen, archived.as_ref(), sources.latest_signed()].into_iter().flatten(),
+            )?;
         }
         let was_reached = std::mem::replace(&mut self.was_reached, vouched.is_ok());
         let next = match vouched {
@@ -59,31 +72,28 @@ impl Sentry {
         };
         // A loss begins a new origin. Whatever it lacks has been reported, and from here on it must only grow.
         let is_new = self.seen.of(next.cosignatures.origin).is_none();
-        let extends = |last: &Signed| {
-            last.cosignatures.origin == next.cosignatures.origin
-                && last.checkpoint.size <= next.checkpoint.size
-        };
-        if is_new || departure.is_none() && self.seen.current().is_some_and(extends) {
+        if is_new || departure.is_none() && self.seen.current().is_some_and(|last| extends(next, last)) {
             self.seen.note(next.clone()).await?;
         }
         board.show_log(next);
         Ok(())
     }
+}
 
-    /// How the replicas depart from the last checkpoint that was seen, if they do.
-    async fn departure(&self, sources: &Sources<'_>) -> Option<(Kind, String)> {
-        let last = self.seen.current()?;
-        let size = last.checkpoint.size;
-        if let Some(address) = sources.contradicting(last.checkpoint).await {
-            return Some((
-                Kind::Fork,
-                format!("{address} gives another hash for the {size} entries that a quorum signed"),
-            ));
-        }
-        let held = sources.shrunk_from(last)?;
-        Some((
-            Kind::Rollback,
-            format!("a quorum signed {size} entries, and now a quorum holds {held} at most"),
-        ))
+/// Whether `next` is of the same origin as `last`, and no shorter.
+fn extends(next: &Signed, last: &Signed) -> bool {
+    last.cosignatures.origin == next.cosignatures.origin && last.checkpoint.size <= next.checkpoint.size
+}
+
+/// How the replicas depart from a checkpoint that was known before they were asked, if they do.
+async fn departure(last: Option<&Signed>, sources: &Sources<'_>) -> Option<(Kind, String)> {
+    let (last, size) = (last?, last?.checkpoint.size);
+    if let Some(address) = sources.contradicting(last.checkpoint).await {
+        return Some((
+            Kind::Fork,
+            format!("{address} gives another hash for the {size} entries that a quorum signed"),
+        ));
     }
+    let held = sources.shrunk_from(last)?;
+    Some((Kind::Rollback, format!("a quorum signed {size} entries, and now a quorum holds {held} at most")))
 }

@@ -49,6 +49,7 @@ impl Submitter {
         for witness in witnesses.all {
             let name = witness.key.name();
             let url = witness.url.ok_or_else(|| unusable(format!("the witness {name} needs a url")))?;
+            board.show_witness(name, false);
             peers.push(Peer {
                 key: witness.key,
                 url,

@@ -18,7 +18,7 @@ use std::{
 
 use blindnotary_client::Config;
 use blindnotary_log_client::{EpochMemory, Located, LogClient, LogError, Reader, Signed};
-use blindnotary_log_tools::AuditError;
+use blindnotary_log_tools::{Archive, AuditError};
 use blindnotary_trust::{Entry, RootKey, Trust};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -26,7 +26,7 @@ use serde_json::{Value, json};
 use crate::{
     failure::{Failure, Party},
     files, memory,
-    operator::{FleetArgs, log_failure},
+    operator::{FleetArgs, archive_failure, log_failure},
     output::{Output, escape},
     utc,
 };
@@ -64,6 +64,9 @@ enum Command {
         /// [default: blindnotary/audits/ROOT_KEY in $XDG_STATE_HOME, or else in ~/.local/state]
         #[arg(long, value_name = "DIR")]
         state: Option<PathBuf>,
+        /// Read the entries that this archive has from there, and only the rest from the replicas
+        #[arg(long, value_name = "ARCHIVE")]
+        archive: Option<String>,
     },
     /// Audit without pause, report a rollback, a fork or a stalled archive, and have outside witnesses sign checkpoints
     Monitor(monitor::Args),
@@ -127,10 +130,11 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         Command::Dump { config, replica, from } => {
             crate::block_on(async { dump(open_reader(&config, replica, output).await?, from, output).await })
         }
-        Command::Audit { config, replica, state } => crate::block_on(async {
+        Command::Audit { config, replica, state, archive } => crate::block_on(async {
             let (epochs, Located { seats, .. }) = locate_now(&config, replica).await?;
             let state = state.map_or_else(|| usual_audit_state(epochs.root()), Ok)?;
-            audit(&epochs, &seats, &state, output).await
+            let archive = open_archive(archive.as_deref(), epochs.root())?;
+            audit(&epochs, &seats, &state, archive.as_ref(), output).await
         }),
         Command::Monitor(args) => monitor::run(args),
         Command::Archive(args) => archive::run(args),
@@ -319,6 +323,10 @@ fn usual_audit_state(root: RootKey) -> Result<PathBuf, Failure> {
     Ok(memory::user_state().ok_or_else(|| Failure::local("audit_state", why))?.join(format!("audits/{root}")))
 }
 
+fn open_archive(place: Option<&str>, root: RootKey) -> Result<Option<Archive>, Failure> {
+    place.map(|place| Archive::new(place, root).map_err(|error| archive_failure(place, error))).transpose()
+}
+
 fn audit_failure(error: AuditError) -> Failure {
     match error {
         AuditError::State(why) => Failure::local("audit_state", why),
@@ -331,6 +339,7 @@ async fn audit(
     epochs: &EpochMemory,
     replicas: &[String],
     state: &Path,
+    archive: Option<&Archive>,
     output: &Output,
 ) -> Result<(), Failure> {
     let mut reported = Instant::now();
@@ -340,7 +349,7 @@ async fn audit(
             output.note(format_args!("Checked {done} of {total} entries"));
         }
     };
-    let audit = blindnotary_log_tools::audit_from(state, replicas, epochs, progress).await;
+    let audit = blindnotary_log_tools::audit_with(state, replicas, epochs, archive, progress).await;
     let audit = audit.map_err(audit_failure)?;
     let size = audit.head.size;
     let hash = hex::encode(audit.head.root);

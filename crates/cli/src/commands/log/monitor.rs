@@ -6,7 +6,7 @@ use blindnotary_log_client::EpochMemory;
 use blindnotary_log_tools::{Monitor, Witnesses};
 use blindnotary_net::http;
 
-use super::{audit_failure, locate};
+use super::{audit_failure, locate, open_archive};
 use crate::{failure::Failure, service};
 
 #[derive(clap::Args)]
@@ -20,6 +20,9 @@ pub struct Args {
     /// Where it serves metrics, health, readiness, its key and the latest witnessed checkpoint [default: nowhere]
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
+    /// Report it if this archive falls behind: a folder or s3://BUCKET/PREFIX. For S3, set the AWS_* variables
+    #[arg(long, value_name = "ARCHIVE", env = "BLINDNOTARY_ARCHIVE")]
+    archive: Option<String>,
     /// Submit each checkpoint that passes the audit to the C2SP witnesses in this file
     #[arg(long, value_name = "FILE")]
     witnesses: Option<PathBuf>,
@@ -33,14 +36,15 @@ pub fn run(args: Args) -> Result<(), Failure> {
     crate::block_on(async {
         let stop = service::terminated();
         let epochs = EpochMemory::open(users.root(), [args.state.clone()]);
+        let archive = open_archive(args.archive.as_deref(), epochs.root())?;
         let monitor = Monitor::open(&args.state, replicas, epochs, witnesses).await.map_err(audit_failure)?;
         let (listener, http) = args.http.map(service::listen).transpose()?.unzip();
-        tracing::info!(http = http.map(tracing::field::display), "starting");
+        tracing::info!(address = http.map(tracing::field::display), "starting");
         if let Some(listener) = listener {
             tokio::spawn(http::serve(listener, monitor.board().routes()));
         }
         tokio::select! {
-            Err(error) = monitor.run() => Err(audit_failure(error)),
+            Err(error) = monitor.run(archive) => Err(audit_failure(error)),
             () = stop => Ok(()),
         }
     })
