@@ -397,7 +397,8 @@ async fn one_backup_of_a_running_log_restores_it_and_a_later_one_gives_back_the_
 
     restore(&mut stage, "early").await;
     assert_eq!(log(&stage, "check early.proof").ok()["sessions"][0]["recovered"], false);
-    log(&stage, "backup late").refused(1, "back up to a new folder");
+    // The lost history stays beside the new one.
+    assert_eq!(log(&stage, "backup late").ok()["epoch"], 1);
     assert_eq!(counts(&recover(&stage, "late").ok()), [1, 1]);
     start_notary(&mut stage).await;
     prove(&stage, "new.proof").await;
