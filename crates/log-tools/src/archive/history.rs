@@ -29,6 +29,8 @@ pub(super) struct History {
     pub pieces: BTreeSet<PieceName>,
     /// Those of them that make up the tail. All have been read, and the first needs no other.
     used: Vec<PieceName>,
+    /// Pieces that end within a segment, and so can't be told to be of this history without reading that.
+    pub unplaced: Vec<PieceName>,
     /// The largest tree that is signed in any piece, even one that can't be used.
     pub furthest: Option<Checkpoint>,
     /// Why a piece beyond `point` can't be used.
@@ -90,6 +92,8 @@ impl History {
         }
         self.note_known(&Vec::from_iter(harms.iter().map(|(name, _)| *name)));
         harms.retain(|(name, _)| name.end >= self.prefix.size() && !self.pieces.contains(name));
+        let unknown = listed.difference(&self.pieces).copied();
+        self.unplaced = unknown.filter(|name| name.end < self.prefix.tail_start()).collect();
         self.harm = harms.into_iter().next().map(|(_, why)| why);
         Ok(())
     }

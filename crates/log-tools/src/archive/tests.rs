@@ -149,3 +149,17 @@ async fn a_store_can_change_no_entry_and_hide_no_revocation() {
     let refusal = Archive::new(&place, stranger).unwrap().latest().await.unwrap_err();
     assert!(refusal.to_string().contains("another fleet"), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_stored_archive_of_version_1_opens() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, unpacked) = (dir.path().join("archive"), dir.path().join("unpacked"));
+    testbed::copy_sample("v7-archive", &path).unwrap();
+    let root = "a278103eb9b04bd695b8c03a0ae211423dffa59c617c259fa5836ec62ce8e253".parse().unwrap();
+    let shelf = Shelf::open(&path, root).await.unwrap();
+    shelf.unpack(shelf.newest(), &unpacked).await.unwrap();
+    let saved = blindnotary_log::store::machine::Saved::read(&unpacked.join("entries")).unwrap();
+    let tree = "1f0f7e521c473a89c6604f741a277d1a974939bb29bf71d7977c418dd9162b99";
+    assert_eq!((&*hex::encode(saved.head.checkpoint.root), shelf.any_harm), (tree, None));
+    assert_eq!((saved.head.revocations.len(), saved.members.voter_ids().count()), (1, 3));
+}

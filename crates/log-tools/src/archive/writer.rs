@@ -63,6 +63,7 @@ pub struct Archiver {
     last: Mutex<Option<(String, History)>>,
     /// Whether the store may hold less than that.
     is_in_doubt: AtomicBool,
+    looked_at: Mutex<BTreeSet<PieceName>>,
 }
 
 /// One step's work.
@@ -87,7 +88,7 @@ impl Archiver {
             }
             disk::create_folder(path)?;
         }
-        Ok(Self { archive, last: Mutex::default(), is_in_doubt: false.into() })
+        Ok(Self { archive, last: Mutex::default(), is_in_doubt: false.into(), looked_at: Mutex::default() })
     }
 
     /// Stores every entry that had a receipt at the call. `sources` are the log's replicas, or one whose word is taken.
@@ -171,7 +172,8 @@ impl Archiver {
                 history.harm.unwrap_or_else(|| format!("{TAILS}/{folder} lacks what was stored in it")),
             ));
         };
-        let replaced = Vec::from_iter(history.replaced().map(|name| name.path(&folder)));
+        let leftover = self.find_leftover(&history).await;
+        let replaced = Vec::from_iter(history.replaced().chain(leftover).map(|name| name.path(&folder)));
         if !replaced.is_empty() {
             archive.store.delete(&replaced).await?;
         }
@@ -179,6 +181,17 @@ impl Archiver {
         self.is_in_doubt.store(false, Relaxed);
         let (checkpoint, epoch) = (signed.checkpoint, signed.cosignatures.origin.epoch());
         Ok(Archived { checkpoint, ends_ms: saved.head.time_ms, epoch, copied, sent })
+    }
+
+    /// A piece that a segment has replaced, and that a crash or a slower archiver has left. Each is looked at once.
+    async fn find_leftover<'a>(&self, history: &'a History) -> Option<&'a PieceName> {
+        let name = {
+            let mut looked_at = self.looked_at.lock();
+            looked_at.retain(|name| history.unplaced.contains(name));
+            history.unplaced.iter().find(|name| looked_at.insert(**name))?
+        };
+        let root = self.archive.root_at(&history.prefix, name.end).await.ok()??;
+        (short(root) == name.after).then_some(name)
     }
 
     async fn open(&self, folder: &str) -> Result<History, ArchiveError> {

@@ -225,6 +225,23 @@ async fn a_step_that_fails_leaves_the_last_copy_and_the_next_keeps_its_segments(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leftover_piece_is_deleted_only_if_a_segment_has_its_entries() {
+    let cluster = long_log(1).await;
+    let (archiver, sources) = (archiver(&cluster), [Source::from(cluster.reader(0))]);
+    archiver.step(&sources).await.unwrap();
+    let root = cluster.reader(0).root(9).await.unwrap().unwrap();
+    let own = u64::from_be_bytes(*root.first_chunk().unwrap());
+    let [own, other] = [own, !own].map(|hash| {
+        place(&cluster).join(format!("tails/founded/{:015}-{:015}-{hash:016x}-{:016x}", 9, 4, 0))
+    });
+    [&own, &other].iter().for_each(|file| fs::write(file, "its name says enough").unwrap());
+    for _ in 0..3 {
+        archiver.step(&sources).await.unwrap();
+    }
+    assert_eq!([own.exists(), other.exists()], [false, true]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_archivers_keep_one_whole_copy_of_few_pieces() {
     let cluster = Cluster::start(3).await;
     let notary = cluster.notary().await;
