@@ -47,7 +47,10 @@ pub struct History {
     pub polls: Vec<Poll>,
     /// The faults that the tester made itself. Others show only in their effects.
     pub faults: Vec<Fault>,
-    /// Whether those include every loss of the quorum, so that the replicas' silence excuses no stall.
+    /// Each time that every replica's disk was destroyed.
+    #[serde(default)]
+    pub disasters: Vec<Disaster>,
+    /// Whether those faults include every loss of the quorum, so that the replicas' silence excuses no stall.
     pub halts_declared: bool,
     /// The random of every ClientHello that the bank got.
     pub client_randoms: Vec<String>,
@@ -275,6 +278,20 @@ pub struct Append {
     pub refused: bool,
 }
 
+impl Append {
+    /// The entry that its receipt vouches for.
+    pub fn entry(&self) -> Option<Line> {
+        Some(Line {
+            index: self.receipt.as_ref()?.0,
+            kind: Line::COMMITMENT.to_owned(),
+            session: Some(self.session),
+            digest: Some(self.digest.clone()),
+            key_digest: None,
+            key_id: None,
+        })
+    }
+}
+
 /// One question to one replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Poll {
@@ -318,6 +335,24 @@ pub struct Fault {
     /// The notaries of a region that it cut off.
     #[serde(default)]
     pub cut_off: Vec<String>,
+}
+
+/// The loss of every replica's disk, after which the log was restored from its archive.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Disaster {
+    /// When the last replica had stopped.
+    pub at: Ms,
+    /// How many entries the archive had.
+    pub kept: u64,
+    /// When the restored replicas were started.
+    pub restored: Ms,
+}
+
+impl Disaster {
+    /// Whether it took this entry, of a session that was admitted before the restore.
+    pub fn took(&self, entry: &Line) -> bool {
+        entry.index >= self.kept && entry.session.is_some_and(|session| session.time_ms() < self.restored)
+    }
 }
 
 /// What a fault means for the checks.
@@ -373,6 +408,11 @@ impl Line {
     pub const COMMITMENT: &str = "commitment";
     /// The [`kind`](Self::kind) of an attestation.
     pub const ATTESTATION: &str = "attestation";
+
+    /// Whether it is of this kind, or was recovered as such.
+    pub fn counts_as(&self, kind: &str) -> bool {
+        self.kind.trim_start_matches("recovered_") == kind
+    }
 }
 
 /// A run's folder, read.
@@ -420,6 +460,11 @@ impl Record {
     /// Whether the load was mixed, so that some sessions were ready early and some shared by two requests.
     pub fn has_ready_load(&self) -> bool {
         self.history.jobs.iter().any(|job| job.kind == Kind::Ready)
+    }
+
+    /// Whether a disaster took this entry.
+    pub fn is_lost(&self, entry: &Line) -> bool {
+        self.history.disasters.iter().any(|disaster| disaster.took(entry))
     }
 
     /// The faults with this effect.

@@ -6,7 +6,9 @@ use std::path::Path;
 use faults::check::{self, Lender, Verdict};
 use faults::load::Workload;
 use faults::local::{self, Scenario};
-use faults::record::{Call, Effect, Fault, Job, Kind, Line, Ms, Outcome, Record, Refusal, Reply, Tls};
+use faults::record::{
+    Call, Disaster, Effect, Fault, Job, Kind, Line, Ms, Outcome, Record, Refusal, Reply, Tls,
+};
 
 /// Some words of the violation that must be reported, and the change that must cause it.
 type Doctoring = (&'static str, fn(&mut Record));
@@ -31,6 +33,7 @@ fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
         rounds: 1,
         calm: 500,
         previous: None,
+        s3: false,
     };
     let workload = Workload { seed: 1, rate: 1, link: testbed::link::Shape::OPEN, slow: false, mixed: true };
     local::run(&testbed::binary().unwrap(), &scenario, &workload, dir.path()).unwrap();
@@ -77,6 +80,77 @@ fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
     assert!(check::overload(&steady).holds(), "{}", check::overload(&steady));
     assert_caught(&steady, check::overload, UNREFUSED);
 }
+
+#[test]
+fn a_disaster_excuses_only_what_the_archive_lacked_and_no_proof_has() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = Scenario {
+        notaries: 2,
+        replicas: 3,
+        distances: None,
+        short: false,
+        only: vec!["lose-every-disk".parse().unwrap()],
+        rounds: 1,
+        calm: 3000,
+        previous: None,
+        s3: false,
+    };
+    let workload = Workload { seed: 1, rate: 2, link: testbed::link::Shape::OPEN, slow: false, mixed: false };
+    local::run(&testbed::binary().unwrap(), &scenario, &workload, dir.path()).unwrap();
+    let record = Record::load(dir.path()).unwrap();
+    for verdict in check::promises(&record).unwrap() {
+        assert!(verdict.holds(), "{verdict}");
+    }
+    assert_caught(&record, check::saved, SAVED_IN_A_DISASTER);
+    assert_caught(
+        &record,
+        check::timing,
+        &[("the archive lacked the last", |record| {
+            *disaster(record) = Disaster { at: Ms::MAX, kept: 0, restored: Ms::MAX };
+        })],
+    );
+    assert_caught(
+        &record,
+        check::release,
+        &[("lacks its commitment", |record| {
+            let call = finished(record);
+            let session = call.admitted.unwrap().1;
+            (call.committed, call.released) = (Some(1), Some(2));
+            record.dumps[0].retain(|line| line.session != Some(session));
+        })],
+    );
+}
+
+fn disaster(record: &mut Record) -> &mut Disaster {
+    &mut record.history.disasters[0]
+}
+
+const SAVED_IN_A_DISASTER: &[Doctoring] = &[
+    ("hasn't recovered the attestation", |record| {
+        (disaster(record).kept, disaster(record).restored) = (0, Ms::MAX);
+        record.dumps[1].retain(|line| !line.counts_as(Line::ATTESTATION));
+    }),
+    // The restored log has less than the archive had.
+    ("seat 0 lost the commitment", |record| {
+        let first = record.history.appends.iter().find_map(|append| append.entry()).unwrap();
+        disaster(record).kept = first.index + 1;
+        record.dumps[0][first.index as usize].digest = None;
+    }),
+    ("seat 0 lost the commitment", |record| {
+        let last = record.history.appends.iter().rev().find_map(|append| append.entry()).unwrap();
+        record.dumps[0][last.index as usize].digest = None;
+    }),
+    // The histories may differ only beyond the archive.
+    ("two different trees", |record| {
+        let mut early =
+            record.history.polls.iter().find(|it| matches!(it.answer, Reply::Served { .. })).unwrap().clone();
+        let Reply::Served { head, .. } = &mut early.answer else { unreachable!() };
+        head.root.push('0');
+        disaster(record).kept = head.size;
+        early.asked = Ms::MAX;
+        record.history.polls.push(early);
+    }),
+];
 
 const RELEASE: &[Doctoring] = &[
     ("lacks its commitment", |record| {

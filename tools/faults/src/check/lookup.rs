@@ -10,7 +10,7 @@ use crate::record::{Fault, Line, Ms};
 pub(super) fn by_session<'a>(dump: &'a [Line], kind: &str) -> HashMap<SessionId, &'a Line> {
     dump.iter()
         .rev()
-        .filter(|line| line.kind == kind)
+        .filter(|line| line.counts_as(kind))
         .filter_map(|line| Some((line.session?, line)))
         .collect()
 }

@@ -16,7 +16,7 @@ pub fn once(record: &Record) -> Verdict {
     let mut verdict = Verdict::new("3. One commitment for each id, and nothing is resumed or reused");
     for (seat, dump) in record.logs() {
         for kind in [Line::COMMITMENT, Line::ATTESTATION] {
-            let sessions = dump.iter().filter(|line| line.kind == kind).filter_map(|line| line.session);
+            let sessions = dump.iter().filter(|line| line.counts_as(kind)).filter_map(|line| line.session);
             distinct(&mut verdict, &format!("seat {seat}'s {kind} of"), sessions);
         }
         let commitments = by_session(dump, Line::COMMITMENT);

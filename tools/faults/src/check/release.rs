@@ -1,8 +1,10 @@
 //! Promise 1.
 
+use blindnotary_trust::SessionId;
+
 use super::lookup::{by_session, is_within};
 use super::verdict::Verdict;
-use crate::record::{Effect, Kind, Line, Outcome, Record};
+use crate::record::{Call, Effect, Kind, Line, Outcome, Record};
 
 /// A share leaves a notary only after the commitment is durably logged, and withholding gets a borrower nothing.
 pub fn release(record: &Record) -> Verdict {
@@ -14,7 +16,7 @@ pub fn release(record: &Record) -> Verdict {
             let logged = commitments.contains_key(&session);
             let released = call.released.is_some() || call.decrypted;
             verdict.require(
-                logged || !released,
+                logged || !released || was_among_the_lost(record, session, call),
                 format_args!("{session} was released, and seat {seat} lacks its commitment"),
             );
             verdict.require(
@@ -63,4 +65,14 @@ pub fn release(record: &Record) -> Verdict {
     verdict.needs(record.logs().count(), "replicas' logs");
     verdict.saw(held_up, "commitments sent while the log had no quorum");
     verdict
+}
+
+/// Whether a disaster may have taken the session's commitment. It has not, if the archive had an entry that was sent
+/// only after the share.
+fn was_among_the_lost(record: &Record, session: SessionId, call: &Call) -> bool {
+    record.history.disasters.iter().any(|disaster| {
+        let appends = record.history.appends.iter().filter(|append| append.ended < disaster.restored);
+        let kept = appends.filter(|append| append.entry().is_some_and(|entry| !disaster.took(&entry)));
+        session.time_ms() < disaster.restored && call.released >= kept.map(|append| append.sent).max()
+    })
 }

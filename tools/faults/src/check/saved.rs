@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::lookup::is_within;
+use super::lookup::{by_session, is_within};
 use super::verdict::Verdict;
 use crate::record::{Append, Effect, Head, Kind, Line, Ms, Outcome, Record, Reply};
 
@@ -34,7 +34,7 @@ pub fn saved(record: &Record) -> Verdict {
         if let Some((line, _)) = dump.iter().zip(&record.dumps[0]).find(|(own, first)| own != first) {
             verdict.require(false, format_args!("seats 0 and {seat} differ at entry {}", line.index));
         }
-        for Confirmed { entry, .. } in &confirmed {
+        for Confirmed { entry, .. } in confirmed.iter().filter(|it| !record.is_lost(&it.entry)) {
             let kept = dump.get(entry.index as usize) == Some(entry);
             verdict.require(kept, format_args!("seat {seat} lost the {} at {}", entry.kind, entry.index));
         }
@@ -47,6 +47,7 @@ pub fn saved(record: &Record) -> Verdict {
             );
         }
     }
+    recovered(record, &mut verdict);
     one_tree(record, &confirmed, &mut verdict);
     restarts(record, &confirmed, &mut verdict);
 
@@ -66,29 +67,50 @@ pub fn saved(record: &Record) -> Verdict {
 }
 
 fn confirmation(append: &Append) -> Option<Confirmed<'_>> {
-    let (index, head) = append.receipt.as_ref()?;
-    let session = Some(append.session);
-    let digest = Some(append.digest.clone());
-    let entry = Line {
-        index: *index,
-        kind: Line::COMMITMENT.to_owned(),
-        session,
-        digest,
-        key_digest: None,
-        key_id: None,
-    };
-    Some(Confirmed { at: append.ended, entry, head })
+    Some(Confirmed { at: append.ended, entry: append.entry()?, head: &append.receipt.as_ref()?.1 })
+}
+
+/// Each attestation that a disaster took, and that a borrower has in a proof, is in the log again.
+fn recovered(record: &Record, verdict: &mut Verdict) {
+    let in_a_proof = record.calls().filter_map(|(job, call)| {
+        let entry = &call.attested.as_ref()?.entry;
+        let Outcome::Proved { session, .. } = job.outcome else { return None };
+        (entry.session == Some(session) && record.is_lost(entry)).then_some((session, entry))
+    });
+    let in_a_proof = Vec::from_iter(in_a_proof);
+    for (seat, dump) in record.logs() {
+        let attestations = by_session(dump, Line::ATTESTATION);
+        for (session, entry) in &in_a_proof {
+            let is_same = |line: &&Line| {
+                (&line.digest, &line.key_digest, &line.key_id)
+                    == (&entry.digest, &entry.key_digest, &entry.key_id)
+            };
+            verdict.require(
+                attestations.get(session).is_some_and(is_same),
+                format_args!("seat {seat} hasn't recovered the attestation of {session}"),
+            );
+        }
+    }
+    if !record.history.disasters.is_empty() {
+        verdict.saw(in_a_proof.len(), "attestations lost with every disk, and recovered from proofs");
+    }
 }
 
 /// The dumps show one order at the end. This shows that nobody saw another on the way.
 fn one_tree(record: &Record, confirmed: &[Confirmed<'_>], verdict: &mut Verdict) {
+    let disasters = &record.history.disasters;
     let read = record.history.polls.iter().filter_map(|poll| match &poll.answer {
-        Reply::Served { head, .. } => Some(head),
+        Reply::Served { head, .. } => Some((disasters.partition_point(|it| it.at < poll.asked), head)),
         _ => None,
     });
+    // A receipt may still have been on its way when the disks were lost.
+    let shown =
+        confirmed.iter().map(|it| (disasters.partition_point(|disaster| disaster.restored < it.at), it.head));
     let mut roots = HashMap::new();
-    for Head { size, root } in confirmed.iter().map(|confirmed| confirmed.head).chain(read) {
-        let same = *roots.entry(size).or_insert(root) == root;
+    for (earlier, Head { size, root }) in shown.chain(read) {
+        // A restored log gives only the places after its archive to other entries.
+        let history = disasters[..earlier].iter().rposition(|disaster| disaster.kept < *size);
+        let same = *roots.entry((history, size)).or_insert(root) == root;
         verdict.require(same, format_args!("two different trees of {size} entries were shown"));
     }
 }
@@ -96,7 +118,7 @@ fn one_tree(record: &Record, confirmed: &[Confirmed<'_>], verdict: &mut Verdict)
 /// A replica that was down answers with all that was confirmed by then, or not at all.
 fn restarts(record: &Record, confirmed: &[Confirmed<'_>], verdict: &mut Verdict) {
     let mut size = 0;
-    let sizes = confirmed.iter().map(|confirmed| {
+    let sizes = confirmed.iter().filter(|it| !record.is_lost(&it.entry)).map(|confirmed| {
         size = size.max(confirmed.entry.index + 1);
         (confirmed.at, size)
     });
@@ -108,7 +130,11 @@ fn restarts(record: &Record, confirmed: &[Confirmed<'_>], verdict: &mut Verdict)
     for seat in 0..record.history.replicas {
         let mut floor = 0;
         let mut was_down = false;
+        let mut disasters = record.history.disasters.iter().peekable();
         for poll in record.history.polls.iter().filter(|poll| poll.seat == seat) {
+            if let Some(disaster) = disasters.next_if(|disaster| disaster.at < poll.asked) {
+                floor = disaster.kept;
+            }
             match &poll.answer {
                 Reply::Down => (floor, was_down) = (floor.max(size_before(poll.asked)), true),
                 Reply::Nothing => {}

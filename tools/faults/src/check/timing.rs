@@ -11,6 +11,8 @@ use crate::record::{Call, Effect, Fault, Job, Kind, Ms, Outcome, Poll, Record, R
 const STALL_LIMIT_MS: Ms = 2000;
 /// The longest wait for a proof, whether or not the record shows that a fault hit the borrower.
 const WAIT_LIMIT_MS: Ms = 5000;
+/// The archive may lack what was confirmed for this long before every disk was lost.
+const LOSS_LIMIT_MS: Ms = 5000;
 /// How long a POST that has left waits for a silent notary, since it can't go to another.
 const POST_PATIENCE_MS: Ms = 10_000;
 /// A pause between receipts that is shorter than this is no stall.
@@ -61,6 +63,8 @@ pub fn timing(record: &Record) -> Verdict {
             format_args!("a stall of {length} ms at {}{cause}", during.start),
         );
     }
+
+    judge_losses(record, &mut verdict);
 
     let halts = stalls
         .iter()
@@ -149,6 +153,19 @@ pub fn timing(record: &Record) -> Verdict {
     verdict.spread("borrowers during a halt, a storm, a crowd or a stranded notary", waits(&excused));
     verdict.evidence.push(format!("failed: {failures:?}"));
     verdict
+}
+
+fn judge_losses(record: &Record, verdict: &mut Verdict) {
+    let mut lengths = Vec::new();
+    for disaster in &record.history.disasters {
+        let lost =
+            record.history.appends.iter().filter(|it| it.entry().is_some_and(|entry| disaster.took(&entry)));
+        let length = lost.map(|append| disaster.at.saturating_sub(append.ended)).max().unwrap_or(0);
+        verdict
+            .require(length <= LOSS_LIMIT_MS, format_args!("the archive lacked the last {}", spell(length)));
+        lengths.push(length);
+    }
+    verdict.spread("losses of every disk, with the entries that the archive lacked", lengths);
 }
 
 /// A POST that keeps its session may add its notary's pause to the usual wait. One that loses it is soon told.

@@ -14,7 +14,8 @@ mod trip;
 
 use std::collections::HashMap;
 use std::fs;
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -34,7 +35,7 @@ pub use self::banks::{Banks, start_banks};
 use self::shared::Shared;
 pub use self::shared::{RECEIPT_DEADLINE, RECOVERY, Target, Workload};
 pub use self::trip::{Held, Point};
-use crate::record::{self, BankRequest, Effect, Fault, History, Kind, Ms};
+use crate::record::{self, BankRequest, Call, Disaster, Effect, Fault, History, Job, Kind, Ms, Outcome};
 
 /// How long the jobs that are under way at the end may still take. A slow one needs over a minute.
 const LAST_JOBS: Duration = Duration::from_secs(300);
@@ -149,6 +150,40 @@ impl Load {
     /// Records a proof that the previous release made, whose attestation the log must keep at `index`.
     pub fn note_old_proof(&self, session: SessionId, index: u64) {
         self.shared.history.lock().old_proofs.push((session, index));
+    }
+
+    /// Records the loss of every replica's disk.
+    pub fn note_disaster(&self, disaster: Disaster) {
+        self.shared.history.lock().disasters.push(disaster);
+    }
+
+    /// Returns as soon as a notary has given another attestation.
+    pub fn await_attestation(&self) -> Result<()> {
+        let (since, start) = (self.now(), Instant::now());
+        while self.attested_jobs(since..Ms::MAX).is_empty() {
+            ensure!(start.elapsed() < RECOVERY, "no attestation in {RECOVERY:?}");
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+
+    /// Waits for the jobs that got an attestation `during` that time, and gives the files of their proofs.
+    pub fn await_proofs(&self, during: Range<Ms>) -> Result<Vec<PathBuf>> {
+        let (jobs, start) = (self.attested_jobs(during), Instant::now());
+        while jobs.iter().any(|job| job.lock().outcome == Outcome::Hung) {
+            ensure!(start.elapsed() < LAST_JOBS, "a borrower who has an attestation hangs");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let files =
+            jobs.iter().map(|job| std::path::absolute(record::proof_path(&self.shared.out, job.lock().id)));
+        Ok(files.collect::<Result<Vec<_>, _>>()?.into_iter().filter(|file| file.exists()).collect())
+    }
+
+    fn attested_jobs(&self, during: Range<Ms>) -> Vec<Arc<Mutex<Job>>> {
+        let is_then =
+            |call: &Call| call.attested.as_ref().is_some_and(|attested| during.contains(&attested.at));
+        let jobs = self.shared.jobs.lock().clone();
+        jobs.into_iter().filter(|job| job.lock().calls.iter().any(is_then)).collect()
     }
 
     /// Records why the run can't go on.

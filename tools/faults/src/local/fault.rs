@@ -61,6 +61,8 @@ pub enum Fault {
     Reach(Reach),
     /// A notary gets SIGKILL once a request with a PIN has left.
     KillWithPin,
+    /// Every replica's disk is destroyed, and the log is restored from its archive and the borrowers' proofs.
+    LoseEveryDisk,
     /// The notaries go back to the previous release and forward again, while borrowers of both keep coming.
     UpgradeNotaries,
     /// The fleet begins on the previous release, and is upgraded one node at a time.
@@ -117,14 +119,19 @@ impl Fault {
             .map(Self::Plain)
             .chain(grey)
             .chain(reach)
-            .chain([Self::KillWithPin])
+            .chain([Self::KillWithPin, Self::LoseEveryDisk])
             .collect()
     }
 
     /// One fault of each sort, with victims drawn by `rng`.
     pub fn sample(rng: &mut impl Rng) -> Vec<Self> {
         let grey = [Grey::UnheardLeader, Grey::UnsignedLeader, Grey::LostFile].map(Self::Grey);
-        Plain::sample(rng).into_iter().map(Self::Plain).chain(grey).chain([Self::KillWithPin]).collect()
+        Plain::sample(rng)
+            .into_iter()
+            .map(Self::Plain)
+            .chain(grey)
+            .chain([Self::KillWithPin, Self::LoseEveryDisk])
+            .collect()
     }
 }
 
@@ -135,6 +142,7 @@ impl fmt::Display for Fault {
             Self::Grey(fault) => f.pad(fault.to_possible_value().ok_or(fmt::Error)?.get_name()),
             Self::Reach(fault) => f.pad(fault.to_possible_value().ok_or(fmt::Error)?.get_name()),
             Self::KillWithPin => f.pad("kill-notary-with-pin"),
+            Self::LoseEveryDisk => f.pad("lose-every-disk"),
             Self::UpgradeNotaries => f.pad("upgrade-notaries"),
             Self::Upgrade => f.pad("upgrade"),
         }

@@ -1,5 +1,6 @@
 //! A whole run on this machine: a fleet, the load, and one fault after another.
 
+mod disaster;
 mod fault;
 mod fleet;
 mod grey;
@@ -21,6 +22,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use testbed::Regions;
 
+use self::disaster::Archive;
 pub use self::fault::{Cut, Disk, Fault, Grey, Plain, Reach, Victim};
 use self::fleet::Testbed;
 use self::saboteur::Saboteur;
@@ -53,6 +55,9 @@ pub struct Scenario {
     /// The `blindnotary` of the previous release, which the faults `upgrade` and `upgrade-notaries` need
     #[arg(long, value_name = "FILE")]
     pub previous: Option<PathBuf>,
+    /// Keep the archive for `lose-every-disk` in SeaweedFS, whose `weed` must be on the PATH [default: in a folder]
+    #[arg(long)]
+    pub s3: bool,
 }
 
 impl Scenario {
@@ -109,6 +114,8 @@ pub fn run(binary: &Path, scenario: &Scenario, workload: &Workload, out: &Path) 
         "`upgrade` can only be the first fault"
     );
     let mut fleet = Testbed::start(binary, scenario.previous.clone(), begins_old, regions, &options)?;
+    let has_archive = faults.contains(&Fault::LoseEveryDisk);
+    let mut archive = has_archive.then(|| Archive::start(&fleet, scenario.s3)).transpose()?;
     let load = Load::start(fleet.target(binary)?, banks, workload, out)?;
     if !begins_old {
         load.send_borrowers();
@@ -124,7 +131,7 @@ pub fn run(binary: &Path, scenario: &Scenario, workload: &Workload, out: &Path) 
         let what = fault.to_string();
         let mut saboteur =
             Saboteur { fleet: &mut fleet, load: &load, rng, capacity, what, leader: String::new() };
-        let outcome = inflict(&mut saboteur, *fault);
+        let outcome = inflict(&mut saboteur, archive.as_mut(), *fault);
         let [from, to] = [began, start.elapsed()].map(|time| time.as_secs_f64());
         eprintln!("{number:>3}/{} {from:>6.1} to {to:>6.1} s  {}", faults.len(), saboteur.what);
         if let Err(trouble) = outcome.with_context(|| saboteur.what.clone()) {
@@ -133,6 +140,9 @@ pub fn run(binary: &Path, scenario: &Scenario, workload: &Workload, out: &Path) 
         }
     }
     load.finish()?;
+    if has_archive {
+        fs::copy(fleet.cluster.path("archiver.log"), out.join("archiver.log"))?;
+    }
     for node in fleet.cluster.nodes() {
         fs::copy(&node.log, out.join(format!("{}.log", node.name)))?;
     }
@@ -140,7 +150,7 @@ pub fn run(binary: &Path, scenario: &Scenario, workload: &Workload, out: &Path) 
 }
 
 /// Does a fault to a healthy fleet, undoes it, and waits until the fleet is healthy again.
-fn inflict(saboteur: &mut Saboteur<'_>, fault: Fault) -> Result<()> {
+fn inflict(saboteur: &mut Saboteur<'_>, archive: Option<&mut Archive>, fault: Fault) -> Result<()> {
     saboteur.leader = saboteur.fleet.await_health()?;
     match fault {
         Fault::Plain(fault) => saboteur.inflict(fault)?,
@@ -150,6 +160,7 @@ fn inflict(saboteur: &mut Saboteur<'_>, fault: Fault) -> Result<()> {
         }
         Fault::Reach(fault) => reach::inflict(saboteur, fault)?,
         Fault::KillWithPin => saboteur.kill_with_pin()?,
+        Fault::LoseEveryDisk => disaster::inflict(saboteur, archive.context("there is no archive")?)?,
         Fault::UpgradeNotaries => upgrade::notaries(saboteur)?,
         Fault::Upgrade => upgrade::whole_fleet(saboteur)?,
     }

@@ -44,11 +44,11 @@ pub(super) fn from_the_furthest(saboteur: &mut Saboteur<'_>) -> Result<()> {
     saboteur.fleet.revive()
 }
 
-fn on_replica(fleet: &Testbed, name: &str, flag: &str, file: &str) -> Result<Value> {
+pub(super) fn on_replica(fleet: &Testbed, name: &str, flag: &str, file: &str) -> Result<Value> {
     json(fleet, &["replica", "--config", &fleet.cluster.node(name).config().to_string_lossy(), flag, file])
 }
 
 /// What the command prints.
-fn json(fleet: &Testbed, arguments: &[&str]) -> Result<Value> {
+pub(super) fn json(fleet: &Testbed, arguments: &[&str]) -> Result<Value> {
     Ok(serde_json::from_slice(&run(fleet.cluster.command().args(arguments).arg("--json"))?)?)
 }
