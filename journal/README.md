@@ -223,7 +223,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Changing the log's seats](changing-seats.md) | Current |
 | [How a receipt names its roster](roster-records.md) | Current |
 | [Notaries remember what the disks forget](notaries-remember.md) | Current |
-| [Backups of a running log](live-backups.md) | Current |
+| [Backups of a running log](live-backups.md) | Replaced by [the archive](archive.md) |
+| [A continuous archive](archive.md) | Current |
 | [What epochs and revocations leave open](limits-of-epochs-and-stolen-keys.md) | Current |
 | [Merging trust files](merging-trust-files.md) | Current |
 | [What no replica can know](what-no-replica-can-know.md) | Current |

@@ -47,7 +47,7 @@ pub struct Outcome {
 
 /// The replica processes.
 pub struct Local {
-    cluster: Cluster,
+    pub cluster: Cluster,
     root: RootKey,
     /// Each process's CPU time when [`usage`](Self::usage) last looked.
     cpu_ms: HashMap<i32, f64>,

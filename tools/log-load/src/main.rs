@@ -1,5 +1,6 @@
 //! Loads a log of real replica processes, and prints one line of figures for each round.
 
+mod archive;
 mod history;
 mod local;
 mod traffic;
@@ -8,6 +9,7 @@ use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
 use anstream::println;
 use anyhow::{Context, Result};
+use archive::Archive;
 use blindnotary_net::{Credentials, FleetDir, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope};
 use clap::Parser;
@@ -63,6 +65,9 @@ struct Args {
     /// Begin by revoking this many former members
     #[arg(long, default_value_t = 0)]
     revocations: u64,
+    /// Run `log archive` meanwhile, and say after each round how far behind it was
+    #[arg(long, value_name = "STORE", conflicts_with = "fleet")]
+    archive: Option<archive::Store>,
     /// With --fleet, write that beginning to this replica's empty data folder, and exit. Then restore the log from that folder
     #[arg(long, value_name = "FILE", requires = "fleet")]
     found: Option<PathBuf>,
@@ -104,6 +109,9 @@ async fn main() -> Result<()> {
         let revocation = Entry::Revocation(Box::new(root.revoke(former.certificate(), Scope::Retired)));
         traffic.log().append(&revocation, deadline()).await?;
     }
+    let archive =
+        local.as_ref().zip(args.archive).map(|(local, store)| Archive::start(&local.cluster, store));
+    let archive = archive.transpose()?;
     local.as_mut().map(Local::usage);
 
     println!(
@@ -119,6 +127,7 @@ async fn main() -> Result<()> {
         let (busy, is_busy) = watch::channel(event != Event::Idle);
         let loaded = if event == Event::Idle { Duration::ZERO } else { length };
         let load = tokio::spawn(traffic.clone().issue(loaded, is_busy));
+        let watched = archive.clone().map(|archive| tokio::spawn(archive.watch(length)));
         let fault = async {
             sleep(if event == Event::Idle { length } else { Duration::from_secs(1) }).await;
             let outcome = if let Some(local) = &mut local { local.suffer(event).await } else { Ok(None) };
@@ -151,6 +160,9 @@ async fn main() -> Result<()> {
             "{name:<8}{entries:>10}{rate:>9.0}{p50:>7.2}{p99:>7.2}{p999:>7.1}{max:>7.1}\
              {found_p50:>7.2}{found_p99:>7.2}{usage}{outcome}"
         );
+        if let Some(watched) = watched {
+            println!("{}", watched.await??);
+        }
     }
     Ok(())
 }
