@@ -174,7 +174,7 @@ fn an_author_is_told_of_a_filter_on_the_hello_and_the_template_then_passes_it() 
         try_template(&stage, &server).ok();
     }
 
-    let whole_list = "http-request deny if { ssl_fc_cipherlist_bin,length lt 30 }";
+    let whole_list = "http-request deny unless { ssl_fc_cipherlist_hex -m sub 130113021303 }";
     let server = serve(&stage, &FILTER, &identity(RSA), whole_list);
     assert_template(
         &stage,
