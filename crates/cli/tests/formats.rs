@@ -276,6 +276,18 @@ fn sessions_with_a_key_digest_verify_and_give_new_proofs() {
     assert!(attestations[0].signature.key_digest.is_some());
 }
 
+/// It is a POST that held its marker's last line back.
+#[test]
+fn a_session_of_two_records_in_tls13_with_aes256_verifies_and_gives_new_proofs() {
+    let dir = copy("statement-7");
+    succeed(&dir, "disclose page.capture --reveal body -o new.proof");
+    for proof in ["page.proof", "new.proof"] {
+        let report = succeed(&dir, &format!("verify {proof} {LENDER} --body-out body"));
+        assert_eq!([&report["request"]["method"], &report["tls"]["version"]], ["POST", "TLS 1.3"]);
+        assert!(read(&dir, "body").contains("Savings,2.50"));
+    }
+}
+
 #[test]
 fn writing_a_body_out_leaves_the_templates_findings_in_the_report() {
     let dir = copy("v5-shapes");

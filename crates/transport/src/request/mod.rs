@@ -417,7 +417,7 @@ mod tests {
         let padded = |length| bank().header("X", vec![b'x'; length]).unwrap().to_bytes();
         let room = MAX_REQUEST - padded(0).unwrap().len();
         assert_eq!(padded(room).unwrap().len(), MAX_REQUEST);
-        assert!(padded(room + 1).unwrap_err().0.contains("16385 bytes"));
+        assert!(padded(room + 1).unwrap_err().0.contains("32769 bytes"));
     }
 
     #[test]
