@@ -41,3 +41,7 @@ The order of extensions and the GREASE values come from the system's generator. 
 ## Telling the author
 
 `probe` sends no login, so at a bank that answers 403 to everyone without one it can't tell a filter from a login check. Trials have the author's login, and so they try the other hello after a first 403. Later ones are expected, since a trial leaves out each cookie in turn.
+
+## The browser's module
+
+The module that hosts a borrower's flow grew from 2,835,829 to 2,858,059 bytes under `gzip -9`, which is 0.8%. That is for ML-KEM, the hello, AES-256 and [two records](two-records.md) together. Circuits are built at their first use, so SHA-384's cost a session that doesn't need them nothing.
