@@ -48,6 +48,14 @@ fun main() {
             check(verify(pending.finish(mapOf("token" to read("ann"))).file, expected).valid)
         }
 
+        val ofTable = """{"version": 4, "requests": [{"url": "https://api.harbor.test:$port/v2/statement",
+            "headers": {"Authorization": "Bearer {{token}}"}, "content_type": "application/json", "document": "Latest",
+            "table": {"partial": true, "dates": {"like": "2026-12-31"}, "amounts": {"like": "1234.56"},
+                "json": {"customer": "{account}", "name": "{value}", "currency": "USD", "next": "{value}", "rows": [
+                    {"id": "{id}", "on": "{date}", "code": "{value}", "amount": "{amount}", "memo": "{memo}"}]}}}]}"""
+        val table = verify(prove(ofTable, "ann", "loan 1"), expected.copy(template = ofTable)).tables.single()
+        check(!table.whole && table.rows.size == 20 && table.rows[9].amount == "2500.00") { table }
+
         val poor = thrown { prove(template, "bob", "loan 3") }
         check(poor.reason() == "unmet") { poor }
         check("5000" in poor.message) { poor }

@@ -102,6 +102,32 @@ class Package(unittest.TestCase):
         expected = expected_of(TEMPLATE, "loan 2")
         self.assertEqual(self.refusal(proof, expected), ("policy", "bind"))
 
+    def test_a_table_gives_its_rows_as_data(self) -> None:
+        row = {"id": "{id}", "on": "{date}", "amount": "{amount}", "memo": "{memo}"}
+        page = dict.fromkeys(["name", "currency", "next"], "{value}")
+        rows = [{**row, "code": "{value}"}]
+        request = {
+            "url": URL.replace("/me", "/statement"),
+            "headers": {"Authorization": "Bearer {{token}}"},
+            "content_type": "application/json",
+            "document": "Latest",
+            "table": {
+                "json": {**page, "customer": "{account}", "rows": rows},
+                "dates": {"like": "2026-12-31"},
+                "amounts": {"like": "1234.56"},
+                "partial": True,
+            },
+        }
+        template = json.dumps({"version": 4, "requests": [request]})
+        login = {"token": read("ann")}
+        proof = PROVER.prove_template(template, login, "loan 9", **REVIEWED).file
+        verdict = verify(proof, expected_of(template, "loan 9"))
+        [table] = verdict.tables
+        self.assertEqual((table.whole, len(table.rows)), (False, 20))
+        salary = table.rows[9]
+        self.assertEqual((salary.amount, salary.cells["code"]), ("2500.00", "SALARY"))
+        self.assertIn(b'"Driftwood Boats"', verdict.files["table-1.csv"])
+
     def test_a_list_that_is_empty_or_none_switches_no_check_off(self) -> None:
         proof = PROVER.prove_template(
             TEMPLATE, {"token": read("ann")}, "loan 7", **REVIEWED

@@ -73,7 +73,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A field's row after the text of a held table's last title gives no proof | Take it from elsewhere | |
 | Two notaries refuse a document with a timestamp | Use one notary | |
 | A page shown whole can hold a hidden number of the query by chance. `prove` then asks for consent | Add `--reveal-query` | |
-| The borrower can't choose which of several rows is proved | Hold the kind of account | [More](borrower-cannot-choose-a-row.md) |
 | The phone package names a document's kind and size, and can't open it | Read it at the bank | |
 | Under `--at-least`, a hidden amount is refused if a digit is a character reference, or a reference has no semicolon | Show the amount | [More](unusual-reference-in-an-amount.md) |
 | A template that holds indices, as in Nuxt's payload, refuses customers whose indices differ, perhaps as falling short. Data in Next.js's App Router scripts can't be read | Use the page's HTML or API | |
@@ -183,7 +182,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - ["No payments" counted as a row](notice-keeps-a-list-open.md)
 - [A total with two bounds could count a row twice](ranged-total-counts-a-row-twice.md)
 - [A cap misses `USD 50000`, and amounts in scripts and attributes (open)](whole-amounts-and-scripts-outside-a-list.md)
-- [The borrower can't choose which of several rows is proved (open)](borrower-cannot-choose-a-row.md)
+- [The borrower can't choose which of several rows is proved](borrower-cannot-choose-a-row.md)
 - [A rate after a sum makes its row a title (open)](rate-after-a-sum-is-a-title.md)
 
 ## What else a page can be taken for

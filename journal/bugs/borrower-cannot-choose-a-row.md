@@ -1,7 +1,7 @@
-# The borrower can't choose which of several rows is proved (open)
+# The borrower can't choose which of several rows is proved
 
-**How it shows.** Under `"take": "one"`, the first row that passes is proved, even if the borrower would sooner show another.
+**How it showed.** Under `"take": "one"`, the first row that passed was proved, even if the borrower would sooner show another.
 
-**Why it stays.** `--pick` chooses among the values of an older template's field, and a list has no such choice. Adding one is a new feature of the prover, the command and the review screens, so we didn't try. The review shows the row before anything is shared.
+**The fix.** `picks` now numbers the rows that fit, and the review offers each. [tables.md](../tables.md#choosing-the-account) has the options.
 
-**Test,** expected to fail: `known_issue_a_borrower_cannot_choose_which_of_two_rows_is_proved`.
+**Test:** `a_pick_takes_the_same_row_in_any_order_and_the_lender_learns_of_no_other`.

@@ -1,4 +1,4 @@
-// The bank of the browsers' benchmark: a login, three made-up pages, and the part of a template that reads each.
+// The bank of the browsers' benchmark: a login, made-up pages, and the part of a template that reads each.
 
 import { randomBytes } from "node:crypto";
 import { createServer } from "node:https";
@@ -48,6 +48,31 @@ function html(asOutline: boolean): string {
   );
 }
 
+/** One of 20 pages of 100 transactions. */
+function table(number: number): string {
+  const rows = Array.from({ length: 100 }, (_, row) => 100 * (number - 1) + row).map((n) => ({
+    id: `${word(n)}-${word(n + 2000)}`,
+    date: `2025-03-${10 + (n % 19)}`,
+    amount: `-${amount(n)}`,
+    memo: `Card payment ${n * 7919} at a shop with a long name`,
+    status: "POSTED",
+    category: "Groceries",
+  }));
+  return JSON.stringify({ account: "4711", count: 2000, rows });
+}
+
+const TABLE = {
+  from: "2025-03-01",
+  to: "2025-03-31",
+  dates: { like: "2026-12-31" },
+  amounts: { like: "1234.56" },
+  json: {
+    account: "{account}",
+    count: "{count}",
+    rows: [{ id: "{id}", date: "{date}", amount: "{amount}", memo: "{memo}", status: "POSTED", category: "{value}" }],
+  },
+};
+
 const FIELDS = {
   holder: { type: "name", show: true },
   balance: { type: "amount", like: "1234.56", at_least: "5000" },
@@ -56,12 +81,14 @@ const FIELDS = {
 export const PAGES = {
   json: { type: "application/json", body: json() },
   html: { type: "text/html", body: html(false) },
+  table: { type: "application/json", body: "" },
   pdf: { type: "application/pdf", body: Buffer.concat([Buffer.from("%PDF-1.4\n"), randomBytes(3_000_000)]) },
 };
 export type Page = keyof typeof PAGES;
 
 /** The keys of a request that read each page. Version 3 has no outlines. */
 function reading(page: Page, version: number): object {
+  if (page === "table") return { document: "Transactions", pages: 20, table: TABLE };
   if (page === "pdf") return { document: "Statement" };
   const markup = [{ row: "<h1 id='name'>{holder}</h1>" }, { row: "<b id='balance'>{balance}</b>" }];
   if (page === "html") return version === 3 ? { markup } : { outline: html(true).split("\n") };
@@ -94,6 +121,11 @@ export class BenchBank {
       }
       if (headers.cookie !== `id=${LOGIN}`)
         return send("text/html", '<form method="post"><button>Log in</button></form>');
+      if (url.startsWith("/table?")) {
+        // A renewed cookie keeps the proof from disclosing the session's key, so each byte is proved.
+        response.setHeader("Set-Cookie", `visit=${randomBytes(16).toString("hex")}`);
+        return send(PAGES.table.type, table(Number(url.split("=")[1])));
+      }
       const page = PAGES[url.slice(1) as Page] ?? { type: "text/html", body: "Welcome" };
       send(page.type, page.body);
     });
@@ -106,10 +138,11 @@ export class BenchBank {
   }
 
   template(page: Page, version: number): object {
-    const request = { url: this.url + page, headers: { Cookie: "id={{id}}" }, content_type: PAGES[page].type };
+    const url = this.url + page + (page === "table" ? "?page={{page}}" : "");
+    const request = { url, headers: { Cookie: "id={{id}}" }, content_type: PAGES[page].type };
     // As `template new` writes it.
     const tls = `TLS ${this.tls.slice(-3)} with P-256 and AES-128-GCM`;
     const requests = [{ ...request, ...reading(page, version), ...(version > 3 && { tls }) }];
-    return { version, login: this.url, requests, fields: page === "pdf" ? {} : FIELDS };
+    return { version, login: this.url, requests, fields: page === "pdf" || page === "table" ? {} : FIELDS };
   }
 }

@@ -423,7 +423,7 @@ test("an ask names the nodes that the settings list now, or the last ones if the
   ].map((it) => JSON.stringify(it));
   for (const text of [...texts, "{"]) {
     writeFileSync(`${settings.data}.json`, text);
-    const { ask } = await askFor(banks[0]!.template, "loan");
+    const { ask } = await askFor({ template: banks[0]!.template, opened: "", reference: "loan" });
     const claims = JSON.parse(Buffer.from(ask.split(".")[1]!, "base64url").toString()) as typeof settings;
     assert.equal(notaries.filter((address) => claims.notaries.includes(address)).length, 64);
     assert.deepEqual(claims.relays, relays);

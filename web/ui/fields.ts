@@ -4,6 +4,7 @@ import type { AlsoShown, Verified } from "blindnotary";
 
 import { type Child, h } from "./dom.js";
 import { fileLink } from "./file.js";
+import { rowsOf } from "./table.js";
 import { foreign } from "./text.js";
 
 /** "at least 5,000", "between 1 and 2", or nothing if there is no bound. */
@@ -28,6 +29,7 @@ export function provedValues({
   equals,
   findings,
   documents = [],
+  tables = [],
 }: Verified): [Child, Child][] {
   const label = (name: string) => foreign(Object.hasOwn(labels, name) ? labels[name]! : name);
   const ofRequest = (name: string) =>
@@ -60,6 +62,7 @@ export function provedValues({
       name.startsWith("request-header:") ? ofRequest(name) : label(name),
       scoped(name, shown(value)),
     ]),
+    ...tables.map((it): [Child, Child] => [foreign(it.label), h("div", {}, bound(it.summary), rowsOf(it))]),
     ...documents.map((it): [Child, Child] => [
       foreign(it.label),
       h("span", {}, bound(`The whole document (${it.summary})`), " ", fileLink("Read a copy", it)),

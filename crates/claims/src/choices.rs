@@ -10,7 +10,7 @@ use crate::{
     Contents, Draft, HeadStart, Pages, Recording, Redirected,
     consent::Given,
     error::{Kind, Result},
-    shaped,
+    shaped::{self, accounts::is_choice},
 };
 
 /// The little that a template leaves to the borrower. In JSON the names are in camel case.
@@ -18,8 +18,8 @@ use crate::{
 #[serde(rename_all = "camelCase", deny_unknown_fields, default)]
 #[cfg_attr(feature = "typescript", derive(ts_rs::TS), ts(optional_fields))]
 pub struct Choices {
-    /// For a field with `any` in a stored capture of version 1 or 2, the index of the match that is meant, from 0.
-    /// The default is the first with which the page meets the template.
+    /// For a field of a list that takes one row, which of the rows that fit is meant, from 0. In a stored capture of
+    /// version 1 or 2 it is a match of a field with `any`. The default is the first with which the page meets the template.
     pub picks: BTreeMap<String, usize>,
     /// The names of the holes and cookies that are no secrets, and so may be shown or tested.
     pub show_credentials: Vec<String>,
@@ -40,11 +40,14 @@ impl Choices {
         Given { no_secrets: &self.show_credentials, agree: &self.agree, will_review: self.will_review }
     }
 
-    /// Fails unless each pick names a field of the template that has `any`.
+    /// Fails unless each pick names a field of the template whose row the borrower picks.
     pub fn check_picks(&self, template: &Template) -> Result<()> {
         self.picks.keys().try_for_each(|name| {
-            let is_open = template.fields().any(|field| field.any && field.name == *name);
-            Kind::Usage.unless(is_open, format_args!("the template has no field {name} with any"))
+            let is_open = template.fields().any(|field| field.any && field.name == *name)
+                || template
+                    .shape()
+                    .is_some_and(|it| it.fields().any(|it| it.name == *name && is_choice(&it)));
+            Kind::Usage.unless(is_open, format_args!("the template has no field {name} with any row to pick"))
         })
     }
 }
@@ -60,7 +63,7 @@ pub fn learn(
     (earlier, choices): (&[Redirected], &Choices),
 ) -> Result<()> {
     let pages = Pages::new(template).ok_or_else(|| Kind::Usage.error("the template has no shape"))?;
-    let mut pages = pages.showing(&choices.show_credentials).for_login(values);
+    let mut pages = pages.showing(&choices.show_credentials).picking(&choices.picks).for_login(values);
     pages.add_earlier(earlier);
     pages.add_unattested(index, &template.fill(index, values)?, plaintext)?;
     pages.learn(&[index], values)

@@ -10,12 +10,15 @@ use blindnotary_template::Template;
 use blindnotary_tls::Roots;
 
 use crate::{
-    CertificateReport, ConsentItem, Report, Selector, View,
+    Account, CertificateReport, ConsentItem, Report, Selector, TableReport, View,
     error::{Kind, Result},
     evidence::Transcript,
     findings::Findings,
     selector::Part,
-    shaped::{Established, documents::summary},
+    shaped::{
+        Established,
+        documents::{label, summary},
+    },
     view::{escape, marked, quoted},
 };
 
@@ -31,6 +34,7 @@ pub struct Contents {
     #[doc(hidden)]
     pub established: Option<Established>,
     pub(crate) needs_consent: Vec<ConsentItem>,
+    pub(crate) accounts: Vec<Account>,
     /// Makes the first page's report. Only code that can meet selectors sets one that answers them, so that a prover of
     /// shapes links none of their readers.
     pub(crate) reporter: fn(&View, &[Selector]) -> Result<Report>,
@@ -39,7 +43,14 @@ pub struct Contents {
 impl Contents {
     #[doc(hidden)]
     pub fn new(views: Vec<View>, findings: Option<Findings>) -> Self {
-        Self { views, findings, established: None, needs_consent: Vec::new(), reporter: View::report_of }
+        Self {
+            views,
+            findings,
+            established: None,
+            needs_consent: Vec::new(),
+            accounts: Vec::new(),
+            reporter: View::report_of,
+        }
     }
 
     /// Those of a proof of a shape.
@@ -49,6 +60,7 @@ impl Contents {
             findings: Some(findings),
             established: Some(established),
             needs_consent: Vec::new(),
+            accounts: Vec::new(),
             reporter: |view, _| Ok(view.bare_report()),
         }
     }
@@ -87,6 +99,16 @@ impl Contents {
         let texts = self.findings.as_ref().and_then(|findings| findings.texts(name));
         let texts = texts.or_else(|| self.established.as_ref()?.texts(name));
         texts.ok_or_else(|| Kind::Selector.error(format!("the proof has no shown field called {name}")))
+    }
+
+    /// For the borrower who made the proof, the rows that it could take, if there are several. No report has them.
+    pub fn accounts(&self) -> &[Account] {
+        &self.accounts
+    }
+
+    /// The transactions that a template's proof shows.
+    pub fn tables(&self) -> &[TableReport] {
+        self.established.as_ref().map_or(&[], |it| &it.tables)
     }
 
     /// The page whose body the proof is about: that of the template's one document or `body` field, or else of the
@@ -176,8 +198,9 @@ impl fmt::Display for TemplateFindings<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self(contents, findings) = self;
         findings.fmt(f)?;
-        for (document, _, bytes) in contents.documents() {
-            write!(f, "\nDocument  {}: {}", quoted(&document.label), summary(document, bytes))?;
+        for (document, view, bytes) in contents.documents().filter(|it| it.0.table.is_none()) {
+            let label = label(&findings.template, document, view.fetch.request);
+            write!(f, "\nDocument  {}: {}", quoted(&label), summary(document, bytes))?;
         }
         contents.established.iter().try_for_each(|it| it.write(&findings.template, f))
     }

@@ -51,7 +51,10 @@ pub use redirect::Redirected;
 #[doc(inline)]
 pub use selection::disclosure::{DiscloseOptions, Disclosure};
 #[doc(inline)]
-pub use shaped::{DocumentReport, IgnoredName, Pages, Trial, amend, build_readers_of_heads, describe_change};
+pub use shaped::{
+    Account, DocumentReport, IgnoredName, Pages, RowReport, TableReport, Trial, amend,
+    build_readers_of_heads, describe_change,
+};
 pub use shell::shell_word;
 pub use unattested::{Checked, Draft};
 pub use verified::Verified;

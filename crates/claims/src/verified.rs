@@ -13,6 +13,9 @@ use crate::{
     view::{TrustReport, rfc3339},
 };
 
+const BY_LOGIN: &str = "Only one login ties these pages to one customer. The template's author vouches that this bank \
+    starts a new session at each login, and that no session can switch to another customer.";
+
 /// A genuine proof. It dereferences to its [`Contents`].
 pub struct Verified {
     contents: Contents,
@@ -89,6 +92,10 @@ impl Verified {
         let skips = skips.chain(elements.map(|(line, element)| {
             format!("The template skips whatever the page has in {}, at {line}.", escape(&element))
         }));
+        let by_login = self.template().filter(|it| it.is_linked_by_login()).map(|_| BY_LOGIN.to_owned());
+        let partial = self.tables().iter().filter(|it| !it.whole);
+        let partial = partial.map(|it| format!("{} may leave out transactions.", escape(&it.label)));
+        let skips = skips.chain(by_login).chain(partial);
         let of_sessions =
             BTreeSet::from_iter(handshakes.chain(pages).chain(excused).chain(of_format).chain(skips));
         // The template's is the same in each of its proofs, so it comes last.

@@ -2,7 +2,9 @@
 
 use std::io::{self, IsTerminal};
 
-use blindnotary_proof::{Choices, ConsentItem, ConsentKind, Contents, DiscloseOptions, Disclosure, Error};
+use blindnotary_proof::{
+    Account, Choices, ConsentItem, ConsentKind, Contents, DiscloseOptions, Disclosure, Error, escape,
+};
 
 use crate::{failure::Failure, output::Output};
 
@@ -41,7 +43,7 @@ pub struct Flags {
     /// Write the proof without asking. You will show the borrower the result's `needs_consent`, and pass the proof on only if they agree
     #[arg(long)]
     will_review: bool,
-    /// For a field with `any` in an old template's capture, take match number N, from 1 [default: the first that serves]
+    /// If several accounts fit a template, take number N, from 1. FIELD is a field of their rows [default: the first that serves]
     #[arg(long, value_name = "FIELD=N", value_parser = pick)]
     pick: Vec<(String, usize)>,
     /// Let a template send your values to this host and those under it, or make this request, as in 'GET bank.example/me?all=1'. `reads` allows every GET, and `repeats` lets a POST be sent again
@@ -118,6 +120,14 @@ impl Flags {
         } else {
             output.note(briefly(view));
         }
+        for Account { pick: (field, index), text, is_taken } in view.accounts() {
+            let which = if *is_taken {
+                "This proof takes".to_owned()
+            } else {
+                format!("--pick {field}={} takes", index + 1)
+            };
+            output.note(escape(&format!("{which} the account with {text}")));
+        }
         warn(output, view, proof_len);
     }
 }
@@ -171,6 +181,9 @@ fn warn(output: &Output, view: &Contents, proof_len: usize) {
 
 fn advice(view: &Contents) -> &'static str {
     match (view.hides_part_of_response(), view.body()) {
+        _ if view.template().is_some() && view.views().iter().any(|it| it.body().is_some()) => {
+            "Much of that is the documents that it shows."
+        }
         (false, _) => "Most of that is the encrypted page, so only a smaller page would shrink it.",
         (true, Some(_)) => "To halve it, --reveal only the fields that the lender needs.",
         (true, None) => {

@@ -207,7 +207,8 @@ fn review_limit(
 pub fn shape_of((request, link): (&Value, &Value), keys: &Value, fields: Map<String, Value>) -> Value {
     let mut shape = json!({"requests": [keys], "fields": fields});
     let pages = &request["pages"];
-    let most = pages.get("most").unwrap_or(pages);
+    // Pages that only a login ties are checked one at a time.
+    let most = if link.is_null() { link } else { pages.get("most").unwrap_or(pages) };
     for (key, value) in [
         ("status", &request["status"]),
         ("cursor", &pages["cursor"]),

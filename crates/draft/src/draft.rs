@@ -21,12 +21,12 @@ use crate::{
     json::{closing, tree::Node},
     lengths,
     old::{self, Old},
-    spelling,
+    spelling, table,
 };
 
 /// A request's keys that a draft writes anew, besides its body's.
-const SHAPE_KEYS: [&str; 8] =
-    ["head", "lists", "guard", "last_tag", "dialect", "separator", "quotes", charset::KEY];
+const SHAPE_KEYS: [&str; 9] =
+    ["table", "head", "lists", "guard", "last_tag", "dialect", "separator", "quotes", charset::KEY];
 /// The most bytes of a cursor without `longest`.
 const USUAL_CURSOR: usize = 128;
 
@@ -46,7 +46,9 @@ pub struct Draft {
     pub(crate) roots: BTreeMap<usize, Vec<Node>>,
     /// The place of each value that [`Draft::close`] described.
     pub(crate) described: Vec<String>,
-    today: Date,
+    pub(crate) today: Date,
+    /// Whether a table is to be whole over several pages, and no sample has a second.
+    pub(crate) lacks_second_page: bool,
 }
 
 /// What one customer has for one request.
@@ -54,7 +56,7 @@ pub struct Draft {
 pub struct Sample<'a> {
     /// The first page.
     pub page: Page<&'a [u8]>,
-    /// The bodies of any later ones. Only an outline is drafted from them too.
+    /// The bodies of any later ones. Only an outline or a table is drafted from them too.
     pub later: Vec<&'a [u8]>,
     /// What finds the customer's login in those, so that no question shows it and no template has it.
     pub secrets: Option<Arc<dyn Secrets>>,
@@ -122,7 +124,7 @@ impl Draft {
         file::remove(&mut file, "signature");
         link.into_iter().for_each(|link| file["link"] = link.into());
         let old = file::requests(&file).iter().cloned().map(Old).collect();
-        for request in file::requests_mut(&mut file).filter(|it| !file::is_document(it)) {
+        for request in file::requests_mut(&mut file).filter(|it| !file::is_known_file(it)) {
             file::retain(Some(request), |key| !BODY_KEYS.contains(&key) && !SHAPE_KEYS.contains(&key));
             let cursor = pointers.iter().find(|it| request["pages"]["cursor"] == it.name);
             if let Some(longest) = cursor.and_then(|it| spelling::longest(&it.text, USUAL_CURSOR))
@@ -145,18 +147,19 @@ impl Draft {
                 "the file has the field {name}. Add --{kind} {name}=VALUE, or take it out"
             )));
         }
-        if pointers.is_empty() {
+        let requests = file::requests(&file);
+        if pointers.is_empty() && !requests.iter().all(file::is_document) {
             return Err(Error(
                 "point at some value of the page, as in --name holder='Ann Archer'".to_owned(),
             ));
         }
-        let requests = file::requests(&file);
         let has_link = pointers.iter().any(|it| it.kind == Kind::Id && file["link"] == it.name);
-        if !has_link
-            && (requests.len() > 1 || requests[0].get("pages").is_some() || file.get("link").is_some())
-        {
+        // A table's pages may name their account.
+        let has_pages =
+            requests.len() > 1 || requests[0].get("pages").is_some() && !file::is_document(&requests[0]);
+        if !has_link && (has_pages && file["link_by_login"] != true || file.get("link").is_some()) {
             let problem = "several pages must each name their customer. Point at that, as in --id owner=VALUE, and \
-                           add --link owner";
+                           add --link owner. If they have no id in common, see --link-by-login";
             return Err(Error(problem.to_owned()));
         }
         Ok(Self {
@@ -169,6 +172,7 @@ impl Draft {
             applied: Applied::default(),
             roots: BTreeMap::new(),
             described: Vec::new(),
+            lacks_second_page: false,
             today: blindnotary_shape::latest_day(now_ms),
         })
     }
@@ -182,12 +186,16 @@ impl Draft {
         if let Some(link) = self.file["link"].as_str() {
             file["fields"][link]["pattern"] = self.any_link().into();
         }
-        for request in file::requests_mut(&mut file).filter(|it| !file::is_document(it)) {
+        for request in file::requests_mut(&mut file).filter(|it| !file::is_known_file(it)) {
+            request["content_type"] = request.get("content_type").cloned().unwrap_or(json!("*/*"));
+            if file::is_document(request) {
+                request["table"] = table::stand_in(request);
+                continue;
+            }
             request["json"] = Value::from_iter(ids.iter().map(|&name| (name, format!("{{{name}}}"))));
             if let Some(cursor) = request["pages"]["cursor"].as_str().map(str::to_owned) {
                 request["json"][&cursor] = format!("{{{cursor}}}").into();
             }
-            request["content_type"] = request.get("content_type").cloned().unwrap_or(json!("*/*"));
         }
         file::for_fetching(file)
     }
@@ -198,7 +206,7 @@ impl Draft {
     /// If there is no page, or no such request.
     pub fn shape(&mut self, request: usize, samples: &[Sample], answers: &Answers) -> Result<Step> {
         if file::is_document(&self.file["requests"][request]) {
-            return Ok(Step::Done(Shaped { readings: Vec::new(), notes: Vec::new() }));
+            return self.document(request, samples, answers);
         }
         let pages = Vec::from_iter(samples.iter().map(|it| it.page));
         if pages.iter().any(|page| page.head.len() + page.body.len() > MAX_TEXT) {
@@ -233,9 +241,9 @@ impl Draft {
         Ok(Step::Done(Shaped { readings: checked.readings, notes: interview.notes }))
     }
 
-    /// Whether the request with this index has been given an outline.
-    pub fn has_outline(&self, request: usize) -> bool {
-        self.file["requests"][request].get("outline").is_some()
+    /// Whether the request with this index has been given an outline or a table, which later pages can add to.
+    pub fn learns_from_later_pages(&self, request: usize) -> bool {
+        ["outline", "table"].iter().any(|key| self.file["requests"][request].get(key).is_some())
     }
 
     /// Takes the place of an `earlier` draft from fewer pages. An answer that only that one needed is no mistake.
@@ -346,7 +354,9 @@ impl Draft {
         self.doubt_later(&mut interview, needed)?;
         for new in BTreeSet::from_iter(names.iter().flatten()) {
             // An outline has all of its samples' pages, but for what the author has left out.
-            let Some((Some(name), sort)) = new.change().filter(|_| !new.place.contains("/outline")) else {
+            let Some((Some(name), sort)) =
+                new.change().filter(|_| !new.place.contains("/outline") && !new.place.contains("/table/"))
+            else {
                 continue;
             };
             let (place, free) = (&new.place, closing::of_new_key(sort));
@@ -397,6 +407,11 @@ impl Draft {
     pub fn finish(mut self, answers: &Answers) -> Result<String> {
         self.file = self.with_fields()?;
         self.applied.check(answers)?;
+        if self.lacks_second_page {
+            let problem = "no customer's table has a second page, so its count may be that of one page. Add a customer \
+                           who has more rows, or ask for a longer period";
+            return Err(Error(problem.to_owned()));
+        }
         let text = file::write(&self.file);
         let refusal = |cause: String| Error(format!("no template can say this: {cause}"));
         let template = Template::parse(&text).map_err(|mistakes| refusal(mistakes.to_string()))?;

@@ -1,5 +1,6 @@
 //! Reading a draft's file, and writing one that a person can read.
 
+use blindnotary_shape::Document;
 use blindnotary_template::Template;
 use serde::{Deserialize, de};
 use serde_json::Value;
@@ -13,8 +14,8 @@ pub const BODY_KEYS: [&str; 4] = ["json", "outline", "markup", "csv"];
 pub const BOUNDS: [&str; 6] = ["at_least", "at_most", "sum_at_least", "sum_at_most", "from", "to"];
 
 /// The keys that come first, and those that come last, in their order.
-const FIRST: &str = "version title login link type like method url headers body pages content_type take";
-const LAST: &str = "json lists outline requests fields";
+const FIRST: &str = "version title login link link_by_login type like method url headers body pages document content_type from to take";
+const LAST: &str = "json csv lists outline table requests fields";
 
 /// What ends the position that [`in_order`] puts before a header's name. Unicode keeps it for a program's own use.
 const POSITION_END: char = '\u{fdd0}';
@@ -24,8 +25,10 @@ const WIDTH: usize = 80;
 
 /// Whether `text` is a draft in which some request has no shape yet.
 pub fn is_unfinished(text: &str) -> bool {
-    let lacks_shape =
-        |request: &Value| !is_document(request) && BODY_KEYS.iter().all(|key| request.get(key).is_none());
+    let lacks_shape = |request: &Value| match is_document(request) {
+        true => request.get("content_type").is_none(),
+        false => BODY_KEYS.iter().all(|key| request.get(key).is_none()),
+    };
     parse(text).is_ok_and(|file| has_shapes(&file) && requests(&file).iter().any(lacks_shape))
 }
 
@@ -48,6 +51,20 @@ pub fn add_requests(text: &str, other: &str) -> Result<String> {
     Ok(write(&file))
 }
 
+/// The draft `text` of one request, whose response a proof shows whole under this `label`.
+pub fn with_document(text: &str, label: &str) -> Result<String> {
+    let mut file = parse(text)?;
+    file["requests"][0]["document"] = label.into();
+    Ok(write(&file))
+}
+
+/// The draft `text`, with its author's word that one login ties its pages to one customer.
+pub fn linked_by_login(text: &str) -> Result<String> {
+    let mut file = parse(text)?;
+    file["link_by_login"] = true.into();
+    Ok(write(&file))
+}
+
 /// The finished template `text` without its bounds. Every sample must fit that.
 pub fn without_bounds(text: &str) -> Result<Template> {
     let mut file = parse(text)?;
@@ -56,7 +73,11 @@ pub fn without_bounds(text: &str) -> Result<Template> {
 }
 
 pub fn remove_bounds(file: &mut Value) {
-    let fields = file["fields"].as_object_mut().into_iter().flat_map(|fields| fields.values_mut());
+    let fields = file
+        .get_mut("fields")
+        .and_then(Value::as_object_mut)
+        .into_iter()
+        .flat_map(|fields| fields.values_mut());
     fields.for_each(|field| retain(Some(field), |key| key != "label" && !BOUNDS.contains(&key)));
 }
 
@@ -85,9 +106,14 @@ pub fn parse(text: &str) -> Result<Value> {
     }
 }
 
-/// Whether a request's response is shown whole, and so needs no drafting.
+/// Whether a request's response is shown whole, and so has no fields in its body.
 pub fn is_document(request: &Value) -> bool {
     request.get("document").is_some()
+}
+
+/// Whether it is a document that needs no drafting: a file that is no table, and whose type is known.
+pub fn is_known_file(request: &Value) -> bool {
+    is_document(request) && request["content_type"].as_str().is_some_and(Document::is_file_type)
 }
 
 pub fn requests(file: &Value) -> &[Value] {

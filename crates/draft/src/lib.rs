@@ -30,6 +30,7 @@ mod charset;
 mod check;
 mod closing;
 mod csv;
+mod document;
 mod draft;
 mod fields;
 mod file;
@@ -43,6 +44,8 @@ mod old;
 mod outline;
 mod pointer;
 mod spelling;
+mod table;
+mod table_pages;
 mod totals;
 
 mod unshared;
@@ -51,7 +54,7 @@ mod upgrade;
 pub use self::{
     amend::{check_amendment, fold_change},
     draft::{Draft, Reading, Sample, Shaped, Step},
-    file::{add_requests, is_unfinished, rewrite, without_bounds},
+    file::{add_requests, is_unfinished, linked_by_login, rewrite, with_document, without_bounds},
     interview::{Answers, Beside, Question, REST},
     outline::{Answer, Difference, Scope, Variant},
     pointer::{Kind, Pointer},

@@ -232,7 +232,7 @@ fn with_mark(numbers: &[String], mark: char, is_plain: bool) -> Vec<String> {
 }
 
 /// The spellings that read the first of these dates, and as many of the others as any does.
-fn dates(values: &[String]) -> Vec<String> {
+pub fn dates(values: &[String]) -> Vec<String> {
     let mut likes = Vec::from(["1798675200", "1798675200000", "20261231"].map(str::to_owned));
     likes.retain(|like| like.len() == values[0].len());
     // OFX runs the time on after the day.

@@ -9,6 +9,7 @@ mod forks;
 mod pending;
 mod prove;
 mod stack;
+mod tables;
 mod verify;
 
 pub use budget::Budget;

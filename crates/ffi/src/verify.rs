@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use crate::failure::Failure;
 use crate::stack::on_own_stack;
+use crate::tables::Table;
 
 /// The default of [`Expected::bind`]. A null isn't taken, or a loan's reference that is missing by mistake
 /// would accept a proof that was made for no loan.
@@ -77,6 +78,10 @@ pub struct Verdict {
     pub json: String,
     /// The exact bytes of the first response's body, if the proof shows all of them. Take a PDF from here.
     pub body: Option<Vec<u8>>,
+    /// The transactions that a template shows.
+    pub tables: Vec<Table>,
+    /// Each of those tables as CSV and each other document as it came, by names such as `document-01.pdf`.
+    pub files: HashMap<String, Vec<u8>>,
     /// All that the proof establishes about fields, in the sentences to show people. They say what the maps above
     /// don't, such as `debt is at most 10000 (each of 2)`.
     pub findings: Vec<String>,
@@ -116,6 +121,8 @@ impl Verdict {
             findings: report.findings.into_iter().map(|finding| finding.text).collect(),
             also_shown: report.also_shown.iter().map(ToString::to_string).collect(),
             chosen: report.chosen.into_iter().collect(),
+            tables: report.tables.into_iter().map(Table::from).collect(),
+            files: verified.files().into_iter().collect(),
             cautions: report.cautions,
             bind: report.bind,
         })

@@ -7,7 +7,9 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_client::{Budget, Client, Error, Login, LoginSignal, Party, Platform, TemplateOptions};
+use blindnotary_client::{
+    Budget, Choices, Client, Error, Login, LoginSignal, Party, Platform, TemplateOptions,
+};
 use futures::{
     StreamExt,
     channel::{mpsc, oneshot},
@@ -66,6 +68,7 @@ struct State {
 /// A proof to make, which is too slow to do while the flow is locked.
 struct Work {
     accepted: Arc<Accepted>,
+    pick: Option<(String, usize)>,
     signal: LoginSignal,
     login: oneshot::Receiver<Login>,
     leash: oneshot::Receiver<()>,
@@ -148,12 +151,18 @@ impl Flow {
 
     fn obey(&self, state: &mut State, order: Order) {
         match order {
-            Order::Prepare { accepted, unclaimed } => {
+            Order::Prepare { accepted, unclaimed, pick } => {
                 let counting = || LoginSignal::counting_in(self.budget(unclaimed, News::UnclaimedLost));
                 let signal = state.signal.get_or_insert_with(counting).clone();
                 let (login, leash) = (oneshot::channel(), oneshot::channel());
                 (state.login, state.leash) = (Some(login.0), Some(leash.0));
-                _ = state.tasks.unbounded_send(Work { accepted, signal, login: login.1, leash: leash.1 });
+                _ = state.tasks.unbounded_send(Work {
+                    accepted,
+                    pick,
+                    signal,
+                    login: login.1,
+                    leash: leash.1,
+                });
             }
             Order::DialAhead => self.0.runtime.dial_ahead(),
             Order::Submitted => state.signal.iter().for_each(LoginSignal::submitted),
@@ -209,17 +218,18 @@ impl Job {
         if !client.platform().obey(&self.flow) {
             return self.fail(Error::new("internal", Party::Local, "this client is another flow's"));
         }
-        let Self { flow, work: Work { accepted, signal, login, leash } } = self;
+        let Self { flow, work: Work { accepted, pick, signal, login, leash } } = self;
         let template = &accepted.template;
         let previewing = (flow.clone(), accepted.clone());
         let options = TemplateOptions {
             bind: accepted.ask.bind.clone(),
-            choices: choices(),
+            choices: Choices { picks: pick.into_iter().collect(), ..choices() },
             signal,
             preview: Some(Arc::new(move |contents| {
                 // If there is nothing to share, the finished proof says why.
                 if let Ok(report) = contents.age_when_fetched().and_then(|_| contents.report()) {
-                    let disclosure = Disclosure::of(&previewing.1.template, report);
+                    let disclosure =
+                        Disclosure::of(&previewing.1.template, report).among(contents.accounts());
                     previewing.0.handle(Input::Prover(News::Preview(disclosure)));
                 }
             })),
@@ -236,7 +246,8 @@ impl Job {
             let advised = |error: blindnotary_proof::Error| proved.stats.effects.advise(error.into());
             let age = proved.verified.age_when_fetched().map_err(advised)?;
             let report = proved.verified.report().map_err(advised)?;
-            Ok(Finished { proof: proved.proof, disclosure: Disclosure::of(template, report), age })
+            let disclosure = Disclosure::of(template, report).among(proved.verified.accounts());
+            Ok(Finished { proof: proved.proof, disclosure, age })
         });
         let finished = finished.map_err(|error| {
             let failure = Failure::from(error);

@@ -43,6 +43,6 @@ pub use host::{
     FailureReport, HostKind, HostSettings, Parcel, Reported, RequestKind, Start,
 };
 pub use login::{SeenRequest, as_fetch, has_fields, take_values};
-pub use screen::{Block, Button, Choice, Row, RowsKind, Screen, ScreenKind, Span, Style, Tone};
+pub use screen::{AccountIndex, Block, Button, Choice, Row, RowsKind, Screen, ScreenKind, Span, Style, Tone};
 
 pub use trouble::Trouble;

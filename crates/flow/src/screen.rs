@@ -184,6 +184,31 @@ pub enum Choice {
     Report,
     /// Gives the marketplace the proof.
     Share,
+    /// Makes the proof again, with another of the accounts that fit.
+    #[serde(untagged)]
+    Account(#[cfg_attr(feature = "typescript", ts(type = "`account_${number}`"))] AccountIndex),
+}
+
+/// An account's place on the screen, from 0. Hosts take every choice for a string, so it is spelled `account_1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct AccountIndex(pub(crate) usize);
+
+impl From<AccountIndex> for String {
+    fn from(AccountIndex(index): AccountIndex) -> Self {
+        format!("account_{index}")
+    }
+}
+
+impl TryFrom<String> for AccountIndex {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.strip_prefix("account_")
+            .and_then(|it| it.parse().ok())
+            .map(Self)
+            .ok_or("there is no such choice")
+    }
 }
 
 impl Screen {

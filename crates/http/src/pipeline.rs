@@ -237,7 +237,9 @@ fn check_boundary(earlier: &mut Response, start: usize, tape: &mut Tape) -> Resu
         // Some banks call their JSON text.
         let may_be_json =
             has_json_type(earlier) || tape.peek(body.start, const { Set::of(b"{[") })?.is_some();
-        if !(may_be_json || ends_html(body, tape)?) {
+        // Only a template's document is read as such a file.
+        let is_pdf = tape.is_open() && tape.bytes()[body.clone()].trim_ascii_end().ends_with(b"%%EOF");
+        if !(may_be_json || is_pdf || ends_html(body, tape)?) {
             return Err(not_pipelined(
                 "sent a page with a Content-Length that is no JSON and doesn't end in </html>",
             ));

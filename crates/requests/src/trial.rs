@@ -236,7 +236,10 @@ impl TriedRequest {
         values::check(template, login, choices)?;
         let mut pages = no_pages(template)?.for_login(login);
         let mut values = login.clone();
-        for name in template.request(index).given_holes() {
+        let request = template.request(index);
+        for name in
+            request.given_holes().chain(request.holes().map(|it| it.0).filter(|it| login.get(it).is_none()))
+        {
             found.get(name).into_iter().for_each(|value| values.set(name, value));
         }
         let sender = Sender::new(platform, roots, template);

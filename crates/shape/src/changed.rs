@@ -81,7 +81,8 @@ impl Body {
             }
             Self::Json(node) => node.ignore(new),
             Self::Frozen(body) => body.ignoring(new).map(|it| *body = it).is_some(),
-            Self::Outline(_) | Self::Document(_) => false,
+            Self::Document(document) => document.table.as_mut().is_some_and(|table| table.allow_change(new)),
+            Self::Outline(_) => false,
         }
     }
 }

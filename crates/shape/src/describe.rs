@@ -141,7 +141,8 @@ impl Shape {
     /// are left to [`Shape::confirmed`].
     pub fn constants(&self) -> Vec<(String, String)> {
         let mut constants = Vec::new();
-        for request in &self.requests {
+        for (index, request) in self.requests.iter().enumerate() {
+            constants.extend(self.table(index).into_iter().flat_map(|table| table.constants()));
             constants.extend(request.head.constants());
             constants.extend(request.body.json().into_iter().flat_map(Node::constants));
             constants.extend(request.body.frozen().into_iter().flat_map(|it| it.facts().constants));
@@ -202,6 +203,7 @@ impl Shape {
     /// Whether a proof ties the later pages of the request with this index to [their cursors](crate::Page).
     pub fn follows_cursor(&self, request: usize) -> bool {
         self.requests[request].cursor.as_ref().is_some_and(|cursor| cursor.is_proved)
+            || self.table(request).is_some_and(|table| table.has_cursor())
     }
 
     /// Names the tested or shown fields that share the picked rows of the one with this index, and those that needn't.

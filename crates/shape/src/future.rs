@@ -17,7 +17,7 @@ pub fn latest_day(time_ms: u64) -> Date {
     day_in(FIRST_ZONE, time_ms)
 }
 
-fn day_in(zone: Offset, time_ms: u64) -> Date {
+pub(crate) fn day_in(zone: Offset, time_ms: u64) -> Date {
     let time = time_ms.try_into().ok().and_then(|it| Timestamp::from_millisecond(it).ok());
     zone.to_datetime(time.unwrap_or(Timestamp::MAX)).date()
 }

@@ -48,6 +48,7 @@ mod head;
 pub mod json;
 mod layout;
 pub mod outline;
+pub mod table;
 
 // These are public only for the frozen readers of `blindnotary-markup`, and may change in any release.
 #[doc(hidden)]

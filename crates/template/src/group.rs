@@ -68,16 +68,20 @@ impl Template {
 impl Request {
     /// [`Template::may_precede`] for pages of this `shape`. Numbered pages of one list may come in any order, unless
     /// their rows are shown, since the report is then the same. So may later pages by cursor: if the cursors
-    /// that were sent are those that the pages give, then in any order they are the same pages.
+    /// that were sent are those that the pages give, then in any order they are the same pages. So may files, such as
+    /// statements in PDF, since each says itself what it is.
     pub fn may_precede_in(&self, shape: &Shape, later: &Self) -> bool {
         let shows_rows =
             || shape.fields().any(|it| it.show && it.in_list && it.requests.contains(&self.origin));
+        let is_file = |it: &Self| {
+            shape.is_closed() && shape.document(it.origin).is_some_and(|document| document.table.is_none())
+        };
         let is_order_harmless = match self.origin == later.origin {
             true => {
                 (self.cursor.is_none() || (self.has_stable_cursor && (1..later.page).contains(&self.page)))
                     && !shows_rows()
             }
-            false => shape.tells_apart(self.origin, later.origin),
+            false => shape.tells_apart(self.origin, later.origin) || is_file(self) && is_file(later),
         };
         is_order_harmless && !self.may_log_in(later)
     }

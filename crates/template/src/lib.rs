@@ -33,6 +33,7 @@ mod json;
 mod logins;
 mod mistakes;
 mod observe;
+mod one_login;
 mod open;
 mod own_keys;
 mod pages;
@@ -43,6 +44,7 @@ mod request;
 mod response;
 mod rules;
 mod signature;
+mod tables;
 mod template;
 mod url;
 mod values;
@@ -72,8 +74,8 @@ pub use wire::{Filling, Located};
 pub const SCHEMA: &str = include_str!("../template.schema.json");
 /// The most bytes of a template. One before version 4 has a quarter of that.
 pub const MAX_TEMPLATE: usize = shape::MAX_CLOSED;
-/// The most requests in a template.
-pub const MAX_REQUESTS: usize = 8;
+/// The most requests in a template. One before version 4 has a quarter of that.
+pub const MAX_REQUESTS: usize = shape::MAX_PAGES;
 /// The most fields in a template.
 pub const MAX_FIELDS: usize = 64;
 /// The most notaries, or fleets, that a template can ask to fetch each request.

@@ -33,6 +33,8 @@ impl Template {
             self.check_link_by_login(&mut mistakes);
         }
         self.check_link_by_field(&mut mistakes);
+        self.check_one_login(&mut mistakes);
+        self.check_tables(&mut mistakes);
         for (index, request) in self.requests.iter().enumerate() {
             let at = format!("requests[{index}]");
             check_graphql_extensions(request, &at, &mut mistakes);

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import type { RequestListener } from "node:http";
 
 import { getRequestListener } from "@hono/node-server";
-import { BlindnotaryError, FAILURES } from "blindnotary";
+import { BlindnotaryError, FAILURES, readTemplate } from "blindnotary";
 import { type Context, Hono } from "hono";
 import { basicAuth } from "hono/basic-auth";
 import { csrf } from "hono/csrf";
@@ -16,9 +16,11 @@ import { healthOf } from "./health.js";
 import { linkRoutes, outcomeOf, progressOf } from "./links.js";
 import { officerPage } from "./office.js";
 import { applyPage, installPage } from "./pages.js";
+import { filled } from "./period.js";
 import { retakeProofs, takeProof } from "./proofs.js";
 import { customerOf, fieldsOf, large, mismatchOf, openApplication, settles, small } from "./requests.js";
 import type { Site } from "./settings.js";
+import { statementsPage } from "./statements.js";
 import { BY_OFFICER, Store } from "./store.js";
 
 const FILES = [
@@ -38,8 +40,8 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
   app.use(secureHeaders());
 
   app.post("/applications", small, async (c) => {
-    const { reference, template } = await openApplication(c, site, store);
-    return c.json({ reference, signed: await askFor(template, reference) });
+    const application = await openApplication(c, site, store);
+    return c.json({ reference: application.reference, signed: await askFor(application) });
   });
 
   app.post("/applications/:reference/proof", settles, large, async (c) => {
@@ -54,8 +56,9 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     const application = store.find(c.req.param("reference"));
     if (!application) return c.text("There is no such application.", 404);
     const failure = FAILURES.find((known) => known === report.failure);
-    const bank = banks.find(({ hash }) => hash === report.template);
-    if (!failure || bank?.template !== application.template)
+    const { hash } = await readTemplate(await filled(application));
+    const isOffered = banks.some(({ template }) => template === application.template);
+    if (!failure || !isOffered || hash !== report.template)
       return c.text("That is no report on this application.", 400);
     store.report(application, { failure, mismatch: mismatchOf(report.mismatch) });
     return c.json({});
@@ -102,6 +105,20 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
   }
 
   app.get("/officer", (c) => office(c));
+  app.get("/officer/:reference/statements/:index?", (c) => {
+    const application = store.find(c.req.param("reference"));
+    const statements = application && store.statementsOf(application);
+    const index = c.req.param("index");
+    if (!application || !statements) return c.notFound();
+    if (index === undefined) return c.html(statementsPage(application, statements));
+    const file = statements.files[Number(index)];
+    if (!file) return c.notFound();
+    // It is saved, and so never runs in this site's origin.
+    return c.body(new Uint8Array(Buffer.from(file.base64, "base64")), 200, {
+      "Content-Type": "application/octet-stream",
+      "Content-Disposition": `attachment; filename="statement.${file.extension}"`,
+    });
+  });
   app.post("/officer/amended", retake);
   app.post("/officer/:reference/accept/:id", async (c) => {
     const application = store.find(c.req.param("reference"));

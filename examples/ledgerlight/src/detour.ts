@@ -58,9 +58,8 @@ export function detourRoutes(site: Site, store: Store): Hono {
     // A second press mustn't end a login that the first has begun.
     const token = application.detour?.token ?? secret();
     store.setDetour(application, { ...application.detour, token, untilMs: store.now() + STEP_MS });
-    const { template, reference } = application;
     const page = `/detour/${token}`;
-    return c.json({ signed: await site.askFor(template, reference), app: { scheme: site.settings.appScheme, page } });
+    return c.json({ signed: await site.askFor(application), app: { scheme: site.settings.appScheme, page } });
   });
 
   app.post("/detour/back", small, async (c) => {
@@ -82,8 +81,7 @@ export function detourRoutes(site: Site, store: Store): Hono {
   app.post("/detour/:token/ask", async (c) => {
     const application = linkedBy(c);
     if (!application) return c.text(ENDED, 403);
-    const { reference, template } = application;
-    return c.json({ reference, signed: await site.askFor(template, reference) });
+    return c.json({ reference: application.reference, signed: await site.askFor(application) });
   });
 
   app.post("/detour/:token/proof", settles, large, async (c) => {

@@ -98,8 +98,7 @@ export function linkRoutes(site: Site, store: Store): Hono {
     if (step === "code") return c.text("Enter the code on your phone first.", 403);
     if (!application || step !== "login" || outcome)
       return c.text("This link no longer works. Get a new one on your phone.", 403);
-    const { reference, template } = application;
-    return c.json({ reference, signed: await site.askFor(template, reference) });
+    return c.json({ reference: application.reference, signed: await site.askFor(application) });
   });
 
   return app;

@@ -105,6 +105,7 @@ function applicationCard(application: Application, store: Store, mayAccept: bool
         <p>${decision.reason}.</p>
         ${decision.referral && html`<p>Why it was referred: ${decision.referral}.</p>`}`
     }
+    ${store.hasStatements(application) && html`<p><a href="/officer/${reference}/statements">Read the statements</a></p>`}
     ${store.awaitsAmendment(application) && changesOf(application, store, mayAccept)}
     ${hasLaterLoan && html`<p>${OTHER_LOAN}.</p>`}
     <small>${reference}, opened ${opened.slice(0, 16).replace("T", " ")} UTC</small>

@@ -105,7 +105,10 @@ export function applyPage(
   return page(
     "Apply",
     html`<h1>Borrow up to $15,000</h1>
-      <p>We only need to know that the account is yours, and has $5,000. We never see your login or your balance.</p>
+      <p>
+        We only need to know that the account is yours, and has $5,000. We never see your login, and see your balance
+        only if you choose to share statements.
+      </p>
       <form
         id="application"
         class="card"

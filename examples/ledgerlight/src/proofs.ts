@@ -4,8 +4,10 @@ import { BlindnotaryError, verify } from "blindnotary";
 
 import { amended } from "./amendments.js";
 import { compareNames } from "./names.js";
+import { filled } from "./period.js";
 import type { Told } from "./replies.js";
 import type { Site } from "./settings.js";
+import { statementsOf } from "./statements.js";
 import { type Application, type Decision, OTHER_LOAN, type Store, WAS_DECLINED } from "./store.js";
 
 const OTHER_NAME = "The account is in another name";
@@ -44,10 +46,12 @@ export async function takeProof(
   // The library's sentences say exactly what was proved.
   const findings = report.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
   const accepted = changes.filter((it) => it.standing === "accepted").map((it) => `Accepted: ${it.sentence}`);
-  const facts = [...findings.map(({ text }) => text), ...accepted, ...report.cautions];
+  const tables = (report.tables ?? []).map(({ label, summary }) => `${label}: ${summary}`);
+  const facts = [...findings.map(({ text }) => text), ...tables, ...accepted, ...report.cautions];
   // Waiting would never end, so an officer gets it.
   const judged = report.valid ? judge(store, application, holder) : { outcome: "referred" as const, reason: NOT_VALID };
   const decision = { ...judged, holder, facts, server: report.server, sessions };
+  store.keepStatements(application, statementsOf(report));
   store.decide(application, decision);
   return { outcome: decision.outcome };
 }
@@ -80,11 +84,13 @@ export function verified(site: Site, store: Store, asked: Application, proof: Ui
 async function check(site: Site, store: Store, asked: Application, proof: Uint8Array, arrived: string) {
   const { settings, read } = site;
   // The template and the reference are our own record's. trust.json is read anew, for its revocations.
+  const known = await amended(site, store, asked.template);
   const options = {
     trust: read(settings.trust),
     bind: asked.reference,
     arrived,
-    ...(await amended(site, store, asked.template)),
+    ...known,
+    template: await filled({ ...asked, template: known.template }),
     ...(settings.testAuthority && { cacert: read(settings.testAuthority) }),
   };
   return verify(proof, options).catch((error: unknown) => {

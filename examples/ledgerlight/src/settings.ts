@@ -6,6 +6,9 @@ import { dirname, resolve } from "node:path";
 
 import { readAsk, readTemplate, signAsk, type SignedAsk } from "blindnotary";
 
+import { filled } from "./period.js";
+import type { Application } from "./store.js";
+
 export const BROWSERS = { chromium: "Chrome or Edge", firefox: "Firefox" };
 const MAX_ADDRESSES = 64;
 
@@ -60,7 +63,7 @@ export interface Site {
   path: (...names: string[]) => string;
   /** Its text as it is now. */
   read: (...names: string[]) => string;
-  askFor: (template: string, bind: string) => Promise<SignedAsk>;
+  askFor: (application: Pick<Application, "template" | "opened" | "reference">) => Promise<SignedAsk>;
 }
 
 function refuse(problem: string): never {
@@ -87,8 +90,10 @@ export async function loadSite(file: string): Promise<Site> {
   }
   const { origin } = settings;
   const issuer = { key: read(settings.issuer, "identity.key"), certificate: read(settings.issuer, "identity.cert") };
-  const askFor: Site["askFor"] = (template, bind) =>
-    signAsk({ issuer, tenant: "ledgerlight", template, bind, origin, trust: [read(settings.trust)], ...nodes() });
+  const askFor: Site["askFor"] = async (application) => {
+    const asked = { template: await filled(application), bind: application.reference };
+    return signAsk({ issuer, tenant: "ledgerlight", ...asked, origin, trust: [read(settings.trust)], ...nodes() });
+  };
 
   /** The lists as the file has them now, since a fleet that scales changes them. */
   function nodes(): Pick<Settings, "notaries" | "relays"> {
@@ -104,7 +109,7 @@ export async function loadSite(file: string): Promise<Site> {
 
   /** Signs an ask, and reads it as an extension would that trusts the template's signer. */
   async function tryAsk(template: string): Promise<void> {
-    const signed = await askFor(template, "trial");
+    const signed = await askFor({ template, opened: new Date().toISOString(), reference: "trial" });
     await readAsk(signed, { trust: [read(settings.trust)], templateKeys: [signerOf(template)!], origin });
   }
 

@@ -3,6 +3,7 @@
 import { randomBytes } from "node:crypto";
 import {
   closeSync,
+  existsSync,
   fsyncSync,
   mkdirSync,
   openSync,
@@ -19,11 +20,13 @@ import type { Change, FailureReport } from "blindnotary";
 import type { Detour } from "./detour.js";
 import type { Handover } from "./handover.js";
 import { compareNames, mayBeOnePerson } from "./names.js";
+import type { Statements } from "./statements.js";
 
 /** `referred` waits for a loan officer. */
 export type Outcome = "approved" | "declined" | "referred";
 
 const AMENDMENT = ".amendment";
+const STATEMENTS = ".statements";
 
 /** The reason of each decision that a person made. */
 export const BY_OFFICER = "By a loan officer";
@@ -158,6 +161,20 @@ export class Store {
   /** Anyone can check it again later. */
   keepProof({ reference }: Application, proof: Uint8Array): void {
     this.#replace(`${reference}.proof`, proof);
+  }
+
+  /** What its proof shows of transactions and documents, if anything. */
+  keepStatements({ reference }: Application, statements: Statements | undefined): void {
+    if (statements) this.#replace(reference + STATEMENTS, JSON.stringify(statements));
+  }
+
+  hasStatements({ reference, decision }: Application): boolean {
+    return !!decision && existsSync(join(this.folder, reference + STATEMENTS));
+  }
+
+  statementsOf(application: Application): Statements | undefined {
+    if (!this.hasStatements(application)) return undefined;
+    return JSON.parse(readFileSync(join(this.folder, application.reference + STATEMENTS), "utf8")) as Statements;
   }
 
   proofOf({ reference }: Application): Uint8Array {

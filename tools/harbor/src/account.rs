@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256};
 const FIRST_NAMES: [&str; 8] = ["Amara", "Bennett", "Carmen", "Dmitri", "Elena", "Farid", "Greta", "Hiro"];
 const LAST_NAMES: [&str; 8] =
     ["Okafor", "Lindqvist", "Moreno", "Petrov", "Whitlock", "Haddad", "Brandt", "Sato"];
-const PAYEES: [&str; 8] = [
+pub(crate) const PAYEES: [&str; 8] = [
     "Pier Street Grocery",
     "Northside Pharmacy",
     "City Water",
@@ -148,6 +148,10 @@ impl Login {
         }
     }
 
+    pub(crate) fn second_checking(&self) -> Option<&Account> {
+        self.accounts.iter().find(|account| !account.suffix.is_empty())
+    }
+
     pub(crate) fn shuffled_accounts(&self) -> Vec<Account> {
         let mut accounts = self.accounts.clone();
         accounts.sort_by_cached_key(|_| rand::random::<u64>());
@@ -170,6 +174,6 @@ fn key_of(user: &str) -> [u8; 8] {
     std::array::from_fn(|i| user.as_bytes().get(i).copied().unwrap_or_default())
 }
 
-fn money(cents: i64) -> String {
+pub(crate) fn money(cents: i64) -> String {
     format!("{}{}.{:02}", if cents < 0 { "-" } else { "" }, cents.abs() / 100, cents.abs() % 100)
 }

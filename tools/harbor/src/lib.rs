@@ -14,6 +14,10 @@
 //! | `/`, `/login` | The login form. Posting it sets the session cookie |
 //! | `/account` | HTML with the ids `name`, `branch`, `balance` and `savings`; without a login, a redirect to the form |
 //! | `/api/accounts` | JSON with `/name`, `/branch` and `/accounts/N/balance`; without a login, 401. Any method |
+//! | `/api/me` | JSON with only `/name` |
+//! | `/api/transactions?from=DAY&to=DAY&page=N`, or `&after=CURSOR` | `/account`, `/currency`, `/count`, the cursor `/next`, and up to 100 `/results`, each with `ref`, `posted`, `status`, `memo`, `amount` and `balance`. Ann has 20 a day, and others 3. `account=NUMBER` chooses among a customer's accounts |
+//! | `/api/transactions.csv?from=DAY&to=DAY` | The same as one file |
+//! | `/api/statement.pdf?months_ago=N` | The statement of each of the last 14 months |
 //! | `/summary` | HTML without ids: `h1`, and a row `tr.checking.usd` with `$1,234.56` in its second cell, among shuffled rows |
 //! | `/logout` | Ends the login |
 //! | `/redirect?to=URL` | 302 |
@@ -58,6 +62,7 @@ mod certificates;
 mod connection;
 mod graphql;
 mod hybrid;
+mod ledger;
 mod legacy;
 mod message;
 mod options;

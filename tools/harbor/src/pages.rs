@@ -1,6 +1,6 @@
 //! The text of the pages. Nothing that a client sends appears in any of them.
 
-use crate::account::Account;
+use crate::account::{Account, money};
 use crate::{Charset, GRAPHQL_QUERY, Login, Style};
 
 const CSS: &str = "body{margin:0;font:16px/1.5 system-ui;background:#f2f5f8;color:#14283c}\
@@ -67,8 +67,13 @@ pub(crate) fn json(login: &Login, style: &Style) -> Vec<u8> {
         c if style.charset != Charset::Escaped => c.into(),
         c => c.encode_utf16(&mut [0; 2]).iter().map(|unit| format!("\\u{unit:04x}")).collect(),
     });
+    let further = login.second_checking().map(|account| {
+        let balance = money(account.cents);
+        format!(r#",{{"number":"{number}-2","type":"checking","currency":"USD","balance":{balance}}}"#)
+    });
+    let further = further.unwrap_or_default();
     let top = format!(
-        r#"{{{decoys}"name":"{name}","branch":"{branch}","accounts":[{{"number":"{number}","type":"checking","currency":"USD","balance":{balance}}},{{"number":"{number}-S","type":"savings","currency":"USD","balance":{savings}}}],"transactions":["#
+        r#"{{{decoys}"name":"{name}","branch":"{branch}","accounts":[{{"number":"{number}","type":"checking","currency":"USD","balance":{balance}}},{{"number":"{number}-S","type":"savings","currency":"USD","balance":{savings}}}{further}],"transactions":["#
     );
     let rows = login.transactions().enumerate().map(|(i, row)| {
         let comma = if i == 0 { "" } else { "," };

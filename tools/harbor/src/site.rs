@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use crate::message::{HTML, JSON, Page, Request};
 use crate::sessions::Sessions;
-use crate::{Login, Style, api, pages};
+use crate::{Login, Style, api, ledger, pages};
 
 pub(crate) fn answer(request: &Request, peer: IpAddr, sessions: &Sessions) -> (Page, Style) {
     let (path, query) = request.target.split_once('?').unwrap_or((&request.target, ""));
@@ -18,7 +18,7 @@ pub(crate) fn answer(request: &Request, peer: IpAddr, sessions: &Sessions) -> (P
     let page = match request.values("host").next().and_then(|host| host.split_once('.')) {
         Some(("api", site)) => api::answer(request, path, site, peer, sessions),
         Some(("www", site)) if path == "/" => api::app(site),
-        _ => plain(request, path, &style, peer, sessions),
+        _ => plain(request, (path, query), &style, peer, sessions),
     };
     (Page { status: style.status.unwrap_or(page.status), ..page }, style)
 }
@@ -28,7 +28,13 @@ pub(crate) fn blocked() -> Page {
     Page::notice(403, "Forbidden", "Our network has blocked this request.")
 }
 
-fn plain(request: &Request, path: &str, style: &Style, peer: IpAddr, sessions: &Sessions) -> Page {
+fn plain(
+    request: &Request,
+    (path, query): (&str, &str),
+    style: &Style,
+    peer: IpAddr,
+    sessions: &Sessions,
+) -> Page {
     let login = request.values("cookie").find_map(Login::from_cookies);
     match (path, &login.filter(|login| sessions.admits(login, peer))) {
         ("/login", _) if request.method == "POST" => {
@@ -47,7 +53,10 @@ fn plain(request: &Request, path: &str, style: &Style, peer: IpAddr, sessions: &
         ("/summary", Some(login)) => Page::private(HTML, pages::summary(login).into()),
         ("/account" | "/summary" | "/logout", None) => Page::redirect(302, "Found", "/login"),
         ("/api/accounts", Some(login)) => Page::private(JSON, pages::json(login, style)),
-        ("/api/accounts", None) => Page::new(401, "Unauthorized", JSON, r#"{"error":"Please log in."}"#),
+        (_, Some(login)) if let Some(page) = ledger::answer(path, query, login) => page,
+        (_, None) if path.starts_with("/api/") => {
+            Page::new(401, "Unauthorized", JSON, r#"{"error":"Please log in."}"#)
+        }
         ("/redirect", _) => Page::redirect(302, "Found", style.to.as_deref().unwrap_or("/account")),
         ("/terms.pdf", _) => Page::new(200, "OK", "application/pdf", b"%PDF-1.4\n%\xe2\xe3\xcf\xd3\n%%EOF\n"),
         ("/rates.csv", _) => Page::new(200, "OK", "text/csv", "Account,Rate\r\nSavings,2.50\r\n"),

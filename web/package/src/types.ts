@@ -20,8 +20,10 @@ export type { IgnoredName } from "./generated/IgnoredName.js";
 export type { Party } from "./generated/Party.js";
 export type { Piece } from "./generated/Piece.js";
 export type { ResponseReport as ResponseView } from "./generated/ResponseReport.js";
+export type { RowReport as Transaction } from "./generated/RowReport.js";
 export type { Secrets };
 export type { SessionReport as SessionView } from "./generated/SessionReport.js";
+export type { TableReport as Table } from "./generated/TableReport.js";
 export type { TrustFile } from "./generated/TrustFile.js";
 
 /** The request to notarize. `Connection: close` and `Accept-Encoding: identity` are always sent. */

@@ -52,7 +52,12 @@ impl Policy {
             doubts.extend(pin.err().map(|problem| Doubt::new("certificate", problem)));
             doubts.extend(self.may_go_on(view).then(|| Doubt::new("end", MAY_GO_ON)));
         }
-        doubts.extend(proof.check_documents().err().map(|error| Doubt::new("document", error.to_string())));
+        doubts.extend(
+            proof
+                .check_documents()
+                .err()
+                .map(|error| Doubt::new(error.reason.unwrap_or("document"), error.to_string())),
+        );
         doubts.extend(template.check_link_is_unique().err().map(|problem| Doubt::new("link", problem)));
         let holder = proof.established.as_ref().and_then(|it| it.check_holder(template).err());
         doubts.extend(holder.map(|error| Doubt::new("holder", error.to_string())));

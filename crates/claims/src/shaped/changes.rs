@@ -148,6 +148,11 @@ pub(super) fn of_name(shape: &Shape, new: &NewName) -> Change {
     let name = in_quotes(&new.name);
     let (sentence, caution) = match (&steps[..], new.change().filter(|_| shape.is_closed())) {
         (["requests", _, "json", path @ ..], Some((key, sort))) => return of_json(path, key, sort),
+        (["requests", _, "table", _, path @ ..], Some((key, sort))) => {
+            let caution =
+                "The proof shows it. Check that it changes no row's meaning, and tells of no missing rows.";
+            return Change { cautions: vec![caution.to_owned()], ..of_json(path, key, sort) };
+        }
         (["requests", _, "head"], _) => (
             format!("comes with a new header, {name}"),
             "Its value stays hidden. If it is a cache's, an old page could pass for a fresh one.",

@@ -8,7 +8,7 @@ use blindnotary_template::{
     shape::{self, Confirmed, Document, Fields, NewName, Shape, Unmet, outline::Placed},
 };
 
-use super::{changes, documents::summary, open_heads::OpenHead, plan::Plan};
+use super::{changes, documents::summary, framing::Head, open_heads::OpenHead, plan::Plan};
 use crate::{
     ConsentItem, ConsentKind, Contents,
     consent::{Given, SentValues, digest, files},
@@ -23,7 +23,10 @@ pub(super) fn check(
 ) -> Result<()> {
     let holes = contents.findings.iter().flat_map(|findings| findings.all_holes());
     let heads = plan.claim.sessions.iter().flat_map(|session| &session.heads);
+    let is_compressed = |head: &Head| head.stated().any(|(name, _)| name == "content-encoding");
+    let compressed = plan.claim.sessions.iter().filter(|session| session.heads.iter().any(is_compressed));
     let told = Told {
+        compressed: compressed.map(|it| Ok(it.evidence().open()?.received.bytes)).collect::<Result<_>>()?,
         fields: &plan.fields,
         ignored: &plan.claim.ignored,
         of_outlines: &plan.of_outlines,
@@ -49,6 +52,8 @@ pub(super) struct Told<'a> {
     /// The values of the public headers.
     pub headers: Vec<String>,
     pub documents: Vec<(&'a Document, &'a [u8])>,
+    /// What is disclosed of each session with a compressed document, which may have more than it inflates to.
+    pub compressed: Vec<Vec<u8>>,
 }
 
 /// All that a proof of `template` confirms besides its fields' tests.
@@ -165,14 +170,21 @@ pub(super) fn items(
     // Each text may be one piece of a login.
     shown.push(shown.join(" "));
     let (mut whole_files, mut unpacked) = (Vec::new(), Vec::new());
+    whole_files.extend(told.compressed.iter().map(|bytes| String::from_utf8_lossy(bytes).into_owned()));
     for (document, bytes) in told.documents {
-        let about = format!(
-            "all of {}, whose pictures and encoded text weren't searched for your login",
-            document.label
-        );
+        let about = match document.table {
+            Some(_) => format!("all of a page of {}", document.label),
+            None => format!(
+                "all of {}, whose pictures and encoded text weren't searched for your login",
+                document.label
+            ),
+        };
         let text = format!("{}, with the digest {}", summary(document, bytes), digest(bytes));
         items.push(ConsentItem::new(ConsentKind::Document, about, text));
         whole_files.push(String::from_utf8_lossy(bytes).into_owned());
+        if document.table.is_some() {
+            continue;
+        }
         unpacked.extend(
             files::unpacked(bytes)?.into_iter().map(|text| String::from_utf8_lossy(&text).into_owned()),
         );

@@ -1,11 +1,13 @@
 //! The files that a proof shows whole.
 
+use std::collections::HashSet;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_template::shape::Document;
+use blindnotary_template::{Template, shape::Document};
 use serde::Serialize;
 
 use crate::{
-    Contents, Report, View,
+    Contents, Report, TableReport, View,
     error::{Kind, Result},
     view::in_quotes,
 };
@@ -18,7 +20,7 @@ pub struct DocumentReport {
     pub label: String,
     /// Its request's index in the template, from 0.
     pub request_index: usize,
-    /// `pdf`, `png` or `jpg`.
+    /// `pdf`, `png` or `jpg`, or for a page of a table `json` or `csv`.
     pub extension: String,
     /// Its kind and size in words, such as `PDF, 48 KB`.
     pub summary: String,
@@ -30,21 +32,41 @@ pub(crate) fn summary(document: &Document, bytes: &[u8]) -> String {
     format!("{}, {} KB", document.extension.to_uppercase(), bytes.len().div_ceil(1000))
 }
 
-/// Fails unless each body is a file of its document's kind.
-pub(super) fn check<'a>(mut documents: impl Iterator<Item = (&'a Document, &'a [u8])>) -> Result<()> {
-    let Some((document, _)) = documents.find(|(document, bytes)| !document.fits(bytes)) else {
-        return Ok(());
-    };
-    let (label, kind) = (in_quotes(&document.label), document.extension.to_uppercase());
-    Err(Kind::Response
-        .error(format_args!("what the server sent for {label} is no {kind} file"))
-        .because("document"))
+/// What people call the answer to the request with this index.
+pub(crate) fn label(template: &Template, document: &Document, index: usize) -> String {
+    let request = template.request(index);
+    match template.pages_of(request.origin()).count() {
+        1 => document.label.clone(),
+        _ => format!("{}, page {}", document.label, request.page() + 1),
+    }
+}
+
+/// Fails unless each body is a file of its document's kind. From version 4 on, one file can't stand for two.
+pub(super) fn check<'a>(
+    template: &Template,
+    documents: impl Iterator<Item = (&'a Document, &'a [u8])>,
+) -> Result<()> {
+    let mut seen = HashSet::new();
+    for (document, bytes) in documents.filter(|it| it.0.table.is_none()) {
+        let fault = match document.fits(bytes) {
+            false => format!("is no {} file", document.extension.to_uppercase()),
+            true if template.version() >= 4 && !seen.insert(bytes) => {
+                "is the same file as another".to_owned()
+            }
+            true => continue,
+        };
+        let problem = format_args!("what the server sent for {} {fault}", in_quotes(&document.label));
+        return Err(Kind::Response.error(problem).because("document"));
+    }
+    Ok(())
 }
 
 impl Contents {
-    /// Fails unless each document's body is a file of its kind.
+    /// Fails unless each document's body is a file of its kind, and each table is as whole as its template says.
     pub(crate) fn check_documents(&self) -> Result<()> {
-        check(self.documents().map(|(document, _, bytes)| (document, bytes)))
+        let Some(template) = self.template() else { return Ok(()) };
+        check(template, self.documents().map(|(document, _, bytes)| (document, bytes)))?;
+        self.tables().iter().try_for_each(TableReport::check)
     }
 
     /// Each document once, with its page and its bytes.
@@ -56,13 +78,25 @@ impl Contents {
         })
     }
 
+    /// Each table as CSV and each other document as it came, after a name for its file that has nothing of the bank's.
+    pub fn files(&self) -> Vec<(String, Vec<u8>)> {
+        let tables =
+            (1..).zip(self.tables()).map(|(number, it)| (format!("table-{number}.csv"), it.to_csv().into()));
+        let files = (1..).zip(self.documents().filter(|it| it.0.table.is_none()));
+        let files = files.map(|(number, (it, _, bytes))| {
+            (format!("document-{number:02}.{}", it.extension), bytes.to_vec())
+        });
+        tables.chain(files).collect()
+    }
+
     /// Puts each document in `report` as a file, and takes it out of the responses, where it would be mangled as text.
     pub(crate) fn fill_documents(&self, report: &mut Report) {
         for (document, view, bytes) in self.documents() {
+            let Some(template) = self.template() else { return };
             let request_index = view.fetch.request;
             report.documents.push(DocumentReport {
-                label: document.label.clone(),
-                request_index,
+                label: label(template, document, request_index),
+                request_index: template.request(request_index).origin(),
                 extension: document.extension.to_owned(),
                 summary: summary(document, bytes),
                 base64: BASE64_STANDARD.encode(bytes),

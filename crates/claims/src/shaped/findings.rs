@@ -11,7 +11,7 @@ use blindnotary_template::{
 };
 use serde::Serialize;
 
-use super::changes::change;
+use super::{TableReport, changes::change};
 use crate::{
     Finding, FindingKind, Report,
     error::{Change, Kind, Result},
@@ -21,7 +21,7 @@ use crate::{
 /// What a proof's pages have, besides the template's shape.
 pub struct Established {
     /// The text of each value of each shown field.
-    fields: BTreeMap<String, Vec<String>>,
+    pub(super) fields: BTreeMap<String, Vec<String>>,
     pub ignored: BTreeSet<NewName>,
     /// Those of `ignored` that are edits of an outline.
     pub edits: BTreeMap<NewName, Placed>,
@@ -31,6 +31,7 @@ pub struct Established {
     pub maybe_future: Option<String>,
     /// A shown field whose bytes are no text, and why.
     pub undecoded: Option<String>,
+    pub tables: Vec<TableReport>,
 }
 
 /// A key, word or edit that the pages may have, and that the template doesn't know. The borrower supplies it.
@@ -65,6 +66,7 @@ impl Established {
             misread: misread.cloned(),
             maybe_future,
             undecoded,
+            tables: Vec::new(),
         }
     }
 
@@ -148,6 +150,7 @@ impl Established {
             report.at_least.extend(bound(["sum_at_least", "at_least"]).filter(|_| is_reached));
             report.at_most.extend(bound(["sum_at_most", "at_most"]));
         }
+        report.tables = self.tables.clone();
         let ignored = self.ignored.iter().cloned();
         report.ignored = ignored.map(|NewName { place, name }| IgnoredName { place, name }).collect();
         report.changes = self.ignored.iter().map(|new| change(template, new, self.edits.get(new))).collect();
@@ -158,6 +161,7 @@ impl Established {
         for field in template.shape().iter().flat_map(|shape| shape.fields()) {
             self.about(template, &field).iter().try_for_each(|finding| write!(f, "\n{finding}"))?;
         }
+        self.tables.iter().try_for_each(|table| write!(f, "\n{table}"))?;
         for new in &self.ignored {
             let Change { sentence, markup, .. } = change(template, new, self.edits.get(new));
             write!(f, "\nChanged   {sentence}")?;

@@ -7,11 +7,12 @@ use std::{ops::Range, sync::LazyLock};
 
 use blindnotary_template::{
     Request,
-    shape::{Cut, Header, public_headers},
+    shape::{Cut, Document, Header, public_headers},
 };
 use blindnotary_zk::relation::{Automaton, Shape};
 use serde::{Deserialize, Serialize};
 
+use super::coding::{check_inflated, inflate};
 use crate::{
     completeness::MAY_GO_ON,
     error::{Error, Kind, Result},
@@ -27,6 +28,7 @@ pub(super) const STATUS_LINE: &[u8] = b"HTTP/1.";
 const VERSION: &str = "http";
 /// The most line breaks and blanks that may stray after a response.
 const MAX_STRAY: usize = 16;
+const UNPARTED: &str = "nothing shows where a page ends and the next begins";
 
 /// One whole head with no second status line in it, and then nothing. If a memo passes for the start of the marker's
 /// answer, then the rest of its page and the true answer follow.
@@ -77,8 +79,8 @@ pub struct Asked<'t> {
     pub shows_very_end: bool,
     /// What it would do to drop the end of its body.
     pub cut: Cut,
-    /// Whether its body is disclosed.
-    pub is_document: bool,
+    /// What its body is, if that is disclosed.
+    pub document: Option<&'t Document>,
 }
 
 /// All that a server sent in one session.
@@ -122,8 +124,8 @@ impl Asked<'_> {
         let page = Page::new(self.request.page_type().unwrap_or_default());
         match self.cut {
             _ if self.request.length_counts_bytes() => Stop::Proved,
-            _ if self.is_document && page.file_may_go_on(&stream[body.clone()]) => Stop::Unproved,
-            _ if self.is_document => Stop::Proved,
+            _ if self.document.is_some() && page.file_may_go_on(&stream[body.clone()]) => Stop::Unproved,
+            _ if self.document.is_some() => Stop::Proved,
             Cut::Shows => Stop::Proved,
             Cut::IsHarmlessAfter(boundary) => Stop::If(page.sure_of_length(Some(boundary)), body),
             Cut::Misleads => Stop::If(page.sure_of_length(None), body),
@@ -136,8 +138,8 @@ pub struct Response {
     pub head: Range<usize>,
     /// The body's pieces, without the chunks' framing.
     pub body: Vec<Range<usize>>,
-    /// The body, if it is disclosed. It then has no pieces for a reader.
-    pub document: Option<Range<usize>>,
+    /// The body without framing or compression, if it is disclosed. It then has no pieces for a reader.
+    pub document: Option<Vec<u8>>,
     /// The lines after the last chunk, without the empty one.
     pub trailers: Range<usize>,
 }
@@ -180,15 +182,23 @@ impl Head {
         has("close") || (self.version() == "1.0" && !has("keep-alive"))
     }
 
-    fn framing(&self, request: &Request) -> Result<Framing> {
+    /// The items of the header `name` that say how the body was changed.
+    fn codings(&self, name: &str) -> Vec<String> {
+        self.list(name).into_iter().filter(|it| !NO_CODING.contains(&&**it)).collect()
+    }
+
+    fn framing(&self, &Asked { request, document, .. }: &Asked) -> Result<Framing> {
         if request.method() == "HEAD" || matches!(request.status(), 204 | 304) {
             return Ok(Framing::Length(0));
         }
-        let codings =
-            |name| Vec::from_iter(self.list(name).into_iter().filter(|it| !NO_CODING.contains(&&**it)));
-        let transfer = codings("transfer-encoding");
-        if !codings("content-encoding").is_empty() || transfer.iter().any(|coding| coding != "chunked") {
-            return Err(malformed("is compressed, though it was asked not to be").because("compressed"));
+        let transfer = self.codings("transfer-encoding");
+        if transfer.iter().any(|coding| coding != "chunked") {
+            return Err(malformed("has a Transfer-Encoding other than chunked").because("compressed"));
+        }
+        if document.is_none() && !self.codings("content-encoding").is_empty() {
+            let problem = "is compressed, though it was asked not to be. No part of a compressed page can be hidden, so \
+                           a template can only show it whole, as a `document`";
+            return Err(malformed(problem).because("compressed"));
         }
         if !transfer.is_empty() {
             let is_old = self.version() == "1.0";
@@ -240,31 +250,27 @@ impl Stream<'_> {
     /// first byte's in the stream.
     pub fn walk(&self, asked: &[Asked], head_at: impl Fn(usize, usize) -> Result<Head>) -> Result<Layout> {
         let mut walker = Walker { data: self.data, at: 0, layout: Layout::default() };
-        for (position, Asked { request, shows_end, shows_very_end, is_document, .. }) in
-            asked.iter().enumerate()
-        {
+        let mut inflated = 0;
+        for (position, own @ Asked { shows_end, shows_very_end, .. }) in asked.iter().enumerate() {
             let stated = head_at(position, walker.at)?;
             let head = walker.take(stated.len.into())?;
-            let framing = stated.framing(request)?;
-            // An application can miscount a length, but chunks are counted by libraries.
-            let is_end_sure = *shows_very_end || matches!(framing, Framing::Chunked | Framing::Length(0));
+            let framing = stated.framing(own)?;
+            let codings = stated.codings("content-encoding");
+            // An application can miscount a length, but chunks are counted by libraries, and compression shows its end.
+            let is_end_sure = *shows_very_end
+                || matches!(framing, Framing::Chunked | Framing::Length(0))
+                || !codings.is_empty();
             let is_last = position + 1 == asked.len();
-            if !is_last && (!is_end_sure || framing == Framing::Close || stated.announces_close()) {
-                return Err(unshared("nothing shows where a page ends and the next begins"));
+            let may_be_followed = is_end_sure || own.document.is_some_and(Document::may_be_followed);
+            if !is_last && (!may_be_followed || framing == Framing::Close || stated.announces_close()) {
+                return Err(unshared(UNPARTED));
             }
-            let mut document = None;
-            let (body, trailers) = match framing {
-                Framing::Length(length) if *is_document => {
-                    document = Some(walker.take(length)?);
-                    walker.layout.disclosed.extend(document.clone().filter(|run| !run.is_empty()));
-                    (Vec::new(), 0..0)
-                }
-                _ if *is_document => {
-                    let problem = "only a Content-Length can show that a document is whole";
-                    return Err(Kind::Response.error(problem).because("end"));
-                }
+            // A document's own text is judged once it has been read.
+            let may_show_end = *shows_end || own.document.is_some();
+            let first_piece = walker.layout.disclosed.len();
+            let (mut body, trailers) = match framing {
                 Framing::Length(length) => (vec![walker.take(length)?], 0..0),
-                Framing::Chunked if *shows_end => walker.chunks()?,
+                Framing::Chunked if may_show_end => walker.chunks()?,
                 // A server may send the last chunk for an application that has crashed.
                 Framing::Chunked => {
                     let problem = "neither a Content-Length nor the page's own text shows that it is whole. The \
@@ -272,7 +278,7 @@ impl Stream<'_> {
                     return Err(Kind::Response.error(problem).because("end"));
                 }
                 // A server that gives a response up closes in the same way.
-                Framing::Close if self.is_closed && *shows_end => {
+                Framing::Close if self.is_closed && may_show_end => {
                     (vec![walker.take(walker.rest().len() as u64)?], 0..0)
                 }
                 Framing::Close => {
@@ -281,6 +287,24 @@ impl Stream<'_> {
                     return Err(Kind::Response.error(problem).because("end"));
                 }
             };
+            let mut document = None;
+            if let Some(kind) = own.document {
+                let bytes =
+                    inflate(body.iter().flat_map(|it| &self.data[it.clone()]).copied().collect(), &codings)?;
+                inflated += bytes.len();
+                check_inflated(inflated)?;
+                if !matches!(framing, Framing::Length(_)) && !kind.shows_end(&bytes) {
+                    let problem =
+                        "neither a Content-Length nor the document's own text shows that it is whole";
+                    return Err(Kind::Response.error(problem).because("end"));
+                }
+                if !is_last && !is_end_sure && !kind.shows_end(&bytes) {
+                    return Err(unshared(UNPARTED));
+                }
+                walker.layout.disclosed.extend(body.iter().filter(|run| !run.is_empty()).cloned());
+                walker.layout.disclosed[first_piece..].sort_by_key(|run| run.start);
+                document = Some(bytes);
+            }
             walker.stray();
             if is_last {
                 // The marker's answer may fill up a page that was cut short, and a memo may pass for that answer.
@@ -289,12 +313,12 @@ impl Stream<'_> {
                     _ => (LONE_HEAD.clone(), walker.at..self.data.len()),
                 });
                 if !is_end_sure && framing != Framing::Close {
-                    let run = document.clone().unwrap_or_else(|| body[0].clone());
-                    walker.layout.stop = asked[position].stop(self.data, run);
+                    walker.layout.stop = own.stop(self.data, body[0].clone());
                 }
                 let may_lack_answer = is_end_sure || *shows_end || self.is_closed || stated.announces_close();
                 walker.end(self.has_marker, may_lack_answer)?;
             }
+            body.retain(|_| document.is_none());
             walker.layout.responses.push(Response { stated, head, body, document, trailers });
         }
         Ok(walker.layout)

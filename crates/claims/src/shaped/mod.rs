@@ -11,9 +11,11 @@
 //! The prover reads its [`Pages`] in the clear, and then [plans](plan) the claim that a verifier needs. Nothing here
 //! uses a selector or a tape's questions. `docs/spec/shaped-proofs.md` is the specification.
 
+pub(crate) mod accounts;
 mod caches;
 pub(crate) mod changes;
 pub mod claim;
+mod coding;
 mod consent;
 pub(crate) mod documents;
 mod explain;
@@ -25,13 +27,16 @@ pub mod plan;
 pub(crate) mod reading;
 mod requests;
 mod sharing;
+pub(crate) mod tables;
 mod trial;
 mod unmet;
 
+pub use accounts::Account;
 pub use caches::build_readers_of_heads;
 pub use changes::{amend, describe_change};
 pub use documents::DocumentReport;
 pub(crate) use findings::Established;
 pub use findings::IgnoredName;
 pub use pages::Pages;
+pub use tables::{RowReport, TableReport};
 pub use trial::Trial;

@@ -53,17 +53,21 @@ pub struct Pages<'t> {
     /// The name and value of each hole that a proof shows.
     pub(super) shown_holes: Vec<(String, String)>,
     /// The link and the other ids that requests have sent, by their fields' names.
-    sent_ids: BTreeMap<String, String>,
+    pub(super) sent_ids: BTreeMap<String, String>,
+    /// As in [`Choices::picks`](crate::Choices).
+    pub(super) picks: BTreeMap<String, usize>,
     /// The ids of picked rows that the borrower has given, by their fields' names.
     chosen_ids: BTreeSet<String>,
     /// By their requests' indexes.
     pub(super) pages: BTreeMap<usize, Page<Text>>,
     /// The values of each request's holes, joined by spaces, by its index.
     filled: BTreeMap<usize, Text>,
-    /// The files that a proof shows whole, by their requests' indexes. Their pages have no body.
+    /// The files that a proof shows whole, by their requests' indexes. Only a table's page has one as its body too.
     pub(super) documents: BTreeMap<usize, Arc<Text>>,
     /// The heads that a proof of these sessions would open with their keys.
     pub(super) open_heads: Vec<OpenHead>,
+    /// For each page of a table, its rows and the bank's count of all.
+    tallies: BTreeMap<usize, (usize, usize)>,
     /// The requests for unattested pages that a cache says it held.
     pub(super) cached: BTreeSet<usize>,
     /// The headers that could be a cache's report, and so are changes.
@@ -102,11 +106,13 @@ impl<'t> Pages<'t> {
             locator: Arc::default(),
             shown_holes: Vec::new(),
             sent_ids: BTreeMap::new(),
+            picks: BTreeMap::new(),
             chosen_ids: BTreeSet::new(),
             pages: BTreeMap::new(),
             filled: BTreeMap::new(),
             documents: BTreeMap::new(),
             open_heads: Vec::new(),
+            tallies: BTreeMap::new(),
             cached: BTreeSet::new(),
             new_headers: BTreeSet::new(),
             unsure_end: None,
@@ -120,6 +126,11 @@ impl<'t> Pages<'t> {
         self.no_secrets = no_secrets.to_vec();
         self.veil_secrets();
         self
+    }
+
+    /// Takes these rows where several fit, as [`Choices::picks`](crate::Choices) does.
+    pub fn picking(self, picks: &BTreeMap<String, usize>) -> Self {
+        Self { picks: picks.clone(), ..self }
     }
 
     /// Veils the borrower's `login` from the first page on, which may repeat a value that only a later request sends.
@@ -222,6 +233,12 @@ impl<'t> Pages<'t> {
         }
         self.secrets.add_session(self.template, (&located, sent), layout.heads(data));
         self.veil_secrets();
+        for &index in
+            group.iter().filter(|&&it| self.shape.table(self.template.request(it).origin()).is_some())
+        {
+            let tally = self.glance(index).ok().and_then(|peek| Some((index, (peek.rows, peek.count?))));
+            self.tallies.extend(tally);
+        }
         let shown = located.fillings.iter().flatten().filter(|it| it.hole.is_some_and(|hole| hole.shown));
         let named =
             |it: &Filling| (it.name.to_string(), String::from_utf8_lossy(&sent[it.range.clone()]).into());
@@ -234,14 +251,14 @@ impl<'t> Pages<'t> {
 
     /// Keeps the `response` in `data` as the page of request `index`, which sent `cursor`.
     pub(super) fn keep(&mut self, index: usize, (response, data): (&Response, &[u8]), cursor: &[u8]) {
+        let is_table = self.shape.table(self.template.request(index).origin()).is_some();
         let page = Page {
             head: data[response.head.clone()].to_vec(),
-            body: response.gather(data),
+            body: response.document.clone().filter(|_| is_table).unwrap_or_else(|| response.gather(data)),
             cursor: cursor.to_vec(),
         };
         self.pages.insert(index, page.map(Into::into));
-        self.documents
-            .extend(response.document.clone().map(|it| (index, Arc::new(data[it].to_vec().into()))));
+        self.documents.extend(response.document.clone().map(|it| (index, Arc::new(it.into()))));
     }
 
     /// Checks each page of `group` by itself, and sets each hole that it gives. It judges no bound, or a later
@@ -262,6 +279,9 @@ impl<'t> Pages<'t> {
                 continue;
             }
             let peek = peek.map_err(|unmet| self.unreadable(index, &unmet))?;
+            // Some banks answer a number beyond the last page with that page again.
+            let is_surplus = peek.rows > 0 && self.has_all_rows(request.origin(), request.page());
+            Kind::Response.unless(!is_surplus, "the list has a further page after all of its rows")?;
             if let Some((name, cursor)) = request.cursor().zip(peek.cursor.as_ref())
                 && !self.locator.locate(cursor.as_bytes(), false).is_empty()
             {
@@ -278,7 +298,9 @@ impl<'t> Pages<'t> {
                     it == index || is_joint && self.template.request(it).origin() == request.origin()
                 });
                 let first = |peek: &Peek| peek.fields.get(name)?.first().cloned();
-                if let Some(found) = givers.find_map(|&it| first(&self.peek(it)?)).or_else(|| first(&peek)) {
+                let picked =
+                    self.picked()?.remove(name).or_else(|| givers.find_map(|&it| first(&self.peek(it)?)));
+                if let Some(found) = picked.or_else(|| first(&peek)) {
                     if found.has_secret {
                         self.check_passing(name, &found.spelling)?;
                     }
@@ -307,7 +329,9 @@ impl<'t> Pages<'t> {
 
     /// The bytes of the page of request `index`, and of those before it.
     pub(super) fn len_up_to(&self, index: usize) -> usize {
-        self.pages.range(..=index).map(|(_, it)| it.head.len() + it.body.len() + it.cursor.len()).sum()
+        let len =
+            |(&index, page)| self.shape.scanned_len(self.template.request(index).origin(), &borrowed(page));
+        self.pages.range(..=index).map(len).sum()
     }
 
     /// Reads the page of request `index` with no test applied, unless only a constant or a word tells which script is
@@ -331,7 +355,7 @@ impl<'t> Pages<'t> {
         let before = self.template.pages_of(request.origin()).take(request.page()).last();
         let Some(name) = request.cursor() else { return };
         match before.and_then(|it| self.glance(it).ok()?.cursor) {
-            Some(cursor) => values.set(name, &self.spell_cursor(name, &cursor)),
+            Some(cursor) => values.set(name, &spell_cursor(self.template, name, &cursor)),
             None => values.remove(name),
         }
     }
@@ -347,8 +371,16 @@ impl<'t> Pages<'t> {
         let has_cursor = self.template.request(origin).cursor().is_some();
         let goes_on = |peek: Peek| if has_cursor { peek.cursor.is_some() } else { peek.rows > 0 };
         pages().count() > 1
+            && !self.has_all_rows(origin, usize::MAX)
             && self.first_missing(origin).is_none_or(|next| !self.ended.contains(&next))
             && last.and_then(|it| self.glance(it).ok()).is_some_and(goes_on)
+    }
+
+    /// Whether the first `pages` of the table of request `origin` have as many rows as the bank counts.
+    fn has_all_rows(&self, origin: usize, pages: usize) -> bool {
+        let tallies = self.template.pages_of(origin).take(pages).map_while(|it| self.tallies.get(&it));
+        let total = tallies.copied().reduce(|(rows, count), (more, _)| (rows + more, count));
+        total.is_some_and(|(rows, count)| rows >= count)
     }
 
     /// Whether the page of request `index` is there, and so is every page before it.
@@ -427,8 +459,12 @@ impl<'t> Pages<'t> {
     #[doc(hidden)]
     pub fn meet_veiled(&self, ignored: BTreeSet<NewName>) -> Result<Met> {
         // If only another row would do, that says more than what the sent one lacks.
-        let with_any_id = |unmet| self.solve_for(ignored.clone(), &self.sent_link()).map_err(|_| unmet);
-        let met = self.solve(ignored.clone()).or_else(with_any_id).map_err(|unmet| self.failure(unmet))?;
+        let with_any_id = |unmet| match self.picks.is_empty() {
+            true => self.solve_for(ignored.clone(), &self.sent_link()).map_err(|_| unmet),
+            false => Err(unmet),
+        };
+        let met = self.solve_for(ignored.clone(), &self.ids_with(&self.picked()?));
+        let met = met.or_else(with_any_id).map_err(|unmet| self.failure(unmet))?;
         let differs = |(name, id): &(&String, &String)| {
             met.fields.get(*name).is_some_and(|all| all.iter().any(|it| it.spelling != **id))
         };
@@ -437,7 +473,7 @@ impl<'t> Pages<'t> {
             Some((name, _)) => {
                 let problem = format!(
                     "the row that meets the template isn't the one that {} was filled from. Unless you give its id, \
-                     with --var {name}=ID, that is a row of its list's first page",
+                     with --var {name}=ID or --pick, that is a row of its list's first page",
                     self.template.hole(name)
                 );
                 Err(Kind::Selector.error(problem).because("link").of_field(name))
@@ -462,7 +498,7 @@ impl<'t> Pages<'t> {
         self.solve_for(ignored, &self.sent_ids)
     }
 
-    fn solve_for(
+    pub(super) fn solve_for(
         &self,
         mut ignored: BTreeSet<NewName>,
         ids: &BTreeMap<String, String>,
@@ -500,13 +536,14 @@ impl<'t> Pages<'t> {
             if unmet.more_pages_may_help() { unmet::origins(&self.shape, unmet) } else { Vec::new() };
         origins.into_iter().filter(|&origin| self.may_go_on(origin))
     }
+}
 
-    fn spell_cursor(&self, name: &str, cursor: &str) -> String {
-        let mut places = self.template.all_requests().flat_map(|request| request.holes());
-        match places.find(|(hole, _)| *hole == name) {
-            Some((_, Place::Query(_) | Place::Form(_))) => utf8_percent_encode(cursor, RESERVED).to_string(),
-            _ => cursor.to_owned(),
-        }
+/// A `cursor` as the hole `name` has it.
+pub(super) fn spell_cursor(template: &Template, name: &str, cursor: &str) -> String {
+    let mut places = template.all_requests().flat_map(|request| request.holes());
+    match places.find(|(hole, _)| *hole == name) {
+        Some((_, Place::Query(_) | Place::Form(_))) => utf8_percent_encode(cursor, RESERVED).to_string(),
+        _ => cursor.to_owned(),
     }
 }
 

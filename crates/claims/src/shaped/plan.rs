@@ -8,7 +8,7 @@ use blindnotary_template::{
 };
 
 use super::{
-    Pages,
+    Account, Pages,
     claim::{Claim, Session, ShownField, VersionedEvidence, fetches},
     consent,
     framing::Stream,
@@ -47,11 +47,11 @@ pub(crate) fn draft(
     preview: impl FnOnce(&Contents),
 ) -> Result<Draft> {
     choices.check_picks(template)?;
-    let (plan, compiled) =
-        Plan::with_readers(template, (recordings, groups), earlier, &choices.show_credentials)?;
+    let (plan, compiled, accounts) = Plan::with_readers(template, (recordings, groups), earlier, choices)?;
     let mut reading = plan.claim.read_with(template, Some(compiled))?;
     consent::check(&mut reading.contents, (template, &plan), choices.given())?;
     reading.contents.check_documents()?;
+    reading.contents.accounts = accounts;
     preview(&reading.contents);
     let unsigned = plan.claim.unsigned(template);
     unsigned.check_room(reading.proof_len())?;
@@ -66,18 +66,21 @@ impl Plan {
         earlier: &[Redirected],
         no_secrets: &[String],
     ) -> Result<Self> {
-        Self::with_readers(template, (recordings, groups), earlier, no_secrets).map(|(plan, _)| plan)
+        let choices = Choices { show_credentials: no_secrets.to_vec(), ..Choices::default() };
+        Self::with_readers(template, (recordings, groups), earlier, &choices).map(|(plan, ..)| plan)
     }
 
     fn with_readers<'t>(
         template: &'t Template,
         (recordings, groups): (&[&Recording], &[Vec<usize>]),
         earlier: &[Redirected],
-        no_secrets: &[String],
-    ) -> Result<(Self, Cow<'t, Compiled>)> {
+        choices: &Choices,
+    ) -> Result<(Self, Cow<'t, Compiled>, Vec<Account>)> {
         let mut secrets = SentValues::default();
         let (sessions, fetches) = sessions(template, recordings, groups, &mut secrets)?;
-        let mut fetches = Vec::from_iter(fetches.into_iter().map(|pages| pages.showing(no_secrets)));
+        let fetches =
+            fetches.into_iter().map(|it| it.showing(&choices.show_credentials).picking(&choices.picks));
+        let mut fetches = Vec::from_iter(fetches);
         secrets.add_set_cookies(earlier);
         secrets.forget_pages_own(|value| fetches.iter().all(|pages| pages.volunteers(value)));
         fetches.iter_mut().for_each(|pages| pages.add_earlier(earlier));
@@ -113,8 +116,9 @@ impl Plan {
             shown: shown.into_iter().map(|(name, values)| ShownField { name, values }).collect(),
             ignored: ignored.into_iter().collect(),
         };
+        let accounts = fetches[0].accounts(&fields[0]);
         let open_heads = fetches.into_iter().flat_map(|pages| pages.open_heads).collect();
-        Ok((Self { claim, picks, fields, secrets, uncovered, of_outlines, open_heads }, compiled))
+        Ok((Self { claim, picks, fields, secrets, uncovered, of_outlines, open_heads }, compiled, accounts))
     }
 }
 

@@ -9,17 +9,19 @@ use std::{
 
 use blindnotary_template::{
     Located, Template,
-    shape::{Compiled, Edition, Escapes, Fields, Header, NewName, Page, Shape, Shown},
+    shape::{Compiled, Edition, Escapes, Fields, Header, NewName, Page, Shape, Shown, table::TablePage},
 };
 use blindnotary_zk::relation::{self as zk, ByteSet, Plain, Relation};
 
 use super::{
-    Established,
+    Established, TableReport,
     claim::{Claim, fetches},
+    coding::check_inflated,
     framing::{Stop, Stream},
     open_heads,
+    pages::spell_cursor,
     requests::Holes,
-    sharing,
+    sharing, tables,
 };
 use crate::{
     Contents, View,
@@ -128,15 +130,16 @@ impl Claim {
             views: Vec::new(),
             findings: Findings::new(template.clone()),
             fields: Fields::new(),
+            tables: Vec::new(),
         };
         let relations = fetches.into_iter().enumerate();
         let relations = relations.map(|(fetch, sessions)| Ok((reader.fetch(fetch, &sessions)?, sessions)));
         let relations = relations.collect::<Result<_>>()?;
 
-        let Reader { mut views, findings, fields, .. } = reader;
+        let Reader { mut views, findings, fields, tables, .. } = reader;
         views.sort_by_key(|view| (template.request(view.fetch.request).origin(), view.fetch.request));
-        let contents =
-            Contents::shaped(views, findings, Established::new(shape, &fields, ignored, self.time_ms()));
+        let established = Established { tables, ..Established::new(shape, &fields, ignored, self.time_ms()) };
+        let contents = Contents::shaped(views, findings, established);
         Ok(Reading { relations, contents })
     }
 }
@@ -153,6 +156,7 @@ struct Reader<'a> {
     findings: Findings,
     /// What the shown spellings mean.
     fields: Fields,
+    tables: Vec<TableReport>,
 }
 
 /// One fetch's relation, while its sessions are added.
@@ -164,6 +168,10 @@ struct Fetched<'a> {
     pages: BTreeMap<usize, (Page<Vec<Plain>>, Vec<Header>)>,
     /// The lines in which no cache may report a hit, each with the reader that checks it.
     reports: Vec<(zk::reading::Reader, Vec<Plain>)>,
+    /// Each page of a table, by its request's index.
+    tables: BTreeMap<usize, TablePage>,
+    /// The bytes of its documents so far.
+    inflated: usize,
 }
 
 impl<'a> Reader<'a> {
@@ -171,7 +179,8 @@ impl<'a> Reader<'a> {
     fn fetch(&mut self, fetch: usize, sessions: &[usize]) -> Result<Relation> {
         let mut fetched = Fetched::default();
         sessions.iter().try_for_each(|&session| self.session(fetch, session, &mut fetched))?;
-        let Fetched { mut relation, holes, mut pages, reports } = fetched;
+        self.documents(fetch, &mut fetched)?;
+        let Fetched { mut relation, holes, mut pages, reports, .. } = fetched;
 
         let origins = 0..self.template.requests().len();
         let (pages, headers): (Vec<Vec<_>>, Vec<Vec<_>>) = origins
@@ -192,6 +201,34 @@ impl<'a> Reader<'a> {
         relation.read(claim.reading, texts).map_err(|error| Kind::TooLarge.error(error))?;
         self.fields = claim.shown;
         Ok(relation)
+    }
+
+    /// Joins each table's pages, and claims that each was requested with the cursor of the one before.
+    fn documents(&mut self, fetch: usize, fetched: &mut Fetched) -> Result<()> {
+        let documents_of = |copy: usize| {
+            let indexes = self.views.iter().filter(|view| view.copy == copy).map(|view| view.fetch.request);
+            BTreeSet::from_iter(
+                indexes.filter(|&it| self.shape.document(self.template.request(it).origin()).is_some()),
+            )
+        };
+        Kind::Selector.unless(documents_of(fetch) == documents_of(0), "two fetches have different pages")?;
+        for (origin, request) in self.template.requests().iter().enumerate() {
+            let mut pages: Vec<TablePage> = Vec::new();
+            for index in self.template.pages_of(origin) {
+                let Some(page) = fetched.tables.remove(&index) else { break };
+                if let Some((name, before)) = request.cursor().zip(pages.last()) {
+                    let given =
+                        before.cursor.as_ref().ok_or_else(|| malformed("a page follows a table's last"))?;
+                    let given = spell_cursor(self.template, name, given);
+                    fetched.relation.equal(&fetched.pages[&index].0.cursor, given.bytes().map(Plain::known));
+                }
+                pages.push(page);
+            }
+            if fetch == 0 {
+                self.tables.extend(TableReport::new(self.shape, origin, pages, self.claim.time_ms()));
+            }
+        }
+        Ok(())
     }
 
     /// Claims that a session's record is its requests, and finds their pages.
@@ -272,8 +309,12 @@ impl<'a> Reader<'a> {
                 &response.stated,
                 page.body.len(),
             );
-            if let Some(run) = response.document.clone() {
-                let document = &stream.data[run];
+            if let Some(document) = response.document.as_deref() {
+                fetched.inflated += document.len();
+                check_inflated(fetched.inflated)?;
+                if let Some(table) = self.shape.table(request.origin()) {
+                    fetched.tables.insert(group[position], tables::read_page(self.shape, table, document)?);
+                }
                 let mut copies = self.views.iter().filter(|it| it.fetch.request == group[position]);
                 let agree = copies.all(|copy| copy.body() == Some(document));
                 Kind::Selector.unless(agree, "two fetches of the document differ")?;

@@ -9,7 +9,7 @@ use super::framing::{Asked, unshared};
 use crate::error::Result;
 
 /// The requests of a `group`, for walking their responses.
-pub(super) fn asked<'t>(template: &'t Template, shape: &Shape, group: &[usize]) -> Vec<Asked<'t>> {
+pub(super) fn asked<'t>(template: &'t Template, shape: &'t Shape, group: &[usize]) -> Vec<Asked<'t>> {
     let requests = group.iter().map(|&index| template.request(index));
     requests
         .map(|request| Asked {
@@ -17,7 +17,7 @@ pub(super) fn asked<'t>(template: &'t Template, shape: &Shape, group: &[usize]) 
             shows_end: shape.shows_end(request.origin()),
             shows_very_end: shape.shows_very_end(request.origin()),
             cut: shape.cut(request.origin()),
-            is_document: shape.document(request.origin()).is_some(),
+            document: shape.document(request.origin()),
         })
         .collect()
 }

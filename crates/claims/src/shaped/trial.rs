@@ -10,7 +10,8 @@ use blindnotary_text::Charset;
 use serde::Serialize;
 
 use super::{
-    Pages,
+    Pages, TableReport,
+    coding::check_inflated,
     consent::{self, Told},
     documents::{self, summary},
     findings::{Established, texts_of},
@@ -36,6 +37,8 @@ pub struct Trial {
     pub fields: BTreeMap<String, Vec<String>>,
     /// The kind and size of each document that the lender would see whole, after its label.
     pub documents: Vec<(String, String)>,
+    /// The transactions that the lender would see.
+    pub tables: Vec<TableReport>,
     /// The names that the template doesn't know. With any, the verdict is `changed`.
     pub new_names: BTreeSet<NewName>,
     /// The unknown names of all rows that could be picked. Under other bounds, a proof may need those rows.
@@ -95,7 +98,12 @@ impl Pages<'_> {
         let near = stopped.as_ref().map_or_else(|| self.near_unmet(), |_| self.near_unread());
         let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
         let met = met.and_then(|met| self.unsure_end.clone().map_or(Ok(met), Err));
-        let met = met.and_then(|met| documents::check(self.documents()).map(|()| met));
+        let met = met.and_then(|met| documents::check(self.template, self.documents()).map(|()| met));
+        let mut tables = Vec::new();
+        let met = met.and_then(|met| {
+            tables = self.tables(fetched_ms.unwrap_or(u64::MAX))?;
+            tables.iter().try_for_each(TableReport::check).map(|()| met)
+        });
         let met = met.and_then(|met| {
             Established::new(&self.shape, &met.fields, BTreeSet::new(), fetched_ms.unwrap_or(u64::MAX))
                 .check_holder(self.template)
@@ -113,18 +121,30 @@ impl Pages<'_> {
         {
             Ok(met) => {
                 let fields = texts_of(&self.shape, &met.fields);
-                let documents =
-                    self.documents().map(|(it, bytes)| (it.label.clone(), summary(it, bytes))).collect();
+                let documents = self.documents().filter(|it| it.0.table.is_none());
+                let documents = documents.map(|(it, bytes)| (it.label.clone(), summary(it, bytes))).collect();
                 let offers = self.pages.iter().flat_map(|(&index, page)| {
                     self.shape.offers(self.template.request(index).origin(), &super::pages::borrowed(page))
                 });
                 let names_of_rows = offers.flat_map(|offer| offer.new_names).collect();
-                Trial { fields, documents, names_of_rows, new_names: met.ignored, ..Trial::default() }
+                Trial { fields, documents, tables, names_of_rows, new_names: met.ignored, ..Trial::default() }
             }
             Err(error) => {
                 Trial { problems: vec![error.to_string()], reason: error.reason, near, ..Trial::default() }
             }
         }
+    }
+
+    /// Each table, as of `time_ms`. The pages must meet the template.
+    fn tables(&self, time_ms: u64) -> Result<Vec<TableReport>> {
+        check_inflated(self.documents().map(|(_, file)| file.len()).sum())?;
+        let shape = self.template.shape().expect("pages have a shape");
+        let report = |(origin, pages): (usize, Vec<Page<&[u8]>>)| {
+            let table = shape.table(origin)?;
+            let pages = pages.iter().flat_map(|page| table.read(shape, page.body)).collect();
+            TableReport::new(shape, origin, pages, time_ms)
+        };
+        Ok(self.in_order().into_iter().enumerate().filter_map(report).collect())
     }
 
     fn documents(&self) -> impl Iterator<Item = (&Document, &[u8])> {
@@ -148,6 +168,7 @@ impl Pages<'_> {
             open_heads: &Vec::from_iter(self.documents.keys().filter_map(|&index| self.open_head(index))),
             holes: self.shown_holes.clone(),
             documents: self.documents().collect(),
+            compressed: Vec::new(),
             headers: heads.flat_map(|head| head.headers).map(|header| header.value).collect(),
         };
         consent::items(self.template, told, &self.secrets, &[]).map(drop)

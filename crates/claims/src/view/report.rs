@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::{AlsoShown, Finding, Reported, TlsReport, View};
 use crate::{
-    ConsentItem, DocumentReport, IgnoredName, Selector, Threshold,
+    ConsentItem, DocumentReport, IgnoredName, Selector, TableReport, Threshold,
     error::{Change, Result},
     selector::Part,
 };
@@ -68,7 +68,10 @@ pub struct Report {
     /// Those names in plain words, and in a verdict also any server's key that the template lacks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<Change>,
-    /// The files that a template of version 3 shows whole. Their responses have no `body` here.
+    /// The transactions that a template shows. Their pages are among the `documents`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tables: Vec<TableReport>,
+    /// The files that a template shows whole. Their responses have no `body` here.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub documents: Vec<DocumentReport>,
     /// With a template, every fetch of every request, in the template's order. Several may name one session.
@@ -241,6 +244,7 @@ impl View {
             ignored: Vec::new(),
             changes: Vec::new(),
             beside: BTreeMap::new(),
+            tables: Vec::new(),
             documents: Vec::new(),
             sessions: Vec::new(),
             trust: None,

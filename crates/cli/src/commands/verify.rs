@@ -35,6 +35,9 @@ pub struct Args {
     /// Write the response's body here. All of it must be disclosed
     #[arg(long, value_name = "FILE")]
     body_out: Option<PathBuf>,
+    /// Write each of a template's tables into this folder as CSV, and each of its other documents as it came
+    #[arg(long, value_name = "FOLDER", conflicts_with = "serve")]
+    save_to: Option<PathBuf>,
     /// Ask about each change of the bank's page, and sign those that you accept with this online key. They go into the
     /// folder that --amendment names
     #[arg(long, value_name = "KEY", requires_all = ["template", "amendments"], conflicts_with_all = ["serve", "inspect"])]
@@ -128,6 +131,14 @@ fn check(proof: &Path, args: &Args, output: &Output) -> Result<(), Failure> {
         page = verified.page_of_body().map_err(|error| Failure::usage(error.about("--body-out")))?;
         let problem = "the proof hides part of the body, so there is no body to write; use --get";
         files::write(path, page.body().ok_or_else(|| Failure::new("policy", Party::Borrower, problem))?)?;
+    }
+    if let Some(folder) = &args.save_to {
+        std::fs::create_dir_all(folder).map_err(|error| files::failure("create", folder, error))?;
+        for (name, bytes) in verified.files() {
+            let path = folder.join(name);
+            files::check_outputs(args.expected.paths().into_iter().chain([proof]), [&path])?;
+            files::write(&path, &bytes)?;
+        }
     }
     if output.is_json() {
         return output.json_line(&verified.report().map_err(refused)?);

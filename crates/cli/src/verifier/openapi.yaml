@@ -199,6 +199,32 @@ components:
                 type: object
                 properties: { place: { type: string }, name: { type: string } }
             changes: { type: array, items: { $ref: "#/components/schemas/Change" }, description: Those in plain words. }
+            tables:
+              type: array
+              description: The transactions that the template shows. Amounts are plain numbers, below zero for money that went out.
+              items:
+                type: object
+                properties:
+                  label: { type: string }
+                  request_index: { type: integer }
+                  whole: { type: boolean, description: Whether these are proved to be all rows of the period. }
+                  summary: { type: string }
+                  from: { type: [string, "null"] }
+                  to: { type: [string, "null"] }
+                  account: { type: [string, "null"] }
+                  money_in: { type: string }
+                  money_out: { type: string }
+                  rows:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: { type: [string, "null"] }
+                        date: { type: string }
+                        amount: { type: string }
+                        memo: { type: string }
+                        balance: { type: [string, "null"] }
+                        cells: { type: object, additionalProperties: { type: string } }
             documents:
               type: array
               description: The files that the template shows whole.

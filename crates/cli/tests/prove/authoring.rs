@@ -41,7 +41,10 @@ fn the_guides_commands_work_as_they_are_written() {
     }
     let guide = include_str!("../../../../docs/templates.md");
     let blocks = |language| guide.split("```").filter_map(move |block| block.strip_prefix(language));
-    let script = String::from_iter(blocks("bash")).replace("8443", &stage.bank.addr().port().to_string());
+    let of_tables =
+        include_str!("../../../../docs/spec/tables.md").split("```").filter_map(|it| it.strip_prefix("bash"));
+    let script = String::from_iter(blocks("bash").chain(of_tables))
+        .replace("8443", &stage.bank.addr().port().to_string());
     let path =
         format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
@@ -50,6 +53,8 @@ fn the_guides_commands_work_as_they_are_written() {
     let [stdout, stderr] = [&ran.stdout, &ran.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(ran.status.success() && !stderr.contains("warning"), "{stdout}{stderr}");
     assert!(stdout.contains("The proof is valid.") && stdout.contains(r#"holder = "Eve Evans""#), "{stdout}");
+    let table = fs::read_to_string(dir.path().join("loan-4711/table-1.csv")).unwrap();
+    assert!(table.lines().count() == 2001 && table.contains(r#","Driftwood Boats, Inc. PAYROLL","T"#));
 
     let shown: Value = serde_json::from_str(&format!("{{{}}}", blocks("json").next().unwrap())).unwrap();
     let drafted: Value = serde_json::from_slice(&fs::read(dir.path().join("harbor.json")).unwrap()).unwrap();

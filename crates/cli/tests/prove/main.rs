@@ -40,6 +40,7 @@ mod sick;
 mod slow;
 mod slow_relay;
 mod spare;
+mod statements;
 mod stopped;
 mod tap;
 mod template;

@@ -58,8 +58,14 @@ impl<'a> Run<'a> {
         let silence = SharedSilence::among(all, unrepeatable, now).into();
         let (values, login) = (vec![values.clone(); template.fetches()], values);
         let pages = (0..template.fetches()).filter_map(|_| Pages::new(template));
-        let pages =
-            pages.map(|pages| pages.showing(&options.choices.show_credentials).for_login(&login)).collect();
+        let pages = pages
+            .map(|pages| {
+                pages
+                    .showing(&options.choices.show_credentials)
+                    .picking(&options.choices.picks)
+                    .for_login(&login)
+            })
+            .collect();
         Self {
             template,
             options,

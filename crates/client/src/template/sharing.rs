@@ -6,7 +6,13 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_proof::{Template, template::Request};
+use blindnotary_proof::{
+    Template,
+    template::{
+        Request,
+        shape::{Document, Shape},
+    },
+};
 use blindnotary_tls::record::MAX_PLAINTEXT;
 use blindnotary_transport::server::habits::Habits;
 
@@ -46,7 +52,10 @@ impl Sharing {
 
         let server = |index: usize| {
             let request = template.request(index);
-            (request.host(), request.port(), request.requires_tls13(), request.hello())
+            // Documents cost a proof almost nothing, unless a hidden page is in their session.
+            let is_document =
+                template.shape().is_some_and(|shape| shape.document(request.origin()).is_some());
+            (request.host(), request.port(), request.requires_tls13(), request.hello(), is_document)
         };
         let with_later_pages = |origin: usize| {
             let may_go_along = move |&index: &usize| {
@@ -120,7 +129,10 @@ impl Sharing {
 /// body that is kept alive early, as if it were whole. Only JSON shows that, since its containers must close.
 pub fn may_be_followed(template: &Template, index: usize) -> bool {
     let origin = template.request(index).origin();
-    template.may_be_followed(index) && template.shape().is_some_and(|shape| shape.shows_very_end(origin))
+    let shows_end = |shape: &Shape| {
+        shape.shows_very_end(origin) || shape.document(origin).is_some_and(Document::may_be_followed)
+    };
+    template.may_be_followed(index) && template.shape().is_some_and(shows_end)
 }
 
 /// Whether a second sending of the request can be expected to work, and to give the same values.

@@ -49,8 +49,8 @@ pub(crate) enum Output {
 /// What the prover should do. It makes one proof at a time.
 pub(crate) enum Order {
     /// Begin a proof, and keep its sessions ready until it has a login. `unclaimed` is the stored count of the
-    /// handshakes that failed before any login.
-    Prepare { accepted: Arc<Accepted>, unclaimed: u32 },
+    /// handshakes that failed before any login, and `pick` the account that the borrower has chosen.
+    Prepare { accepted: Arc<Accepted>, unclaimed: u32, pick: Option<(String, usize)> },
     /// The login may end soon, so dial the relays.
     DialAhead,
     /// A login has been submitted, so do the handshakes.
@@ -265,6 +265,7 @@ impl Machine {
         if !buttons.any(|button| button.choice == choice && (is_checked || !button.needs_check)) {
             return;
         }
+        self.attempts.pick.take_if(|_| choice == Choice::Another);
         self.takes_presses = choice == Choice::ShowBank || matches!(self.phase, Phase::Delivering(_));
         match (choice, &self.phase, &self.accepted.clone()) {
             (Choice::Leave | Choice::Update, ..) => self.close(choice == Choice::Update),
@@ -280,7 +281,7 @@ impl Machine {
             (Choice::Report, Phase::Troubled(Some(report)), _) => {
                 self.deliver(Delivery::Report(report.clone()))
             }
-            (Choice::Report | Choice::Share, ..) => {}
+            (Choice::Report | Choice::Share | Choice::Account(_), ..) => {}
         }
     }
 

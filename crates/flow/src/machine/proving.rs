@@ -38,6 +38,8 @@ pub(super) struct Attempts {
     /// How many logins had been submitted when the borrower was last told to log in afresh.
     told_afresh_at: Option<u64>,
     pub was_turned_away: bool,
+    /// The account that the borrower has chosen, as the prover names it.
+    pub pick: Option<(String, usize)>,
     pub restarts: u32,
     pub rest: Option<Rest>,
 }
@@ -115,7 +117,11 @@ impl Machine {
             self.attempts.was_disturbed = !self.is_in_front;
             self.attempts.was_held_long = false;
             let unclaimed = self.start.counts.unclaimed(&accepted.template);
-            self.order(Order::Prepare { accepted: accepted.into(), unclaimed });
+            self.order(Order::Prepare {
+                accepted: accepted.into(),
+                unclaimed,
+                pick: self.attempts.pick.clone(),
+            });
         }
         true
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindnotary_template::MaxAge;
 
 use super::{Finished, Machine, Phase};
-use crate::{Choice, Trouble, ask::Accepted, screens::review::Disclosure};
+use crate::{AccountIndex, Choice, Trouble, ask::Accepted, screens::review::Disclosure};
 
 pub(super) struct Review {
     /// The [digest](Disclosure::digest) of what the borrower was shown.
@@ -16,6 +16,8 @@ pub(super) struct Review {
     proof: Option<(Vec<u8>, Duration)>,
     /// A press that waits for the proof.
     pending: Option<Choice>,
+    /// What picks each account on the screen.
+    picks: Vec<(String, usize)>,
 }
 
 impl Machine {
@@ -25,8 +27,9 @@ impl Machine {
 
     fn review(&mut self, disclosure: Disclosure, proof: Option<(Vec<u8>, Duration)>, is_repeated: bool) {
         self.show(self.names.review(&disclosure, is_repeated));
+        let picks = disclosure.accounts.into_iter().map(|it| it.pick).collect();
         self.phase = Phase::Reviewing(
-            Review { digest: disclosure.digest, shown_ms: self.now_ms, proof, pending: None }.into(),
+            Review { digest: disclosure.digest, shown_ms: self.now_ms, proof, pending: None, picks }.into(),
         );
     }
 
@@ -57,6 +60,10 @@ impl Machine {
             review.pending = Some(choice);
             return;
         };
+        if let Choice::Account(AccountIndex(index)) = choice {
+            self.attempts.pick = review.picks.get(index).cloned();
+            return self.retry(accepted);
+        }
         if choice != Choice::Share {
             return self.await_another(accepted);
         }

@@ -137,11 +137,18 @@ fn promises(template: &Template) -> Vec<Row> {
         };
         rows.push(Row::new(Foreign.of(template.label(&field.name)), value));
     }
-    let documents = (0..template.requests().len()).filter_map(|index| template.shape()?.document(index));
-    rows.extend(
-        documents
-            .map(|it| Row::new(Foreign.of(&it.label), Plain.of("The whole document, with nothing hidden"))),
-    );
+    for index in 0..template.requests().len() {
+        let Some(document) = template.shape().and_then(|shape| shape.document(index)) else { continue };
+        let extent = match (&document.table, template.pages_of(index).count()) {
+            (Some(table), _) => {
+                let period = table.period().map(|it| format!(" from {} to {}", it.start(), it.end()));
+                format!("Every transaction{}", period.unwrap_or_default())
+            }
+            (None, 1) => "The whole document".to_owned(),
+            (None, most) => format!("Up to {most} whole documents"),
+        };
+        rows.push(Row::new(Foreign.of(&document.label), Plain.of(format!("{extent}, with nothing hidden"))));
+    }
     rows.extend(constants::in_words(template));
     rows
 }

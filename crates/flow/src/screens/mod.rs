@@ -2,6 +2,7 @@
 
 mod consent;
 mod constants;
+mod documents;
 pub mod review;
 mod troubles;
 pub mod values;

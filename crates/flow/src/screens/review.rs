@@ -1,15 +1,15 @@
 //! What a proof shows, before the borrower shares it.
 
-use blindnotary_proof::{Class, ConsentItem, ConsentKind, DocumentReport, Report, SessionReport};
+use blindnotary_proof::{Account, Class, ConsentItem, ConsentKind, Report, SessionReport};
 use blindnotary_template::Template;
 use serde_json::{Value, json};
 
 use super::{
-    Names, capitalized, constants,
+    Names, capitalized, constants, documents,
     values::{declared, proved_values},
 };
 use crate::{
-    Block, Choice, Row, RowsKind, Screen, ScreenKind,
+    AccountIndex, Block, Choice, Row, RowsKind, Screen, ScreenKind,
     Style::{Foreign, Plain, Strong},
     Tone,
     counts::hash,
@@ -23,7 +23,10 @@ pub(crate) struct Disclosure {
     pub constants: Option<Row>,
     /// All that the template requires of the pages, as it spells that.
     pub layout: Vec<Block>,
-    pub documents: Vec<DocumentReport>,
+    /// Its documents, and the first rows of its tables.
+    pub documents: Vec<Block>,
+    /// The accounts that would do, if there are several.
+    pub accounts: Vec<Account>,
     pub needs_consent: Vec<ConsentItem>,
     pub report: Value,
     /// The same for a preview and a proof only if they disclose exactly the same.
@@ -60,10 +63,15 @@ impl Disclosure {
             constants: constants::in_words(template),
             layout,
             digest,
-            documents: report.documents,
+            documents: documents::blocks(&report),
+            accounts: Vec::new(),
             needs_consent: report.needs_consent,
             report: whole,
         }
+    }
+
+    pub fn among(self, accounts: &[Account]) -> Self {
+        Self { accounts: accounts.to_vec(), ..self }
     }
 
     /// What the review has under "Details".
@@ -120,11 +128,16 @@ impl Names {
         let confirmed = Plain.of(" has confirmed these details. Nothing has been shared yet.");
         blocks.push(Block::spans([Strong.of(bank), confirmed]));
         blocks.push(Block::rows(RowsKind::Values, disclosure.values.clone()));
-        blocks.extend(disclosure.documents.iter().map(|it| Block::File {
-            label: format!("Read a copy of “{}”", it.label),
-            extension: it.extension.clone(),
-            base64: it.base64.clone(),
-        }));
+        if !disclosure.accounts.is_empty() {
+            let row = |(number, it): (usize, &Account)| {
+                let name = format!("Account {number}{}", if it.is_taken { " (chosen)" } else { "" });
+                Row::new(Plain.of(name), Foreign.of(&it.text))
+            };
+            let rows = Block::rows(RowsKind::Extras, (1..).zip(&disclosure.accounts).map(row).collect());
+            let why = Block::text(format!("You can use another of them. {market} doesn't see this list."));
+            blocks.push(Block::notice(Tone::Plain, "Several of your accounts would do", vec![why, rows]));
+        }
+        blocks.extend(disclosure.documents.iter().cloned());
         if !changes.is_empty() {
             let why = Block::text(format!(
                 "You can still share it. {market} will also see each difference below, and may take a little longer \
@@ -155,6 +168,10 @@ impl Names {
             (Choice::Leave, "Don't share"),
             (Choice::Another, "Use another login"),
         ];
+        let others = disclosure.accounts.iter().enumerate().filter(|(_, it)| !it.is_taken);
+        let others = others
+            .map(|(index, _)| (Choice::Account(AccountIndex(index)), format!("Use account {}", index + 1)));
+        let buttons = buttons.map(|(choice, label)| (choice, label.to_owned())).into_iter().chain(others);
         let mut screen =
             Screen::new(ScreenKind::Review, format!("Share this with {market}?"), blocks, buttons);
         screen.buttons[0].needs_check = has_codes;

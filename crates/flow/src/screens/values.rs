@@ -7,7 +7,7 @@ use blindnotary_template::{
 };
 use serde_json::Value;
 
-use super::capitalized;
+use super::{capitalized, documents};
 use crate::{
     Row, Span,
     Style::{Bound, Foreign, Plain, Scope},
@@ -32,11 +32,15 @@ pub fn proved_values(template: &Template, report: &Report) -> Vec<Row> {
         });
         [text, test].into_iter().flatten().map(move |value| Row { name: vec![label.clone()], value })
     };
-    let documents = report
-        .documents
-        .iter()
+    let tables = report.tables.iter().map(|it| {
+        Row::new(
+            Foreign.of(&it.label),
+            Bound.of(format!("{} All that your bank says of each is shown.", it.summary)),
+        )
+    });
+    let documents = documents::files(report)
         .map(|it| Row::new(Foreign.of(&it.label), Bound.of(format!("The whole document ({})", it.summary))));
-    declared(template).flat_map(rows_of).chain(documents).collect()
+    declared(template).flat_map(rows_of).chain(tables).chain(documents).collect()
 }
 
 /// The fields of a template's shape. Those that are shown come first.
@@ -68,7 +72,7 @@ fn shown(value: &Value) -> Span {
 }
 
 /// Puts commas between the thousands. It is exact at any size, since the text never becomes a number.
-fn grouped(mut decimal: String) -> String {
+pub(super) fn grouped(mut decimal: String) -> String {
     let start = decimal.find(|it: char| it.is_ascii_digit()).unwrap_or(0);
     let digits = decimal[start..].bytes().take_while(u8::is_ascii_digit).count();
     for after in (3..digits).step_by(3) {

@@ -1,11 +1,15 @@
 //! The review comes before the proof, and a press counts only for what was on the screen.
 
 use blindnotary_client::Party;
-use blindnotary_proof::{ConsentItem, ConsentKind, Piece, Policy, Report, Template, verify};
+use blindnotary_proof::{Account, ConsentItem, ConsentKind, Piece, Policy, Report, Template, verify};
 use serde_json::json;
 
 use super::sim::*;
-use crate::{Choice, Event, ScreenKind, machine::News, screens::review::Disclosure};
+use crate::{
+    Choice, Event, ScreenKind,
+    machine::{News, Order},
+    screens::review::Disclosure,
+};
 
 fn previewing() -> Sim {
     let mut sim = Sim::proving();
@@ -23,6 +27,30 @@ fn a_press_on_the_preview_counts_once_the_proof_is_there_and_leaving_works_at_on
     let mut sim = previewing();
     assert!(sim.press("Don't share").is_closed());
     assert!(sim.finish("Ann").deliveries().is_empty());
+}
+
+#[test]
+fn choosing_another_account_proves_again_with_the_same_login_and_shares_only_the_new_proof() {
+    let account = |index: usize| Account {
+        pick: ("funds".into(), index),
+        text: format!("{index}000"),
+        is_taken: index == 0,
+    };
+    let mut sim = Sim::proving();
+    sim.hear(News::Preview(showing("Ann").among(&[account(0), account(2)]))).says("Account 1 (chosen)");
+    let choice = json!(sim.screen().buttons[3].choice);
+    assert_eq!((&choice, sim.screen().buttons.len()), (&json!("account_1"), 4));
+    let choice = serde_json::from_value(choice).unwrap();
+    sim.send(Event::Pressed { screen: sim.screen().id, choice, checked: false })
+        .finish("Ann")
+        .is_at(ScreenKind::Proving);
+    let pick = sim
+        .orders
+        .iter()
+        .rev()
+        .find_map(|it| if let Order::Prepare { pick, .. } = it { Some(pick) } else { None });
+    assert_eq!((pick, sim.logins().len()), (Some(&Some(account(2).pick)), 2));
+    assert_eq!(sim.finish("Anna").press("Share").deliveries(), [delivery_of("Anna")]);
 }
 
 #[test]

@@ -16,7 +16,8 @@ use self::rows::Taken;
 pub use self::value::{Found, Value, is_letter};
 use crate::changed::{check_limits, fewest};
 use crate::language::{Body, Request, Shape};
-use crate::{Edition, Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
+use crate::table::TablePage;
+use crate::{Document, Edition, Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
 
 /// Values by their fields' names. A list's field has one for each taken row, in the pages' order, and any
 /// other field has one.
@@ -47,6 +48,8 @@ pub struct Matched {
     pub picks: Vec<usize>,
     /// Those of an offered row that other rows may need too.
     pub shared_picks: Vec<usize>,
+    /// If it is a document: its rows, of which a file has one, and how many all pages have by its word.
+    pub tally: Option<(usize, Option<usize>)>,
 }
 
 impl Matched {
@@ -64,6 +67,7 @@ impl Matched {
             shared_picks,
             failed_test: _,
             unread: _,
+            tally: _,
         } = other;
         self.values.extend(values);
         self.rows.extend(rows);
@@ -95,6 +99,8 @@ pub struct Peek {
     pub fields: Fields,
     /// How many rows its outermost lists have, whether or not they fit. Titles and notices are none.
     pub rows: usize,
+    /// How many rows all pages have, if a table's page says so.
+    pub count: Option<usize>,
     /// The cursor of the next page, without its escapes, unless the page says that it is the last.
     pub cursor: Option<String>,
     /// The new names outside its lists.
@@ -124,12 +130,21 @@ impl Shape {
         let fields = self.fields.iter().map(|field| field.name.clone()).zip(taken.values);
         let [matched] = matched;
         let is_last = matched.flags.iter().any(|&(list, flag)| self.lists[list].is_last(flag));
+        let rows = matched.rows.iter().filter(|row| row.offset < page.body.len()).count() - matched.notices;
+        let (rows, count) = matched.tally.unwrap_or((rows, None));
         Ok(Peek {
             fields: fields.filter(|(_, values)| !values.is_empty()).collect(),
-            rows: matched.rows.iter().filter(|row| row.offset < page.body.len()).count() - matched.notices,
+            rows,
+            count,
             cursor: matched.cursor.filter(|_| !is_last),
             new_names: matched.new_names,
         })
+    }
+
+    /// The bytes of a page of the request with this index that count towards [`MAX_TEXT`].
+    pub fn scanned_len(&self, request: usize, page: &Page<&[u8]>) -> usize {
+        let body = if self.document(request).is_some() { 0 } else { page.body.len() };
+        page.head.len() + body + page.cursor.len()
     }
 
     /// How markup is read depends on the picks. Without any, it offers all its rows.
@@ -137,8 +152,8 @@ impl Shape {
         if !self.allows(&Vec::from_iter(pages.iter().map(Vec::len))) {
             return Err(Unmet::Pages);
         }
-        let len = |page: &Page<&[u8]>| page.head.len() + page.body.len() + page.cursor.len();
-        if pages.iter().flatten().map(len).sum::<usize>() > MAX_TEXT {
+        let all = pages.iter().enumerate().flat_map(|(request, all)| all.iter().map(move |it| (request, it)));
+        if all.map(|(request, page)| self.scanned_len(request, page)).sum::<usize>() > MAX_TEXT {
             return Err(Unmet::TooLong);
         }
         let pages = self
@@ -169,7 +184,11 @@ impl Shape {
         let mut matched = match &request.body {
             Body::Frozen(body) => body.read(&shape(), page.body, picks)?,
             Body::Outline(outline) => outline.read(&shape(), page.body)?,
-            Body::Document(_) => Matched::default(),
+            Body::Document(Document { table: Some(table), .. }) => {
+                let TablePage { rows, count, cursor, new_names, .. } = table.read(self, page.body)?;
+                Matched { tally: Some((rows.len(), count)), cursor, new_names, ..Matched::default() }
+            }
+            Body::Document(_) => Matched { tally: Some((1, None)), ..Matched::default() },
             Body::Json(node) => {
                 let text = page.body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(page.body);
                 walk::json(&shape(), node, text, page.body.len() - text.len())?

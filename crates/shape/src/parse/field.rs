@@ -184,7 +184,7 @@ fn months(source: &Source) -> Result<Vec<String>, ShapeError> {
 }
 
 /// The type, the width that its values usually fit, and the most that they may have.
-fn date(object: &mut Object, edition: Edition) -> Result<(Kind, usize, usize), ShapeError> {
+pub(crate) fn date(object: &mut Object, edition: Edition) -> Result<(Kind, usize, usize), ShapeError> {
     let source = object.needed("like")?;
     let (text, len) = example(&source)?;
     let like = DateLike::parse(&text, object.optional("months", months)?, edition).ok_or_else(|| {
@@ -217,7 +217,7 @@ fn date(object: &mut Object, edition: Edition) -> Result<(Kind, usize, usize), S
 }
 
 /// The type, and a width with room for a sign and billions.
-fn amount(object: &mut Object, edition: Edition) -> Result<(Kind, usize), ShapeError> {
+pub(crate) fn amount(object: &mut Object, edition: Edition) -> Result<(Kind, usize), ShapeError> {
     let source = object.needed("like")?;
     let (text, mut len) = example(&source)?;
     let like = AmountLike::parse(&text).filter(|like| !like.signs[0].prefix.contains(['-', '−', '(']));

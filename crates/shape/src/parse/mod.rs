@@ -13,6 +13,7 @@ use crate::head::Head;
 use crate::json::Json;
 use crate::language::{Body, Cursor, End, Field, Home, Kind, Request, Shape, Take};
 use crate::outline::{self, Outline};
+use crate::table::Table;
 use crate::{
     Document, Edition, Escapes, MAX_CLOSED, MAX_DEPTH, MAX_FIELDS, MAX_PAGES, MAX_ROWS, MAX_SHAPE, ShapeError,
 };
@@ -106,7 +107,11 @@ impl Shape {
                 "every request must have this field, outside its lists or in its only list, which takes `some`",
             ));
         }
-        root.require(pages == 1 || link.is_some(), "several pages need a `link`, to be one customer's")?;
+        let by_login = is_closed && object.optional("link_by_login", Source::flag)? == Some(true);
+        root.require(!by_login || link.is_none(), "give either `link` or `link_by_login`")?;
+        let is_one_account = shape.requests.len() == 1 && shape.table(0).is_some_and(Table::names_account);
+        let problem = "several pages need a `link`, or else `link_by_login`, to be one customer's";
+        root.require(pages == 1 || link.is_some() || by_login || is_one_account, problem)?;
         if let Some(link) = link.filter(|&link| pages > 1 && shape.fields[link].pattern.is_none()) {
             return Err(ShapeError::new(
                 &shape.fields[link].place,
@@ -160,7 +165,7 @@ impl Shape {
             };
             Body::Outline(Outline::parse(self, &lines, &mut object, grammar, (charset, &mut paging))?)
         } else if let Some(label) = object.members.remove("document") {
-            Body::Document(Document::parse(&label, &content_type, most_pages)?)
+            Body::Document(Document::parse(self, (&label, &mut object), &content_type, &mut paging)?)
         } else {
             let lists = object.optional("lists", Source::object)?.unwrap_or_default();
             let node = skeleton::parse(self, &object.needed("json")?, lists, &mut paging)?;

@@ -121,11 +121,32 @@ pub(super) fn fill<'i>(request: &Json, inputs: &'i [Input], used: &mut HashSet<&
         match key.as_str() {
             "url" | "body" => fill_text(key, json, inputs, used),
             "pages" => *json = fill(json, inputs, used),
+            "table" => {
+                let days = members(json).filter(|(key, _)| key == "from" || key == "to");
+                days.for_each(|(key, json)| fill_text(key, json, inputs, used));
+            }
             "fields" => *json = fill_fields(json, inputs, used),
             _ => {}
         }
     }
     request
+}
+
+/// Fails if an input bounds the period of the table of `request`, which hasn't been filled, and the bank isn't sent it.
+pub(super) fn check_period(request: &Json, at: &str, mistakes: &mut Mistakes) {
+    let Ok(request) = serde_json::from_str::<serde_json::Value>(&request.compact()) else { return };
+    // A cursor carries the period itself.
+    let later = if request["pages"]["cursor"].is_null() { &request["pages"] } else { &request };
+    for key in ["from", "to"] {
+        let Some(input) = request["table"][key].as_str().filter(|it| it.contains("{{")) else { continue };
+        let sends = |own: &serde_json::Value| {
+            let mut parts = ["url", "body"].into_iter().filter_map(|it| own.get(it).or(request.get(it)));
+            parts.any(|part| part.as_str().is_some_and(|text| text.contains(input)))
+        };
+        let problem =
+            format_args!("each page's request must ask for this day, with {input} in its URL or body");
+        mistakes.unless(sends(&request) && sends(later), &format!("{at}.table.{key}"), problem);
+    }
 }
 
 /// Like [`fill`], for the tests of an object of fields.

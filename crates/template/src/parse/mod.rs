@@ -119,13 +119,15 @@ fn read(text: &str, frozen: Option<&'static Frozen>, mistakes: &mut Mistakes) ->
     top.text("$schema", mistakes);
     top.require("requests", mistakes);
     let listed = top.list("requests", mistakes);
-    if listed.len() > MAX_REQUESTS {
-        mistakes.add("requests", format_args!("there are {}, and the limit is {MAX_REQUESTS}", listed.len()));
+    let limit = if version < 4 { MAX_REQUESTS / 4 } else { MAX_REQUESTS };
+    if listed.len() > limit {
+        mistakes.add("requests", format_args!("there are {}, and the limit is {limit}", listed.len()));
         return None;
     }
     let mistakes_before = mistakes.0.len();
     let inputs = inputs::read(&top, mistakes);
     let mut used = HashSet::new();
+    listed.iter().for_each(|(at, json)| inputs::check_period(json, at, mistakes));
     let in_host = Vec::from_iter(listed.iter().map(|(_, json)| inputs::is_in_host(json, &inputs)));
     let filled = listed.into_iter().map(|(at, json)| (at, inputs::fill(json, &inputs, &mut used)));
     let filled = Vec::from_iter(filled);
@@ -231,7 +233,7 @@ fn address(
 
 fn check_requests(template: &Template, mistakes: &mut Mistakes) {
     let problem = "version 3 links pages only by a field that names the customer in each";
-    mistakes.unless(template.version < 3 || !template.link_by_login, "link_by_login", problem);
+    mistakes.unless(template.version != 3 || !template.link_by_login, "link_by_login", problem);
     let names_mode = template.requests.iter().any(|request| request.tls.is_some());
     mistakes.unless(template.version >= 4 || !names_mode, "requests", "tls needs a template of version 4");
     let names_hello = template.requests.iter().any(|request| request.hello.is_some());

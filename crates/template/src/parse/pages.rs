@@ -65,15 +65,20 @@ pub(super) fn read<'i>(
         declared.later_pages.extend(requests);
     }
 
-    top.require("fields", mistakes);
-    let Some(fields) = top.get("fields").filter(|_| skeletons.len() == listed.len() && !listed.is_empty())
-    else {
+    let none = Json::Object(Vec::new());
+    let fields = top.get("fields").or(old.is_none().then_some(&none));
+    if fields.is_none() {
+        top.require("fields", mistakes);
+    }
+    let Some(fields) = fields.filter(|_| skeletons.len() == listed.len() && !listed.is_empty()) else {
         return declared;
     };
     let mut fields = inputs::fill_fields(fields, inputs, used);
     let labels = take_labels(&mut fields, mistakes);
     let mut members = vec![("fields".to_owned(), fields), ("requests".to_owned(), Json::Array(skeletons))];
     members.extend(top.get("link").map(|link| ("link".to_owned(), link.clone())));
+    let by_login = top.get("link_by_login").filter(|_| old.is_none());
+    members.extend(by_login.map(|flag| ("link_by_login".to_owned(), flag.clone())));
     members.extend(
         top.get("version")
             .filter(|it| **it != Json::Number(3.into()))

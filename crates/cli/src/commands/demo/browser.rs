@@ -27,7 +27,8 @@ use crate::{
 
 const EXAMPLE: &str = "examples/ledgerlight";
 const SERVER: &str = "examples/ledgerlight/dist/server.js";
-const TEMPLATES: [&str; 2] = ["harbor-app.json", "harbor-classic.json"];
+const TEMPLATES: [&str; 4] =
+    ["harbor-app.json", "harbor-classic.json", "harbor-transactions.json", "harbor-statements.json"];
 const PASSWORD: &str = "demo";
 /// Ends a Node program when its tether breaks.
 const WATCH_TETHER: &str = "data:text/javascript,process.stdin.resume().on('end',()=>process.exit())";

@@ -54,6 +54,9 @@ pub struct Args {
     /// The id that names the customer on each of several pages
     #[arg(long, value_name = "FIELD", help_heading = FIELDS)]
     link: Option<String>,
+    /// Tie pages that have no id in common by their one login. It is your word that the bank starts a new session at each login, that no session can switch to another customer, and that no optional cookie is a login
+    #[arg(long, conflicts_with = "link", help_heading = FIELDS)]
+    link_by_login: bool,
     /// Give a field a test or another key, as in funds.at_least=5000, or answer a question
     #[arg(long, value_name = "NAME=VALUE", value_parser = name_and_value, help_heading = ANSWERS)]
     set: Vec<(String, String)>,
@@ -97,7 +100,7 @@ struct Fetched<'t> {
     responses: Vec<Sampled>,
     /// The values that they have, by their fields' names.
     found: BTreeMap<String, String>,
-    /// The bodies of the later pages of outlines, each after its request's index.
+    /// The bodies of the later pages of outlines and tables, each after its request's index.
     later: Vec<(usize, Vec<u8>)>,
 }
 
@@ -122,7 +125,8 @@ struct Session<'a> {
 
 pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     files::check_outputs([&args.file], [&args.template])?;
-    let file = &files::read_text(&args.file, files::SMALL)?;
+    let file = files::read_text(&args.file, files::SMALL)?;
+    let file = &if args.link_by_login { blindnotary_draft::linked_by_login(&file)? } else { file };
     let requests = &args.start(file)?.requests()?;
     requests.check_request_rules().map_err(|mistakes| super::mistaken(&args.file, &mistakes))?;
     let samples = &args.customers.samples(requests, Some(&args.template))?;
@@ -143,7 +147,10 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let unbounded = draft.unbounded()?;
     for (number, trial) in (1..).zip(&trials) {
         check_fit(&unbounded, trial).map_err(|it| of_customer(number, it))?;
-        if trial.new_names.iter().any(|new| new.place.contains("/outline")) {
+        for table in &trial.tables {
+            output.note(escape(&format!("  Customer {number}: {}, {}", table.label, table.summary)));
+        }
+        if trial.new_names.iter().any(|new| new.place.contains("/outline") || new.place.contains("/table/")) {
             output.note(format_args!(
                 "  Customer {number} gets the verdict `changed`. `template try` says why."
             ));
@@ -211,7 +218,7 @@ impl Session<'_> {
         Ok((draft, reports))
     }
 
-    /// Tries each customer with all their pages, and says whether that has found further ones to draft an outline from.
+    /// Tries each customer with all their pages, and says whether that has found further ones to draft from.
     fn judge(&mut self, draft: &Draft) -> Result<(Vec<Trial>, bool), Failure> {
         let template = draft.unbounded()?;
         let (mut trials, mut has_more) = (Vec::new(), false);
@@ -222,7 +229,7 @@ impl Session<'_> {
             let later = template
                 .all_requests()
                 .enumerate()
-                .filter(|(_, it)| it.page() > 0 && draft.has_outline(it.origin()));
+                .filter(|(_, it)| it.page() > 0 && draft.learns_from_later_pages(it.origin()));
             let later = Vec::from_iter(
                 later.filter_map(|(index, it)| Some((it.origin(), pages.get(index)?.body.to_vec()))),
             );

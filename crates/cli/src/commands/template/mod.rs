@@ -243,6 +243,16 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
     }
     lines.extend(declared.iter().filter(|it| it.show).map(|it| format!("A proof shows: {}", it.name)));
     lines.extend(documents.iter().map(|label| format!("A proof shows: all of {label}")));
+    let tables = (0..template.requests().len()).filter_map(|index| template.shape()?.table(index));
+    lines.extend(tables.map(|table| match table.is_partial() {
+        true => "A proof says: the list may be partial".to_owned(),
+        false => {
+            "A proof says: the list is whole, unless a setting that the bank keeps can filter it".to_owned()
+        }
+    }));
+    lines.extend(
+        template.is_linked_by_login().then(|| "Only one login ties the pages to one customer".to_owned()),
+    );
     let tested = declared.iter().filter(|it| it.is_tested() || !it.show);
     lines.extend(tested.map(|it| format!("A proof says: {}", it.sentence)));
     lines.extend(held.iter().map(|(place, value)| format!("Every page must have: {value} at {place}")));

@@ -3,7 +3,7 @@
 use std::{ffi::OsString, path::PathBuf};
 
 use blindnotary_client::{DraftOptions, Drafted, Error, Request, Target, TokenOptions, draft_template};
-use blindnotary_draft::add_requests;
+use blindnotary_draft::{add_requests, with_document};
 use blindnotary_tls::Details;
 use clap::Parser;
 use serde_json::{Map, json};
@@ -46,6 +46,9 @@ pub struct Args {
     /// How much that number grows from page to page, if it is an offset
     #[arg(long, value_name = "N", requires = "pages")]
     page_step: Option<usize>,
+    /// Show the response whole, under this label: a PDF or a picture, or transactions in JSON or CSV
+    #[arg(long, value_name = "LABEL")]
+    document: Option<String>,
     /// Your word that no hole can name a file which a customer uploaded
     #[arg(long)]
     no_uploads: bool,
@@ -148,6 +151,7 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
         let undecided = Map::from_iter(undecided.into_iter().map(|(name, place)| (name, place.into())));
         return Err(Failure::usage(problem).with("undecided", undecided));
     };
+    let text = args.document.as_ref().map_or(Ok(text.clone()), |label| with_document(&text, label))?;
     let text =
         if args.add { files::parse(&args.template, "template", |it| add_requests(it, &text))? } else { text };
     files::write(&args.template, text.as_bytes())?;

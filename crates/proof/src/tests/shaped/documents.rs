@@ -206,7 +206,7 @@ fn the_markers_answer_cannot_fill_up_a_cut_document() {
 }
 
 #[test]
-fn a_document_ends_a_shared_session_and_is_of_the_pages_owner() {
+fn a_document_that_shows_its_end_shares_a_session_and_is_of_the_pages_owner() {
     let mut linked = template();
     linked["requests"][0]["head"] = json!({"X-Note": "{owner}"});
     linked["requests"].as_array_mut().unwrap().insert(0, request("/me", json!({"of": "{owner}"})));
@@ -223,7 +223,9 @@ fn a_document_ends_a_shared_session_and_is_of_the_pages_owner() {
     );
     refused(outcome(&linked, [&me.replace("private", "another"), &file(PDF)]), Kind::Disclosure, UNPROVED);
     linked["requests"].as_array_mut().unwrap().reverse();
-    assert_eq!(reason(Loan::new(&linked).fetch(&[0, 1], &(file(PDF) + &me)).proof()), "pipelining");
+    assert!(outcome(&linked, [&file(PDF), &me]).is_ok());
+    let cut = file(PDF.strip_suffix("%%EOF\n").unwrap());
+    assert_eq!(reason(Loan::new(&linked).fetch(&[0, 1], &(cut + &me)).proof()), "pipelining");
 }
 
 #[test]

@@ -150,7 +150,7 @@ impl Loan {
             shows_end: false,
             shows_very_end: false,
             cut: blindnotary_template::shape::Cut::Shows,
-            is_document: false,
+            document: None,
         };
         let layout = stream.walk(&[asked], |_, _| Head::of(stream.data))?;
         let mut claim = other.claim.clone();

@@ -56,20 +56,6 @@ fn known_issue_two_pages_that_a_cache_may_keep_for_a_minute_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the template has no field holder with any")]
-fn known_issue_a_borrower_cannot_choose_which_of_two_rows_is_proved() {
-    let mut request = request("/", json!({"rows": [{"holder": "{holder}", "balance": "{funds}"}]}));
-    request["lists"] = json!({"/rows": {"take": "one"}});
-    let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": {
-        "holder": {"type": "name", "show": true},
-        "funds": {"type": "amount", "like": "1234", "at_least": "5000"}}}));
-    loan.only(&page(r#"{"rows":[{"holder":"Ann and Bob","balance":9000},{"holder":"Ann","balance":6000}]}"#));
-    assert_eq!(loan.prove().unwrap().field("holder").unwrap(), ["Ann and Bob"]);
-    let second = loan.disclose(&Choices { picks: [("holder".into(), 1)].into(), ..reviewed() });
-    assert_eq!(loan.verify(&second.unwrap().0).unwrap().field("holder").unwrap(), ["Ann"]);
-}
-
-#[test]
 #[should_panic(expected = "compressed")]
 fn known_issue_a_bank_that_always_compresses_gives_no_proof() {
     let mut zipping = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());

@@ -1,5 +1,6 @@
 //! Proofs of format 5: honest borrowers, and those who state what they like and prove as much of it as is true.
 
+mod accounts;
 mod amendments;
 mod bounds;
 mod caches;
@@ -15,6 +16,7 @@ mod guesses;
 mod known_issues;
 mod lies;
 mod memos;
+mod one_login;
 mod open;
 mod open_heads;
 mod outlines;
@@ -24,6 +26,7 @@ mod reports;
 mod samples;
 mod samples_6;
 mod secrecy;
+mod tables;
 
 use std::collections::BTreeSet;
 

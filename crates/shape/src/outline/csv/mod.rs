@@ -113,6 +113,22 @@ impl Csv {
         if at == At::Quoted { Err("the file ends between quotes") } else { Ok(self.step(at, b'\n')?.1) }
     }
 
+    /// The cells of each line of `file` that isn't empty.
+    pub fn lines(self, file: &str) -> Result<Vec<Vec<String>>, &'static str> {
+        let (mut lines, mut line, mut cell) = (Vec::new(), Vec::new(), Vec::new());
+        let mut at = At::BeforeLine;
+        for byte in file.trim_start_matches('\u{feff}').bytes().chain(*b"\n") {
+            let turned;
+            (at, turned) = self.step(at, byte)?;
+            cell.extend(turned.text.filter(|_| at != At::Quote).map(|_| byte));
+            if !turned.tags.is_empty() {
+                line.push(String::from_utf8_lossy(&std::mem::take(&mut cell)).into_owned());
+                lines.extend((at == At::BeforeLine).then(|| std::mem::take(&mut line)));
+            }
+        }
+        self.finish(at).map(|_| lines)
+    }
+
     /// The table that `file` stands for.
     pub fn sheet(self, file: &[u8]) -> Result<Sheet, Refusal> {
         let mut sheet = Sheet { markup: Vec::new(), origins: Vec::new() };

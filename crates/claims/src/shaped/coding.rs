@@ -1,0 +1,50 @@
+//! Undoing the compression of a document.
+
+use std::io::Read;
+
+use ruzstd::decoding::{FrameDecoder, StreamingDecoder};
+
+use crate::{
+    error::{Kind, Result},
+    http::MAX_BODY,
+};
+
+/// The widest window that a `Content-Encoding` of zstd may have (RFC 9659).
+const ZSTD_WINDOW: u64 = 8 << 20;
+
+/// Fails if documents of `len` bytes together are more than one set of pages may have.
+pub(super) fn check_inflated(len: usize) -> Result<()> {
+    let problem = format_args!("the documents together inflate to over the limit of {} MiB", MAX_BODY >> 20);
+    Kind::TooLarge.unless(len <= MAX_BODY, problem)
+}
+
+/// The document that a `body` with these `codings` spells.
+pub(super) fn inflate(body: Vec<u8>, codings: &[String]) -> Result<Vec<u8>> {
+    let inflated = match codings {
+        [] => return Ok(body),
+        [coding] if coding == "zstd" => from_zstd(&body),
+        [coding] if ["gzip", "x-gzip", "deflate", "br"].contains(&coding.as_str()) => {
+            blindnotary_page::inflate(body, codings)
+        }
+        _ => {
+            Err(Kind::Response.error("a document may be compressed once, with gzip, deflate, brotli or zstd"))
+        }
+    };
+    inflated.map_err(|error| error.because("compressed"))
+}
+
+fn from_zstd(mut body: &[u8]) -> Result<Vec<u8>> {
+    let damaged = |error: &dyn std::fmt::Display| {
+        Kind::Response.error(format_args!("the compressed body is damaged: {error}"))
+    };
+    let mut inflated = Vec::new();
+    let mut frames = FrameDecoder::new();
+    frames.set_max_window_size(ZSTD_WINDOW);
+    while !body.is_empty() {
+        let frame = StreamingDecoder::new_with_decoder(&mut body, &mut frames).map_err(|it| damaged(&it))?;
+        let room = MAX_BODY + 1 - inflated.len();
+        frame.take(room as u64).read_to_end(&mut inflated).map_err(|it| damaged(&it))?;
+        check_inflated(inflated.len())?;
+    }
+    Ok(inflated)
+}

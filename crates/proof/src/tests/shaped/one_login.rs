@@ -1,0 +1,95 @@
+//! Pages with no id in common, which one login ties to one customer.
+
+use super::*;
+
+const ME: &str = r#"{"name":"Ann Archer"}"#;
+const FUNDS: &str = r#"{"balance":8200.50}"#;
+
+fn name_and_funds() -> Value {
+    json!({"version": 4, "link_by_login": true,
+        "requests": [request("/me", json!({"name": "{holder}"})), request("/funds", json!({"balance": "{funds}"}))],
+        "fields": {"holder": {"type": "name", "show": true},
+            "funds": {"type": "amount", "like": "1234.56", "at_least": "5000"}}})
+}
+
+fn statements(months: usize) -> Value {
+    let request = |month| {
+        json!({"url": format!("https://harbor.test/{month}.pdf"), "headers": {"Authorization": "Bearer {{token}}"},
+            "content_type": "application/pdf", "document": format!("Month {month}")})
+    };
+    json!({"version": 4, "link_by_login": true, "requests": Vec::from_iter((1..=months).map(request))})
+}
+
+fn statement(month: usize) -> String {
+    let file = format!("%PDF-1.4\n% Ann Archer, month {month}\n%%EOF\n");
+    String::from_utf8(ok("Content-Type: application/pdf\r\nCache-Control: no-store\r\n", file.as_bytes()))
+        .unwrap()
+}
+
+#[test]
+fn one_login_ties_a_name_to_a_balance_and_two_do_not() {
+    let mut loan = Loan::new(&name_and_funds());
+    let verified = loan.fetch(&[0], &page(ME)).fetch(&[1], &page(FUNDS)).prove().unwrap();
+    assert!(verified.is_valid() && verified.cautions()[0].starts_with("Only one login ties these pages"));
+
+    loan.only(&page(ME)).values.set("token", &TOKEN.to_lowercase());
+    refused(loan.fetch(&[1], &page(FUNDS)).lie(|_| {}), Kind::Disclosure, UNPROVED);
+}
+
+#[test]
+fn twenty_four_statements_share_a_session_and_none_counts_twice() {
+    let all = Vec::from_iter(0..24);
+    let mut loan = Loan::new(&statements(24));
+    let report =
+        loan.fetch(&all, &String::from_iter((1..=24).map(statement))).prove().unwrap().report().unwrap();
+    assert_eq!(
+        (report.valid, report.documents.len(), &*report.documents[23].label),
+        (Some(true), 24, "Month 24")
+    );
+
+    let mut loan = Loan::new(&statements(2));
+    assert_eq!(reason(loan.fetch(&[0, 1], &statement(1).repeat(2)).proof()), "document");
+    refused(loan.lie(|_| {}), Kind::Policy, "the same file as another");
+}
+
+#[test]
+fn a_statement_that_does_not_show_its_end_shares_no_session() {
+    let responses = statement(1).replace("%%EOF", "%%...") + &statement(2);
+    assert_eq!(reason(Loan::new(&statements(2)).fetch(&[0, 1], &responses).proof()), "pipelining");
+}
+
+#[test]
+fn no_second_value_of_the_borrowers_can_choose_another_customer() {
+    let mistakes = |change: &dyn Fn(&mut Value)| {
+        let mut template = name_and_funds();
+        template["requests"][1]["no_uploads"] = true.into();
+        change(&mut template);
+        let checked = Template::parse(&template.to_string()).and_then(|it| it.check_rules());
+        checked.err().map(|it| it.to_string()).unwrap_or_default()
+    };
+    let second = |it: &mut Value, key: &str, value: Value| it["requests"][1][key] = value;
+    let by_id = |it: &mut Value| second(it, "url", "https://harbor.test/funds/{{id}}".into());
+    let given_by = |it: &mut Value, request: usize| {
+        it["requests"][request]["json"]["id"] = "{id}".into();
+        it["fields"]["id"] = json!({"type": "id"});
+    };
+    let both = json!({"Authorization": "Bearer {{token}}", "Cookie": "sid={{sid}}"});
+    type Change<'a> = &'a dyn Fn(&mut Value);
+    let cases: [(Change, &str); 10] = [
+        (&|it| second(it, "url", "https://api.harbor.test/funds".into()), "one server"),
+        (&|it| second(it, "headers", json!({"Authorization": "Bearer {{other}}"})), "must send the login"),
+        (&|it| second(it, "headers", json!({"X-Ignored": "{{token}}"})), "must send the login"),
+        (&|it| (0..2).for_each(|at| it["requests"][at]["headers"] = both.clone()), "another person's login"),
+        (&|it| it["holes"] = json!({"token": {"fresh": true}}), "needs the login"),
+        (&by_id, "another person's login"),
+        // The page may only echo it.
+        (&|it| _ = (by_id(it), given_by(it, 1)), "another person's login"),
+        (&|it| it["link_by_login"] = false.into(), "several pages need a `link`"),
+        (&|it| _ = (by_id(it), given_by(it, 0)), ""),
+        (&|it| _ = (by_id(it), second(it, "refuses_others", true.into())), ""),
+    ];
+    for (change, words) in cases {
+        let found = mistakes(change);
+        assert!(found.contains(words) && found.is_empty() == words.is_empty(), "{words}: {found}");
+    }
+}

@@ -1,0 +1,390 @@
+//! Tables of transactions. Each cheating borrower gets the bank's true answers, and proves all of them that is true.
+
+use std::io::Write;
+
+use blindnotary_template::shape::NewName;
+use blindnotary_trust::SecretKey;
+
+use super::*;
+use crate::{Amendment, TableReport};
+
+const FEE: &str = "NSF RETURNED ITEM FEE";
+
+fn table() -> Value {
+    let row =
+        json!({"ref": "{id}", "on": "{date}", "status": "POSTED", "memo": "{memo}", "amount": "{amount}"});
+    json!({"json": {"account": "{account}", "count": "{count}", "currency": "USD", "rows": [row]},
+        "from": "2025-01-01", "to": "2025-03-31", "dates": {"like": "2026-12-31"}, "amounts": {"like": "1234.56"}})
+}
+
+fn template(url: &str, keys: Value) -> Value {
+    let mut request = json!({"url": format!("https://harbor.test{url}"), "headers": {"Authorization": "Bearer {{token}}"},
+        "content_type": "application/json", "document": "Transactions", "table": table()});
+    request.as_object_mut().unwrap().extend(keys.as_object().cloned().unwrap());
+    json!({"version": 4, "requests": [request]})
+}
+
+fn numbered() -> Value {
+    template("/tx?quarter=2025-1&page={{page}}", json!({"pages": 4}))
+}
+
+fn by_cursor() -> Value {
+    let pages = json!({"most": 4, "cursor": "next", "url": "https://harbor.test/tx?after={{next}}"});
+    let mut template = template("/tx?quarter=2025-1", json!({"pages": pages}));
+    let skeleton = &mut template["requests"][0]["table"]["json"];
+    (skeleton["count"], skeleton["next"]) = ("{value}".into(), "{next}".into());
+    template
+}
+
+fn with(mut template: Value, pointer: &str, key: &str, value: Value) -> Value {
+    let object = template.pointer_mut(&format!("/requests/0{pointer}")).unwrap().as_object_mut().unwrap();
+    match value {
+        Value::Null => object.remove(key),
+        value => object.insert(key.to_owned(), value),
+    };
+    template
+}
+
+/// A page of account A with these of its six rows, of which the fourth is a fee.
+fn rows(ids: &[u8]) -> Value {
+    let row = |&id: &u8| {
+        let (memo, amount) = if id == 4 { (FEE, "-35.00") } else { ("PAYROLL", "100.00") };
+        json!({"ref": id, "on": format!("2025-02-0{id}"), "status": "POSTED", "memo": memo, "amount": amount})
+    };
+    json!({"account": "A", "count": 6, "currency": "USD", "rows": Vec::from_iter(ids.iter().map(row))})
+}
+
+fn and(mut page: Value, key: &str, value: impl Into<Value>) -> Value {
+    page[key] = value.into();
+    page
+}
+
+fn response(body: &Value) -> String {
+    page_with("Cache-Control: no-store\r\n", &body.to_string())
+}
+
+/// A borrower with a session for each page.
+fn fetched(template: &Value, pages: &[Value]) -> Loan {
+    let mut loan = Loan::new(template);
+    for (index, body) in pages.iter().enumerate() {
+        loan.fetch(&[index], &response(body));
+        body["next"].as_str().into_iter().for_each(|next| loan.values.set("next", next));
+    }
+    loan
+}
+
+fn report(verified: Result<Verified>) -> TableReport {
+    let verified = verified.unwrap();
+    assert!(verified.is_valid());
+    verified.report().unwrap().tables.remove(0)
+}
+
+/// An honest prover makes no proof, a lender refuses a cheater's, and an inspection says that it isn't whole.
+#[track_caller]
+fn assert_not_whole(loan: &Loan, words: &str) {
+    assert!(loan.proof().is_err());
+    let proof = loan.forge(&loan.blind_plan());
+    assert_eq!(reason(loan.verify(&proof)), "partial");
+    let seen = verify(&proof, &Policy { inspect: true, ..loan.policy() }, loan.world.now_ms).unwrap();
+    let table = &seen.tables()[0];
+    assert!(!table.whole && table.summary.contains(words), "{}", table.summary);
+}
+
+fn mistakes(template: &Value) -> String {
+    let checked = Template::parse(&template.to_string()).and_then(|it| it.check_rules());
+    checked.err().map(|it| it.to_string()).unwrap_or_default()
+}
+
+#[test]
+fn numbered_pages_are_whole_and_give_their_rows_as_data() {
+    let pages = [rows(&[1, 2]), rows(&[3, 4]), rows(&[5, 6]), rows(&[])];
+    let table = report(fetched(&numbered(), &pages[..3]).prove());
+    assert_eq!(table.summary, "6 transactions from 2025-01-01 to 2025-03-31. The list is proved whole.");
+    assert_eq!((table.whole, &*table.money_in, &*table.money_out), (true, "500.00", "35.00"));
+    let cells = json!({"ref": "4", "on": "2025-02-04", "status": "POSTED", "memo": FEE, "amount": "-35.00"});
+    assert_eq!(
+        json!(table.rows[3]),
+        json!({"id": "4", "date": "2025-02-04", "amount": "-35.00", "memo": FEE, "balance": null, "cells": cells})
+    );
+    let mut shared = Loan::new(&numbered());
+    assert_eq!(report(shared.fetch(&[0, 1, 2, 3], &pages.each_ref().map(response).concat()).prove()), table);
+}
+
+#[test]
+fn pages_that_are_dropped_repeated_or_mixed_are_not_whole() {
+    let (first, last) = (rows(&[1, 2]), rows(&[5, 6]));
+    let mut late = rows(&[3, 7]);
+    late["rows"][1]["on"] = "2025-04-01".into();
+    for (pages, words) in [
+        (vec![first.clone()], "counts 6 rows, and the pages have 2"),
+        // A setting changed the pages' size, or their order.
+        (vec![first.clone(), last.clone()], "counts 6 rows, and the pages have 4"),
+        (vec![first.clone(), rows(&[2, 3]), last.clone()], "two rows have one id"),
+        // The login was switched to another account, to a filter, or to another period.
+        (vec![first.clone(), and(rows(&[3, 7]), "account", "B"), last.clone()], "different accounts"),
+        (vec![first.clone(), and(rows(&[3, 5]), "count", 5), and(rows(&[6]), "count", 5)], "disagree"),
+        (vec![first.clone(), late, last.clone()], "outside the period"),
+    ] {
+        assert_not_whole(&fetched(&numbered(), &pages), words);
+    }
+}
+
+#[test]
+fn no_page_can_be_skipped_or_come_from_another_login() {
+    let mut loan = fetched(&numbered(), &[rows(&[1, 2]), rows(&[3, 4]), rows(&[5, 6])]);
+    let mut plan = loan.blind_plan();
+    plan.claim.sessions.remove(1);
+    loan.sessions.remove(1);
+    refused(loan.submit(&plan), Kind::Format, "no page may be left out");
+
+    loan.values.set("token", &TOKEN.to_lowercase());
+    refused(loan.fetch(&[1], &response(&rows(&[3, 7]))).lie(|_| {}), Kind::Disclosure, UNPROVED);
+}
+
+#[test]
+fn only_one_page_can_be_whole_in_a_period_that_is_still_open() {
+    let day = |days_ago: u64| {
+        let time = std::time::SystemTime::now() - std::time::Duration::from_secs(days_ago * 86_400);
+        json!(humantime::format_rfc3339(time).to_string()[..10])
+    };
+    let until = |to: Value| with(numbered(), "/table", "to", to);
+    let pages = [rows(&[1, 2, 3]), rows(&[5, 6, 7])];
+    assert_not_whole(&fetched(&until(day(1)), &pages), "less than 3 days ago");
+    assert!(report(fetched(&until(day(3)), &pages).prove()).whole);
+    let all = [rows(&[1, 2, 3, 4, 5, 6])];
+    assert!(report(fetched(&until(day(0)), &all).prove()).whole);
+    assert_not_whole(&fetched(&until("2999-01-01".into()), &all), "hasn't ended");
+}
+
+#[test]
+fn pages_by_cursor_are_whole_only_if_each_follows_the_last_up_to_the_end() {
+    let pages = [and(rows(&[1, 2]), "next", "c2"), and(rows(&[3, 4]), "next", "c4"), rows(&[5, 6])];
+    assert_eq!(report(fetched(&by_cursor(), &pages).prove()).rows.len(), 6);
+    assert_not_whole(&fetched(&by_cursor(), &pages[..2]), "goes on");
+
+    let mut leaping = fetched(&by_cursor(), &pages[..1]);
+    leaping.values.set("next", "c4");
+    refused(leaping.fetch(&[1], &response(&pages[2])).lie(|_| {}), Kind::Disclosure, UNPROVED);
+
+    let mut beyond = fetched(&by_cursor(), &pages);
+    refused(beyond.fetch(&[3], &response(&rows(&[7]))).lie(|_| {}), Kind::Format, "follows a table's last");
+
+    assert_not_whole(
+        &fetched(&by_cursor(), &[and(rows(&[1, 2]), "next", "2"), rows(&[5, 6])]),
+        "page's number",
+    );
+}
+
+#[test]
+fn an_empty_page_of_another_account_ends_no_list() {
+    let in_rows = with(by_cursor(), "/table/json", "account", "{value}".into());
+    let in_rows = with(in_rows, "/table/json/rows/0", "status", "{account}".into());
+    let first = and(rows(&[1, 2]), "next", "c2");
+    assert_not_whole(&fetched(&in_rows, &[first.clone(), rows(&[])]), "which account");
+    assert!(report(fetched(&in_rows, &[first, rows(&[3])]).prove()).whole);
+}
+
+#[test]
+fn a_flag_can_end_a_list_whose_every_page_has_a_cursor() {
+    let flagged = with(by_cursor(), "/table/json", "more", "{has_more}".into());
+    let page = |ids, next: &str, more: bool| and(and(rows(ids), "next", next), "more", more);
+    let pages = [page(&[1, 2], "c2", true), page(&[3, 4], "c4", false)];
+    assert!(report(fetched(&flagged, &pages).prove()).whole);
+    assert_not_whole(&fetched(&flagged, &pages[..1]), "goes on");
+    assert!(fetched(&flagged, &[page(&[1, 2], "", true)]).lie(|_| {}).is_err());
+}
+
+#[test]
+fn a_table_that_is_declared_partial_says_so_and_counts_no_row_twice() {
+    let partial = with(numbered(), "/table", "partial", true.into());
+    let verified = fetched(&partial, &[rows(&[1, 2]), rows(&[2, 3])]).prove().unwrap();
+    assert_eq!(verified.cautions(), ["Transactions may leave out transactions."]);
+    let table = report(Ok(verified));
+    assert_eq!((table.whole, table.rows.len(), &*table.money_in), (false, 3, "300.00"));
+    assert_not_whole(
+        &fetched(&partial, &[rows(&[1]), and(rows(&[2]), "account", "B")]),
+        "different accounts",
+    );
+}
+
+#[test]
+fn a_page_with_anything_new_is_changed_and_one_that_lacks_a_constant_is_refused() {
+    let all = rows(&[1, 2, 3, 4, 5, 6]);
+    let mut in_row = all.clone();
+    in_row["rows"][5]["reversed"] = true.into();
+    for (page, place, name) in
+        [(and(all.clone(), "filter", "credits"), "", "filter:{value}"), (in_row, "/rows/0", "reversed:true")]
+    {
+        let loan = fetched(&numbered(), &[page]);
+        refused(loan.lie(|_| {}), Kind::Disclosure, "doesn't know");
+        let proof = loan.proof().unwrap();
+        assert_eq!(reason(loan.verify(&proof)), "changed");
+        let key = SecretKey::generate();
+        let name = NewName { place: format!("/requests/0/table/json{place}"), name: name.to_owned() };
+        let amendments = vec![Amendment::sign(&loan.template, [name], &key)];
+        let policy = Policy { amendments, amend_keys: vec![key.public()], ..loan.policy() };
+        assert!(report(verify(&proof, &policy, loan.world.now_ms)).whole);
+    }
+    let text = all.to_string();
+    for (old, new) in [
+        ("USD", "JPY"),
+        ("POSTED", "PENDING"),
+        (r#""status":"POSTED""#, r#""x":1"#),
+        ("-35.00", "35.00-"),
+        (r#""-35.00""#, "null"),
+        (r#""-35.00""#, r#""-35.00","amount":"35.00""#),
+        (r#""count":6"#, r#""count":7,"count":6"#),
+        ("2025-02-04", "2025-02-30"),
+    ] {
+        let mut loan = Loan::new(&numbered());
+        let expected = if ["JPY", "PENDING"].contains(&new) { "unmet" } else { "changed" };
+        assert_eq!(reason(loan.only(&page(&text.replacen(old, new, 1))).proof()), expected, "{new}");
+        refused(loan.lie(|_| {}), Kind::Disclosure, "doesn't meet the template");
+    }
+}
+
+#[test]
+fn both_fetches_must_have_every_page() {
+    let mut twice = numbered();
+    twice["notaries"] = 2.into();
+    let mut loan = fetched(&twice, &[rows(&[1, 2, 3]), rows(&[4, 5, 6])]);
+    refused(loan.fetch(&[0], &response(&rows(&[1, 2, 3]))).lie(|_| {}), Kind::Selector, "different pages");
+    assert!(loan.fetch(&[1], &response(&rows(&[4, 5, 6]))).proof().is_ok());
+}
+
+const CSV: &str = "Account;A\r\n\r\nDay;Text;Out;In;Balance;\r\n01.02.2025;\"Boats; \"\"Inc\"\" <1>\";;1.000,00;1.100,00;\r\n\
+    02.02.2025;Fee;35,00;;1.065,00;\r\n02.02.2025;;5,00;;1.060,00;\r\n03.02.2025;Café;7,00;;1.053,00;\r\n";
+
+fn csv() -> Value {
+    let row = json!({"Day": "{date}", "Text": "{memo}", "Out": "{debit}", "In": "{amount}", "Balance": "{balance}"});
+    let table = json!({"csv": {"above": [["Account", "{account}"]], "rows": [row]}, "separator": ";", "fewer_than": 5,
+        "dates": {"like": "31.12.2026"}, "amounts": {"like": "1.234,56"}});
+    template("/tx.csv", json!({"content_type": "text/csv", "table": table, "length_counts_bytes": true}))
+}
+
+fn of_csv(template: &Value, file: &str) -> Loan {
+    let mut loan = Loan::new(template);
+    loan.fetch_with(&[0], &ok("Content-Type: text/csv\r\n", file.as_bytes()), |_| {});
+    loan
+}
+
+#[test]
+fn csv_gives_the_same_rows_and_must_add_up_to_its_balances() {
+    let table = report(of_csv(&csv(), CSV).prove());
+    let read = Vec::from_iter(table.rows.iter().map(|it| (&*it.memo, &*it.amount)));
+    assert_eq!(
+        read,
+        [("Boats; \"Inc\" <1>", "1000.00"), ("Fee", "-35.00"), ("", "-5.00"), ("Café", "-7.00")]
+    );
+    assert_eq!((table.whole, table.account.as_deref()), (true, Some("A")));
+
+    assert_not_whole(&of_csv(&csv(), &CSV.replace("02.02.2025;Fee;35,00;;1.065,00;\r\n", "")), "add up");
+    assert_not_whole(&of_csv(&csv(), &format!("{CSV}04.02.2025;;1,00;;1.052,00;\r\n")), "may be more");
+    assert_eq!(reason(of_csv(&csv(), &CSV.replace("Balance;", "Balance;Currency")).prove()), "changed");
+    // An error with no rows, a memo that wasn't quoted, and one that would swallow a row.
+    for file in
+        ["Account;A\r\nPlease log in\r\n", &CSV.replace("Fee", "F;1,00"), &CSV.replace("Fee", "\"Fee")]
+    {
+        refused(of_csv(&csv(), file).lie(|_| {}), Kind::Disclosure, "doesn't meet the template");
+    }
+}
+
+fn chunked(headers: &str, body: &[u8]) -> Vec<u8> {
+    let mut response = format!("HTTP/1.1 200 OK\r\n{headers}Transfer-Encoding: chunked\r\n\r\n").into_bytes();
+    for chunk in body.chunks(61).chain([&[][..]]) {
+        response.extend([format!("{:x}\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat());
+    }
+    response
+}
+
+#[test]
+fn csv_in_chunks_needs_a_last_line_or_else_is_partial() {
+    let proved = |template: &Value, file: &str| {
+        Loan::new(template)
+            .fetch_with(&[0], &chunked("Content-Type: text/csv\r\n", file.as_bytes()), |_| {})
+            .prove()
+    };
+    assert_eq!(reason(proved(&csv(), CSV)), "end");
+    let partial = with(csv(), "/table", "partial", true.into());
+    assert!(!report(proved(&partial, CSV)).whole);
+    assert_eq!(reason(proved(&partial, CSV.strip_suffix("3,00;\r\n").unwrap())), "end");
+    let ended = with(csv(), "/table/csv", "below", json!([["End"]]));
+    assert!(report(proved(&ended, &format!("{CSV}End\r\n"))).whole);
+    assert_eq!(reason(proved(&ended, CSV)), "changed");
+}
+
+fn compressed(coding: &str, text: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    match coding {
+        "gzip" => flate2::write::GzEncoder::new(&mut bytes, Default::default()).write_all(text).unwrap(),
+        "br" => brotli::CompressorWriter::new(&mut bytes, 4096, 1, 22).write_all(text).unwrap(),
+        _ => ruzstd::encoding::compress(text, &mut bytes, ruzstd::encoding::CompressionLevel::Fastest),
+    }
+    bytes
+}
+
+#[test]
+fn a_document_may_be_compressed_and_is_searched_and_limited_as_inflated() {
+    let text = rows(&[1, 2, 3, 4, 5, 6]).to_string();
+    for coding in ["gzip", "br", "zstd"] {
+        let headers = format!("{JSON}Content-Encoding: {coding}\r\n");
+        let prove = |template: &Value, response: Vec<u8>| {
+            Loan::new(template).fetch_with(&[0], &response, |_| {}).prove()
+        };
+        let body = compressed(coding, text.as_bytes());
+        for response in [ok(&headers, &body), chunked(&headers, &body)] {
+            let verified = prove(&numbered(), response).unwrap();
+            assert_eq!((verified.body(), verified.tables()[0].whole), (Some(text.as_bytes()), true));
+        }
+        assert_eq!(
+            reason(prove(&numbered(), ok(&headers, &body[..body.len() - 6]))),
+            "compressed",
+            "{coding}"
+        );
+        // A decoder may pass over bytes, which the proof shows all the same.
+        assert!(
+            prove(&numbered(), ok(&headers, &[&body[..], TOKEN.as_bytes()].concat())).is_err(),
+            "{coding}"
+        );
+        let leaking = compressed(coding, text.replace(FEE, TOKEN).as_bytes());
+        refused(prove(&numbered(), ok(&headers, &leaking)), Kind::Credential, "token");
+        let bomb = compressed(coding, &[text.as_bytes(), &vec![b' '; 16 << 20]].concat());
+        refused(prove(&numbered(), ok(&headers, &bomb)), Kind::TooLarge, "limit");
+        let hidden = ok(&headers, &compressed(coding, FUNDED.as_bytes()));
+        refused(prove(&funds(), hidden), Kind::Response, "No part of a compressed page can be hidden");
+    }
+}
+
+#[test]
+fn a_template_that_could_call_a_partial_list_whole_is_refused() {
+    assert_eq!([numbered(), by_cursor(), csv()].map(|it| mistakes(&it)), ["", "", ""]);
+    let url = |query: &str| json!(format!("https://harbor.test/tx?page={{{{page}}}}&{query}"));
+    let sending = |query: &str| with(with(numbered(), "", "url", url(query)), "", "no_uploads", true.into());
+    let unnamed = with(sending("of={{of}}"), "/table/json", "account", Value::Null);
+    let chosen = with(unnamed.clone(), "/table", "account", "{{of}}".into());
+    let since = |template: Value| {
+        let template = with(template, "/table", "from", "{{since}}".into());
+        and(template, "inputs", json!({"since": {"type": "date", "days_ago": [3, 90]}}))
+    };
+    for (template, words) in [
+        (with(numbered(), "/table/json", "count", "{value}".into()), "nothing would show"),
+        (with(numbered(), "/table/json/rows/0", "ref", "{value}".into()), "needs an {id}"),
+        (
+            with(with(numbered(), "/table", "from", Value::Null), "/table", "to", Value::Null),
+            "that has ended",
+        ),
+        (with(numbered(), "/table/json", "more", "{has_more}".into()), "needs a cursor"),
+        (with(csv(), "/table/csv", "below", json!([["{value}"]])), "needs a constant"),
+        (sending("kind={{kind}}"), "could leave rows out"),
+        (with(numbered(), "/headers", "Cookie", "kind={{kind}}".into()), "could leave rows out"),
+        (and(numbered(), "holes", json!({"token": {"fresh": true}})), "could leave rows out"),
+        (unnamed, "different accounts"),
+        (chosen.clone(), "link_by_login"),
+        (since(numbered()), "must ask for this day"),
+        (and(and(numbered(), "version", 3), "fields", json!({})), "needs \"version\": 4"),
+    ] {
+        assert!(mistakes(&template).contains(words), "{words}: {}", mistakes(&template));
+    }
+    assert_eq!(mistakes(&since(sending("from={{since}}"))), "");
+    assert_eq!(mistakes(&and(with(chosen, "", "refuses_others", true.into()), "link_by_login", true)), "");
+}

@@ -1,0 +1,60 @@
+// The transactions and statements of one application, for the loan officer.
+
+import type { Table, Verified } from "blindnotary";
+import { html } from "hono/html";
+
+import { type Html, page } from "./pages.js";
+import type { Application } from "./store.js";
+
+export interface Statements {
+  tables: Table[];
+  /** The documents that are no table's pages. */
+  files: NonNullable<Verified["documents"]>;
+}
+
+export function statementsOf({ tables = [], documents = [] }: Verified): Statements | undefined {
+  const files = documents.filter((it) => tables.every(({ request_index }) => request_index !== it.request_index));
+  return documents.length > 0 ? { tables, files } : undefined;
+}
+
+function tableCard({ label, summary, whole, account, money_in, money_out, rows }: Table): Html {
+  return html`<article class="card ${whole ? "good" : "bad"}">
+    <b><bdi>${label}</bdi></b>
+    <p>${summary}</p>
+    <p>${account && html`Account <bdi>${account}</bdi>. `}${money_in} came in, and ${money_out} went out.</p>
+    <table>
+      <thead>
+        <tr>
+          <th>Date</th>
+          <th>Description</th>
+          <th>Amount</th>
+          <th>Balance</th>
+        </tr>
+      </thead>
+      <tbody>
+        ${rows.map(
+          ({ date, memo, amount, balance }) =>
+            html`<tr>
+              <td>${date}</td>
+              <td><bdi>${memo}</bdi></td>
+              <td>${amount}</td>
+              <td>${balance}</td>
+            </tr>`,
+        )}
+      </tbody>
+    </table>
+  </article>`;
+}
+
+export function statementsPage({ reference, applicant }: Application, { tables, files }: Statements): Html {
+  const link = ({ label, summary }: Statements["files"][number], index: number) =>
+    html`<p>
+      <a href="/officer/${reference}/statements/${index}"><bdi>${label}</bdi></a> (${summary})
+    </p>`;
+  return page(
+    "Statements",
+    html`<h1>Statements of <bdi>${applicant}</bdi></h1>
+      <p><a href="/officer">All applications</a></p>
+      ${files.length > 0 && html`<article class="card">${files.map(link)}</article>`} ${tables.map(tableCard)}`,
+  );
+}

@@ -1,0 +1,3 @@
+# Tables
+
+## Choosing the account
