@@ -61,7 +61,8 @@ async fn borrow(
     let server_point = Scalar::new(group, [1; 32]).point();
     let checking = if suite.version() == Version::Tls13 {
         let client = client.with_kem_secret(&vec![4; group.kem_secret_len()]);
-        let (_, reading) = prepared.handshake_secrets(link, client, &server_point, &vec![2; suite.hash_len()]).await?;
+        let (_, reading) =
+            prepared.handshake_secrets(link, client, &server_point, &vec![2; suite.hash_len()]).await?;
         reading.handshake(link, &vec![3; suite.hash_len()], REQUEST.len()).await?
     } else {
         let exchange = v12::Exchange {
