@@ -46,8 +46,8 @@ impl Plan {
             Suite::Tls13Aes128 | Suite::Tls13Aes256 if self.is_chained() => 3,
             Suite::Tls13Aes128 | Suite::Tls13Aes256 => 5,
         };
-        // A table's round is one flight and a tower's three, both ways at once.
-        let rounds = u32::from(self.rounds() / 2 + self.tower_rounds());
+        // A table's round is half a round trip, since both parties send at once. A tower's is a whole one.
+        let rounds = u32::from((self.rounds() + self.tower_rounds()).div_ceil(2));
         let [early, late] = self.download();
         Flights {
             admission: 3,

@@ -11,10 +11,10 @@ use crate::joint::demand;
 
 /// A capacity is a multiple of this, so the set-up shows only a rough length.
 const CAPACITY_STEP: usize = 16;
-/// Above this capacity, a session from cold on an unknown path has tower S-boxes. They then spare over 2 MB, for eight
-/// more round trips. That shortens the wait on slow links, where it is longest. See journal/tower-sbox.md.
+/// Above this capacity, a session from cold on an unknown path has tower S-boxes. They then spare over 1.5 MB, for
+/// four more round trips. That shortens the wait on slow links, where it is longest. See journal/tower-sbox.md.
 const TOWER_ABOVE: usize = 5120;
-/// Above this one, TLS 1.3 has two rounds of them. Its bytes then outlast its round trips on all but far or very fast paths.
+/// Above this one, TLS 1.3 has four rounds of them. Its bytes then outlast its round trips on all but far or very fast paths.
 const SOME_TOWERS_ABOVE: usize = 3072;
 /// The first rounds of AES have few S-boxes, since the blocks share them, so those are always tables.
 const SHARED_ROUNDS: u8 = 2;
@@ -26,8 +26,7 @@ const WORKING_MEMORY: usize = 4 << 20;
 pub struct Plan {
     mode: Mode,
     request_capacity: usize,
-    /// How many rounds of AES have towers. They follow the shared rounds, so that their flights can carry the tables
-    /// of the rest.
+    /// How many rounds of AES have towers. They are the last, whose second flights can carry more of the linear test.
     tower_rounds: u8,
     /// Whether TLS 1.3's key schedule has three garbled circuits in place of five, and two more compressions.
     is_chained: bool,
@@ -67,7 +66,7 @@ impl Plan {
         let plan = Self::new(mode, request_len)?;
         let tower_rounds = match plan.request_capacity {
             capacity if capacity > TOWER_ABOVE => plan.most_tower_rounds(),
-            capacity if capacity > SOME_TOWERS_ABOVE && mode.suite.version() == Version::Tls13 => 2,
+            capacity if capacity > SOME_TOWERS_ABOVE && mode.suite.version() == Version::Tls13 => 4,
             _ => 0,
         };
         Ok(Self { tower_rounds, ..plan })
@@ -107,7 +106,7 @@ impl Plan {
     }
 
     pub(crate) fn towers(self) -> Towers {
-        Towers(((1 << self.tower_rounds) - 1) << SHARED_ROUNDS)
+        Towers(((1 << self.tower_rounds) - 1) << (self.rounds() - self.tower_rounds))
     }
 
     pub(crate) fn is_chained(self) -> bool {

@@ -21,7 +21,7 @@ pub(super) const GROUP: usize = 8;
 
 /// The rounds of AES whose S-boxes are towers, with a bit for each round. The others' are tables.
 ///
-/// A table takes 66 bytes of set-up, and its round one flight. A tower takes 15 bytes, and its round three flights.
+/// A table takes 66 bytes of set-up, and its round one flight. A tower takes 25 bytes, and its round two flights.
 /// The constraints and both checks are the same for either.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Towers(pub u16);

@@ -1,4 +1,4 @@
-//! AES under shared keys, by table or tower S-boxes. A round is one flight or three, both ways at once.
+//! AES under shared keys, by table or tower S-boxes. A round is one flight or two, both ways at once.
 
 mod constraints;
 mod fold;

@@ -167,13 +167,14 @@ impl Rounds {
         Ok(())
     }
 
-    /// Counts the flights, and the stages' tests if they are this party's to send. The last two stages come too
-    /// late to fill a round trip.
+    /// Counts the flights, and the stages' tests if they are this party's to send. The last stage comes too late
+    /// to fill a round trip, and so does the one before unless the last round has a second flight.
     fn plan_flights(&mut self, sboxes: &VecDeque<Sboxes>, sends_stages: bool) {
         let flights = |round: &Sboxes| if let Method::Tower(_) = round.method { tower::FLIGHTS } else { 1 };
         self.flights = sboxes.iter().map(flights).sum();
         let rounds = &self.blocks.wiring.rounds;
-        let early = rounds[..rounds.len() - 2].iter().filter(|_| sends_stages);
+        let late = if sboxes.back().map(flights) == Some(1) { 2 } else { 1 };
+        let early = rounds[..rounds.len() - late].iter().filter(|_| sends_stages);
         self.coming = early.map(|round| Demand::tested(8 * round.sboxes.len()).download()).collect();
     }
 

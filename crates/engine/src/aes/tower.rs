@@ -1,8 +1,11 @@
 //! The tower S-box, which inverts x as x¹⁶ times the inverse of the norm x¹⁷. The norm lies in GF(2⁴).
 //!
-//! It opens x + r, then the norm plus a nibble s, then the norm's inverse plus a nibble t. So it needs
-//! shares of r's norm, of s's monomials, and of t·r¹⁶. The borrower's shares of r, s and t are its choices in
-//! 16 transfers, and the notary's 15 bytes for those are the whole set-up. docs/spec/aes.md#the-tower-s-box has the argument.
+//! It opens x + r, and then the norm plus a nibble s. That gives the borrower its share of the result. The notary
+//! also needs the borrower's share of the norm's inverse plus a nibble t, which travels with the next round.
+//!
+//! So the set-up makes shares of r's norm, of s's monomials, of those times the borrower's r, and of t times the
+//! notary's r. The borrower's r, s and t are its choices in 16 transfers, and the notary's 25 bytes for those are the
+//! whole set-up. docs/spec/aes.md#the-tower-s-box has the argument.
 
 mod subfield;
 #[cfg(test)]
@@ -10,44 +13,57 @@ mod tests;
 
 use std::array::from_fn;
 
-use blindnotary_crypto::{Gf128, Prg, gf8};
+use blindnotary_crypto::{Gf128, Prg, gf8, widened};
 use blindnotary_mpc::{Error, Link};
 
-use self::subfield::{ONES, TABLES, Tables, apply, for_secret, total, widen};
+use self::subfield::{TABLES, Tables, apply, for_secret, total, widen};
 use super::monomials::{Monomials, WITHOUT, all, monomials, spread, squeeze};
 use crate::channel::Incoming;
+use crate::packing::{pack, unpack};
 use crate::role::Role;
 use crate::{Demand, Engine, Party, Secret};
 
-/// The notary's bytes for one S-box: eight against the bits of r, four against t's, and three against s's.
-type Strings = [u8; 15];
-/// One S-box's pads, a byte for each transfer: those on r, and those on t and then s.
-type Pads = [u64; 2];
-
+/// Bits of a string against r: 14 for the monomials of s of degree 1 to 3, and then 4 for the norm.
+const AGAINST_R: usize = 18;
 /// Bits of a shift. An inverse has degree 3, so the product of all four bits is left out.
 const SHIFT: usize = 6;
-/// The hashes for the borrower's shares of r, and for its shares of t and s.
+/// The notary's bytes for one S-box: those against the bits of r, four against t's, and three against s's.
+type Strings = [u8; AGAINST_R + 4 + 3];
+/// One S-box's pads: a word for each transfer on r, and a byte for each on t and then s.
+type Pads = ([u32; 8], u64);
+
+/// The monomials that a string against r has.
+const ROW: Monomials = 0x7ffe;
+/// The hashes for the borrower's shares of r, and for its t and its shares of s.
 const PURPOSES: [&str; 2] = ["tower bits", "tower nibbles"];
 
 /// One party's shares for one S-box.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Shares {
     r: u8,
-    /// t in the low half, and s in the high one.
+    /// The borrower's t in the low half, and s in the high one.
     nibbles: u8,
     /// Of r's norm.
     norm: u8,
-    /// Of t·r¹⁶.
+    /// Of t times the 16th power of the notary's r.
     product: u8,
     /// Of s's monomials.
     monomials: Monomials,
+    /// Of those times each bit of the borrower's r.
+    rows: [Monomials; 8],
+}
+
+/// Of each transfer's pad, the part that is used.
+struct KeptPads {
+    on_r: Secret<u32>,
+    on_nibbles: Secret<u8>,
 }
 
 pub(super) struct Tower {
     /// For each S-box. The borrower's are unfinished until it has [completed](Self::complete) them.
     pub shares: Secret<Shares>,
-    /// For the borrower: the notary's parcel, and the pads under each hash.
-    pending: Option<(Incoming, [Secret<u8>; 2])>,
+    /// For the borrower: the notary's parcel, and its own pads.
+    pending: Option<(Incoming, KeptPads)>,
 }
 
 impl Tower {
@@ -65,24 +81,30 @@ impl Tower {
         let mut nibbles = Secret::new(vec![0; count]);
         Prg::from_os().fill_bytes(&mut nibbles);
         deviate!(Role::Notary, NibbleMasks, &mut nibbles);
-        let mut pads = [(); 2].map(|()| [(); 2].map(|()| Secret::new(Vec::with_capacity(8 * count))));
+        let mut pads = [(); 2].map(|()| KeptPads::new(count));
         let [mut on_bits, mut on_nibbles] = PURPOSES.map(|purpose| party.transfer(purpose));
-        let mut keep = |hash: usize, runs: [&[Gf128]; 2]| {
-            pads.iter_mut().zip(runs).for_each(|(pads, run)| keep_low_bytes(&mut pads[hash], run));
-        };
-        on_bits.offer_runs(borrowers, *party.delta, |_, runs| keep(0, runs));
+        on_bits.offer_runs(borrowers, *party.delta, |_, runs| {
+            pads.iter_mut().zip(runs).for_each(|(pads, run)| pads.keep_on_r(run));
+        });
         let lot = supply.theirs.shelf.take(count);
-        supply.theirs.read(lot, |keys| on_nibbles.offer_runs(keys, *party.delta, |_, runs| keep(1, runs)));
+        supply.theirs.read(lot, |keys| {
+            on_nibbles.offer_runs(keys, *party.delta, |_, runs| {
+                pads.iter_mut().zip(runs).for_each(|(pads, run)| pads.keep_on_nibbles(run));
+            });
+        });
 
         let tables = &*TABLES;
         let mut parcel = Vec::with_capacity(size_of::<Strings>() * count);
         let mut shares = Secret::new(Vec::with_capacity(count));
-        for (sbox, (&r, &nibbles)) in own_bits.iter().zip(nibbles.iter()).enumerate() {
-            let (own, strings) =
-                Shares::offered(tables, r, nibbles, pads.each_ref().map(|pads| pads_of(pads, sbox)));
-            shares.push(own);
-            parcel.extend(strings);
-        }
+        widened(
+            #[inline(always)]
+            || {
+                for (sbox, (&r, &nibbles)) in own_bits.iter().zip(nibbles.iter()).enumerate() {
+                    let pads = [pads[0].of(sbox), pads[1].of(sbox)];
+                    shares.push(Shares::offered(tables, r, nibbles >> 4, pads, &mut parcel));
+                }
+            },
+        );
         deviate!(Role::Notary, Offer, &mut parcel);
         (Self { shares, pending: None }, parcel)
     }
@@ -90,14 +112,14 @@ impl Tower {
     /// The borrower's side, from its committed shares of each r.
     pub fn choose(Engine { party, supply, .. }: &mut Engine, own_bits: &[u8], borrowers: &[Gf128]) -> Self {
         let count = own_bits.len();
-        let mut pads = [(); 2].map(|()| Secret::new(Vec::with_capacity(8 * count)));
+        let mut pads = KeptPads::new(count);
         let [mut on_bits, mut on_nibbles] = PURPOSES.map(|purpose| party.transfer(purpose));
-        on_bits.choose_runs(borrowers, |_, run| keep_low_bytes(&mut pads[0], run));
+        on_bits.choose_runs(borrowers, |_, run| pads.keep_on_r(run));
         let lot = supply.own.shelf.take(count);
         #[cfg_attr(not(feature = "testing"), expect(unused_mut, reason = "only a test changes it"))]
         let mut nibbles = supply.own.bits(&lot);
         deviate!(Role::Borrower, NibbleMasks, &mut nibbles);
-        let hash = |macs: &[Gf128]| on_nibbles.choose_runs(macs, |_, run| keep_low_bytes(&mut pads[1], run));
+        let hash = |macs: &[Gf128]| on_nibbles.choose_runs(macs, |_, run| pads.keep_on_nibbles(run));
         supply.own.read_ahead(lot, hash);
 
         let unfinished = |(&r, &nibbles)| Shares { r, nibbles, ..Shares::default() };
@@ -112,54 +134,56 @@ impl Tower {
         let parcel = party.channel.collect(link, parcel).await?;
         let tables = &*TABLES;
         for (sbox, (shares, strings)) in self.shares.iter_mut().zip(parcel.as_chunks().0).enumerate() {
-            *shares = Shares::chosen(tables, shares.r, shares.nibbles, pads_of(&pads, sbox), strings);
+            *shares = Shares::chosen(tables, shares.r, shares.nibbles, pads.of(sbox), strings);
         }
         Ok(())
     }
 }
 
 impl Shares {
-    /// The notary's shares and strings, from its shares of the masks and the pads for 0 and for 1.
+    /// The notary's shares, from its shares of the masks and the pads for 0 and for 1. It appends its [`Strings`].
     #[inline(always)]
-    fn offered(tables: &Tables, r: u8, nibbles: u8, [zeros, ones]: [Pads; 2]) -> (Self, Strings) {
-        let against_r = for_secret(&tables.cross, r) | (u64::from(nibbles << 4) * ONES);
-        let against_t = for_secret(&tables.by_byte, r);
-        let mut own = monomials(nibbles >> 4);
+    fn offered(tables: &Tables, r: u8, s: u8, [zeros, ones]: [Pads; 2], parcel: &mut Vec<u8>) -> Self {
+        let mut own = monomials(s);
         let mut shifts = 0;
         for bit in 0..4 {
-            let zero = shift_pad(zeros[1], bit);
-            shifts |= (squeeze(own ^ zero ^ shift_pad(ones[1], bit), bit) % (1 << SHIFT)) << (SHIFT * bit);
+            let zero = shift_pad(zeros.1, bit);
+            shifts |= (squeeze(own ^ zero ^ shift_pad(ones.1, bit), bit) % (1 << SHIFT)) << (SHIFT * bit);
             own ^= zero << (1 << bit);
         }
-        let mut strings: Strings = [0; _];
-        strings[..8].copy_from_slice(&(against_r ^ zeros[0] ^ ones[0]).to_le_bytes());
-        strings[8..12].copy_from_slice(&(against_t ^ zeros[1] ^ ones[1]).to_le_bytes()[..4]);
-        strings[12..].copy_from_slice(&shifts.to_le_bytes()[..3]);
-        (Self::new(tables, r, nibbles, zeros, own), strings)
+        let crosses = for_secret(&tables.cross, r).to_le_bytes();
+        let against_r = |bit: usize| u32::from(own & ROW) >> 1 | u32::from(crosses[bit]) << 14;
+        pack::<AGAINST_R>(from_fn(|bit| (against_r(bit) ^ zeros.0[bit] ^ ones.0[bit]).into()), parcel);
+        let against_t = (for_secret(&tables.by_byte, r) ^ zeros.1 ^ ones.1) as u32;
+        parcel.extend_from_slice(&(u64::from(against_t) | shifts << 32).to_le_bytes()[..7]);
+        Self::new(tables, r, s << 4, zeros, own)
     }
 
     /// The borrower's shares, from its shares of the masks, the pads that those choose, and any strings.
     #[inline(always)]
-    fn chosen(tables: &Tables, r: u8, nibbles: u8, [on_r, on_nibbles]: Pads, strings: &Strings) -> Self {
-        let sent = u128::from_le_bytes(from_fn(|i| strings.get(i).copied().unwrap_or(0)));
-        let chosen = [on_r ^ sent as u64 & widen(r), on_nibbles ^ (sent >> 64) as u64 & widen(nibbles)];
+    fn chosen(tables: &Tables, r: u8, nibbles: u8, (on_r, on_nibbles): Pads, strings: &Strings) -> Self {
+        let (against_r, rest) = strings.split_first_chunk().expect("those come first");
+        let rest = u64::from_le_bytes(from_fn(|i| rest.get(i).copied().unwrap_or(0)));
         let own = (0..4).fold(0, |own, bit| {
-            let shift = spread((sent >> (96 + SHIFT * bit)) as u64 % (1 << SHIFT), bit);
+            let shift = spread((rest >> (32 + SHIFT * bit)) % (1 << SHIFT), bit);
             // The constant monomial is public, and the notary leaves it out.
             let shifted = (own ^ shift ^ 1) & WITHOUT[bit] & all(nibbles.into(), 4 + bit);
             own ^ (shifted ^ shift_pad(on_nibbles, bit)) << (1 << bit)
         });
-        Self::new(tables, r, nibbles, chosen, own)
+        let (against_r, masks) = (unpack::<AGAINST_R>(against_r), widen(r).to_le_bytes());
+        let on_r = from_fn(|bit| on_r[bit] ^ against_r[bit] as u32 & masks[bit] as i8 as u32);
+        let mut shares = Self::new(tables, r, nibbles, (on_r, on_nibbles ^ rest & widen(nibbles)), own);
+        shares.rows.iter_mut().zip(masks).for_each(|(row, mask)| *row ^= (own | 1) & mask as i8 as u16);
+        shares
     }
 
     /// From this party's shares of the masks, and of what the transfers on r and on t multiply.
     #[inline(always)]
-    fn new(tables: &Tables, r: u8, nibbles: u8, [on_r, on_t]: Pads, monomials: Monomials) -> Self {
-        let norm = (total(on_r) & 15) ^ apply(for_secret(&tables.half_cross, r), r);
-        let by_bit = |sum, bit: usize| sum ^ tables.by_nibble[1 << bit] & ((on_r >> (4 + bit) & ONES) * 255);
-        let crossed = (0..4).fold(u64::from(on_t as u32), by_bit);
-        let product = total(crossed) ^ apply(for_secret(&tables.by_byte, r), nibbles & 15);
-        Self { r, nibbles, norm, product, monomials }
+    fn new(tables: &Tables, r: u8, nibbles: u8, (on_r, on_t): Pads, monomials: Monomials) -> Self {
+        let crossed = (on_r.into_iter().fold(0, |sum, word| sum ^ word) >> 14) as u8 & 15;
+        let norm = crossed ^ apply(for_secret(&tables.half_cross, r), r);
+        let rows = on_r.map(|word| (word << 1) as u16 & ROW);
+        Self { r, nibbles, norm, product: total(u64::from(on_t as u32)), monomials, rows }
     }
 
     /// This party's share of x's norm plus s, where `offset` is x + r.
@@ -169,35 +193,60 @@ impl Shares {
         self.norm ^ apply(TABLES.cross[offset], self.r) ^ TABLES.norm[offset] & constants ^ self.nibbles >> 4
     }
 
-    /// This party's share of the norm's inverse plus t, where `offset` is the norm plus s.
-    #[inline]
-    pub fn masked_inverse(&self, offset: u8) -> u8 {
-        let rows: u64 = bytemuck::cast(TABLES.inverse[usize::from(offset)]);
+    /// This party's share of the norm's inverse, where `norm` is the norm plus s.
+    #[inline(always)]
+    fn inverse(&self, norm: u8) -> u8 {
+        let rows: u64 = bytemuck::cast(TABLES.inverse[usize::from(norm)]);
         let terms = rows & bytemuck::cast::<_, u64>([self.monomials; 4]);
         let parities = [8, 4, 2, 1].into_iter().fold(terms, |sums, shift| sums ^ sums >> shift);
         // The multiplication moves the lowest bit of each row to the top nibble.
-        let share = (parities & 0x0001_0001_0001_0001).wrapping_mul(0x1000_2000_4000_8000) >> 60;
-        share as u8 ^ self.nibbles & 15
+        ((parities & 0x0001_0001_0001_0001).wrapping_mul(0x1000_2000_4000_8000) >> 60) as u8
     }
 
-    /// This party's share of S(x), where `offset` is x + r and `inverse` is the norm's inverse plus t.
+    /// For the borrower: that share plus t.
     #[inline]
-    pub fn output(&self, offset: u8, inverse: u8, constants: u8) -> u8 {
-        let y = apply(TABLES.by_byte[usize::from(offset)], self.nibbles & 15 ^ inverse & constants)
-            ^ apply(TABLES.by_nibble[usize::from(inverse)], self.r)
-            ^ self.product;
-        gf8::affine(y) ^ gf8::affine(0) & !constants
+    pub fn masked_inverse(&self, norm: u8) -> u8 {
+        self.inverse(norm) ^ self.nibbles & 15
+    }
+
+    /// This party's share of S(x), where `offset` is x + r, and `norm` is the norm plus s. Only the notary has
+    /// `theirs`, the borrower's [masked inverse](Self::masked_inverse).
+    #[inline(always)]
+    pub fn output(&self, offset: u8, norm: u8, theirs: Option<u8>) -> u8 {
+        let tables = &*TABLES;
+        let inverse = self.inverse(norm);
+        let [low, high]: [u64; 2] = bytemuck::cast(self.rows);
+        let by_rows = tables.by_rows[usize::from(norm)]
+            .iter()
+            .rev()
+            .fold(0, |byte, terms| byte << 1 | (low & terms[0] ^ high & terms[1]).count_ones() as u8 & 1);
+        let y = apply(tables.by_byte[usize::from(offset)], inverse) ^ by_rows ^ self.product;
+        match theirs {
+            Some(theirs) => gf8::affine(y ^ apply(for_secret(&tables.by_byte, self.r), inverse ^ theirs)),
+            None => gf8::affine(y) ^ gf8::affine(0),
+        }
     }
 }
 
-#[inline(always)]
-fn keep_low_bytes(kept: &mut Vec<u8>, pads: &[Gf128]) {
-    kept.extend(pads.iter().map(|pad| pad.0 as u8));
-}
+impl KeptPads {
+    fn new(count: usize) -> Self {
+        Self { on_r: Vec::with_capacity(8 * count).into(), on_nibbles: Vec::with_capacity(8 * count).into() }
+    }
 
-#[inline(always)]
-fn pads_of(pads: &[Secret<u8>; 2], sbox: usize) -> Pads {
-    pads.each_ref().map(|pads| u64::from_le_bytes(pads.as_chunks().0[sbox]))
+    #[inline(always)]
+    fn keep_on_r(&mut self, pads: &[Gf128]) {
+        self.on_r.extend(pads.iter().map(|pad| pad.0 as u32));
+    }
+
+    #[inline(always)]
+    fn keep_on_nibbles(&mut self, pads: &[Gf128]) {
+        self.on_nibbles.extend(pads.iter().map(|pad| pad.0 as u8));
+    }
+
+    #[inline(always)]
+    fn of(&self, sbox: usize) -> Pads {
+        (self.on_r.as_chunks().0[sbox], u64::from_le_bytes(self.on_nibbles.as_chunks().0[sbox]))
+    }
 }
 
 /// The pad that hides a shift by this bit of s.

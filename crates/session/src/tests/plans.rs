@@ -42,7 +42,7 @@ fn a_far_fast_path_gets_the_fewest_trips_and_a_narrow_one_the_fewest_bytes() {
     assert_eq!(methods(Plan::new(AES256, 6144).unwrap().on(path(1000, 240))), (0, false));
     assert_eq!(methods(long.on(path(0, 0))), (8, false));
     let towers = |mode| [3072, 3073, 5120, 5121].map(|len| Plan::cold(mode, len).unwrap().tower_rounds());
-    assert_eq!([TLS13, Mode::default(), AES256].map(towers), [[0, 2, 2, 8], [0, 0, 0, 8], [0, 0, 0, 12]]);
+    assert_eq!([TLS13, Mode::default(), AES256].map(towers), [[0, 4, 4, 8], [0, 0, 0, 8], [0, 0, 0, 12]]);
 }
 
 /// The link counts one-way trips from the admission to the borrower's last proof. The table also has the three round

@@ -32,13 +32,13 @@ fn a_plan_with_towers_tells_its_smaller_traffic() {
     let down: usize = outcome.ends[1].sent.iter().map(Vec::len).sum();
     let [table, tower] = [Plan::new, Plan::cold].map(|plan| plan(TLS13, 8192).unwrap().cost().traffic);
     assert!(down.abs_diff(tower) < tower / 50, "{down} against {tower}");
-    assert!(down + 3_000_000 < table);
+    assert!(down + 2_400_000 < table);
 }
 
 #[test]
 fn false_nibbles_get_a_notary_no_request_and_a_borrower_no_attestation() {
     let case = case(Mode::default());
-    let lies = |role| [0, 15].map(|turn| Deviation { role, kind: Kind::Nibbles, turn, change: Change::Zero });
+    let lies = |role| [0, 7].map(|turn| Deviation { role, kind: Kind::Nibbles, turn, change: Change::Zero });
     for lie in lies(Notary) {
         let outcome = scheme(&case, &[lie], None);
         assert!(failed_check(&outcome.borrower).is_some() && kept_its_request(&outcome), "{lie:?}");

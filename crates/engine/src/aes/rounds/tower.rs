@@ -1,17 +1,18 @@
-//! The second and third flights of a round whose S-boxes are towers.
+//! The rest of a round whose S-boxes are towers. The borrower's last nibbles travel with its next announcement, so
+//! the round takes one round trip.
 
+use blindnotary_crypto::widened;
 use blindnotary_mpc::{Error, Link};
 
 use super::{Rounds, constants};
-use crate::Engine;
 use crate::aes::tower::Tower;
-use crate::wires::xor_bytes;
+use crate::{Engine, Role, xor_bytes};
 
 /// The flights of one round.
-pub(super) const FLIGHTS: usize = 3;
+pub(super) const FLIGHTS: usize = 2;
 
 impl Rounds {
-    /// From a round's public offsets to this party's shares of its S-boxes' outputs.
+    /// From a round's public offsets to this party's shares of its S-boxes' outputs. Any nibbles are accepted.
     pub(super) async fn invert(
         &mut self,
         engine: &mut Engine,
@@ -19,21 +20,30 @@ impl Rounds {
         tower: &Tower,
         offsets: &[u8],
     ) -> Result<(), Error> {
-        let constants = constants(engine.party.role);
-        let shares = &tower.shares[..offsets.len()];
-        let norms = shares.iter().zip(offsets).map(|(shares, &offset)| shares.masked_norm(offset, constants));
-        let norms = send_nibbles(engine, norms.collect());
+        let role = engine.party.role;
+        let sboxes = || tower.shares.iter().zip(offsets);
+        let norms = sboxes().map(|(shares, &offset)| shares.masked_norm(offset, constants(role)));
+        let mut norms = send_nibbles(engine, norms.collect());
         self.end_flight(engine, link).await?;
-        let norms = open_nibbles(engine, link, norms).await?;
+        let len = norms.len();
+        xor_bytes(&mut norms, &engine.party.channel.recv(link, len).await?);
+        let norms = unpack(&norms);
 
-        let inverses = shares.iter().zip(norms).map(|(shares, norm)| shares.masked_inverse(norm));
-        let inverses = send_nibbles(engine, inverses.collect());
-        self.end_flight(engine, link).await?;
-        let inverses = open_nibbles(engine, link, inverses).await?;
-
-        for ((shares, &offset), inverse) in shares.iter().zip(offsets).zip(inverses) {
-            self.results.push(shares.output(offset, inverse, constants));
-        }
+        let theirs = if role == Role::Borrower {
+            let inverses = sboxes().zip(&norms).map(|((shares, _), &norm)| shares.masked_inverse(norm));
+            send_nibbles(engine, inverses.collect());
+            Vec::new()
+        } else {
+            unpack(&engine.party.channel.recv(link, len).await?)
+        };
+        widened(
+            #[inline(always)]
+            || {
+                for (sbox, ((shares, &offset), &norm)) in sboxes().zip(&norms).enumerate() {
+                    self.results.push(shares.output(offset, norm, theirs.get(sbox).copied()));
+                }
+            },
+        );
         Ok(())
     }
 }
@@ -48,9 +58,6 @@ fn send_nibbles(engine: &mut Engine, nibbles: Vec<u8>) -> Vec<u8> {
     packed
 }
 
-/// Adds the other party's masked shares to this party's. Any bytes are accepted.
-async fn open_nibbles(engine: &mut Engine, link: &mut impl Link, mut own: Vec<u8>) -> Result<Vec<u8>, Error> {
-    let theirs = engine.party.channel.recv(link, own.len()).await?;
-    xor_bytes(&mut own, &theirs);
-    Ok(own.into_iter().flat_map(|pair| [pair & 15, pair >> 4]).collect())
+fn unpack(packed: &[u8]) -> Vec<u8> {
+    packed.iter().flat_map(|pair| [pair & 15, pair >> 4]).collect()
 }

@@ -11,7 +11,7 @@ use crate::aes::monomials::Monomials;
 
 /// The norm of 3, which generates the AES field.
 const GENERATOR: u8 = 0xe1;
-pub(super) const ONES: u64 = u64::MAX / 255;
+const ONES: u64 = u64::MAX / 255;
 
 /// Index these with public values only. For a secret one, there is [`for_secret`].
 pub(super) struct Tables {
@@ -23,10 +23,10 @@ pub(super) struct Tables {
     pub half_cross: [u64; 256],
     /// For each a, the map from the nibble z to z·a¹⁶.
     pub by_byte: [u64; 256],
-    /// For each nibble z, the map from a to z·a¹⁶.
-    pub by_nibble: [u64; 16],
     /// For each offset and output bit, that bit of the inverse of s + offset as a sum of s's monomials.
     pub inverse: [[Monomials; 4]; 16],
+    /// The same for that inverse times a¹⁶, as a sum of s's monomials times each bit of a.
+    pub by_rows: [[[u64; 2]; 8]; 16],
 }
 
 pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
@@ -38,20 +38,28 @@ pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
     let norms: [u8; 256] = from_fn(|a| norm(a as u8));
     let cross = |a: usize, b: usize| norms[a ^ b] ^ norms[a] ^ norms[b];
     let half_cross = |a: usize, j: usize| cross(a & ((1 << j) - 1), 1 << j) ^ norms[a & 1 << j];
-    let inverses = |offset: usize| {
-        let mut terms: [u8; 16] = from_fn(|s| nibble(inverse(element(s ^ offset))));
+    let reciprocals: [u8; 16] = from_fn(|z| inverse(element(z)));
+    // One bit of the image of 1/(s + offset) under a linear `map`.
+    let of_inverse = |offset: usize, map: &dyn Fn(u8) -> u8, bit: usize| -> Monomials {
+        let mut terms: [u8; 16] = from_fn(|s| map(reciprocals[s ^ offset]));
         for bit in 0..4 {
             (0..16).filter(|s| s >> bit & 1 == 1).for_each(|s| terms[s] ^= terms[s ^ 1 << bit]);
         }
-        from_fn(|bit| terms.iter().rev().fold(0, |row, term| row << 1 | u16::from(term >> bit & 1)))
+        terms.iter().rev().fold(0, |row, term| row << 1 | u16::from(term >> bit & 1))
+    };
+    let by_rows = |offset, bit| -> [Monomials; 8] {
+        from_fn(|j| {
+            let conjugate = conjugate(1 << j);
+            of_inverse(offset, &|z| mul(z, conjugate), bit)
+        })
     };
     Tables {
         norm: norms,
         cross: from_fn(|a| u64::from_le_bytes(from_fn(|j| cross(a, 1 << j)))),
         half_cross: from_fn(|a| u64::from_le_bytes(from_fn(|j| half_cross(a, j)))),
         by_byte: from_fn(|a| u64::from_le_bytes(from_fn(|j| mul(element(1 << j), conjugate(a as u8))))),
-        by_nibble: from_fn(|z| u64::from_le_bytes(from_fn(|j| mul(element(z), conjugate(1 << j))))),
-        inverse: from_fn(inverses),
+        inverse: from_fn(|offset| from_fn(|bit| of_inverse(offset, &nibble, bit))),
+        by_rows: from_fn(|offset| from_fn(|bit| bytemuck::cast(by_rows(offset, bit)))),
     }
 });
 

@@ -2,36 +2,53 @@
 
 use super::*;
 
-/// The pads that these choices select.
-fn select([zeros, ones]: [Pads; 2], choices: [u8; 2]) -> Pads {
-    from_fn(|hash| zeros[hash] ^ (zeros[hash] ^ ones[hash]) & widen(choices[hash]))
+/// The pads that the borrower's r and nibbles select.
+fn select([zeros, ones]: [Pads; 2], [r, nibbles]: [u8; 2]) -> Pads {
+    (
+        from_fn(|bit| [zeros, ones][usize::from(r >> bit & 1)].0[bit]),
+        zeros.1 ^ (zeros.1 ^ ones.1) & widen(nibbles),
+    )
 }
 
-/// Both pads of every transfer, then each party's r and nibbles, the borrower's first.
-fn draw(prg: &mut Prg) -> ([Pads; 2], [[u8; 2]; 2]) {
-    (bytemuck::cast([prg.block(), prg.block()]), bytemuck::cast(prg.block().0 as u32))
+/// Both pads of every transfer, the borrower's r and nibbles, and the notary's r and s.
+fn draw(prg: &mut Prg) -> ([Pads; 2], [u8; 2], [u8; 2]) {
+    let [r, nibbles, notarys, s, ..] = prg.block().to_bytes();
+    let pads = [(); 2].map(|()| (bytemuck::cast([prg.block(), prg.block()]), prg.block().0 as u64));
+    (pads, [r, nibbles], [notarys, s & 15])
 }
 
-/// The borrower's shares and the notary's, with the mask that keeps constants in the notary's alone.
-fn set_up(pads: [Pads; 2], [borrower, notary]: [[u8; 2]; 2]) -> [(Shares, u8); 2] {
-    let (offered, strings) = Shares::offered(&TABLES, notary[0], notary[1], pads);
-    let chosen = Shares::chosen(&TABLES, borrower[0], borrower[1], select(pads, borrower), &strings);
-    [(chosen, 0), (offered, u8::MAX)]
+fn offer([r, s]: [u8; 2], pads: [Pads; 2]) -> (Shares, Strings) {
+    let mut parcel = Vec::new();
+    (Shares::offered(&TABLES, r, s, pads, &mut parcel), parcel.try_into().unwrap())
+}
+
+/// Flips the bit that should hide this bit of the strings, in the pad that a borrower with these choices lacks.
+fn flip_lacked(pads: &mut [Pads; 2], [r, nibbles]: [u8; 2], bit: usize) {
+    let lacked = |choices: u8, transfer: usize| usize::from(!choices >> transfer & 1);
+    match bit.checked_sub(8 * AGAINST_R) {
+        None => pads[lacked(r, bit / AGAINST_R)].0[bit / AGAINST_R] ^= 1 << (bit % AGAINST_R),
+        Some(bit) => {
+            let place = bit.checked_sub(32).map_or(bit, |bit| 32 + bit / SHIFT * 8 + bit % SHIFT);
+            pads[lacked(nibbles, place / 8)].1 ^= 1 << place;
+        }
+    }
+}
+
+fn is_permutation(mut values: Vec<u8>) -> bool {
+    values.sort_unstable();
+    values.iter().enumerate().all(|(place, &value)| place == usize::from(value))
 }
 
 #[test]
 fn every_input_under_every_mask_gives_the_sbox() {
     let mut prg = Prg::new(Gf128(1));
     for [x, r] in (0..=u16::MAX).map(u16::to_le_bytes) {
-        let (pads, mut masks) = draw(&mut prg);
-        masks[1][0] = masks[0][0] ^ r;
-        let parties = set_up(pads, masks);
-        let open = |share: &dyn Fn(&Shares, u8) -> u8| {
-            parties.iter().fold(0, |sum, (shares, constants)| sum ^ share(shares, *constants))
-        };
-        let norm = open(&|shares, constants| shares.masked_norm(x ^ r, constants));
-        let inverse = open(&|shares, _| shares.masked_inverse(norm));
-        let output = open(&|shares, constants| shares.output(x ^ r, inverse, constants));
+        let (pads, choices, [_, s]) = draw(&mut prg);
+        let (notary, strings) = offer([choices[0] ^ r, s], pads);
+        let borrower = Shares::chosen(&TABLES, choices[0], choices[1], select(pads, choices), &strings);
+        let norm = borrower.masked_norm(x ^ r, 0) ^ notary.masked_norm(x ^ r, u8::MAX);
+        let inverse = borrower.masked_inverse(norm);
+        let output = borrower.output(x ^ r, norm, None) ^ notary.output(x ^ r, norm, Some(inverse));
         assert_eq!(output, gf8::SBOX[usize::from(x)]);
     }
 }
@@ -41,61 +58,54 @@ fn every_input_under_every_mask_gives_the_sbox() {
 #[test]
 fn the_pads_that_the_borrower_lacks_make_the_strings_uniform() {
     let mut prg = Prg::new(Gf128(2));
-    for choices in 0..=u8::MAX {
-        let (pads, [_, [r, nibbles]]) = draw(&mut prg);
-        let strings = |pads| {
-            let (_, strings) = Shares::offered(&TABLES, r, nibbles, pads);
-            strings.into_iter().fold(0, |number, byte| number << 8 | u128::from(byte))
+    for byte in 0..=u8::MAX {
+        let (pads, _, masks) = draw(&mut prg);
+        let sum = |mut a: Strings, b: Strings| {
+            crate::xor_bytes(&mut a, &b);
+            a
         };
-        let mut basis: Vec<u128> = Vec::new();
-        for place in 0..128 {
-            let lacked = usize::from(!choices >> (place / 8 % 8) & 1);
+        let mut basis: Vec<Strings> = Vec::new();
+        for bit in 0..8 * size_of::<Strings>() {
             let mut other = pads;
-            other[lacked][place / 64] ^= 1 << (place % 64);
-            let change = strings(pads) ^ strings(other);
-            let reduced = basis.iter().fold(change, |change, known| change.min(change ^ known));
-            basis.extend((reduced != 0).then_some(reduced));
+            flip_lacked(&mut other, [byte; 2], bit);
+            let change = sum(offer(masks, pads).1, offer(masks, other).1);
+            let reduced = basis.iter().fold(change, |change, &known| change.min(sum(change, known)));
+            basis.extend((reduced != [0; _]).then_some(reduced));
         }
         assert_eq!(basis.len(), 8 * size_of::<Strings>());
     }
 }
 
-/// Whatever the other party has seen and sent, a party's two nibbles are a permutation of its shares of s and t.
+/// Whatever the other party has seen and sent, a party's nibbles are a permutation of its own masks.
 #[test]
-fn a_partys_two_nibbles_are_uniform_given_all_that_the_other_has() {
+fn a_partys_nibbles_are_uniform_given_all_that_the_other_has() {
     let mut prg = Prg::new(Gf128(3));
     for _ in 0..256 {
-        let (pads, [choices, [r, offset]]) = draw(&mut prg);
-        let replies = prg.block().to_bytes();
+        let (pads, choices, [r, _]) = draw(&mut prg);
+        let (replies, offset) = (prg.block().to_bytes(), prg.block().0 as u8);
         let strings: Strings = from_fn(|_| prg.block().0 as u8);
-        let is_permutation = |shares: &dyn Fn(u8) -> Shares, constants| {
-            let mut sent: [u8; 256] = from_fn(|nibbles| {
-                let shares = shares(nibbles as u8);
-                let norm = shares.masked_norm(offset, constants);
-                // The other party speaks last, and so chooses what is opened.
-                norm << 4 | shares.masked_inverse(replies[usize::from(norm)] & 15)
-            });
-            sent.sort_unstable();
-            sent.into_iter().eq(0..=u8::MAX)
+
+        // A notary has both pads, and sends any strings. It speaks last, and so chooses what is opened.
+        let borrowers = |nibbles| {
+            let shares = Shares::chosen(&TABLES, r, nibbles, select(pads, [r, nibbles]), &strings);
+            let norm = shares.masked_norm(offset, 0);
+            norm << 4 | shares.masked_inverse(replies[usize::from(norm)] & 15)
         };
+        assert!(is_permutation((0..=u8::MAX).map(borrowers).collect()));
 
-        // A notary has both pads, and sends any strings.
-        let borrowers = |nibbles| Shares::chosen(&TABLES, r, nibbles, select(pads, [r, nibbles]), &strings);
-        assert!(is_permutation(&borrowers, 0));
-
-        // A borrower has the strings and one pad. Each value of the notary's nibbles then implies the other pads.
-        let notarys = |nibbles| {
+        // A borrower has the strings and one pad. Each value of the notary's s then implies the other pads. Those on s
+        // come first, since the strings against r depend on them.
+        let notarys = |s| {
             let mut pads = pads;
-            for bit in 0..8 * size_of::<Strings>() {
-                let place = bit.checked_sub(96).map_or(bit, |bit| 96 + bit / SHIFT * 8 + bit % SHIFT);
-                let lacked = usize::from(!choices[place / 64] >> (place / 8 % 8) & 1);
-                let wrong = Shares::offered(&TABLES, r, nibbles, pads).1[bit / 8] ^ strings[bit / 8];
-                pads[lacked][place / 64] ^= u64::from(wrong >> (bit % 8) & 1) << (place % 64);
+            for bit in (8 * AGAINST_R..8 * size_of::<Strings>()).chain(0..8 * AGAINST_R) {
+                if (offer([r, s], pads).1[bit / 8] ^ strings[bit / 8]) >> (bit % 8) & 1 == 1 {
+                    flip_lacked(&mut pads, choices, bit);
+                }
             }
-            let (shares, sent) = Shares::offered(&TABLES, r, nibbles, pads);
+            let (shares, sent) = offer([r, s], pads);
             assert_eq!(sent, strings);
-            shares
+            shares.masked_norm(offset, u8::MAX)
         };
-        assert!(is_permutation(&notarys, u8::MAX));
+        assert!(is_permutation((0..16).map(notarys).collect()));
     }
 }
