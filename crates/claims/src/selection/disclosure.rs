@@ -111,7 +111,7 @@ impl Disclosure {
     /// Fails if the body of this request is to be shown and has a secret. That is known before anything is sent.
     pub fn check_shown_body(&self, request: &[u8]) -> Result<()> {
         let mut secrets = SentValues::default();
-        self.plan_request(request, &mut secrets)?;
+        self.plan_request(request, self.reveal_request_body.then_some(&mut secrets))?;
         let body = &request[Request::walk(&mut Tape::open(request))?.body];
         let texts = Vec::from_iter(self.reveal_request_body.then(|| body.to_vec()));
         secrets.check_texts(texts, &self.show_credentials)
@@ -119,7 +119,7 @@ impl Disclosure {
 
     /// The runs of `request` that a proof would hide.
     pub fn hidden_in(&self, request: &[u8]) -> Result<Vec<Range<usize>>> {
-        Ok(self.plan_request(request, &mut SentValues::default())?.1)
+        Ok(self.plan_request(request, None)?.1)
     }
 
     /// Fails if `reveal_query` names a value that this request's query lacks. Where a redirect may
@@ -156,7 +156,7 @@ impl Disclosure {
         };
         for earlier in &self.earlier {
             if !earlier.request.is_empty() {
-                hiding.plan_request(&earlier.request, &mut secrets)?;
+                hiding.plan_request(&earlier.request, Some(&mut secrets))?;
             }
             earlier.set_cookies.iter().for_each(|value| secrets.add_cookie(value));
         }
@@ -175,11 +175,11 @@ impl Disclosure {
         Ok(Fields { reveal: self.reveal.clone(), at_least: self.at_least.clone(), ..Fields::default() })
     }
 
-    /// What the request asks of the server, and what stays hidden of it. Its values join `secrets`.
+    /// What the request asks of the server, and what stays hidden of it. Its values join any `secrets`.
     pub(crate) fn plan_request(
         &self,
         text: &[u8],
-        secrets: &mut SentValues,
+        secrets: Option<&mut SentValues>,
     ) -> Result<(Pipeline, Vec<Range<usize>>)> {
         let mut tape = Tape::planning(text);
         let request = Request::walk(&mut tape)?;
@@ -193,7 +193,9 @@ impl Disclosure {
                 tape.show(part.1.clone())?;
             }
         }
-        secrets.add_request(&request, &tape);
+        if let Some(secrets) = secrets {
+            secrets.add_request(&request, &tape);
+        }
         Ok((request.pipeline(), tape.hidden()))
     }
 }

@@ -27,7 +27,7 @@ pub fn plan(recording: &Recording, disclosure: &Disclosure) -> Result<(Claim, Pr
     let texts = recording.decrypt()?;
     let fields = disclosure.fields()?;
     let mut private = Private { secrets: disclosure.earlier_secrets()?, ..Private::default() };
-    let (pipeline, in_request) = disclosure.plan_request(&texts.request, &mut private.secrets)?;
+    let (pipeline, in_request) = disclosure.plan_request(&texts.request, Some(&mut private.secrets))?;
     let mut tape = Tape::planning(texts.data());
     let Responses { pages, marker } = pipeline.walk(&mut tape, texts.closed)?;
     fields.walk_response(&pages[0], &mut tape)?;
