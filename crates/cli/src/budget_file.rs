@@ -12,6 +12,7 @@ use std::{
     io::{self, Read, Seek, Write},
     path::{Path, PathBuf},
     sync::{Mutex, PoisonError},
+    thread::{self, JoinHandle},
     time::Duration,
 };
 
@@ -29,7 +30,12 @@ const POLL: Duration = Duration::from_millis(50);
 const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// One login's files, which this process has locked.
-pub struct BudgetFiles(Vec<CountFile>);
+#[derive(Default)]
+pub struct BudgetFiles {
+    files: Vec<CountFile>,
+    /// Syncs the files and their names during the set-up. Raising a count then takes one short write.
+    syncing: Option<JoinHandle<io::Result<()>>>,
+}
 
 struct CountFile {
     path: PathBuf,
@@ -44,8 +50,7 @@ impl BudgetFiles {
     pub async fn named(path: &Path) -> Result<Self, Failure> {
         let opening = async {
             let file = CountFile::open(path, false).await?;
-            disk::sync_folder(disk::parent(&path.canonicalize()?))?;
-            Ok(Self(vec![file]))
+            Self::syncing(vec![file], vec![disk::parent(&path.canonicalize()?).to_owned()])
         };
         opening.await.map_err(|error| failure(path, &error))
     }
@@ -55,12 +60,13 @@ impl BudgetFiles {
     pub async fn in_state(marks: &Marks, is_new_login: bool) -> Result<Self, Failure> {
         let names = marks.names();
         if names.is_empty() {
-            return Ok(Self(Vec::new()));
+            return Ok(Self::default());
         }
         let folder = memory::user_state().map(|state| state.join("lost-sessions"));
         let opening = async {
             let folder = folder.as_ref().ok_or_else(|| io::Error::other("this user has no home"))?;
-            disk::create_folder(folder)?;
+            let missing = folder.ancestors().take_while(|it| !it.exists()).count();
+            fs::create_dir_all(folder)?;
             #[cfg(unix)]
             fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
             forget_old(folder)?;
@@ -72,8 +78,7 @@ impl BudgetFiles {
             if is_new_login && (!marks.has_tokens() || files.iter().any(|file| file.lost == 0)) {
                 files.iter_mut().try_for_each(|file| file.write(0))?;
             }
-            disk::sync_folder(folder)?;
-            Ok(Self(files))
+            Self::syncing(files, folder.ancestors().take(1 + missing).map(Path::to_owned).collect())
         };
         opening.await.map_err(|error| {
             let mut failure = failure(folder.as_deref().unwrap_or(Path::new("the state folder")), &error);
@@ -82,19 +87,31 @@ impl BudgetFiles {
         })
     }
 
+    fn syncing(files: Vec<CountFile>, folders: Vec<PathBuf>) -> io::Result<Self> {
+        let copies = files.iter().map(|it| it.file.try_clone()).collect::<io::Result<Vec<_>>>()?;
+        let sync = move || {
+            copies.into_iter().try_for_each(|file| file.sync_all())?;
+            folders.iter().try_for_each(|folder| disk::sync_folder(folder))
+        };
+        Ok(Self { files, syncing: Some(thread::Builder::new().spawn(sync)?) })
+    }
+
     /// A budget that the files follow, if there are any. If a higher count can't be stored, `stop` must end the process.
     pub fn into_budget(self, stop: impl Fn(Failure) + Send + Sync + 'static) -> Option<Budget> {
-        let budget = Budget::resume(self.0.iter().map(|file| file.lost).max()?);
-        let files = Mutex::new(self.0);
+        let budget = Budget::resume(self.files.iter().map(|file| file.lost).max()?);
+        let this = Mutex::new(self);
         Some(budget.on_change(move |lost| {
-            for file in files.lock().unwrap_or_else(PoisonError::into_inner).iter_mut() {
-                let before = file.lost;
-                // A count that stays too high is safe, and no reason to lose a proof.
-                if lost != before
-                    && let Err(error) = file.write(lost)
-                    && lost > before
-                {
-                    stop(failure(&file.path, &error));
+            let Self { files, syncing } = &mut *this.lock().unwrap_or_else(PoisonError::into_inner);
+            for file in files {
+                if lost > file.lost {
+                    let synced =
+                        syncing.take().map_or(Ok(()), |it| it.join().expect("syncing doesn't panic"));
+                    if let Err(error) = synced.and_then(|()| file.write(lost)) {
+                        stop(failure(&file.path, &error));
+                    }
+                } else if lost < file.lost {
+                    // A count that stays too high is safe, and no reason to lose a proof.
+                    _ = file.write(lost);
                 }
             }
         }))
@@ -125,7 +142,12 @@ impl CountFile {
         let before = std::mem::replace(&mut self.lost, lost);
         self.file.rewind()?;
         self.file.write_all(text(lost).as_bytes())?;
-        if lost > before { self.file.sync_all() } else { Ok(()) }
+        match before {
+            _ if lost <= before => Ok(()),
+            // This run has synced the file's length and date already.
+            0 => self.file.sync_data(),
+            _ => self.file.sync_all(),
+        }
     }
 }
 
