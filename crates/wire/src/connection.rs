@@ -115,6 +115,8 @@ struct State<S> {
     unacknowledged: u64,
     /// When it last sent the acknowledgements that it had gathered, if it gathers them.
     gathered: Option<Duration>,
+    /// Whether the peer has sent its padding.
+    is_padded: bool,
 
     pump: Waker,
     outbox: VecDeque<Vec<u8>>,
@@ -284,6 +286,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
                 self.unanswered = rest.ok_or(FrameError::Malformed("a heartbeat"))?;
                 Ok(())
             }
+            Frame::Padding if mem::replace(&mut self.is_padded, true) => {
+                Err(FrameError::Malformed("more padding").into())
+            }
+            Frame::Padding => Ok(()),
             Frame::Message(Message::Abort(abort)) => Err(Fault::Aborted(abort)),
             _ if self.inbox_bytes + cost > MAX_READ_AHEAD => {
                 Err(FrameError::Malformed("more than any session needs").into())
@@ -328,6 +334,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             unanswered: 0,
             unacknowledged: 0,
             gathered: None,
+            is_padded: false,
             pump: Waker::noop().clone(),
             outbox: VecDeque::new(),
             behind: VecDeque::new(),
@@ -348,6 +355,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     /// Sends a message without waiting. If the stream has failed, the next receive says so.
     pub fn send_message(&self, message: Message) {
         lock(&self.state).send(Frame::Message(message));
+    }
+
+    /// Sends this end's [padding](Frame::Padding). Call it once at most.
+    pub fn pad(&self) {
+        lock(&self.state).push(Frame::Padding.encode());
     }
 
     /// The next message. An abort from the peer is a fault, and so is a protocol frame.

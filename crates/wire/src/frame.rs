@@ -10,11 +10,15 @@ pub const HEADER_LEN: usize = 4;
 /// The longest encoded [`Message`].
 pub const MAX_MESSAGE: usize = 16 * 1024;
 
+/// The length of [`Frame::Padding`]. With the message before it, that fills TCP's first window of ten packets.
+const PADDING_LEN: usize = 12 * 1024;
+
 const MESSAGE: u8 = 1;
 const PROTOCOL: u8 = 2;
 const HEARTBEAT: u8 = 3;
 const ACK: u8 = 4;
 const NO_LOG: u8 = 5;
+const PADDING: u8 = 6;
 
 /// One unit of the stream.
 pub enum Frame {
@@ -28,6 +32,9 @@ pub enum Frame {
     NoLog,
     /// The borrower has read another [`ACK_STEP`](crate::ACK_STEP) bytes of protocol frames.
     Ack,
+    /// Zeros, which a party may send once, in a round trip that is otherwise idle. TCP doubles a window only if it was
+    /// used, so the bulk that follows leaves slow start a round trip sooner.
+    Padding,
 }
 
 /// A header whose kind is known and whose length is within that kind's limits.
@@ -45,6 +52,7 @@ impl Header {
             MESSAGE => 1..=MAX_MESSAGE,
             PROTOCOL => 1..=MAX_FRAME,
             HEARTBEAT | ACK | NO_LOG => 0..=0,
+            PADDING => PADDING_LEN..=PADDING_LEN,
             _ => return Err(FrameError::Malformed("a frame of an unknown kind")),
         };
         if allowed.contains(&len) {
@@ -69,6 +77,7 @@ impl Frame {
             Self::Heartbeat => (HEARTBEAT, Vec::new()),
             Self::NoLog => (NO_LOG, Vec::new()),
             Self::Ack => (ACK, Vec::new()),
+            Self::Padding => (PADDING, vec![0; PADDING_LEN]),
         };
         let [_, a, b, c] = (bytes.len() as u32).to_be_bytes();
         // Left to itself, a full vector would double.
@@ -84,6 +93,7 @@ impl Frame {
             PROTOCOL => Ok(Self::Protocol(payload)),
             ACK => Ok(Self::Ack),
             NO_LOG => Ok(Self::NoLog),
+            PADDING => Ok(Self::Padding),
             _ => Ok(Self::Heartbeat),
         }
     }

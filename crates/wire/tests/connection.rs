@@ -211,3 +211,17 @@ async fn a_borrower_that_reads_answers_heartbeats_and_may_send_no_others() {
     assert!(matches!(notary.recv_message().await, Ok(Message::NotLogged)));
     assert!(notary.recv_message().await.unwrap_err().to_string().contains("a heartbeat"));
 }
+
+#[tokio::test]
+async fn each_end_may_pad_once_and_no_reader_sees_that() {
+    let (borrower, notary) = pair().await;
+    for [mut from, mut to] in [[borrower.clone(), notary.clone()], [notary, borrower]] {
+        from.pad();
+        from.send(vec![1]).await.unwrap();
+        assert_eq!(to.recv().await.unwrap(), [1]);
+    }
+    let (borrower, notary) = pair().await;
+    borrower.pad();
+    borrower.pad();
+    assert!(notary.watch().await.to_string().contains("more padding"));
+}

@@ -170,7 +170,11 @@ async fn ask<P: Platform>(
     message: Message,
     phase: Phase,
 ) -> Result<Message, Rebuff> {
+    let is_hello = matches!(message, Message::Hello(_));
     notary.link.send_message(message);
+    if is_hello {
+        notary.link.pad();
+    }
     match notary.receive(phase).await.map_err(Rebuff::Failed)? {
         Message::Refused(refusal) => {
             *turn = Some(Refused { refusal: refusal.clone(), at: context.platform.now() });

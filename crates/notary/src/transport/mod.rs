@@ -10,7 +10,7 @@ use std::time::Duration;
 use blindnotary_net::tls::Clients;
 use blindnotary_net::web::{Carrier, Front, HTTP_ALPN, WebSocket};
 use blindnotary_net::{Credentials, Place, control};
-use blindnotary_wire::{Connection, Frame, Greeting, LinkError, Message, Side};
+use blindnotary_wire::{Connection, Frame, Greeting, LinkError, Load, Message, Side};
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -100,10 +100,14 @@ impl Transport {
         if asks_for(&start, control::ALPN) {
             return Ok(Visitor::Node(Box::new(start.into_stream(self.nodes.clone()).await?)));
         }
-        let greeting = Frame::Message(Message::Greeting(greeting())).encode();
+        let greeting = greeting();
+        // A notary that would keep the borrower waiting spares its link.
+        let padding = (greeting.load < Load::FULL).then_some(Frame::Padding);
+        let mut frames = [Frame::Message(Message::Greeting(greeting))].into_iter().chain(padding);
         let mut greeted = Ok(());
-        let handshake =
-            start.into_stream_with(self.borrowers.clone(), |tls| greeted = tls.writer().write_all(&greeting));
+        let handshake = start.into_stream_with(self.borrowers.clone(), |tls| {
+            greeted = frames.try_for_each(|frame| tls.writer().write_all(&frame.encode()));
+        });
         greeted?;
         let (link, pump) = Connection::new(Frames::new(handshake.await?, due).compat(), Side::Notary);
         tokio::spawn(pump);

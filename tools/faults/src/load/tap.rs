@@ -151,7 +151,7 @@ impl Tap {
                     return Fate::Cut;
                 }
             }
-            Frame::Heartbeat | Frame::NoLog | Frame::Ack => {}
+            Frame::Heartbeat | Frame::NoLog | Frame::Ack | Frame::Padding => {}
         }
         Fate::Pass(frame)
     }
