@@ -17,7 +17,7 @@ fn honest_parties_agree_with_the_standard_library() {
     }
 }
 
-/// A false nibble changes no output where x is zero, and a false string none unless it is chosen.
+/// A false nibble changes no output for some values of x and of the masks, and a false string none unless it is chosen.
 #[test]
 fn a_false_string_choice_or_nibble_is_caught_or_changes_nothing() {
     let lies = [
@@ -28,7 +28,7 @@ fn a_false_string_choice_or_nibble_is_caught_or_changes_nothing() {
     ];
     for (liar, kind, each) in lies {
         for (i, deviation) in TOWER.deviations(liar, kind, each).into_iter().enumerate() {
-            // Norms and inverses alternate, and each meets both tests.
+            // The borrower's norms and inverses alternate, and each meets both tests.
             let case = BOTH[i / 2 % 2];
             let outcome = case.run(Some(deviation));
             assert!(outcome.caught(liar) || outcome.is_right(case), "{deviation:?}");
