@@ -5,8 +5,7 @@
 //! next parcels. So bulk fills the time that round trips leave idle, with no clock and no
 //! estimate of the link: on a slow link those bytes had to go anyway. Both parties run the same
 //! program, so the sender [delivers](Channel::deliver) the rest of a parcel at the very step
-//! where the receiver [collects](Channel::collect) it. On a far path the channel is [continuous](Channel::continuous)
-//! instead.
+//! where the receiver [collects](Channel::collect) it. Messages may overtake bulk that the link has yet to send.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -34,12 +33,14 @@ pub struct Pace {
     pub late: usize,
     /// With any, in a set-up's flights whose answer is already on its way, or mostly upload.
     pub brief: usize,
+    /// With any, in the flight with the notary's trees. The answer to that follows the borrower's own trees.
+    pub with_trees: usize,
 }
 
 impl Pace {
     /// One size for every flight.
     pub fn even(size: usize) -> Self {
-        Self { early: size, late: size, brief: size }
+        Self { early: size, late: size, brief: size, with_trees: size }
     }
 }
 
@@ -94,8 +95,6 @@ pub struct Channel {
     pace: Pace,
     /// Bulk that this flight carries whatever the pace.
     granted: usize,
-    /// Whether every parcel leaves at once, and messages overtake it.
-    is_continuous: bool,
 }
 
 impl Channel {
@@ -114,7 +113,6 @@ impl Channel {
             spoke: false,
             pace,
             granted: 0,
-            is_continuous: false,
         }
     }
 
@@ -138,12 +136,6 @@ impl Channel {
         Ok(())
     }
 
-    /// Hands the link every parcel as soon as a flight leaves, for messages to overtake. That keeps a far path's window
-    /// growing, but on a near one each message waits behind a full buffer.
-    pub fn continuous(self) -> Self {
-        Self { is_continuous: true, ..self }
-    }
-
     /// Changes the sizes to which flights are topped up.
     pub fn set_pace(&mut self, pace: Pace) {
         self.pace = pace;
@@ -157,7 +149,7 @@ impl Channel {
     /// Hands the queued messages to the link.
     pub async fn flush(&mut self, link: &mut impl Link) -> Result<(), Error> {
         let messages = std::mem::take(&mut self.outbox);
-        self.transmit(link, MESSAGES, &messages).await
+        self.transmit(link, (MESSAGES, Urgency::First), &messages).await
     }
 
     /// Ends this party's turn: sends the queued messages, then a slice of bulk behind them.
@@ -168,6 +160,11 @@ impl Channel {
     /// Ends a turn at the [brief pace](Pace::brief). A whole slice would delay this party's next message.
     pub async fn end_brief_flight(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.end_flight_at(link, Pace::even(self.pace.brief)).await
+    }
+
+    /// Ends the turn that has the notary's [trees](Pace::with_trees).
+    pub async fn end_flight_with_trees(&mut self, link: &mut impl Link) -> Result<(), Error> {
+        self.end_flight_at(link, Pace::even(self.pace.with_trees)).await
     }
 
     /// Whether a message has arrived that has yet to be received.
@@ -248,13 +245,7 @@ impl Channel {
         bytes: &[u8],
     ) -> Result<(), Error> {
         self.flush(link).await?;
-        self.transmit(link, parcel.0, bytes).await
-    }
-
-    /// Sends up to `len` more bytes of bulk now, whatever the pace.
-    pub async fn hasten(&mut self, link: &mut impl Link, len: usize) -> Result<(), Error> {
-        self.grant(len);
-        self.spend(link).await
+        self.transmit(link, (parcel.0, Urgency::First), bytes).await
     }
 
     /// Makes room for the other party's next parcel.
@@ -270,7 +261,7 @@ impl Channel {
         let position = self.unsent.iter().position(|unsent| unsent.lane == parcel.0);
         let Some(rest) = position.and_then(|position| self.unsent.remove(position)) else { return Ok(()) };
         self.flush(link).await?;
-        self.transmit(link, parcel.0, &rest.bytes[rest.from..]).await?;
+        self.transmit(link, (rest.lane, rest.urgency), &rest.bytes[rest.from..]).await?;
         self.flight -= rest.bytes.len() - rest.from;
         Ok(())
     }
@@ -281,6 +272,17 @@ impl Channel {
         self.await_parcel(link, parcel.0, len).await?;
         let bytes = self.arrived.remove(&parcel.0).unwrap_or_default();
         if bytes.len() == len { Ok(bytes) } else { Err(Error::Malformed("parcel")) }
+    }
+
+    /// Waits for one more frame, unless this `parcel` has come or, with none, every expected one has. Says whether it did.
+    pub async fn read_on(&mut self, link: &mut impl Link, parcel: Option<&Incoming>) -> Result<bool, Error> {
+        let is_due = self.due.iter().any(|(lane, &len)| {
+            parcel.is_none_or(|parcel| parcel.0 == *lane) && self.arrived.get(lane).map_or(0, Vec::len) < len
+        });
+        if is_due {
+            self.wait(link, 1).await?;
+        }
+        Ok(is_due)
     }
 
     /// Sends the queued messages and every posted parcel.
@@ -315,21 +317,12 @@ impl Channel {
 
     /// Sends from the first parcels until the flight has the size that `pace` gives the next one.
     async fn send_bulk(&mut self, link: &mut impl Link, pace: Pace) -> Result<(), Error> {
-        while let Some(parcel) = self.unsent.pop_front_if(|_| self.is_continuous) {
-            for payload in parcel.bytes.chunks(MAX_PAYLOAD) {
-                let frame = frame(parcel.lane, payload);
-                match parcel.urgency {
-                    Urgency::First => link.send(frame).await?,
-                    Urgency::Early | Urgency::Late => link.send_behind(frame).await?,
-                }
-            }
-        }
         while let Some(size) =
             self.unsent.front().map(|next| if next.urgency == Urgency::Late { pace.late } else { pace.early })
             && let Some(mut parcel) = self.unsent.pop_front_if(|_| self.flight < size)
         {
             let end = parcel.bytes.len().min(parcel.from.saturating_add(size - self.flight));
-            self.transmit(link, parcel.lane, &parcel.bytes[parcel.from..end]).await?;
+            self.transmit(link, (parcel.lane, parcel.urgency), &parcel.bytes[parcel.from..end]).await?;
             parcel.from = end;
             if end < parcel.bytes.len() {
                 parcel.shed();
@@ -339,9 +332,17 @@ impl Channel {
         Ok(())
     }
 
-    async fn transmit(&mut self, link: &mut impl Link, lane: u16, bytes: &[u8]) -> Result<(), Error> {
-        for payload in bytes.chunks(MAX_PAYLOAD) {
-            link.send(frame(lane, payload)).await?;
+    async fn transmit(
+        &mut self,
+        link: &mut impl Link,
+        (lane, urgency): (u16, Urgency),
+        bytes: &[u8],
+    ) -> Result<(), Error> {
+        for frame in bytes.chunks(MAX_PAYLOAD).map(|payload| frame(lane, payload)) {
+            match urgency {
+                Urgency::First => link.send(frame).await?,
+                Urgency::Early | Urgency::Late => link.send_behind(frame).await?,
+            }
         }
         self.flight += bytes.len();
         self.spoke |= !bytes.is_empty();

@@ -93,6 +93,12 @@ impl Engine {
         self.supply.own.confirm(&mut self.party.channel, link).await
     }
 
+    /// For the borrower: waits for one more frame, if any is due before that response. Once it has been
+    /// [confirmed](Self::confirm), every parcel is. Says whether one was.
+    pub async fn read_on(&mut self, link: &mut impl Link) -> Result<bool, Error> {
+        self.party.channel.read_on(link, self.supply.own.response()).await
+    }
+
     /// Frees the means to make more committed bits, which only a fold needs.
     pub fn close_supply(&mut self) {
         self.extension = None;

@@ -11,8 +11,6 @@ use crate::supply::{Base, Demand, OwnBits, Shelf, Supply, TheirBits, Unanswered}
 /// The most batches whose MACs a borrower keeps from the check's pass over their trees. That spares a second pass.
 /// With AES instructions the memory is worth more, but the key exchange is waiting for the first batch.
 const KEPT_BATCHES: usize = if cfg!(target_family = "wasm") { 12 } else { 1 };
-/// About how many bytes a home or mobile link downloads while it uploads one.
-const UPLINK_RATIO: usize = 5;
 
 /// Each party's view of the borrower's first message, which travels in its hello.
 pub enum Start<'a> {
@@ -162,14 +160,13 @@ impl Extension {
             return Ok((Supply { own, theirs, unanswered: Some(unanswered.into()) }, hashes));
         }
 
-        // The challenge must not queue behind these trees, which the notary needs only later.
-        let trees = channel.post_first(trees);
-        channel.hasten(link, due / UPLINK_RATIO).await?;
+        // The uplink is idle now, and no commitment can come before the notary has these.
+        let parcel = channel.reserve();
+        channel.send_parcel(link, parcel, &trees).await?;
         let bits = silent::bits(&base.bits);
         let holder = silent::Holder::new(&base.hash, &base.bits, base.macs, &channel.recv(link, due).await?)?;
         channel.send(&holder.challenge());
         channel.flush(link).await?;
-        channel.deliver(link, trees).await?;
         let mut macs = vec![Secret::default(); own_batches.min(KEPT_BATCHES)];
         let expected = holder.expect(&mut macs);
         theirs.fill_if_shared();

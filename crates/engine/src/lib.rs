@@ -216,7 +216,7 @@ impl Engine {
     }
 
     /// Ends the checks of both parties' trees, unless that has been done. Both do so before any commitment.
-    async fn answer(&mut self, link: &mut impl Link) -> Result<(), Error> {
+    pub async fn answer(&mut self, link: &mut impl Link) -> Result<(), Error> {
         self.supply.answer(&mut self.party.channel, link).await
     }
 

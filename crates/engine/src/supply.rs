@@ -64,6 +64,11 @@ impl Demand {
         self.bulk + self.late + silent::trees_len(self.batches(Role::Borrower)) + self.notary / 8
     }
 
+    /// About the bytes of the borrower's trees, which are most of its upload.
+    pub fn upload(self) -> usize {
+        self.notary.div_ceil(BATCH / silent::trees_len(1))
+    }
+
     /// Those that are taken in turn, and those that are set aside.
     pub(super) fn bits(self, role: Role) -> [usize; 2] {
         if role == Role::Borrower { [self.borrower, self.aside] } else { [self.notary, 0] }
@@ -339,6 +344,11 @@ impl OwnBits {
     pub async fn confirm(&mut self, channel: &mut Channel, link: &mut impl Link) -> Result<(), Error> {
         let Some((response, expected)) = self.unchecked.take() else { return Ok(()) };
         expected.check(&channel.collect(link, response).await?)
+    }
+
+    /// The other party's response in that check, if it is still to be collected.
+    pub fn response(&self) -> Option<&Incoming> {
+        self.unchecked.as_ref().map(|(response, _)| response)
     }
 
     /// Passes on a lot's MACs, which may be unchecked. The caller must [confirm](Self::confirm) them before it sends

@@ -99,10 +99,17 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    /// Waits for the round trip in which the notary's trees are checked. Otherwise that is also the handshake's first,
-    /// which is quicker, but a failure in it then counts against the login.
-    pub async fn confirm(mut self, link: &mut impl Link) -> Result<Self, Failure> {
-        self.joint.confirm(link).await.map_err(Failure::before_guess)?;
+    /// Waits for a little more of the bulk that is on its way, which shows how fast the link is. Says whether any was.
+    pub async fn read_on(&mut self, link: &mut impl Link) -> Result<bool, Failure> {
+        self.joint.read_on(link).await.map_err(Failure::before_guess)
+    }
+
+    /// Asks for all the bulk that the notary has, and doesn't wait for it. On a slow link the server can then be dialled
+    /// when what is left fits its patience. Call it once at most, and not after [`complete`](Self::complete).
+    pub async fn hasten(mut self, link: &mut impl Link) -> Result<Self, Failure> {
+        let plan = self.plan();
+        Next::Hasten.send(self.joint.channel(), plan);
+        self.joint = self.joint.hasten(link).await.map_err(Failure::before_guess)?;
         Ok(self)
     }
 

@@ -10,6 +10,10 @@ use crate::plan::Plan;
 
 /// What both parties compute for each round trip, with the other waiting.
 const TURNAROUND: Duration = Duration::from_millis(8);
+/// About how many bytes a home or mobile link downloads while it uploads one.
+const UPLINK_RATIO: usize = 4;
+/// About what TCP sends in its second and third round trips.
+const OPENING: usize = 112 * 1024;
 
 /// The way from a notary to a borrower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +52,7 @@ impl Plan {
         };
         // A table's round is half a round trip, since both parties send at once. A tower's is a whole one.
         let rounds = u32::from((self.rounds() + self.tower_rounds()).div_ceil(2));
-        let [early, late] = self.download();
+        let [early, late, _] = self.bytes();
         Flights {
             admission: 3,
             keys: Leg { trips: 2 + schedule, bytes: early },
@@ -81,15 +85,21 @@ impl Plan {
     }
 
     /// The notary's pace up to AES, which spreads each leg's bytes evenly over the round trips that can carry them.
-    /// A chained session has none, and sends all the time.
     pub(crate) fn pace(self) -> Pace {
         let Flights { keys, cipher, .. } = self.flights();
         let each = |Leg { trips, bytes }| bytes / trips as usize;
         let evenly = each(Leg { trips: keys.trips + cipher.trips, bytes: keys.bytes + cipher.bytes });
         let late = each(cipher).min(evenly);
+        if self.is_chained() {
+            // The first messages must not wait behind bulk while the window is small. Then the first two circuits keep
+            // it growing. Bulk that isn't needed yet would only overflow the path's buffer.
+            let early = keys.bytes / 6;
+            return Pace { early, late: early / 2, brief: OPENING, with_trees: 4 * early };
+        }
         // The set-up has three flights in the time of one round trip, while the borrower uploads.
         let early = each(Leg { trips: keys.trips + 2, ..keys }).max(evenly);
-        Pace { early, late, brief: early * 2 / 3 }
+        let (brief, [.., borrowers_trees]) = (early * 2 / 3, self.bytes());
+        Pace { early, late, brief, with_trees: brief + UPLINK_RATIO * borrowers_trees }
     }
 
     /// The notary's pace once the set-up's bulk has gone. All that is left is the key schedule's linear test, which

@@ -32,12 +32,7 @@ pub(crate) fn channel(role: Role, plan: Plan) -> Channel {
     let bytes = plan.cost().traffic;
     let upload = Pace::even(6144 + 3 * plan.request_capacity());
     match role {
-        // A far path's uplink is in slow start too, so the borrower's trees can't wait for its challenge.
-        Role::Borrower if plan.is_chained() => {
-            Channel::new(bytes * 3 / 2, Pace { early: usize::MAX, ..upload })
-        }
         Role::Borrower => Channel::new(bytes * 3 / 2, upload),
-        Role::Notary if plan.is_chained() => Channel::new(bytes / 6, Pace::default()).continuous(),
         Role::Notary => Channel::new(bytes / 6, plan.pace()),
     }
 }
@@ -102,6 +97,7 @@ impl Preparing {
         if engine.party.role() == Role::Notary {
             engine.party.channel.flush(link).await?;
             records = records.start(&mut engine, link).await?;
+            engine.party.channel.end_flight_with_trees(link).await?;
             engine.respond(link).await?;
         }
         engine.party.channel.end_brief_flight(link).await?;
@@ -114,9 +110,18 @@ impl SetUp {
         &mut self.engine.party.channel
     }
 
-    /// For the borrower: waits until the notary's trees have passed their check.
-    pub async fn confirm(&mut self, link: &mut impl Link) -> Result<(), Error> {
-        self.engine.confirm(link).await
+    /// For the borrower: waits for one more of the frames that come unasked, if one is due.
+    pub async fn read_on(&mut self, link: &mut impl Link) -> Result<bool, Error> {
+        self.engine.read_on(link).await
+    }
+
+    /// The notary sends all the bulk that it has, and the borrower makes room for it. Nothing else is then due.
+    pub async fn hasten(self, link: &mut impl Link) -> Result<Self, Error> {
+        let Self { mut engine, key_share, records, .. } = self;
+        engine.party.channel.deliver_all(link).await?;
+        let (key_share, records) = key_share.settle(&mut engine, link, records).await?;
+        engine.answer(link).await?;
+        Ok(Self { engine, key_share, records, ..self })
     }
 
     /// Moves all the set-up's bulk now, which would otherwise share the handshake's flights.

@@ -53,6 +53,8 @@ impl Offer {
 
 /// What a prepared borrower does next.
 pub(crate) enum Next {
+    /// Send the set-up's bulk without waiting for flights.
+    Hasten,
     /// Finish the set-up's bulk now, rather than during the handshake.
     Settle,
     Handshake {
@@ -71,9 +73,14 @@ pub(crate) enum Greeting {
 impl Next {
     const SETTLE: u8 = 0;
     const HANDSHAKE: u8 = 1;
+    const HASTEN: u8 = 2;
 
     pub fn send(&self, channel: &mut Channel, plan: Plan) {
-        let Self::Handshake { random_salt, greeting } = self else { return channel.send(&[Self::SETTLE]) };
+        let (random_salt, greeting) = match self {
+            Self::Hasten => return channel.send(&[Self::HASTEN]),
+            Self::Settle => return channel.send(&[Self::SETTLE]),
+            Self::Handshake { random_salt, greeting } => (random_salt, greeting),
+        };
         channel.send(&[Self::HANDSHAKE]);
         channel.send(random_salt);
         match greeting {
@@ -100,6 +107,7 @@ impl Next {
     ) -> Result<Self, Error> {
         const MALFORMED: Error = Error::Malformed("start of the handshake");
         match channel.recv_array(link).await? {
+            [Self::HASTEN] => return Ok(Self::Hasten),
             [Self::SETTLE] => return Ok(Self::Settle),
             [Self::HANDSHAKE] => {}
             _ => return Err(MALFORMED),

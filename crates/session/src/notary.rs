@@ -80,6 +80,10 @@ impl Standing {
     ) -> Result<Started, Error> {
         let joint::SetUp { session, plan, .. } = self.0;
         let mut next = Next::recv(self.0.channel(), link, session, plan).await?;
+        if let Next::Hasten = next {
+            self.0 = self.0.hasten(link).await?;
+            next = Next::recv(self.0.channel(), link, session, plan).await?;
+        }
         if let Next::Settle = next {
             self.0 = self.0.settle(link).await?;
             rest();

@@ -119,10 +119,10 @@ impl Plan {
         self.request_capacity > 3072
     }
 
-    /// The download, in the part that the key schedule needs and the part that can wait for AES.
-    pub(crate) fn download(self) -> [usize; 2] {
-        /// Both parts with no capacity, with [`SPAN`] bytes of it, and with those and every tower.
-        type Samples = [[usize; 2]; 3];
+    /// The download, in the part that the key schedule needs and the part that can wait for AES. Then the borrower's trees.
+    pub(crate) fn bytes(self) -> [usize; 3] {
+        /// Those with no capacity, with [`SPAN`] bytes of it, and with those and every tower.
+        type Samples = [[usize; 3]; 3];
         static SAMPLES: [[OnceLock<Samples>; 2]; Mode::ALL.len()] =
             [const { [const { OnceLock::new() }; 2] }; _];
         const SPAN: usize = 2048;
@@ -130,10 +130,10 @@ impl Plan {
         let [none, tables, towers] = SAMPLES[index][usize::from(self.is_chained)].get_or_init(|| {
             [(0, 0), (SPAN, 0), (SPAN, self.most_tower_rounds())].map(|(request_capacity, tower_rounds)| {
                 let demand = demand(Self { request_capacity, tower_rounds, can_hold_back: false, ..self });
-                [demand.download() - demand.late_download(), demand.late_download()]
+                [demand.download() - demand.late_download(), demand.late_download(), demand.upload()]
             })
         });
-        [0, 1].map(|part| {
+        [0, 1, 2].map(|part| {
             let spared = (tables[part] - towers[part]) / usize::from(self.most_tower_rounds());
             let for_span = tables[part] - none[part] - spared * usize::from(self.tower_rounds);
             none[part] + for_span / CAPACITY_STEP * self.request_capacity / (SPAN / CAPACITY_STEP)
@@ -142,7 +142,7 @@ impl Plan {
 
     /// What a session takes from its notary. After the first call for a mode, this is cheap.
     pub fn cost(self) -> Cost {
-        let traffic = |plan: Self| plan.download().iter().sum::<usize>();
+        let traffic = |plan: Self| plan.bytes()[..2].iter().sum::<usize>();
         let fixed = traffic(Self { request_capacity: 0, ..self });
         // Towers have as many wires as tables, and so take as much memory.
         let growing = traffic(Self { tower_rounds: 0, ..self }) - fixed;

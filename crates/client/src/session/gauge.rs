@@ -6,6 +6,9 @@ use blindnotary_session::Plan;
 
 /// The longest that a server is kept from its dial to the request, if that can be helped. Some allow only 10 s.
 const LONGEST_WAIT: Duration = Duration::from_secs(9);
+/// The wait that a borrower aims for where it can choose when to dial. That leaves room for a link that slows down, and
+/// enough bulk to fill the handshake's round trips.
+const CHOSEN_WAIT: Duration = Duration::from_secs(6);
 /// The round trips of a cold proof that come before the key exchange, or after the request.
 const ROUND_TRIPS_OUTSIDE: u32 = 7;
 /// Those from a dial to the request in which nothing is downloaded.
@@ -18,8 +21,8 @@ pub enum Course {
     CarryOn,
     /// Go on with a new connection, which starts the server's clock anew.
     Redial,
-    /// Move the rest of the bulk, and only then dial.
-    Complete,
+    /// Move more of the bulk, and only then dial.
+    Download,
 }
 
 /// The bytes that had come from the notary, at times during the set-up's steps.
@@ -33,24 +36,37 @@ impl Gauge {
 
     /// For a session whose server has been connected for all of the steps.
     pub fn course(&self, plan: Plan, round_trip: Duration) -> Course {
-        let (Some(&(began, _)), Some(&(now, received))) = (self.0.first(), self.0.last()) else {
+        let (Some((began, _)), Some((now, _))) = (self.0.first(), self.0.last()) else {
             return Course::CarryOn;
         };
+        let (forecast, is_for_bytes) = self.forecast(plan, round_trip);
+        if *now - *began + forecast <= LONGEST_WAIT {
+            Course::CarryOn
+        } else if forecast <= LONGEST_WAIT {
+            Course::Redial
+        } else if is_for_bytes {
+            Course::Download
+        } else {
+            Course::CarryOn
+        }
+    }
+
+    /// Whether a borrower that is downloading ahead has enough.
+    pub fn may_dial(&self, plan: Plan, round_trip: Duration) -> bool {
+        let (forecast, is_for_bytes) = self.forecast(plan, round_trip);
+        forecast <= CHOSEN_WAIT || !is_for_bytes
+    }
+
+    /// How long a server that was dialled now would wait, and whether fewer bytes would shorten that.
+    fn forecast(&self, plan: Plan, round_trip: Duration) -> (Duration, bool) {
+        let [(began, _), (now, received)] =
+            [self.0.first(), self.0.last()].map(|it| it.copied().unwrap_or_default());
         // The first half of the bytes shows only TCP's slow start.
         let (since, earlier) = self.0.iter().rfind(|it| it.1 <= received / 2).copied().unwrap_or((began, 0));
         let left = (plan.cost().traffic as u64).saturating_sub(received);
         let download = (now - since).mul_f64(left as f64 / (received - earlier).max(1) as f64);
         let round_trips = round_trip * (plan.round_trips() - ROUND_TRIPS_OUTSIDE);
-        let forecast = download.max(round_trips) + round_trip * ROUND_TRIPS_ALONE;
-        if now - began + forecast <= LONGEST_WAIT {
-            Course::CarryOn
-        } else if forecast <= LONGEST_WAIT {
-            Course::Redial
-        } else if download > round_trips {
-            Course::Complete
-        } else {
-            Course::CarryOn
-        }
+        (download.max(round_trips) + round_trip * ROUND_TRIPS_ALONE, download > round_trips)
     }
 }
 
@@ -79,7 +95,7 @@ mod tests {
         let seconds =
             |seconds: f64| Plan::cold(Mode::default(), 8192).unwrap().cost().traffic as f64 / 125e3 / seconds;
         let courses = [6.0, 10.0, 12.0].map(|all| course(seconds(all), 50));
-        assert_eq!(courses, [Course::CarryOn, Course::Redial, Course::Complete]);
+        assert_eq!(courses, [Course::CarryOn, Course::Redial, Course::Download]);
     }
 
     #[test]
@@ -92,7 +108,7 @@ mod tests {
         assert_eq!(course(&[(0, 0), (100, 900_000), (200, 1_800_000)]), Course::CarryOn);
         assert_eq!(course(&[(0, 0), (9000, 900_000), (9100, 1_800_000)]), Course::Redial);
         assert_eq!(course(&[(0, 0), (100, 1 << 40)]), Course::CarryOn);
-        assert_eq!(course(&[(0, 0), (100, 1)]), Course::Complete);
+        assert_eq!(course(&[(0, 0), (100, 1)]), Course::Download);
         assert_eq!([course(&[]), course(&[(0, 0), (100, 0)])], [Course::CarryOn; 2]);
     }
 
@@ -101,6 +117,17 @@ mod tests {
         for round_trip_ms in [40, 150, 240, 900] {
             assert_eq!(course(100.0, round_trip_ms), Course::CarryOn, "{round_trip_ms} ms");
         }
-        assert_eq!(course(4.0, 240), Course::Complete);
+        assert_eq!(course(4.0, 240), Course::Download);
+    }
+
+    #[test]
+    fn a_borrower_that_downloads_ahead_dials_once_the_rest_fits_or_round_trips_bind() {
+        let plan = Plan::cold(Mode::default(), 8192).unwrap();
+        let may_dial = |seconds_left: u64, round_trip_ms| {
+            let received = plan.cost().traffic as u64 - seconds_left * 500_000;
+            let gauge = Gauge(vec![(Duration::ZERO, 0), (Duration::from_micros(2 * received), received)]);
+            gauge.may_dial(plan, Duration::from_millis(round_trip_ms))
+        };
+        assert_eq!([may_dial(5, 100), may_dial(6, 100), may_dial(6, 900)], [true, false, true]);
     }
 }

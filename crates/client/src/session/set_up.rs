@@ -79,9 +79,9 @@ impl<P: Platform> Admitted<P> {
         context: &Context<P>,
         proposal: borrower::Proposal,
     ) -> Result<borrower::Prepared, Error> {
-        let (prepared, course) =
+        let (prepared, gauge) =
             self.finish_set_up(context, self.begin_set_up(context, proposal).await?).await?;
-        self.follow(course, prepared).await
+        self.download_ahead(context, prepared, gauge).await
     }
 
     /// Tells the caller that this is the session from now on.
@@ -95,24 +95,42 @@ impl<P: Platform> Admitted<P> {
         Ok(Begun { preparing, at: context.platform.now() })
     }
 
-    /// Leaves most of the bulk to travel with the handshake. Also says whether the link is too slow for that.
+    /// Leaves most of the bulk to travel with the handshake. The gauge says whether the link is too slow for that.
     async fn finish_set_up(
         &self,
         context: &Context<P>,
         begun: Begun,
-    ) -> Result<(borrower::Prepared, Course), Error> {
+    ) -> Result<(borrower::Prepared, Gauge), Error> {
         let notary = &self.notary;
         let (mut gauge, mut link) = (Gauge::default(), notary.link.clone());
         // Bytes may have piled up since the notary could start to send.
         gauge.note(begun.at, 0);
-        let prepared = self.gauged(context, &mut gauge, begun.preparing.finish(&mut link)).await?;
-        if gauge.course(prepared.plan(), notary.round_trip) == Course::CarryOn {
-            return Ok((prepared, Course::CarryOn));
-        }
-        // One more step brings more of the bulk, so that what is left may fit the patience of a new connection.
-        let prepared = self.gauged(context, &mut gauge, prepared.confirm(&mut link)).await?;
-        let course = gauge.course(prepared.plan(), notary.round_trip);
-        Ok((prepared, course))
+        let mut prepared = self.gauged(context, &mut gauge, begun.preparing.finish(&mut link)).await?;
+        // More is on its way. With it a window may leave slow start, or the rest fit the patience of a new connection.
+        let is_enough = |gauge: &Gauge, plan| gauge.course(plan, notary.round_trip) == Course::CarryOn;
+        self.read_until(context, (&mut prepared, &mut gauge), is_enough).await?;
+        Ok((prepared, gauge))
+    }
+
+    /// Reads the bulk that is on its way until it ends, or the `gauge` says that there `is_enough`.
+    async fn read_until(
+        &self,
+        context: &Context<P>,
+        (prepared, gauge): (&mut borrower::Prepared, &mut Gauge),
+        is_enough: impl Fn(&Gauge, Plan) -> bool,
+    ) -> Result<(), Error> {
+        let mut link = self.notary.link.clone();
+        let reading = async {
+            while !is_enough(gauge, prepared.plan()) && prepared.read_on(&mut link).await? {
+                gauge.note(context.platform.now(), link.traffic().received);
+            }
+            Ok(())
+        };
+        self.notary.step(Phase::SETUP, reading).await
+    }
+
+    fn course(&self, prepared: &borrower::Prepared, gauge: &Gauge) -> Course {
+        gauge.course(prepared.plan(), self.notary.round_trip)
     }
 
     /// Runs a `step` of the set-up, and tells the `gauge` how its bytes come.
@@ -131,15 +149,25 @@ impl<P: Platform> Admitted<P> {
         .await
     }
 
-    /// Does what `course` puts before the next dial.
-    async fn follow(
+    /// Downloads as much as must come before the next dial.
+    async fn download_ahead(
         &self,
-        course: Course,
+        context: &Context<P>,
         prepared: borrower::Prepared,
+        mut gauge: Gauge,
     ) -> Result<borrower::Prepared, Error> {
-        match course {
-            Course::CarryOn | Course::Redial => Ok(prepared),
-            Course::Complete => self.complete(prepared).await,
+        if self.course(&prepared, &gauge) != Course::Download {
+            return Ok(prepared);
+        }
+        let notary = &self.notary;
+        let mut prepared = notary.step(Phase::SETUP, prepared.hasten(&mut notary.link.clone())).await?;
+        let is_enough = |gauge: &Gauge, plan| gauge.may_dial(plan, notary.round_trip);
+        self.read_until(context, (&mut prepared, &mut gauge), is_enough).await?;
+        // The linear test is still too long, and a complete set-up folds it.
+        if self.course(&prepared, &gauge) == Course::Download {
+            self.complete(prepared).await
+        } else {
+            Ok(prepared)
         }
     }
 
@@ -164,7 +192,7 @@ impl<P: Platform> Admitted<P> {
     }
 
     /// Finishes the set-up while the server is greeted. If the link proves slow, this hangs up on the
-    /// server, completes the set-up if it must, and there is no greeting.
+    /// server, downloads what it must, and there is no greeting.
     pub(super) async fn beside_set_up<T>(
         &self,
         context: &Context<P>,
@@ -182,13 +210,13 @@ impl<P: Platform> Admitted<P> {
         race(fails, set_up.as_mut()).await;
         let said = match set_up.as_mut().output_mut() {
             None => Some(output(greeting.as_mut()).await?),
-            Some(Ok((_, Course::CarryOn))) => {
+            Some(Ok((prepared, gauge))) if self.course(prepared, gauge) == Course::CarryOn => {
                 Some(self.notary.beside(Phase::HANDSHAKE, output(greeting.as_mut())).await?)
             }
             _ => None,
         };
         drop(greeting);
-        let (prepared, course) = output(set_up).await?;
-        Ok((said, self.follow(course, prepared).await?))
+        let (prepared, gauge) = output(set_up).await?;
+        Ok((said, self.download_ahead(context, prepared, gauge).await?))
     }
 }

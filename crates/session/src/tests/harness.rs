@@ -23,8 +23,8 @@ pub struct Case<'a> {
     /// Whether the plan has a record for the last blank line, and whether the request uses that.
     pub holds_back: [bool; 2],
     pub extended_master: bool,
-    /// Whether the borrower checks the notary's trees before it starts the handshake.
-    pub confirms: bool,
+    /// Whether the borrower asks for all the bulk, and reads it, before anything else.
+    pub hastens: bool,
     pub complete_first: bool,
     /// How many connections to the server are given up before the one that is used.
     pub redials: usize,
@@ -48,7 +48,7 @@ impl Default for Case<'_> {
             request_len: 40,
             holds_back: [false; 2],
             extended_master: true,
-            confirms: false,
+            hastens: false,
             complete_first: false,
             redials: 0,
             pauses: false,
@@ -209,8 +209,10 @@ async fn borrow(
     });
 
     let mut prepared = preparing.finish(link).await?;
-    if case.confirms {
-        prepared = prepared.confirm(link).await?;
+    if case.hastens {
+        while prepared.read_on(link).await? {}
+        prepared = prepared.hasten(link).await?;
+        while prepared.read_on(link).await? {}
     }
     if case.complete_first {
         prepared = prepared.complete(link).await?;

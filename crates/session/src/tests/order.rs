@@ -72,11 +72,11 @@ fn a_notarys_false_trees_get_the_question_and_nothing_more() {
     for mode in Mode::ALL {
         let case = Case { mode, capacity: 2048, ..Case::default() };
         let lie = Deviation { role: Notary, kind: Kind::Trees, turn: 0, change: Change::Flip(128) };
-        let [confirmed, settled, asked] =
-            [Case { confirms: true, ..case }, Case { complete_first: true, ..case }, case].map(|case| {
+        let [hastened, settled, asked] =
+            [Case { hastens: true, ..case }, Case { complete_first: true, ..case }, case].map(|case| {
                 let outcome = scheme(&case, &[lie], None);
                 assert_eq!(failed_check(&outcome.borrower), Some("silent OT"), "{mode}");
-                assert_eq!(outcome.guess_possible, !case.confirms && !case.complete_first);
+                assert_eq!(outcome.guess_possible, !case.hastens && !case.complete_first);
                 let [up, _] = outcome.ends;
                 // Its trees are its first parcel. The tables' differences would be another.
                 assert!(up.sent.iter().all(|frame| frame[..2] <= [0, 1][..]));
@@ -85,7 +85,7 @@ fn a_notarys_false_trees_get_the_question_and_nothing_more() {
         // A salt and the server's point, then the handshake's values, and two field elements.
         let hello = if mode.suite.version() == Version::Tls13 { 0 } else { 35 } + mode.suite.hash_len();
         let question = 1 + 32 + mode.group.point_len() + hello + 2 * mode.group.secret_len();
-        assert_eq!([settled, asked], [confirmed + 1, confirmed + question], "{mode}");
+        assert_eq!([settled, asked], [hastened, hastened - 1 + question], "{mode}");
     }
 }
 
@@ -95,7 +95,8 @@ fn a_notarys_false_trees_get_the_question_and_nothing_more() {
 fn a_borrower_that_asks_twice_gets_one_answer() {
     for mode in [Mode::default(), TLS13] {
         let [up, down] = frames(mode, None);
-        let asks = up.iter().rposition(|frame| frame[..2] == [0, 1]).unwrap() + 1;
+        // Its trees are its first parcel, and its challenge follows them.
+        let asks = up.iter().rposition(|frame| frame[..2] == [0, 1]).unwrap() + 2;
         assert_eq!(up[asks][..3], [0, 0, 1], "this frame starts the handshake");
         let tamper = |role, number, frame: &mut Vec<u8>| {
             if (role, number) == (Borrower, asks) {

@@ -38,11 +38,26 @@ fn a_far_fast_path_gets_the_fewest_trips_and_a_narrow_one_the_fewest_bytes() {
     let long = Plan::new(TLS13, 6144).unwrap();
     assert_eq!((methods(long.on(path(100, 240))), long.on(path(100, 240)).round_trips()), ((0, true), 18));
     assert_eq!(methods(long.on(path(10, 150))), (8, false));
-    assert!(matches!(methods(long.on(path(100, 40))), (1..8, false)));
+    assert!(matches!(methods(long.on(path(130, 40))), (1..8, false)));
     assert_eq!(methods(Plan::new(AES256, 6144).unwrap().on(path(1000, 240))), (0, false));
     assert_eq!(methods(long.on(path(0, 0))), (8, false));
     let towers = |mode| [3072, 3073, 5120, 5121].map(|len| Plan::cold(mode, len).unwrap().tower_rounds());
     assert_eq!([TLS13, Mode::default(), AES256].map(towers), [[0, 4, 4, 8], [0, 0, 0, 8], [0, 0, 0, 12]]);
+}
+
+#[test]
+fn a_borrower_can_have_the_bulk_sent_ahead_whatever_it_does_next() {
+    for (mode, complete_first, is_chained) in
+        [(Mode::default(), false, false), (TLS13, true, false), (TLS13, false, true)]
+    {
+        let case =
+            Case { mode, capacity: 4096, tower_rounds: 4, is_chained, complete_first, ..Case::default() };
+        let outcome = run(&Case { hastens: true, ..case });
+        assert_correct(&outcome);
+        let [ahead, paced] =
+            [outcome, run(&case)].map(|it| it.ends[1].sent.iter().map(Vec::len).sum::<usize>());
+        assert!(ahead.abs_diff(paced) < 1000, "{ahead} against {paced}");
+    }
 }
 
 /// The link counts one-way trips from the admission to the borrower's last proof. The table also has the three round
