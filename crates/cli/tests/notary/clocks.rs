@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use blindnotary_client::{Secrets, Template, TemplateOptions, Values};
+use blindnotary_client::{LoginSignal, Secrets, Template, TemplateOptions, Values};
 use blindnotary_log::{Replica, ReplicaConfig};
+use blindnotary_log_client::protocol::level;
 use blindnotary_log_client::{Load, LogClient, REPORT_INTERVAL, WallClock};
 use blindnotary_net::{Credentials, disk};
 use blindnotary_trust::{Entry, Role, Root, Scope, SessionId, SigningKey, Trust};
@@ -89,10 +90,14 @@ async fn no_session_is_admitted_while_the_replicas_clocks_have_taken_log_time_ah
     assert!(is_true(stage.proved().await.capture.attestation.session.time_ms()));
 }
 
+fn notarys_log(stage: &Stage) -> LogClient {
+    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
+    LogClient::connect(&stage.config.replicas, &notary)
+}
+
 /// To a notary, a pause of its machine is a leap of every other clock.
 async fn pause_the_machine(stage: &Stage, skew_ms: &AtomicI64, pause_ms: i64) {
-    let notary = Credentials::load(&stage.cluster.path("nodes/notary-0"), Role::Notary).unwrap();
-    let log = LogClient::connect(&stage.config.replicas, &notary);
+    let log = notarys_log(stage);
     let log_ms = async || log.status(Instant::now() + PATIENCE).await.unwrap().time_ms;
     let before_ms = log_ms().await;
     skew_ms.fetch_add(pause_ms, Relaxed);
@@ -105,17 +110,42 @@ async fn a_session_outlasts_a_leap_of_log_time_and_its_commitment_is_not_backdat
         let mut stage = Stage::new(1, &[]);
         let skew_ms = Arc::default();
         let _replicas = run_replicas(&mut stage, &clock(&skew_ms)).await;
-        let mut borrower = Borrower::admit(&stage).await;
-        let mut fetched = borrower.fetch(&stage).await;
-        pause_the_machine(&stage, &skew_ms, pause_ms).await;
-        let true_ms = clock(&skew_ms).now_ms();
-        let mut released = borrower.commit_honestly(&mut fetched).await.expect("the session is lost");
-        let (sent_ms, committed_ms) = released.statement.times().unwrap().into_inner();
-        assert!(sent_ms < true_ms - pause_ms as u64 / 2, "the request is dated after the leap");
-        assert!(committed_ms + 30_000 >= true_ms, "it is {} ms early", true_ms - committed_ms);
-        borrower.attestation(&mut released).await;
-        assert_eq!(borrower.link.fault(), None);
+        commit_after_a_pause(&stage, &skew_ms, pause_ms).await;
     }
+}
+
+/// A seat that the leader has never heard counts as one of the release before, which can't judge a commitment's time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_commitment_is_not_backdated_beside_a_replica_that_may_be_old() {
+    let mut stage = Stage::new(1, &[]);
+    stage.proved().await;
+    for name in REPLICAS {
+        stage.until_ready(name).await;
+    }
+    REPLICAS.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    let (skew_ms, mut replicas) = (Arc::default(), JoinSet::new());
+    for name in &REPLICAS[..2] {
+        let config = ReplicaConfig::load(stage.cluster.node(name).config()).unwrap();
+        replicas.spawn(Replica::open(&config, clock(&skew_ms)).await.unwrap().run(std::future::pending()));
+    }
+    // A notary that starts now has heard of no other level.
+    stage.cluster.restart(NOTARY).unwrap();
+    stage.proved().await;
+    assert!(notarys_log(&stage).status(Instant::now() + PATIENCE).await.unwrap().level < level::DATED);
+    commit_after_a_pause(&stage, &skew_ms, 75_000).await;
+}
+
+async fn commit_after_a_pause(stage: &Stage, skew_ms: &Arc<AtomicI64>, pause_ms: i64) {
+    let mut borrower = Borrower::admit(stage).await;
+    let mut fetched = borrower.fetch(stage).await;
+    pause_the_machine(stage, skew_ms, pause_ms).await;
+    let true_ms = clock(skew_ms).now_ms();
+    let mut released = borrower.commit_honestly(&mut fetched).await.expect("the session is lost");
+    let (sent_ms, committed_ms) = released.statement.times().unwrap().into_inner();
+    assert!(sent_ms < true_ms - pause_ms as u64 / 2, "the request is dated after the leap");
+    assert!(committed_ms + 30_000 >= true_ms, "it is {} ms early", true_ms - committed_ms);
+    borrower.attestation(&mut released).await;
+    assert_eq!(borrower.link.fault(), None);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -133,9 +163,18 @@ async fn a_post_is_proved_though_log_time_leaps_while_the_bank_answers() {
     tokio::join!(client.prove(&post, &shown), leap).0.unwrap();
 }
 
-/// The notary is cut off from the log until the leap, so the leader's first answer about the session shows the leap.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_post_is_proved_and_sent_once_though_log_time_leaps_before_its_session_is_confirmed() {
+    post_before_the_session_is_confirmed(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_ready_session_tags_no_post_before_it_is_confirmed() {
+    post_before_the_session_is_confirmed(true).await;
+}
+
+/// The notary is cut off from the log until the leap, so the leader's first answer about the session shows the leap.
+async fn post_before_the_session_is_confirmed(is_ready: bool) {
     let mut stage = Stage::new(1, &[]);
     let network = stage.insert_network();
     let skew_ms = Arc::default();
@@ -144,7 +183,21 @@ async fn a_post_is_proved_and_sent_once_though_log_time_leaps_before_its_session
     let post = post.header("Cookie", &stage.login.cookie).unwrap().body("a=1").secrets(Secrets::Random);
     let is_post = |exchange: &&harbor::Exchange| exchange.request.starts_with(b"POST");
     let posts = || stage.bank.exchanges().iter().filter(is_post).count();
-    let (client, shown) = (stage.client(), whole_body());
+    let (ready, signal, shown) = (watch::Sender::new(false), LoginSignal::default(), whole_body());
+    let mut becomes_ready = ready.subscribe();
+    let client =
+        stage.client().on_progress(move |it| ready.send_modify(|ready| *ready |= it.step() == "ready"));
+    let proving = async {
+        if !is_ready {
+            return client.prove(&post, &shown).await;
+        }
+        signal.submitted();
+        let login = async {
+            _ = timeout(Duration::from_secs(3), becomes_ready.wait_for(|&ready| ready)).await;
+            Ok(post.clone())
+        };
+        client.prove_after_login(&post, 1024, &signal, login, &shown).await
+    };
 
     network.part(|from, to| from == NOTARY || to == NOTARY);
     let leap = async {
@@ -153,7 +206,7 @@ async fn a_post_is_proved_and_sent_once_though_log_time_leaps_before_its_session
         pause_the_machine(&stage, &skew_ms, 20_000).await;
         network.heal();
     };
-    let proved = tokio::join!(client.prove(&post, &shown), leap).0;
+    let proved = tokio::join!(proving, leap).0;
     block_in_place(|| drop(network));
     proved.unwrap();
     assert_eq!(posts(), 1);

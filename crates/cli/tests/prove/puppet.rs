@@ -66,8 +66,10 @@ pub struct World {
     pub has_half_closed: bool,
     /// Whether the server never hears of that.
     pub drops_half_close: bool,
-    /// For each piece of long arithmetic on a session's pages: how many notaries were connected as it began.
-    pub lines_at_arithmetic: Vec<usize>,
+    /// For each piece of long arithmetic on a session's pages: how many notaries, and how many servers or relays, were
+    /// connected as it began.
+    pub open_at_arithmetic: Vec<[usize; 2]>,
+    open_servers: usize,
     /// Whether the client has had its spare connections closed.
     pub has_closed_spares: bool,
     wakers: Vec<Waker>,
@@ -229,12 +231,9 @@ impl Platform for Puppet {
 
     async fn dial_server(&self, route: Self::Route) -> io::Result<Stream> {
         self.change(|world| world.read_by_last_dial = world.bytes_read());
-        Ok(Stream {
-            socket: self.native.dial_server(route).await?,
-            puppet: self.clone(),
-            line: None,
-            written: Vec::new(),
-        })
+        let socket = self.native.dial_server(route).await?;
+        self.world().open_servers += 1;
+        Ok(Stream { socket, puppet: self.clone(), line: None, written: Vec::new() })
     }
 
     /// Its link never seems clear, so only a spare or a long silence makes the client leave a relay.
@@ -281,8 +280,8 @@ impl Platform for Puppet {
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let mut world = self.world();
         if type_name::<T>().contains("Capture") || type_name::<T>().contains("Recording") {
-            let open = world.lines.iter().filter(|line| !line.dropped).count();
-            world.lines_at_arithmetic.push(open);
+            let open = [world.lines.iter().filter(|line| !line.dropped).count(), world.open_servers];
+            world.open_at_arithmetic.push(open);
         }
         drop(world);
         work()
@@ -290,7 +289,7 @@ impl Platform for Puppet {
 
     fn close_spares(&self) {
         let mut world = self.world();
-        world.has_closed_spares = world.lines_at_arithmetic.is_empty();
+        world.has_closed_spares = world.open_at_arithmetic.is_empty();
     }
 }
 
@@ -397,6 +396,7 @@ impl Drop for Stream {
         if let Some(line) = self.line {
             world.lines[line].dropped = true;
         } else {
+            world.open_servers -= 1;
             let read = world.bytes_read();
             world.hung_up.push((std::mem::take(&mut self.written), read));
         }

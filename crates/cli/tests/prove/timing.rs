@@ -1,12 +1,14 @@
 //! The lender's proof takes longer if a hidden bound holds, so nothing that a notary or a relay sees may wait for it.
 
+use std::time::Duration;
+
 use serde_json::json;
 
 use crate::{puppet::Puppet, requests::Scene, rig::Stage};
 
 fn assert_all_had_ended_before_the_proof(puppet: &Puppet) {
     let world = puppet.world();
-    assert_eq!(world.lines_at_arithmetic, [0], "a notary was connected, or the proof was begun twice");
+    assert_eq!(world.open_at_arithmetic, [[0, 0]], "a connection was open, or the proof was begun twice");
     assert!(world.has_closed_spares);
 }
 
@@ -16,6 +18,30 @@ async fn a_page_is_proved_only_after_the_hang_up() {
     let (client, puppet) = stage.puppet(stage.only_notary(), "", |_| {});
     stage.assert_shows_balance(&stage.prove_with(&client, stage.request()).await.unwrap());
     assert_all_had_ended_before_the_proof(&puppet);
+}
+
+/// Such a bank closes none of the connections of the survey, the rehearsal or the session, so the client must. In a
+/// browser each of them is one to a relay.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_connection_to_a_bank_that_stays_open_lasts_into_the_proof() {
+    let mut stage = Stage::new(1, &[]);
+    for (version, is_post) in [("", false), ("", true), ("--only tls13", false), ("--only tls13", true)] {
+        stage.change_bank(&format!("--key p256 --ignore-close {version}"));
+        let (client, puppet) = stage.puppet(stage.only_notary(), "", |world| world.drops_half_close = true);
+        let request = if is_post { stage.request().body("a=1") } else { stage.request() };
+        // Only silence ends a page here. The clock is slow, so that a busy machine costs no session.
+        let clock = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                puppet.change(|world| world.now += Duration::from_millis(1));
+            }
+        };
+        tokio::select! {
+            proved = stage.prove_with(&client, request) => drop(proved.unwrap()),
+            () = clock => {}
+        }
+        assert_all_had_ended_before_the_proof(&puppet);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
