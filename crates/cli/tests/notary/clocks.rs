@@ -117,16 +117,18 @@ async fn a_session_outlasts_a_leap_of_log_time_and_its_commitment_is_not_backdat
 /// A seat that the leader has never heard counts as one of the release before, which can't judge a commitment's time.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_commitment_is_not_backdated_beside_a_replica_that_may_be_old() {
-    let mut stage = Stage::new(1, &[]);
-    stage.proved().await;
-    for name in REPLICAS {
+    let mut stage = Stage::with_replicas(5, 1, &[], Vec::new());
+    let [names @ .., unheard] = [0, 1, 2, 3, 4].map(|seat| format!("replica-{seat}"));
+    for name in names.iter().chain([&unheard]) {
         stage.until_ready(name).await;
     }
-    REPLICAS.iter().for_each(|name| stage.cluster.kill(name).unwrap());
+    stage.cluster.kill(&unheard).unwrap();
     let (skew_ms, mut replicas) = (Arc::default(), JoinSet::new());
-    for name in &REPLICAS[..2] {
+    for name in &names {
+        stage.cluster.kill(name).unwrap();
         let config = ReplicaConfig::load(stage.cluster.node(name).config()).unwrap();
         replicas.spawn(Replica::open(&config, clock(&skew_ms)).await.unwrap().run(std::future::pending()));
+        stage.until_ready(name).await;
     }
     // A notary that starts now has heard of no other level.
     stage.cluster.restart(NOTARY).unwrap();

@@ -61,14 +61,14 @@ async fn prove(stage: &Stage, byte_time: Duration) -> Seen {
 }
 
 /// The same for a link that is slow, where the bank must be dialled twice and then not be kept waiting. Returns
-/// the share of the download that came before the second dial.
-async fn prove_slowly(stage: &Stage, byte_time: Duration) -> f64 {
+/// the share of the download that came before the second dial, and the whole of it.
+async fn prove_slowly(stage: &Stage, byte_time: Duration) -> (f64, usize) {
     let Seen { hellos, last_dial, whole, only_hellos } = prove(stage, byte_time).await;
     assert_eq!((hellos, whole.len(), only_hellos.len()), (2, 1, 2));
     assert!(only_hellos.iter().all(|&read| read < whole[0] / 3), "{only_hellos:?} of {whole:?}");
     let wait = byte_time * (whole[0] - last_dial) as u32;
     assert!(wait < SERVERS_PATIENCE, "the bank waited {wait:?}");
-    last_dial as f64 / whole[0] as f64
+    (last_dial as f64 / whole[0] as f64, whole[0])
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -77,17 +77,19 @@ async fn a_slow_link_hangs_up_after_the_hello_and_dials_again_once_the_bulk_has_
     let Seen { hellos, whole, .. } = prove(&stage, Duration::ZERO).await;
     assert_eq!((hellos, whole.len()), (1, 1), "a quick link dials once");
 
-    // 2 Mbit/s, and 5, where the rest of the bulk would take just over 10 s.
-    for nanos in [4000, 1600] {
-        let share = prove_slowly(&stage, Duration::from_nanos(nanos)).await;
-        assert!(share > 0.7, "{share} at {nanos} ns a byte");
-    }
+    // At 2 Mbit/s even the linear test would keep the bank too long, so it is folded, which takes more bytes.
+    let unfolded = whole[0] + whole[0] / 50;
+    let (share, bytes) = prove_slowly(&stage, Duration::from_nanos(4000)).await;
+    assert!(share > 0.7 && bytes > unfolded, "{share} of {bytes}");
+    // At 5, the rest of the bulk would take just over 10 s, and part of it is enough.
+    let (share, bytes) = prove_slowly(&stage, Duration::from_nanos(1600)).await;
+    assert!(share > 0.5 && bytes < unfolded, "{share} of {bytes}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_link_dials_again_at_once_if_the_server_can_wait_for_the_bulk() {
     // 7 Mbit/s. The steps and the slice of bulk behind them are three tenths of the download.
-    let share = prove_slowly(&Stage::new(1, &[]), Duration::from_nanos(1150)).await;
+    let (share, _) = prove_slowly(&Stage::new(1, &[]), Duration::from_nanos(1150)).await;
     assert!(share < 1.0 / 3.0, "{share}");
 }
 

@@ -48,12 +48,22 @@ impl Stage {
     }
 
     /// A stage whose `cluster up` gets these flags too.
-    pub fn with_flags(notaries: usize, settings: &[&str], mut flags: Vec<String>) -> Self {
+    pub fn with_flags(notaries: usize, settings: &[&str], flags: Vec<String>) -> Self {
+        Self::with_replicas(3, notaries, settings, flags)
+    }
+
+    /// A stage whose log has this many seats.
+    pub fn with_replicas(
+        replicas: usize,
+        notaries: usize,
+        settings: &[&str],
+        mut flags: Vec<String>,
+    ) -> Self {
         let bank = start_bank("--key p256");
         let server = format!("{}:{}", bank.host(), bank.addr().port());
         flags.extend([format!("--allow={server}"), format!("--resolve={server}:127.0.0.1")]);
         let notary_settings = ["threads = 2"].iter().chain(settings).map(|&line| line.to_owned()).collect();
-        let options = testbed::Options { notaries, notary_settings, flags, ..Default::default() };
+        let options = testbed::Options { notaries, replicas, notary_settings, flags };
         let cluster = Cluster::start(BINARY, &options).unwrap();
         let read = |name| fs::read_to_string(cluster.path(name)).unwrap();
         let stage = Self {
