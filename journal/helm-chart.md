@@ -16,3 +16,5 @@ We considered a host port for each notary, which keeps 12 MB a proof off the ing
 **The check** has a real API server and controllers, but no kubelet, so no pod has run. Rendering alone wouldn't show that a `node.toml` loads, so the check runs each pod's command as a process, from the objects that the controllers made. It takes 28 s, of which 15 wait for the autoscaler's first pass.
 
 **Beside it.** A relay reads its list every 2 s, and not on a signal, since nothing signals a pod whose ConfigMap changed. Its first wildcard passed a unit test and allowed nothing: the settings' reader dropped the entry before the matcher saw it. A test with a real relay found that. `promtool` rejects OpenMetrics' names for counters and any unit of days, so the classic format is now the default, and one gauge was renamed.
+
+**A restore** needs commands on each volume while no replica runs. Jobs for each step would need a way to carry descriptions out and the epoch in, and could do nothing unforeseen. So one switch makes the replicas' pods wait, and the operator runs the log's own guide through `kubectl exec`. Only those waiting pods get the archive's credentials.

@@ -1,6 +1,7 @@
-"""Follows examples/helm/README.md as it is written, and makes a proof with the pods that it asks for."""
+"""Follows examples/helm/README.md as it is written, makes a proof with the pods that it asks for, and restores their log."""
 
 import re
+import shutil
 import subprocess
 import tempfile
 from contextlib import closing
@@ -17,10 +18,16 @@ def check(processes: Processes) -> None:
     work = processes.work
     (work / "examples").symlink_to(EXAMPLES)
     guide = (EXAMPLES / "helm/README.md").read_text().replace("/media/vault", str(work))
-    *founding, starting = re.findall(r"```sh\n(.*?)```", guide, re.DOTALL)
+    # A folder stands in for the bucket.
+    guide = guide.replace("s3://acme-log/fleet", str(work / "archive"))
+    (work / "archive.env").write_text("AWS_REGION=nowhere\n")
+    blocks = re.findall(r"```sh\n(.*?)```", guide, re.DOTALL)
+    *founding, starting, halting, restoring, resuming, finishing = blocks
 
     def run(script: str) -> None:
-        subprocess.run(["bash", "-euc", script], cwd=work, check=True)
+        subprocess.run(
+            ["bash", "-euc", script], cwd=work, stdin=subprocess.DEVNULL, check=True
+        )
 
     def start_pods(selector: str, count: int) -> Pods:
         processes.until(
@@ -47,8 +54,8 @@ def check(processes: Processes) -> None:
     run(
         "helm get values acme -n notary -o yaml | helm template acme examples/helm/blindnotary -f - --set log.replicas=null >/dev/null"
     )
-    # Five replicas and two registrars, and the autoscaler asks for three notaries and two relays.
-    pods = start_pods("!job-name", 12)
+    # Five replicas, two registrars, two archivers and a monitor, and the autoscaler asks for three notaries and two relays.
+    pods = start_pods("!job-name", 15)
     processes.until("every pod's probe", lambda: all(map(pods.is_ready, pods.all)))
     budget = control_plane.objects("poddisruptionbudgets")["acme-replica"]["spec"]
     if budget.get("minAvailable") != 4:
@@ -80,6 +87,25 @@ def check(processes: Processes) -> None:
         blindnotary prove $site/api/accounts $bank -b cookies.txt --reveal body --config client.toml --bind 1 -o proof
         blindnotary verify proof --url $site/api/accounts --cacert bank/ca.pem --trust fleet/trust.json --bind 1
     """)
+
+    run(f"blindnotary log backup {work / 'archive'} --config client.toml")
+    run(halting)
+    pods.replace("replica")
+    for folder in work.glob("volumes/*/log"):
+        shutil.rmtree(folder)
+    run('kubectl() { bash "$5.exec" "${@:7}"; }\n' + restoring)
+    run(resuming)
+    pods.replace("replica")
+    replicas = [name for name in pods.all if name.startswith("log")]
+    processes.until("the restored log", lambda: all(map(pods.is_ready, replicas)))
+    run(finishing)
+    pods.replace("notary")
+    processes.until("every pod's probe", lambda: all(map(pods.is_ready, pods.all)))
+    processes.until(
+        "the new history", lambda: list(work.glob("archive/tails/epoch-1-*"))
+    )
+    run("blindnotary log check proof --config client.toml")
+
     notary = processes.running["acme-notary-2"]
     notary.terminate()
     processes.until("a clean drain", lambda: notary.poll() == 0)

@@ -3,6 +3,7 @@
 import base64
 import os
 import re
+import shlex
 import urllib.request
 from typing import Any
 
@@ -21,6 +22,31 @@ class Pods:
 
     def address(self, pod: str) -> str:
         return f"127.77.{1 + os.getpid() % 250}.{1 + list(self.all).index(pod)}"
+
+    def replace(self, role: str) -> None:
+        """Ends a role's processes, and starts the pods that have taken their places."""
+        selector = f"!job-name,app.kubernetes.io/component={role}"
+        old = {
+            name: pod["metadata"]["uid"]
+            for name, pod in self.all.items()
+            if pod["metadata"]["labels"]["app.kubernetes.io/component"] == role
+        }
+        for name in old:
+            self.processes.running[name].terminate()
+        for name in old:
+            self.processes.running.pop(name).wait()
+
+        def are_all_new() -> bool:
+            new = objects("pods", selector)
+            self.all |= new
+            return all(
+                name in new and new[name]["metadata"]["uid"] != uid
+                for name, uid in old.items()
+            )
+
+        self.processes.until(f"each {role}'s new pod", are_all_new)
+        for name in old:
+            self.start(name)
 
     def behind(self, service: str) -> str:
         """The address of the first pod that a Service selects."""
@@ -102,8 +128,17 @@ class Pods:
             env[each["name"]] = local(
                 re.sub(r"\$\((\w+)\)", lambda found: env[found[1]], value)
             )
+        for source in container.get("envFrom", []):
+            env |= self.files({"secret": {"secretName": source["secretRef"]["name"]}})
+        # It takes the place of `kubectl exec`.
+        paths = "; ".join(f"s#{path}#{to}#g" for path, (to, _) in mounts.items())
+        exports = shlex.join(f"{key}={value}" for key, value in env.items())
+        (self.processes.work / f"{name}.exec").write_text(
+            f'export {exports}; exec "$1" "$2" "$(sed {shlex.quote(paths)} <<<"$3")"'
+        )
+        command = container.get("command", ["blindnotary"])
         self.processes.start(
-            name, ["blindnotary", *map(local, container["args"])], os.environ | env
+            name, [*command, *map(local, container.get("args", []))], os.environ | env
         )
 
     def is_ready(self, name: str) -> bool:

@@ -106,7 +106,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | Symptom | Remedy | Journal |
 |---|---|---|
 | A JSONPath filter reads `@.days late` as one name, and should refuse it | Write `@['days late']` | |
-| The Helm chart has no steps for replacing or restoring a replica, needs IPv4, and gives relays no region | Follow [the log's guide](../../docs/log.md) by hand | [More](../helm-chart.md) |
+| The Helm chart needs IPv4, and gives relays no region | Edit its `_settings.tpl` | [More](../helm-chart.md) |
 | A TLS 1.3 server may put any offered extension in EncryptedExtensions, even one that belongs in its hello | None | |
 
 ## Signs and currencies beside an amount

@@ -1,15 +1,6 @@
 //! What the Helm chart is known to lack. These tests only read its text, and `.ci/chart` runs it.
 
-const GUIDE: &str = include_str!("../../../examples/helm/README.md");
 const SETTINGS: &str = include_str!("../../../examples/helm/blindnotary/templates/_settings.tpl");
-
-#[test]
-#[should_panic(expected = "the guide has no steps")]
-fn known_issue_the_charts_guide_neither_replaces_nor_restores_a_replica() {
-    for command in ["declare-gone", "blindnotary restore"] {
-        assert!(GUIDE.contains(command), "the guide has no steps with `{command}`");
-    }
-}
 
 #[test]
 #[should_panic(expected = "pods listen only on IPv4")]

@@ -6,17 +6,41 @@ imagePullSecrets: []
 region: ""
 
 log:
+  # The fleet's root key, as in fleet.toml. The archiver and the monitor need it, and without it neither runs.
+  root: ""
   # Every seat's HOST:PORT in order, as `init` got them, those in other clusters included.
   addresses: []
   # The replicas that run here. Each name is that of its Secret, and becomes that of its Service and its volume.
   replicas: []
   # Creates an empty log on each replica's volume, in place of running it. Set this only for a fleet's first install.
   found: false
+  # A replica's pod that starts while this is set only waits, so that you can restore the log with `kubectl exec`.
+  halted: false
   # A million proofs a day need 110 GB a year, and half of a volume should stay free.
   storage: 250Gi
   storageClass: ""
   resources:
     requests: { cpu: "2", memory: 2Gi }
+    limits: { memory: 2Gi }
+
+# The copy of the log that outlasts its replicas. One region's archivers are enough, and more do no harm.
+archive:
+  # s3://BUCKET/PREFIX. Empty, no archiver runs.
+  place: ""
+  # A Secret with the store's AWS_* variables.
+  secret: ""
+  count: 2
+  resources:
+    requests: { cpu: 100m, memory: 128Mi }
+    limits: { memory: 512Mi }
+
+# It audits the log without pause, and reports an archive that has fallen behind.
+monitor:
+  # A Secret like the archive's, whose credentials can only read. Empty, it takes the archive's.
+  archiveSecret: ""
+  storage: 4Gi
+  resources:
+    requests: { cpu: 500m, memory: 512Mi }
     limits: { memory: 2Gi }
 
 # It gives notaries and relays their certificates. Whoever reads its Secret, or theirs, can forge proofs.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{consensus::lineage::Lineage, store::machine::Saved};
 
-/// All that a restore needs of one moment of the log, but for the entries.
+/// All that a restore needs of one moment of the log, but for the entries. Archives store it, so its layout is fixed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestorePoint {
     pub lineage: Lineage,

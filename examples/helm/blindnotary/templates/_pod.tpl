@@ -5,7 +5,7 @@ app.kubernetes.io/instance: {{ (index . 0).Release.Name }}
 app.kubernetes.io/component: {{ index . 1 }}
 {{- end }}
 
-{{/* A pod's spec. Takes a dict of root, role, secret and resources, and perhaps claim, advertise and create. */}}
+{{/* A pod's spec. Takes a dict of root, role and resources, and perhaps secret, claim, advertise, create, halted, args and store. */}}
 {{- define "pod" -}}
 automountServiceAccountToken: false
 enableServiceLinks: false
@@ -39,9 +39,22 @@ affinity:
 containers:
   - name: {{ .role }}
     image: {{ required "image must name the image that the Dockerfile builds" .root.Values.image | quote }}
+    {{- if .halted }}
+    command: [sh, -c, "trap 'kill $!' TERM; sleep infinity & wait"]
+    {{- else if .args }}
+    args: {{ toJson .args }}
+    {{- else }}
     args: [{{ .role }}, --config, /etc/blindnotary/node.toml{{ if .create }}, --create{{ end }}]
+    {{- end }}
+    {{- with .store }}
+    envFrom: [{ secretRef: { name: {{ quote . }} } }]
+    {{- end }}
     env:
       - { name: STATE_DIRECTORY, value: /var/lib/blindnotary }
+      {{- if or .args .halted }}
+      - { name: XDG_STATE_HOME, value: /var/lib/blindnotary }
+      - { name: TMPDIR, value: /var/lib/blindnotary }
+      {{- end }}
       {{- with .advertise }}
       - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
       # Other regions have pods of the same names, and borrowers take two notaries of one name for one.
@@ -65,11 +78,15 @@ containers:
       capabilities: { drop: [ALL] }
     volumeMounts:
       - { name: settings, mountPath: /etc/blindnotary, readOnly: true }
+      {{- if .secret }}
       - { name: credentials, mountPath: /run/blindnotary, readOnly: true }
+      {{- end }}
       - { name: state, mountPath: /var/lib/blindnotary }
 volumes:
   - { name: settings, configMap: { name: {{ .root.Release.Name }}-{{ .role }} } }
-  - { name: credentials, secret: { secretName: {{ quote .secret }}, defaultMode: 288 } } # 0440
+  {{- with .secret }}
+  - { name: credentials, secret: { secretName: {{ quote . }}, defaultMode: 288 } } # 0440
+  {{- end }}
   {{- if .claim }}
   - { name: state, persistentVolumeClaim: { claimName: {{ quote .claim }} } }
   {{- else }}

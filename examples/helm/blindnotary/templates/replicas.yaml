@@ -1,5 +1,7 @@
 {{- range $name := .Values.log.replicas }}
 {{- $pod := dict "root" $ "role" "replica" "secret" $name "claim" $name "resources" $.Values.log.resources "create" $.Values.log.found }}
+{{- /* A replica that runs gets no credentials for the archive, so its thief can't erase that. */}}
+{{- if $.Values.log.halted }}{{ $_ := merge $pod (dict "halted" true "store" $.Values.archive.secret) }}{{ end }}
 {{- $labels := printf "%s\nblindnotary/replica: %s" (include "labels" (list $ "replica")) (quote $name) }}
 ---
 apiVersion: v1
