@@ -78,6 +78,9 @@ impl Store {
         send: impl Fn(Arc<dyn ObjectStore>) -> F,
     ) -> Result<T, ArchiveError> {
         let objects: Arc<dyn ObjectStore> = match self {
+            Self::Folder(path) if !path.is_dir() => {
+                return Err(ArchiveError::Store("there is no such folder".into()));
+            }
             Self::Folder(path) => {
                 Arc::new(LocalFileSystem::new_with_prefix(path).map_err(failed)?.with_fsync(true))
             }
