@@ -91,10 +91,9 @@ impl Plan {
         let evenly = each(Leg { trips: keys.trips + cipher.trips, bytes: keys.bytes + cipher.bytes });
         let late = each(cipher).min(evenly);
         if self.is_chained() {
-            // The first messages must not wait behind bulk while the window is small. Then the first two circuits keep
-            // it growing. Bulk that isn't needed yet would only overflow the path's buffer.
-            let early = keys.bytes / 6;
-            return Pace { early, late: early / 2, brief: OPENING, with_trees: 4 * early };
+            // The first messages must not wait behind bulk while the window is small. Then all the tables keep it
+            // growing. The rest follows in slices, since more would only overflow the path's buffer.
+            return Pace { brief: OPENING, with_trees: keys.bytes, ..Pace::even(keys.bytes / 10) };
         }
         // The set-up has three flights in the time of one round trip, while the borrower uploads.
         let early = each(Leg { trips: keys.trips + 2, ..keys }).max(evenly);
