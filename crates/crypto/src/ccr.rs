@@ -19,6 +19,7 @@ impl Ccr {
 
     /// Grows trees by a level. Sets each of `rights` to the hash of its counterpart in `lefts`, and adds it to
     /// that. Returns the sum of the rows of `rights`. Panics if the lengths differ.
+    #[inline]
     pub fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
         assert_eq!(lefts.len(), rights.len());
         self.0.branch(lefts, rights)

@@ -72,6 +72,7 @@ impl Aes {
         }
     }
 
+    #[inline]
     pub(crate) fn branch(&self, lefts: &mut [Row], rights: &mut [Row]) -> Row {
         match &self.0 {
             Schedule::Hardware(hardware, keys) => hardware.branch(keys, lefts, rights),

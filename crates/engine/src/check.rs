@@ -12,7 +12,7 @@ use blindnotary_mpc::equality::{Answered, Committed, Number};
 use blindnotary_mpc::{Error, Link};
 
 use super::gates::{Colours, Gates};
-use super::packing::{low_bits, pack, unpack};
+use super::packing::{low_bits, pack_all, unpack};
 use super::party::to_element;
 use super::quicksilver::{MASK, Prover, Verifier, truncate};
 use super::release::{Frozen, Kept};
@@ -381,7 +381,7 @@ impl Side {
                     *pads ^= seal(&mut transfer, wires.keys, *party.delta, wires.shares, weights);
                 }
                 let mut packed = Vec::with_capacity(WIDTH * weights.len() / 8);
-                weights.as_chunks().0.iter().for_each(|&weights| pack::<WIDTH>(weights, &mut packed));
+                pack_all::<WIDTH>(&weights, &mut packed);
                 if let Some(colours) = group.colours() {
                     let first = packed.len() - WIDTH * colours.bits.len();
                     assert_eq!(colours.pads.len(), packed.len() - first, "each weight has its pads");

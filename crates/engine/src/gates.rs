@@ -1,15 +1,16 @@
 //! A garbled circuit's gates in the linear test. The borrower commits none of its colours: a label is a MAC of its
 //! colour under the circuit's offset, so the label chooses in the transfer. The notary's check has no part here.
 
-use blindnotary_crypto::{Gf128, Secret, wipe};
+use blindnotary_crypto::{Gf128, Lanes, Secret, Vectorized, vectorized, wipe, wipe_slice};
+use blindnotary_mpc::gate::MAX_BATCH;
 
 use crate::check::{Tested, WIDTH, seal};
 use crate::circuit::{Circuit, LANES};
-use crate::packing::pack;
+use crate::packing::pack_all;
 use crate::passes::{fold_keys, fold_macs, run_bits};
 use crate::quicksilver::{Prover, Verifier, truncate};
 use crate::transfer::Transfer;
-use crate::wires::{View, Wires};
+use crate::wires::{View, Wires, lowest_bits};
 
 /// What a party keeps of the labels of a circuit's gates.
 #[derive(Default)]
@@ -30,19 +31,17 @@ impl Colours {
         Self { bits: Vec::with_capacity(len).into(), sum: 0, pads: pads.into() }
     }
 
-    /// Takes the next gates' labels.
+    /// Takes the labels of the next batch of gates.
     pub fn extend(&mut self, labels: &[[Gf128; LANES]], offset: Option<Gf128>, transfer: &mut Transfer) {
         let start = self.bits.len();
-        for labels in labels {
-            let word = labels.iter().rev().fold(0, |word, label| word << 1 | u32::from(label.bit(0)));
-            self.bits.extend(word.to_le_bytes());
-        }
+        labels.iter().for_each(|labels| self.bits.extend(lowest_bits(labels).to_le_bytes()));
         let Some(offset) = offset else {
             return transfer.choose(labels.as_flattened(), |_, pad| self.sum ^= truncate(pad));
         };
-        let mut pads = Secret::new(vec![0; LANES * labels.len()]);
-        self.sum ^= seal(transfer, labels.as_flattened(), offset, &self.bits[start..], &mut pads);
-        pads.as_chunks().0.iter().for_each(|&pads| pack::<WIDTH>(pads, &mut self.pads));
+        let pads = &mut [0; LANES * MAX_BATCH][..LANES * labels.len()];
+        self.sum ^= seal(transfer, labels.as_flattened(), offset, &self.bits[start..], pads);
+        pack_all::<WIDTH>(pads, &mut self.pads);
+        wipe_slice(pads);
     }
 }
 
@@ -71,10 +70,27 @@ impl Tested for Gates {
     fn weigh(&mut self, prover: &mut Prover) -> Secret<u64> {
         let (mut outputs, operands) = run_bits(self.circuit, [&self.inputs.shares, &self.colours.bits], true);
         wipe(&mut outputs);
-        let mut weights = Secret::new(Vec::with_capacity(2 * LANES * operands.len()));
+        let mut weights = Secret::new(Vec::with_capacity(operands.len()));
         wipe(&mut fold_macs(self.circuit, [&self.inputs.macs, &self.tags], &operands, prover, |[a, b]| {
-            weights.extend(a.iter().chain(b).map(|&weight| truncate(weight)))
+            weights.push(vectorized(Truncate([a, b])))
         }));
-        self.circuit.pull_back(weights.as_chunks().0.as_chunks().0).into()
+        self.circuit.pull_back(&weights).into()
+    }
+}
+
+/// Gives the [truncated](truncate) weights of two words.
+struct Truncate<'a>([&'a [Gf128]; 2]);
+
+impl Vectorized for Truncate<'_> {
+    type Output = [[u64; LANES]; 2];
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> Self::Output {
+        let mut truncated = [[0; LANES]; 2];
+        for (truncated, weights) in truncated.iter_mut().zip(self.0) {
+            let halves: &[[u64; 2]] = bytemuck::cast_slice(&weights[..LANES]);
+            truncated.iter_mut().zip(halves).for_each(|(truncated, [low, _])| *truncated = *low);
+        }
+        truncated
     }
 }

@@ -4,7 +4,7 @@
 use blindnotary_crypto::{Gf128, prefetch_after};
 
 use super::quicksilver::{Prover, Verifier};
-use super::wires::Secret;
+use super::wires::{Secret, shift_keys};
 use crate::circuit::{Circuit, Gate, LANES, OnLine, Word, bytes, words};
 
 /// A circuit's inputs and its gates' results.
@@ -21,6 +21,7 @@ pub(super) fn run_tags(
     let outputs = circuit.run(
         inputs.as_chunks().0,
         |value| constant(value, one),
+        #[inline(always)]
         |number, gate, result| {
             prefetch_after(&results[number]);
             *result = results[number];
@@ -31,7 +32,9 @@ pub(super) fn run_tags(
 }
 
 pub(super) fn constant(value: u32, one: Gf128) -> [Gf128; LANES] {
-    std::array::from_fn(|lane| if value >> lane & 1 == 1 { one } else { Gf128::ZERO })
+    let mut word = [Gf128::ZERO; LANES];
+    shift_keys(&mut word, &value.to_le_bytes(), one);
+    word
 }
 
 /// The outputs' shares or values, and each constraint's a and b. Constants count only if `constants`.
@@ -58,10 +61,16 @@ pub(super) fn run_bits(
 /// Folds a circuit's constraints, and returns the outputs' keys.
 pub(super) fn fold_keys(circuit: &Circuit, keys: Planes<Gf128>, verifier: &mut Verifier) -> Vec<Gf128> {
     let words: &mut [[Gf128; LANES]; 3] = &mut OnLine([Word::zero(); 3]).0;
-    run_tags(circuit, keys, verifier.delta(), |_, gate, result| {
-        gate.constraint(result, words);
-        verifier.fold([&words[0], &words[1], &words[2]]);
-    })
+    run_tags(
+        circuit,
+        keys,
+        verifier.delta(),
+        #[inline(always)]
+        |_, gate, result| {
+            gate.constraint(result, words);
+            verifier.fold([&words[0], &words[1], &words[2]]);
+        },
+    )
 }
 
 /// Folds a circuit's constraints, and returns the outputs' MACs. `weigh` gets each gate's weights.
@@ -73,8 +82,14 @@ pub(super) fn fold_macs(
     mut weigh: impl FnMut([&[Gf128]; 2]),
 ) -> Vec<Gf128> {
     let words: &mut [[Gf128; LANES]; 3] = &mut OnLine([Word::zero(); 3]).0;
-    run_tags(circuit, macs, Gf128::ZERO, |number, gate, result| {
-        gate.constraint(result, words);
-        weigh(prover.words(words, operands[number]));
-    })
+    run_tags(
+        circuit,
+        macs,
+        Gf128::ZERO,
+        #[inline(always)]
+        |number, gate, result| {
+            gate.constraint(result, words);
+            weigh(prover.words(words, operands[number]));
+        },
+    )
 }

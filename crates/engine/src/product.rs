@@ -4,7 +4,7 @@
 //! 3⁷ products of one bit by one bit, each a sum of a factor's bits. A sum of the borrower's committed bits
 //! is a choice like any other, so the notary sends 2,187 bits in place of 128 blocks.
 
-use std::ops::BitXorAssign;
+use std::ops::BitXor;
 use std::sync::LazyLock;
 
 use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized, widened};
@@ -12,7 +12,7 @@ use blindnotary_mpc::{Error, Link};
 use bytemuck::{cast_slice, cast_slice_mut};
 use zeroize::Zeroizing;
 
-use crate::wires::{Secret, elements, xor_bytes};
+use crate::wires::{Secret, elements, lowest_bits, xor_bytes};
 use crate::{Demand, Engine, Role};
 
 const BITS: usize = 128;
@@ -60,35 +60,33 @@ impl Terms<[u8; 1]> {
     }
 }
 
-/// Sets `even` to each term's sum of `bits`, and uses up `odd`.
-fn sums<T: Copy + BitXorAssign, const N: usize>(bits: &[[T; N]], [even, odd]: [&mut [[T; N]]; 2]) {
+/// Sets `even` to each term's sum of `bits`, and uses up `odd`. The innermost level goes first, so that the levels with
+/// the most sums have the longest runs.
+fn sums<T: Copy + BitXor<Output = T>, const N: usize>(bits: &[[T; N]], [even, odd]: [&mut [[T; N]]; 2]) {
+    let (even, odd) = (even.as_flattened_mut(), odd.as_flattened_mut());
+    thirds(N, bits.as_flattened(), even);
+    thirds(3 * N, &even[..3 * 64 * N], odd);
     widened(
         #[inline(always)]
         || {
-            thirds::<T, N, 64>(bits, even);
-            thirds::<T, N, 32>(&even[..3 * 64], odd);
-            thirds::<T, N, 16>(&odd[..9 * 32], even);
-            thirds::<T, N, 8>(&even[..27 * 16], odd);
-            thirds::<T, N, 4>(&odd[..81 * 8], even);
-            thirds::<T, N, 2>(&even[..243 * 4], odd);
-            thirds::<T, N, 1>(&odd[..729 * 2], even);
+            thirds(9 * N, &odd[..9 * 32 * N], even);
+            thirds(27 * N, &even[..27 * 16 * N], odd);
+            thirds(81 * N, &odd[..81 * 8 * N], even);
+            thirds(243 * N, &even[..243 * 4 * N], odd);
+            thirds(729 * N, &odd[..729 * 2 * N], even);
         },
     );
 }
 
-/// One level of Karatsuba's method: each whole gives its low half, its high half, and their sum.
+/// One level of Karatsuba's method: each whole gives its low `half`, its high one, and their sum.
 #[inline(always)]
-fn thirds<T: Copy + BitXorAssign, const N: usize, const HALF: usize>(
-    wholes: &[[T; N]],
-    thirds: &mut [[T; N]],
-) {
-    let wholes = wholes.as_chunks::<HALF>().0.as_chunks().0;
-    for (&[low, high], thirds) in wholes.iter().zip(thirds.as_chunks_mut().0.as_chunks_mut().0) {
-        let mut both = low;
-        for (sum, &term) in both.as_flattened_mut().iter_mut().zip(high.as_flattened()) {
-            *sum ^= term;
+fn thirds<T: Copy + BitXor<Output = T>>(half: usize, wholes: &[T], thirds: &mut [T]) {
+    for (whole, thirds) in wholes.chunks_exact(2 * half).zip(thirds.chunks_exact_mut(3 * half)) {
+        let (halves, sums) = thirds.split_at_mut(2 * half);
+        halves.copy_from_slice(whole);
+        for (sum, (&low, &high)) in sums.iter_mut().zip(whole.iter().zip(&whole[half..])) {
+            *sum = low ^ high;
         }
-        *thirds = [low, high, both];
     }
 }
 
@@ -104,7 +102,12 @@ fn low_bits<T>(things: &[T], low_byte: impl Fn(&T) -> u8) -> u8 {
 
 /// Adds the lowest bit of each pad to a string of bits.
 fn add_pads(bits: &mut [u8], pads: &[Gf128]) {
-    bits.iter_mut().zip(pads.chunks(8)).for_each(|(byte, pads)| *byte ^= low_bits(pads, |pad| pad.0 as u8));
+    let (words, rest) = pads.as_chunks();
+    let (whole, last) = bits.split_at_mut(4 * words.len());
+    for (bytes, pads) in whole.as_chunks_mut().0.iter_mut().zip(words) {
+        *bytes = (u32::from_le_bytes(*bytes) ^ lowest_bits(pads)).to_le_bytes();
+    }
+    last.iter_mut().zip(rest.chunks(8)).for_each(|(byte, pads)| *byte ^= low_bits(pads, |pad| pad.0 as u8));
 }
 
 /// The sum of the weights of the terms whose bit is set.

@@ -49,18 +49,34 @@ impl Vectorized for Fold<'_> {
     fn run<L: Lanes>(self) -> [Gf128; 2] {
         let Self { chi, tags: [a, b, c], on_a, on_b } = self;
         assert!([a.len(), b.len(), c.len(), on_a.len(), on_b.len()] == [chi.len(); 5]);
-        let [mut products, mut results] = [L::NOTHING; 2];
-        for at in (0..chi.len()).step_by(L::WIDTH) {
-            let chi = L::load_some(&chi[at..]);
-            let a = L::load_some(&a[at..]);
-            let weight = L::reduce(chi.times(L::load_some(&b[at..])));
-            weight.store_some(&mut on_a[at..]);
-            L::reduce(chi.times(a)).store_some(&mut on_b[at..]);
-            products = products ^ weight.times(a);
-            results = results ^ chi.times(L::load_some(&c[at..]));
+        let mut sums = [L::NOTHING; 2];
+        let whole = chi.len() - chi.len() % L::WIDTH;
+        let operands = chi.chunks_exact(L::WIDTH).zip(a.chunks_exact(L::WIDTH));
+        let operands = operands.zip(b.chunks_exact(L::WIDTH).zip(c.chunks_exact(L::WIDTH)));
+        let weights = on_a.chunks_exact_mut(L::WIDTH).zip(on_b.chunks_exact_mut(L::WIDTH));
+        for (((chi, a), (b, c)), (on_a, on_b)) in operands.zip(weights) {
+            let weights = fold([L::load(chi), L::load(a), L::load(b), L::load(c)], &mut sums);
+            weights[0].store(on_a);
+            weights[1].store(on_b);
         }
-        [L::reduce(products).total(), L::reduce(results).total()]
+        if whole < chi.len() {
+            let [chi, a, b, c] = [&chi[whole..], &a[whole..], &b[whole..], &c[whole..]];
+            let weights =
+                fold([L::load_some(chi), L::load_some(a), L::load_some(b), L::load_some(c)], &mut sums);
+            weights[0].store_some(&mut on_a[whole..]);
+            weights[1].store_some(&mut on_b[whole..]);
+        }
+        [L::reduce(sums[0]).total(), L::reduce(sums[1]).total()]
     }
+}
+
+/// Adds to the sums of [`Fold`], and returns the weights.
+#[inline(always)]
+fn fold<L: Lanes>([chi, a, b, c]: [L; 4], [products, results]: &mut [L::Product; 2]) -> [L; 2] {
+    let on_a = L::reduce(chi.times(b));
+    *products = *products ^ on_a.times(a);
+    *results = *results ^ chi.times(c);
+    [on_a, L::reduce(chi.times(a))]
 }
 
 /// The sum of the weights whose bit is set, in two words.

@@ -174,6 +174,29 @@ pub(super) fn shift_keys(keys: &mut [Gf128], bytes: &[u8], delta: Gf128) {
     vectorized(Shift(keys.as_chunks_mut().0, bytes, delta));
 }
 
+/// The lowest bit of each block.
+#[inline]
+pub(super) fn lowest_bits(blocks: &[Gf128; 32]) -> u32 {
+    struct Lowest<'a>(&'a [Gf128; 32]);
+    impl Vectorized for Lowest<'_> {
+        type Output = u32;
+
+        #[inline(always)]
+        fn run<L: Lanes>(self) -> u32 {
+            let mut places = L::load(&[Gf128(1), Gf128(2), Gf128(4), Gf128(8)]);
+            let mut bits = L::splat(Gf128::ZERO);
+            for at in (0..32).step_by(L::WIDTH) {
+                bits = bits ^ L::load(&self.0[at..]).odd_halves() & places;
+                for _ in 0..L::WIDTH {
+                    places = places.add_halves(places);
+                }
+            }
+            bits.total().0 as u32
+        }
+    }
+    vectorized(Lowest(blocks))
+}
+
 /// Adds each term to its sum, as far as both strings go.
 pub fn xor_bytes(sums: &mut [u8], terms: &[u8]) {
     sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum ^= term);

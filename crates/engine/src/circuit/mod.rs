@@ -83,10 +83,7 @@ impl Word for [Gf128; LANES] {
 
     #[inline(always)]
     fn set_shuffled(&mut self, from: &Self, shuffle: &Shuffle) {
-        *self = Self::zero();
-        for [source, to] in shuffle.moves() {
-            self[to].copy_from_slice(&from[source]);
-        }
+        shuffle.apply(from, self);
     }
 
     fn clip(&mut self) {
@@ -108,6 +105,7 @@ pub enum Gate<W> {
 }
 
 impl<W: Copy> Gate<W> {
+    #[inline(always)]
     fn map<V>(self, mut f: impl FnMut(W) -> V) -> Gate<V> {
         match self {
             Self::And(a, b) => Gate::And(f(a), f(b)),
@@ -119,15 +117,8 @@ impl<W: Copy> Gate<W> {
 
 impl<W: Word> Gate<&W> {
     /// Sets words with a·b = c in every lane exactly when `result` is this gate's result.
-    pub fn constraint(self, result: &W, words: &mut [W; 3]) {
-        widened(
-            #[inline(always)]
-            || self.set_constraint(result, words),
-        );
-    }
-
     #[inline(always)]
-    fn set_constraint(self, result: &W, [a, b, c]: &mut [W; 3]) {
+    pub fn constraint(self, result: &W, [a, b, c]: &mut [W; 3]) {
         let (x, y, mut carried) = match self {
             Self::And(x, y) => {
                 (*a, *b, *c) = (*x, *y, *result);
@@ -182,11 +173,15 @@ pub struct Batch<'a, W> {
 }
 
 impl<W> Batch<'_, W> {
+    #[inline(always)]
     fn gates(&self) -> impl Iterator<Item = Gate<&W>> {
-        self.ops.iter().map(|(_, op)| match op {
-            Op::Gate(gate) => gate.map(|register| &*self.registers[register]),
-            _ => unreachable!("a batch has only gates"),
-        })
+        self.ops.iter().map(
+            #[inline(always)]
+            |(_, op)| match op {
+                Op::Gate(gate) => gate.map(|register| &*self.registers[register]),
+                _ => unreachable!("a batch has only gates"),
+            },
+        )
     }
 }
 
@@ -274,12 +269,17 @@ impl Circuit {
         mut gate: impl FnMut(usize, Gate<&W>, &mut W),
     ) -> Vec<W> {
         let mut number = 0;
-        self.run_batches(inputs, constant, |batch, results| {
-            for (operands, result) in batch.gates().zip(results) {
-                gate(number, operands, result);
-                number += 1;
-            }
-        })
+        self.run_batches(
+            inputs,
+            constant,
+            #[inline(always)]
+            |batch, results| {
+                for (operands, result) in batch.gates().zip(results) {
+                    gate(number, operands, result);
+                    number += 1;
+                }
+            },
+        )
     }
 
     /// The same, but `batch` sets the results of several gates at a time.

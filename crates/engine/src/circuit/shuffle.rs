@@ -2,11 +2,18 @@
 
 use std::ops::Range;
 
+use blindnotary_crypto::Gf128;
+
 use super::LANES;
 
 /// Gives each lane of a result the value of some lane of a word, or zero. A rotation is two moves, and a shift one.
 #[derive(PartialEq)]
-pub struct Shuffle(Vec<Move>);
+pub struct Shuffle {
+    moves: Vec<Move>,
+    /// The lane that each lane copies, or any lane if it is zero.
+    sources: [u8; LANES],
+    zeros: Vec<u8>,
+}
 
 /// Lanes that stay side by side.
 #[derive(PartialEq)]
@@ -27,12 +34,23 @@ impl Shuffle {
                 _ => moves.push(Move { from, to, len: 1 }),
             }
         }
-        Self(moves)
+        let source = |to: usize| source(to).filter(|&from| from < LANES);
+        let zeros = (0..LANES as u8).filter(|&to| source(to.into()).is_none()).collect();
+        Self { moves, sources: std::array::from_fn(|to| source(to).unwrap_or(0) as u8), zeros }
+    }
+
+    /// Sets `to` to the shuffle of a word of blocks. A lane at a time is quicker than a call for each move.
+    #[inline(always)]
+    pub(super) fn apply(&self, from: &[Gf128; LANES], to: &mut [Gf128; LANES]) {
+        for (to, &source) in to.iter_mut().zip(&self.sources) {
+            *to = from[usize::from(source) % LANES];
+        }
+        self.zeros.iter().for_each(|&lane| to[usize::from(lane) % LANES] = Gf128::ZERO);
     }
 
     /// Each run of the word's lanes, with the run of the result's that copies it. The latter rise.
     #[inline(always)]
     pub(super) fn moves(&self) -> impl Iterator<Item = [Range<usize>; 2]> {
-        self.0.iter().map(|&Move { from, to, len }| [from..from + len, to..to + len])
+        self.moves.iter().map(|&Move { from, to, len }| [from..from + len, to..to + len])
     }
 }

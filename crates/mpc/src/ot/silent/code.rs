@@ -92,12 +92,12 @@ impl<T: Element> Encoder<T> {
         let [last, next] = &mut self.trees;
         let last: &[T; WINDOW] = cast_slice(last).first_chunk().expect("it has room for a tree");
         let mut chores = Chores { pieces: &mut self.pieces, last, tree: self.absorbed, steps: 0 };
-        grow(&mut next[..LEAVES * size_of::<T>() / size_of::<Gf128>()], &mut chores);
-        let next: &mut [T; WINDOW] = cast_slice_mut(next).first_chunk_mut().expect("it has room for a tree");
-        let early = chores.steps;
         widened(
             #[inline(always)]
             || {
+                grow(&mut next[..LEAVES * size_of::<T>() / size_of::<Gf128>()], &mut chores);
+                let next = cast_slice_mut(next).first_chunk_mut().expect("it has room for a tree");
+                let early = chores.steps;
                 let mut sum = T::zeroed();
                 for (number, steps) in ROUTES.steps(chores.tree).iter().enumerate() {
                     // The chores that are left are spread evenly.
@@ -182,7 +182,14 @@ impl<T: Element> Chores<'_, T> {
         if self.tree > LEAD {
             let segment = ROUTES.segment(self.tree - 1, self.steps);
             let end = piece.len() + segment.len();
-            piece.extend_from_slice(&self.last[segment.start..][..segment.len().max(STRIDE)]);
+            if segment.len() <= STRIDE {
+                // In short parts, the copy is done in registers.
+                for part in self.last[segment.start..][..STRIDE].as_chunks::<{ STRIDE / 3 }>().0 {
+                    piece.extend_from_slice(part);
+                }
+            } else {
+                piece.extend_from_slice(&self.last[segment]);
+            }
             piece.truncate(end);
         }
         self.steps += 1;

@@ -109,9 +109,19 @@ fn encode(
 /// Each tree is encoded as soon as it has grown, while it is in the nearest cache. `each` is for [`Grove::fill_room`].
 fn absorb(mut grove: Grove<'_>, encoder: &mut Encoder<Block>, each: impl FnMut(&[Row])) {
     grove.fill_room(each);
-    (0..GROUP).for_each(|tree| {
-        encoder.absorb(|leaves, chores| grove.grow(tree, leaves, || (0..2).for_each(|_| chores.step())))
-    });
+    for tree in 0..GROUP {
+        encoder.absorb(
+            #[inline(always)]
+            |leaves, chores| {
+                grove.grow(
+                    tree,
+                    leaves,
+                    #[inline(always)]
+                    || chores.step(),
+                )
+            },
+        );
+    }
 }
 
 /// A group's base MACs or keys, a row for each level.

@@ -111,8 +111,12 @@ impl Turn {
 
     #[inline(always)]
     pub fn of<T: Pod>(self, piece: &[T; PIECE + STRIDE]) -> T {
-        let offset = usize::from(self.0) * size_of::<T>() / Self::SCALE;
-        pod_read_unaligned(&cast_slice(piece)[offset..offset + size_of::<T>()])
+        let turn = usize::from(self.0);
+        if size_of::<T>() != Self::SCALE * size_of::<u16>() {
+            return piece[turn / Self::SCALE];
+        }
+        // Left to the address, the scaling is free. The compiler would do it in a vector, and then take that apart.
+        pod_read_unaligned(cast_slice(&cast_slice::<_, u16>(piece)[turn..turn + Self::SCALE]))
     }
 }
 
@@ -156,11 +160,13 @@ impl Routes {
     }
 
     /// A tree's steps, in as many parts as there are pieces.
+    #[inline(always)]
     pub fn steps(&self, tree: usize) -> &[[[Place; 2]; SHARE]; PIECES] {
         &self.steps.as_chunks().0.as_chunks().0[tree]
     }
 
     /// The elements of a tree that join a piece. The [`LEAD`] has none.
+    #[inline(always)]
     pub fn segment(&self, tree: usize, piece: usize) -> Range<usize> {
         self.starts[tree][piece].into()..self.starts[tree][piece + 1].into()
     }

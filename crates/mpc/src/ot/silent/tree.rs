@@ -30,14 +30,14 @@ pub(super) struct Grove<'a> {
     hash: Ccr,
     /// That room, with a tree to each column.
     nodes: &'a mut [Row],
-    /// What the caller gave, plus the sum of the right children of each level that has grown.
+    /// What the caller gave, plus the sum of the right children of each level that has grown side by side.
     sums: Corrections,
     /// Only the holder has these.
     punctures: Option<&'a Punctures>,
 }
 
 impl<'a> Grove<'a> {
-    /// The keeper's trees, from their first base keys. Once all have grown, [`Self::sums`] has the corrections,
+    /// The keeper's trees, from their first base keys. Once they have filled a whole room, [`Self::sums`] has the corrections,
     /// less the other base keys.
     pub fn of_keeper(room: &'a mut [Gf128], hash: Ccr, mut offsets: Row, keys: &Row, delta: Gf128) -> Self {
         xor_into(&mut offsets, keys);
@@ -79,6 +79,7 @@ impl<'a> Grove<'a> {
     }
 
     /// Overwrites `leaves` with those of one tree. Call it once for each, when the room is full. `meanwhile` is called at even intervals.
+    #[inline(always)]
     pub fn grow(&mut self, tree: usize, leaves: &mut [Gf128], mut meanwhile: impl FnMut()) {
         for (leaf, row) in leaves.iter_mut().zip(&*self.nodes) {
             *leaf = row[tree];
@@ -87,12 +88,15 @@ impl<'a> Grove<'a> {
         let rows: &mut [Row] = leaves.as_chunks_mut().0;
         for level in self.nodes.len().ilog2() as usize..DEPTH {
             let (lefts, rights) = rows[..(2 << level) / GROUP].split_at_mut((1 << level) / GROUP);
-            let sum = &mut self.sums[level - 1][tree];
+            let mut columns = Row::default();
             for (lefts, rights) in lefts.chunks_mut(ROWS_AT_ONCE).zip(rights.chunks_mut(ROWS_AT_ONCE)) {
-                meanwhile();
-                *sum = self.hash.branch(lefts, rights).into_iter().fold(*sum, |sum, part| sum ^ part);
+                for _ in 0..lefts.len().div_ceil(2) {
+                    meanwhile();
+                }
+                xor_into(&mut columns, &self.hash.branch(lefts, rights));
             }
             if let Some(punctures) = self.punctures {
+                let sum = columns.iter().fold(self.sums[level - 1][tree], |sum, &part| sum ^ part);
                 let path = usize::from(punctures[tree]) % (1 << level);
                 let repair = std::array::from_fn(|column| sum.mask(column == path % GROUP));
                 vectorized(Repair {
