@@ -12,7 +12,7 @@ use blindnotary_mpc::equality::{Answered, Committed, Number};
 use blindnotary_mpc::{Error, Link};
 
 use super::gates::{Colours, Gates};
-use super::packing::{low_bits, pack_all, unpack};
+use super::packing::{WEIGHT_BITS, low_bits, pack_weights, unpack_weights};
 use super::party::to_element;
 use super::quicksilver::{MASK, Prover, Verifier, truncate};
 use super::release::{Frozen, Kept};
@@ -23,7 +23,7 @@ use crate::channel::{Incoming, Outgoing};
 use crate::role::Role;
 
 /// Bits compared. At most two values of Δ give each result, so a cheater passes with chance 2⁻⁴¹.
-pub(super) const WIDTH: usize = 42;
+pub(super) const WIDTH: usize = WEIGHT_BITS;
 /// Names the hash of the test's transfers.
 const PURPOSE: &str = "linear test";
 
@@ -340,7 +340,7 @@ impl Engine {
                 for (choices, parcel) in parcels {
                     let packed = party.channel.collect(link, parcel).await?;
                     for (packed, choices) in packed.as_chunks::<WIDTH>().0.iter().zip(choices.iter()) {
-                        for (bit, sent) in unpack(packed).into_iter().enumerate() {
+                        for (bit, sent) in unpack_weights(packed).into_iter().enumerate() {
                             pads ^= select_unpredictable(choices >> bit & 1 == 1, sent, 0);
                         }
                     }
@@ -381,7 +381,7 @@ impl Side {
                     *pads ^= seal(&mut transfer, wires.keys, *party.delta, wires.shares, weights);
                 }
                 let mut packed = Vec::with_capacity(WIDTH * weights.len() / 8);
-                pack_all::<WIDTH>(&weights, &mut packed);
+                pack_weights(&weights, &mut packed);
                 if let Some(colours) = group.colours() {
                     let first = packed.len() - WIDTH * colours.bits.len();
                     assert_eq!(colours.pads.len(), packed.len() - first, "each weight has its pads");

@@ -6,7 +6,7 @@ use blindnotary_mpc::gate::MAX_BATCH;
 
 use crate::check::{Tested, WIDTH, seal};
 use crate::circuit::{Circuit, LANES};
-use crate::packing::pack_all;
+use crate::packing::pack_weights;
 use crate::passes::{fold_keys, fold_macs, run_bits};
 use crate::quicksilver::{Prover, Verifier, truncate};
 use crate::transfer::Transfer;
@@ -40,7 +40,7 @@ impl Colours {
         };
         let pads = &mut [0; LANES * MAX_BATCH][..LANES * labels.len()];
         self.sum ^= seal(transfer, labels.as_flattened(), offset, &self.bits[start..], pads);
-        pack_all::<WIDTH>(pads, &mut self.pads);
+        pack_weights(pads, &mut self.pads);
         wipe_slice(pads);
     }
 }

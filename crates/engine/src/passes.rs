@@ -18,13 +18,13 @@ pub(super) fn run_tags(
     mut each: impl FnMut(usize, Gate<&[Gf128; LANES]>, &[Gf128; LANES]),
 ) -> Vec<Gf128> {
     let results = results.as_chunks::<LANES>().0;
-    let outputs = circuit.run(
+    let outputs = circuit.replay(
         inputs.as_chunks().0,
         |value| constant(value, one),
+        results,
         #[inline(always)]
         |number, gate, result| {
-            prefetch_after(&results[number]);
-            *result = results[number];
+            prefetch_after(result);
             each(number, gate, result);
         },
     );
@@ -45,11 +45,12 @@ pub(super) fn run_bits(
 ) -> (Vec<u8>, Secret<[u32; 2]>) {
     let results = Secret::new(words(results));
     let mut operands = Secret::new(Vec::with_capacity(results.len()));
-    let outputs = circuit.run(
+    let outputs = circuit.replay(
         &Secret::new(words(inputs)),
         |value| if constants { value } else { 0 },
-        |number, gate, result| {
-            *result = results[number];
+        &results,
+        #[inline(always)]
+        |_, gate, result| {
             let mut words = [0; 3];
             gate.constraint(result, &mut words);
             operands.push([words[0], words[1]]);

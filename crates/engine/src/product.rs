@@ -12,6 +12,7 @@ use blindnotary_mpc::{Error, Link};
 use bytemuck::{cast_slice, cast_slice_mut};
 use zeroize::Zeroizing;
 
+use crate::packing::plane;
 use crate::wires::{Secret, elements, lowest_bits, xor_bytes};
 use crate::{Demand, Engine, Role};
 
@@ -97,7 +98,7 @@ fn low_bits<T>(things: &[T], low_byte: impl Fn(&T) -> u8) -> u8 {
         Some(things) => std::array::from_fn(|i| low_byte(&things[i])),
         None => std::array::from_fn(|i| things.get(i).map_or(0, &low_byte)),
     };
-    ((u64::from_le_bytes(bytes) & 0x0101_0101_0101_0101).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+    plane(bytes, 0)
 }
 
 /// Adds the lowest bit of each pad to a string of bits.

@@ -2,13 +2,14 @@
 //! implies, they are x²·y = x and x·y² = y, which also hold for x = y = 0.
 
 use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
-use blindnotary_crypto::{Gf128, prefetch, vectorized, widened};
+use blindnotary_crypto::{Gf128, prefetch, prefetch_far, vectorized, widened};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::lift::{Bases, CHUNK, Column, LiftTags, LiftValues, Sources, SumChosen, Tags, WeighBits};
 use super::linear::{Linear, UNAFFINE_CONSTANT, rows, unaffine, unmix_column};
 use super::wiring::{Byte, Bytes, Use, Wiring};
 use crate::check::{Constraints, Shortcut, Tested};
+use crate::circuit::OnLine;
 use crate::quicksilver::{Prover, Verifier};
 use crate::wires::{View, viewed_len};
 use crate::{Secret, Wires};
@@ -151,6 +152,9 @@ pub(super) fn lift_tags(
     fn column(bytes: &[Tags]) -> &[Tags; 4] {
         bytes.first_chunk().expect("a column has four bytes")
     }
+    if let Some(&Use::Column { sources: [source, ..], .. }) = uses.last() {
+        prefetch_far(wiring.sboxes.get(source + 2 * CHUNK..source + 6 * CHUNK).unwrap_or_default());
+    }
     let mut tags = Sources::new();
     let mut constants = [[0; 2]; 4 * CHUNK];
     for used in uses {
@@ -187,6 +191,14 @@ fn tags(wires: [&Wires; 3], tags: fn(&Wires) -> &[Gf128]) -> Bytes<&[Tags]> {
     wires.map(|wires| tags(wires).as_chunks().0).into()
 }
 
+/// The weights of a byte's wires.
+type Weights = OnLine<[u64; 8]>;
+
+/// A copy of some bytes' weights, for the linear test.
+fn flattened(weights: &[Weights]) -> Secret<u64> {
+    Secret::new(weights.iter().map(|weights| weights.0).collect::<Vec<_>>().into_flattened())
+}
+
 /// Moves weights on each S-box's x and y to the committed bytes: the transpose of [`operands`].
 #[inline(always)]
 fn pull_back(
@@ -194,13 +206,15 @@ fn pull_back(
     uses: &[Use],
     on_x: &[[u64; 8]],
     on_y: &[[u64; 8]],
-    totals: &mut Bytes<&mut [[u64; 8]]>,
+    totals: &mut Bytes<&mut [Weights]>,
 ) {
-    // The next chunk's outputs have weights that nothing has touched for a long time.
-    if let Some(&Use::Column { next, .. }) = uses.last() {
-        totals.inputs[next + 4..].iter().take(4 * CHUNK).for_each(prefetch);
+    // The next chunk's inputs and outputs have weights that nothing has touched for a long time.
+    if let Some(&Use::Column { sources: [source, ..], next, .. }) = uses.last() {
+        for first in [source, next] {
+            totals.inputs[first..].iter().skip(4).take(4 * CHUNK + 16).for_each(prefetch);
+        }
     }
-    let mut add = |byte: Byte, weights: [u64; 8]| totals[byte] = totals[byte].xor(weights);
+    let mut add = |byte: Byte, weights: [u64; 8]| totals[byte].0 = totals[byte].0.xor(weights);
     let mut position = 0;
     for used in uses {
         match *used {
@@ -258,11 +272,11 @@ fn weigh(
     wires: [&Wires; 3],
     shares: Bytes<&[u8]>,
     prover: &mut Prover,
-    weights: &mut Vec<u64>,
+    weights: &mut Vec<Weights>,
 ) {
     let sizes = wiring.sizes();
-    weights.resize(8 * sizes.iter().sum::<usize>(), 0);
-    let mut rest = weights.as_chunks_mut().0;
+    weights.resize(sizes.iter().sum(), OnLine([0; 8]));
+    let mut rest = &mut weights[..];
     let mut totals = sizes.map(|len| rest.split_off_mut(..len).expect("sized above")).into();
     let macs = tags(wires, |wires| &wires.macs);
     let lifting = Lifting::new(&POWERS, Gf128::ZERO);
@@ -315,7 +329,7 @@ impl Constraints for SharedBlocks {
         } else {
             fold_macs(&self.wiring, self.wires.each_ref(), values, prover);
         }
-        weights
+        flattened(&weights)
     }
 }
 
@@ -328,7 +342,7 @@ pub(super) struct Stages {
     /// The rounds that have been tested.
     done: usize,
     /// The notary's weights so far.
-    weights: Secret<u64>,
+    weights: Secret<Weights>,
 }
 
 impl Stages {
@@ -361,7 +375,7 @@ pub(super) struct Stage<'a> {
     /// The bytes whose weights this stage completes, which start with this S-box's input.
     first: usize,
     choices: Vec<View<'a>>,
-    weights: &'a mut Secret<u64>,
+    weights: &'a mut Secret<Weights>,
 }
 
 impl Tested for Stage<'_> {
@@ -376,7 +390,7 @@ impl Tested for Stage<'_> {
     fn weigh(&mut self, prover: &mut Prover) -> Secret<u64> {
         let shares = self.wires.map(|wires| &wires.shares[..]).into();
         weigh(self.wiring, self.uses, self.wires, shares, prover, self.weights);
-        self.weights[8 * self.first..][..8 * viewed_len(&self.choices)].to_vec().into()
+        flattened(&self.weights[self.first..][..viewed_len(&self.choices)])
     }
 }
 

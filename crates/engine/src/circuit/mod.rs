@@ -6,13 +6,15 @@ mod builder;
 mod hmac;
 mod sha2;
 mod shuffle;
+mod word;
 
-use blindnotary_crypto::{Gf128, Secret, widened, xor_into};
+use blindnotary_crypto::{Gf128, Secret, prefetch_far, widened};
 use blindnotary_mpc::gate::{Chain, MAX_BATCH};
 
 pub use self::builder::{Builder, Value};
 pub use self::sha2::Hash;
 pub use self::shuffle::Shuffle;
+pub use self::word::Word;
 
 /// Wires in a word. Lane 0 is the least significant bit.
 pub const LANES: usize = 32;
@@ -21,75 +23,6 @@ pub const LANES: usize = 32;
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 pub(crate) struct OnLine<T>(pub T);
-
-/// A word of wires in some representation, with the operations that cost nothing. They work in
-/// place, because a word of labels is 512 bytes.
-pub trait Word: Copy {
-    /// The word of zeros.
-    fn zero() -> Self;
-    /// Becomes a + b.
-    fn set_sum(&mut self, a: &Self, b: &Self);
-    /// Adds `other`, moved up by one lane.
-    fn add_doubled(&mut self, other: &Self);
-    /// Becomes a shuffle of the lanes of `from`.
-    fn set_shuffled(&mut self, from: &Self, shuffle: &Shuffle);
-    /// Clears the top lane.
-    fn clip(&mut self);
-}
-
-impl Word for u32 {
-    fn zero() -> Self {
-        0
-    }
-
-    fn set_sum(&mut self, a: &Self, b: &Self) {
-        *self = a ^ b;
-    }
-
-    fn add_doubled(&mut self, other: &Self) {
-        *self ^= other << 1;
-    }
-
-    fn set_shuffled(&mut self, from: &Self, shuffle: &Shuffle) {
-        let moved = |[source, to]: [std::ops::Range<usize>; 2]| {
-            (from >> source.start & u32::MAX >> (LANES - to.len())) << to.start
-        };
-        *self = shuffle.moves().map(moved).sum();
-    }
-
-    fn clip(&mut self) {
-        *self &= u32::MAX >> 1;
-    }
-}
-
-impl Word for [Gf128; LANES] {
-    fn zero() -> Self {
-        [Gf128::ZERO; LANES]
-    }
-
-    #[inline(always)]
-    fn set_sum(&mut self, a: &Self, b: &Self) {
-        // The compiler vectorises 64-bit words, but not 128-bit ones.
-        let [a, b] = [a, b].map(bytemuck::cast_ref::<_, [u64; 2 * LANES]>);
-        for (i, sum) in bytemuck::cast_mut::<_, [u64; 2 * LANES]>(self).iter_mut().enumerate() {
-            *sum = a[i] ^ b[i];
-        }
-    }
-
-    #[inline(always)]
-    fn add_doubled(&mut self, other: &Self) {
-        xor_into(&mut self[1..], &other[..LANES - 1]);
-    }
-
-    #[inline(always)]
-    fn set_shuffled(&mut self, from: &Self, shuffle: &Shuffle) {
-        shuffle.apply(from, self);
-    }
-
-    fn clip(&mut self) {
-        self[LANES - 1] = Gf128::ZERO;
-    }
-}
 
 /// An operation that costs one AND in each lane. Its result is committed.
 #[derive(Clone, Copy)]
@@ -119,24 +52,15 @@ impl<W: Word> Gate<&W> {
     /// Sets words with a·b = c in every lane exactly when `result` is this gate's result.
     #[inline(always)]
     pub fn constraint(self, result: &W, [a, b, c]: &mut [W; 3]) {
-        let (x, y, mut carried) = match self {
-            Self::And(x, y) => {
-                (*a, *b, *c) = (*x, *y, *result);
-                return;
+        match self {
+            Self::And(x, y) => (*a, *b, *c) = (*x, *y, *result),
+            Self::Carries(x, y, carry) => W::add_carried([x, y, result], result, Some(carry), [a, b, c]),
+            Self::Wrapping(x, y) => {
+                W::add_carried([x, y, result], result, None, [a, b, c]);
+                a.set_top(None);
+                b.set_top(None);
+                c.set_top(Some(result));
             }
-            Self::Carries(x, y, carry) => (x, y, *carry),
-            Self::Wrapping(x, y) => (x, y, W::zero()),
-        };
-        carried.add_doubled(result);
-        if let Self::Wrapping(..) = self {
-            carried.clip();
-        }
-        a.set_sum(x, &carried);
-        b.set_sum(y, &carried);
-        c.set_sum(result, &carried);
-        if let Self::Wrapping(..) = self {
-            a.clip();
-            b.clip();
         }
     }
 
@@ -144,8 +68,8 @@ impl<W: Word> Gate<&W> {
     #[inline(always)]
     fn output(self, result: &W, output: &mut W) {
         if let Self::Wrapping(a, b) = self {
-            output.set_sum(a, b);
-            output.add_doubled(result);
+            W::add_carried([a], result, None, [output]);
+            output.add(b);
         } else {
             *output = *result;
         }
@@ -289,14 +213,58 @@ impl Circuit {
         constant: impl Fn(u32) -> W,
         mut batch: impl FnMut(Batch<'_, W>, &mut [W]),
     ) -> Vec<W> {
-        assert_eq!(inputs.len(), self.inputs, "the circuit takes another number of words");
-        let rows = 1 + (self.registers + 1).div_ceil(MAX_BATCH);
-        let mut storage = Secret::new(vec![OnLine([W::zero(); MAX_BATCH]); rows]);
-        let (OnLine(results), registers) = storage.split_first_mut().expect("one row is for a batch");
-        let mut registers: Vec<&mut W> = registers.iter_mut().flat_map(|row| &mut row.0).collect();
-        let mut next = registers.pop().expect("one word is spare");
+        let mut storage = Secret::new(vec![OnLine([W::zero(); MAX_BATCH])]);
+        let results = &mut storage[0].0;
         let mut batches = self.batches.iter();
         let mut unused = 0..0;
+        self.run_ops(
+            inputs,
+            constant,
+            #[inline(always)]
+            |ops, registers, operands, output| {
+                if unused.is_empty() {
+                    unused = 0..*batches.next().expect("every gate is in a batch");
+                    batch(Batch { ops: &ops[unused.clone()], registers }, &mut results[unused.clone()]);
+                }
+                operands.output(&results[unused.start], output);
+                unused.start += 1;
+            },
+        )
+    }
+
+    /// Runs the circuit on gates whose `results` are known. `each` sees every gate with its number and its result.
+    pub fn replay<W: Word>(
+        &self,
+        inputs: &[W],
+        constant: impl Fn(u32) -> W,
+        results: &[W],
+        mut each: impl FnMut(usize, Gate<&W>, &W),
+    ) -> Vec<W> {
+        let mut number = 0;
+        self.run_ops(
+            inputs,
+            constant,
+            #[inline(always)]
+            |_, _, operands, output| {
+                each(number, operands, &results[number]);
+                operands.output(&results[number], output);
+                number += 1;
+            },
+        )
+    }
+
+    /// `gate` gets the operations from a gate on, the registers and that gate's operands, and sets its output.
+    fn run_ops<W: Word>(
+        &self,
+        inputs: &[W],
+        constant: impl Fn(u32) -> W,
+        mut gate: impl FnMut(&[(usize, Op)], &[&mut W], Gate<&W>, &mut W),
+    ) -> Vec<W> {
+        assert_eq!(inputs.len(), self.inputs, "the circuit takes another number of words");
+        let rows = (self.registers + 1).div_ceil(MAX_BATCH);
+        let mut storage = Secret::new(vec![OnLine([W::zero(); MAX_BATCH]); rows]);
+        let mut registers: Vec<&mut W> = storage.iter_mut().flat_map(|row| &mut row.0).collect();
+        let mut next = registers.pop().expect("one word is spare");
         widened(
             #[inline(always)]
             || {
@@ -307,15 +275,8 @@ impl Circuit {
                         Op::Xor(a, b) => next.set_sum(registers[a], registers[b]),
                         Op::Shuffle(a, shuffle) => next.set_shuffled(registers[a], &self.shuffles[shuffle]),
                         Op::Gate(operands) => {
-                            if unused.is_empty() {
-                                unused = 0..*batches.next().expect("every gate is in a batch");
-                                let ops = &self.ops[position..][unused.clone()];
-                                batch(Batch { ops, registers: &registers }, &mut results[unused.clone()]);
-                            }
-                            operands
-                                .map(|register| &*registers[register])
-                                .output(&results[unused.start], next);
-                            unused.start += 1;
+                            let operands = operands.map(|register| &*registers[register]);
+                            gate(&self.ops[position..], &registers, operands, next);
                         }
                     }
                     std::mem::swap(&mut next, &mut registers[to]);
@@ -357,6 +318,9 @@ impl Circuit {
                 }
                 Op::Gate(gate) => {
                     gates -= 1;
+                    // Processors foresee a backward pass over so much memory badly.
+                    prefetch_far(&weights[gates.saturating_sub(8)..][..1]);
+                    prefetch_far(&pulled[self.inputs + gates.saturating_sub(8)]);
                     let [mut on_a, mut on_b] = weights[gates];
                     let result = &mut pulled[self.inputs + gates];
                     let mut carried = on_a;
