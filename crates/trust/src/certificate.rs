@@ -105,7 +105,7 @@ impl Certificate {
             Some(lease) => lease.verify(root, &self.subject).map(|()| &lease.registrar)?,
             None => root,
         };
-        issuer.verify("node certificate", &self.subject.message(), &self.signature)
+        issuer.verify_familiar("node certificate", &self.subject.message(), &self.signature)
     }
 
     /// Checks that `root` issued this certificate, for `role`.

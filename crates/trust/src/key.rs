@@ -1,5 +1,7 @@
 //! Ed25519 keys and signatures.
 
+use std::sync::Mutex;
+
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use ed25519_dalek::Signer;
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
@@ -51,6 +53,33 @@ impl PublicKey {
         ed25519_dalek::VerifyingKey::from_bytes(&self.0)
             .and_then(|key| key.verify_strict(message, &ed25519_dalek::Signature::from_bytes(&signature.0)))
             .map_err(|_| Error::Signature(what))
+    }
+
+    /// Like [`verify`](Self::verify), for a signature that comes again and again, such as a certificate's. The last
+    /// thousand or so that passed cost only a hash.
+    pub(crate) fn verify_familiar(
+        &self,
+        what: &'static str,
+        message: &[u8],
+        signature: &Signature,
+    ) -> Result<(), Error> {
+        static PASSED: [Mutex<Option<[u8; 32]>>; 1024] = [const { Mutex::new(None) }; _];
+        let hash: [u8; 32] = Sha256::new()
+            .chain_update(self.0)
+            .chain_update(signature.0)
+            .chain_update(message)
+            .finalize()
+            .into();
+        let slot = &PASSED[usize::from(u16::from_le_bytes([hash[0], hash[1]])) % PASSED.len()];
+        // A browser's main thread may not wait for a lock.
+        if slot.try_lock().is_ok_and(|passed| *passed == Some(hash)) {
+            return Ok(());
+        }
+        self.verify(what, message, signature)?;
+        if let Ok(mut passed) = slot.try_lock() {
+            *passed = Some(hash);
+        }
+        Ok(())
     }
 
     /// Checks a signature that [`SecretKey::sign_template`] made.
@@ -123,4 +152,21 @@ impl SecretKey {
 
 pub(crate) fn fill_random(bytes: &mut [u8]) {
     getrandom::fill(bytes).expect("the operating system's random generator works");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_familiar_signature_vouches_for_no_other_key_message_or_signature() {
+        let [key, other] = [(); 2].map(|()| SecretKey::generate());
+        let signature = key.sign(b"message");
+        for _ in 0..2 {
+            assert_eq!(key.public().verify_familiar("test", b"message", &signature), Ok(()));
+            assert!(other.public().verify_familiar("test", b"message", &signature).is_err());
+            assert!(key.public().verify_familiar("test", b"another", &signature).is_err());
+            assert!(key.public().verify_familiar("test", b"message", &other.sign(b"message")).is_err());
+        }
+    }
 }

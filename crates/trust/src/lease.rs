@@ -62,7 +62,7 @@ impl Lease {
             tenure: Tenure::Unseated,
             key: self.registrar,
         };
-        root.verify("registrar's certificate", &registrar.message(), &self.approval)
+        root.verify_familiar("registrar's certificate", &registrar.message(), &self.approval)
     }
 }
 

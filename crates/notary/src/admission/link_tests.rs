@@ -193,11 +193,55 @@ fn hundreds_of_borrowers_on_weak_links_close_an_idle_notary_to_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "admitted more than it can serve in time")]
-fn known_issue_a_flood_overfills_a_link_that_is_slower_than_its_setting() {
+fn a_flood_does_not_overfill_a_link_that_is_slower_than_its_setting() {
     let link_mbit = |second| if second < 20 { 1000.0 } else { 200.0 };
     let history = simulate(100, |second| World { link_mbit: link_mbit(second), arrivals: 12.0, ..CALM });
     assert!(longest_session(&history) * (1.0 - SET_UP) < 25.0, "admitted more than it can serve in time");
+}
+
+/// A set-up has 240 s, and sessions that slow finish it before they dial the bank.
+#[test]
+fn a_flood_on_a_link_of_any_rate_loses_no_session_with_the_default_setting() {
+    for (link_mbit, most) in [(10.0, 240.0), (20.0, 200.0), (50.0, 100.0), (100.0, 60.0), (500.0, 25.0)] {
+        for spread in [None, Some(4.0)] {
+            let history = simulate(900, |second| match second {
+                0 => World { link_mbit: 1000.0, ..CALM },
+                ..600 => World { link_mbit, arrivals: 30.0, spread, ..CALM },
+                _ => World { link_mbit, ..CALM },
+            });
+            let (goodput, longest) = (goodput(&history[..600]), longest_session(&history));
+            let is_drained = history[840..].iter().all(|second| second.waits.is_empty());
+            assert!(
+                goodput > 0.7 * link_mbit && longest < most && is_drained,
+                "{goodput} of {link_mbit}, {longest} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn one_who_feigns_a_full_link_keeps_out_only_itself() {
+    let from_many_addresses = |number| owner("a", 100 + number);
+    for (cheaters, stranger) in
+        [(&from_many_addresses as &dyn Fn(u32) -> Owner, owner("b", 2)), (&|_| owner("a", 1), owner("a", 2))]
+    {
+        let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+        let slots: Vec<_> =
+            (0..30).map(|number| ledger.admit(cheaters(number), cost(2048), USUAL).unwrap()).collect();
+        for second in 1..10 {
+            for &slot in &slots {
+                ledger.progress(
+                    slot,
+                    Progress { produced: 1 << 22, delivered: second * 40_000, transferring: true },
+                );
+            }
+            ledger.advance(Duration::from_secs(second), Runnable::default());
+        }
+        assert_eq!(ledger.admit(cheaters(30), cost(2048), USUAL), Err(None));
+        let slot = ledger.admit(stranger, cost(2048), USUAL).unwrap();
+        ledger.progress(slot, Progress { produced: 1 << 22, delivered: 1 << 21, transferring: true });
+        assert!(ledger.admit(cheaters(30), cost(2048), USUAL).is_ok());
+    }
 }
 
 #[test]
