@@ -221,7 +221,7 @@ fn a_flood_on_a_link_of_any_rate_loses_no_session_with_the_default_setting() {
 
 #[test]
 fn one_who_feigns_a_full_link_keeps_out_only_itself() {
-    let from_many_addresses = |number| owner("a", 100 + number);
+    let from_many_addresses = |number: u32| owner("a", 100 + number);
     for (cheaters, stranger) in
         [(&from_many_addresses as &dyn Fn(u32) -> Owner, owner("b", 2)), (&|_| owner("a", 1), owner("a", 2))]
     {

@@ -117,7 +117,10 @@ fn absorb(mut grove: Grove<'_>, encoder: &mut Encoder<Block>, each: impl FnMut(&
                     tree,
                     leaves,
                     #[inline(always)]
-                    || chores.step(),
+                    || {
+                        chores.step();
+                        chores.step();
+                    },
                 )
             },
         );

@@ -90,10 +90,11 @@ impl<'a> Grove<'a> {
             let (lefts, rights) = rows[..(2 << level) / GROUP].split_at_mut((1 << level) / GROUP);
             let mut columns = Row::default();
             for (lefts, rights) in lefts.chunks_mut(ROWS_AT_ONCE).zip(rights.chunks_mut(ROWS_AT_ONCE)) {
-                for _ in 0..lefts.len().div_ceil(2) {
-                    meanwhile();
+                meanwhile();
+                let sums = self.hash.branch(lefts, rights);
+                if self.punctures.is_some() {
+                    xor_into(&mut columns, &sums);
                 }
-                xor_into(&mut columns, &self.hash.branch(lefts, rights));
             }
             if let Some(punctures) = self.punctures {
                 let sum = columns.iter().fold(self.sums[level - 1][tree], |sum, &part| sum ^ part);
