@@ -43,7 +43,6 @@ struct Download {
     has_witnessed: bool,
 }
 
-#[derive(Default)]
 pub(super) struct Downloads {
     running: BTreeMap<Slot, Download>,
     /// How many each address has.
@@ -56,6 +55,12 @@ pub(super) struct Downloads {
 }
 
 impl Downloads {
+    /// For a link that is said to send so many bytes a second.
+    pub fn new(bandwidth: u64) -> Self {
+        let (running, origins, sampled_bytes, sampled_since, health, now) = Default::default();
+        Self { running, origins, sampled_bytes, sampled_since, health, plateau: Plateau::new(bandwidth), now }
+    }
+
     pub fn advance(&mut self, now: Duration) {
         self.now = now;
         if now < self.sampled_since + SAMPLE {

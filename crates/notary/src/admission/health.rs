@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 /// The bytes a second, 4 Mbit/s, that clear the link.
-pub(super) const HEALTHY: f64 = 5e5;
+const HEALTHY: f64 = 5e5;
 /// How many different sessions must have waited for their bytes.
 const WITNESSES: u32 = 3;
 /// In how many samples in a row the link must have delivered too little.

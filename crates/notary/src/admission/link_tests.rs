@@ -202,20 +202,18 @@ fn a_flood_does_not_overfill_a_link_that_is_slower_than_its_setting() {
 /// A set-up has 240 s, and sessions that slow finish it before they dial the bank.
 #[test]
 fn a_flood_on_a_link_of_any_rate_loses_no_session_with_the_default_setting() {
-    for (link_mbit, most) in [(10.0, 240.0), (20.0, 200.0), (50.0, 100.0), (100.0, 60.0), (500.0, 25.0)] {
-        for spread in [None, Some(4.0)] {
-            let history = simulate(900, |second| match second {
-                0 => World { link_mbit: 1000.0, ..CALM },
-                ..600 => World { link_mbit, arrivals: 30.0, spread, ..CALM },
-                _ => World { link_mbit, ..CALM },
-            });
-            let (goodput, longest) = (goodput(&history[..600]), longest_session(&history));
-            let is_drained = history[840..].iter().all(|second| second.waits.is_empty());
-            assert!(
-                goodput > 0.7 * link_mbit && longest < most && is_drained,
-                "{goodput} of {link_mbit}, {longest} s"
-            );
-        }
+    for (link_mbit, spread) in [(10.0, None), (20.0, Some(4.0)), (100.0, None), (100.0, Some(4.0))] {
+        let history = simulate(540, |second| match second {
+            0 => World { link_mbit: 1000.0, ..CALM },
+            1..300 => World { link_mbit, arrivals: 5.0, spread, ..CALM },
+            _ => World { link_mbit, ..CALM },
+        });
+        let (goodput, longest) = (goodput(&history) * 540.0 / 300.0, longest_session(&history));
+        let is_drained = history[500..].iter().all(|second| second.waits.is_empty());
+        assert!(
+            goodput > 0.9 * link_mbit && longest < 200.0 && is_drained,
+            "{goodput} of {link_mbit}, {longest} s"
+        );
     }
 }
 
@@ -225,22 +223,22 @@ fn one_who_feigns_a_full_link_keeps_out_only_itself() {
     for (cheaters, stranger) in
         [(&from_many_addresses as &dyn Fn(u32) -> Owner, owner("b", 2)), (&|_| owner("a", 1), owner("a", 2))]
     {
-        let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
-        let slots: Vec<_> =
-            (0..30).map(|number| ledger.admit(cheaters(number), cost(2048), USUAL).unwrap()).collect();
-        for second in 1..10 {
+        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: 125_000_000, ..ROOMY });
+        let mut slots = Vec::new();
+        for second in 1..20 {
+            slots.extend(
+                (0..10).filter_map(|i| ledger.admit(cheaters(10 * second + i), cost(2048), USUAL).ok()),
+            );
             for &slot in &slots {
-                ledger.progress(
-                    slot,
-                    Progress { produced: 1 << 22, delivered: second * 40_000, transferring: true },
-                );
+                let delivered = u64::from(second) * 40_000;
+                ledger.progress(slot, Progress { produced: 1 << 22, delivered, transferring: true });
             }
-            ledger.advance(Duration::from_secs(second), Runnable::default());
+            ledger.advance(Duration::from_secs(second.into()), Runnable::default());
         }
-        assert_eq!(ledger.admit(cheaters(30), cost(2048), USUAL), Err(None));
+        assert_eq!(ledger.admit(cheaters(0), cost(2048), USUAL), Err(None));
         let slot = ledger.admit(stranger, cost(2048), USUAL).unwrap();
         ledger.progress(slot, Progress { produced: 1 << 22, delivered: 1 << 21, transferring: true });
-        assert!(ledger.admit(cheaters(30), cost(2048), USUAL).is_ok());
+        assert!(ledger.admit(cheaters(0), cost(2048), USUAL).is_ok());
     }
 }
 

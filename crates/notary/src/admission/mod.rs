@@ -154,7 +154,7 @@ impl Admission {
             tenants: Tenants::default(),
             budget: Budget::new(capacity),
             seats: Seats::new(capacity),
-            downloads: Downloads::default(),
+            downloads: Downloads::new(capacity.bandwidth),
             hellos: 0,
             was_last_low: false,
             orders: Vec::new(),
@@ -353,7 +353,7 @@ impl Admission {
     /// The hellos whose turn has come, in order. One that must wait for an earlier session's memory anyway lets others
     /// pass, if that session has already outlasted a hello's stay.
     fn heads(&self) -> Vec<Rank> {
-        if self.budget.backlog(0) >= BURST.as_secs_f64() {
+        if self.queue.is_empty() || self.budget.backlog(0) >= BURST.as_secs_f64() {
             return Vec::new();
         }
         let long_ago_ms = self.now.as_millis() as i64 - LONGEST_HOLD.as_millis() as i64;

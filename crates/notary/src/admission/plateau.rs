@@ -12,13 +12,18 @@ const GROWTH: f64 = 1.25;
 const SLACK: f64 = 8.0;
 /// The bytes a second that downloads must average in any case. At half of this they would miss their deadline.
 const LEAST_PACE: f64 = 100e3;
+/// How far each sample moves the average rate. Acknowledgements come in large steps, and in bunches.
+const SMOOTHING: f64 = 0.25;
+/// The bytes of a link's setting that one download may take on trust, before any has shown its pace: half a session's.
+const ON_TRUST: u64 = 6_000_000;
 
-#[derive(Default)]
 pub(super) struct Plateau {
+    /// The downloads that may always wait for the link.
+    trusted: usize,
     /// The bytes a second at the last change, and the downloads that had brought it about.
-    level: f64,
+    level: Option<f64>,
     downloads: usize,
-    /// The bytes a second in the last sample, and the downloads that were waiting for the link at its end.
+    /// The bytes a second lately, and the downloads that were waiting for the link at the end of the last sample.
     rate: f64,
     waiting: usize,
     /// Whether a download was fast in the present sample, and in the last.
@@ -26,22 +31,30 @@ pub(super) struct Plateau {
 }
 
 impl Plateau {
+    /// For a link that is said to send so many bytes a second.
+    pub fn new(bandwidth: u64) -> Self {
+        let trusted = (bandwidth / ON_TRUST) as usize;
+        Self { trusted, level: None, downloads: 0, rate: 0.0, waiting: 0, fast: [false; 2] }
+    }
+
     pub fn note_fast(&mut self) {
         self.fast[0] = true;
     }
 
     /// Ends a sample, with its `rate` and the downloads that are now `waiting` for the link.
     pub fn observe(&mut self, rate: f64, waiting: usize) {
-        if self.fast[0] || !UNCHANGED.contains(&(rate / self.level)) {
-            (self.level, self.downloads) = (rate, self.waiting);
+        let had_fast = self.fast != [false; 2];
+        if had_fast || self.level.is_none_or(|level| !UNCHANGED.contains(&(rate / level))) {
+            // The bytes of a fast download are no standard for a time without one.
+            (self.level, self.downloads) = ((!had_fast).then_some(rate), self.waiting);
         }
-        (self.rate, self.waiting, self.fast) = (rate, waiting, [false, self.fast[0]]);
+        self.rate += SMOOTHING * (rate - self.rate);
+        (self.waiting, self.fast) = (waiting, [false, self.fast[0]]);
     }
 
-    /// How many downloads may wait for the link. One that delivers next to nothing is idle, cut or
-    /// [sick](super::health), and has no limit.
+    /// How many downloads may wait for the link, if there is a limit.
     pub fn room(&self) -> Option<usize> {
         let room = SLACK + (GROWTH * self.downloads as f64).min(self.rate / LEAST_PACE);
-        (self.fast == [false; 2] && self.rate >= super::health::HEALTHY).then_some(room as usize)
+        (self.fast == [false; 2]).then_some(self.trusted.max(room as usize))
     }
 }
