@@ -20,6 +20,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Silent OT, and which code](silent-ot.md) | Current, but for the code |
 | [A silent-OT code with one long shuffle](one-shuffle.md) | Current |
 | [The notary's time in TLS 1.3: huge pages, transport and the roofline](notary-time.md) | Current |
+| [More proofs from each core](cheaper-proofs.md) | Current |
 | [The OT extension: fewer than ten AES rounds a block, and more trees](ot-speed.md) | Current |
 | [Base OTs: a curve kernel of our own, and eight choices](base-ots.md) | Current |
 | [Keeping the uplink busy during the round trips](overlap.md) | Current |
@@ -192,7 +193,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The queue in three regions, on separate machines](regions-on-machines.md) | Current |
 | [The floors under the queue's missed targets](queue-floors.md) | Current |
 | [A flood by many tenants](many-tenants.md) | Current |
-| [A default for the link's rate, in place of discovering it](link-default.md) | Current |
+| [A default for the link's rate, in place of discovering it](link-default.md) | Current, but for floods |
+| [A flood on a link that is slower than its setting](slow-link-guard.md) | Current |
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
 | [The fleet at full size](fleet-at-full-size.md) | Current |
