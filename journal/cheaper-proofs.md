@@ -33,7 +33,7 @@ A session alone took about 70 ms. AES needs 8 of those, and about 250 MB of cold
 | **The trees are checked by 45 sums, with no product for each leaf** | 4.9% |
 | Each tree is encoded where it lies sorted by its pieces | About 1% |
 | Karatsuba's levels from the innermost out, so that the large ones are long runs | 1.1% |
-| The towers' strings in a loop that the compiler vectorises | 1.0% |
+| The towers' strings in a loop that the compiler vectorises | 1.0%. Gone again, since the tower has changed |
 | The S-boxes' weights by Winograd's method, and the notary's own term from those weights | 0.8% |
 | Circuits replayed on known results, with only loads out of step | 0.6% in local proofs, and none in the linear test |
 | **All** | **9%**, and 8% of a native borrower's |
