@@ -234,7 +234,8 @@ impl<P: Platform> Client<P> {
     async fn prepare_in(&self, mode: Mode, request_bytes: usize) -> Result<Prepared<P>, Error> {
         let fleet = self.fleet(0, None, Turns::default())?;
         let capacity = request_bytes.clamp(1, MAX_REQUEST);
-        let plan = Plan::new(mode, capacity).map_err(Error::usage)?;
+        // The request may turn out to be a POST.
+        let plan = Plan::new(mode, capacity).map_err(Error::usage)?.holding_back();
         let patience = PREPARING_PATIENCE.min(self.context.retry_for);
         Box::pin(Fetch::new(&self.context, fleet).prepare(plan, patience)).await
     }

@@ -156,3 +156,14 @@ fn the_flag_for_tls13_holds_for_a_template_too() {
         assert_eq!(stage.verify_template(&["--require-tls13"]).code, code);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prepared_session_serves_a_post_that_holds_its_marker_back() {
+    let mut stage = Stage::simulated(1, &[]);
+    stage.change_bank("--key p256 --ignore-close");
+    let client = stage.client();
+    let prepared = client.prepare(4096).await.unwrap();
+    let proved = client.prove_prepared(prepared, &stage.request().body("a=1"), &whole_body()).await.unwrap();
+    assert!(proved.capture.recording.statement.request_cut().is_some());
+    assert_eq!(stage.metric("admitted"), 1.0);
+}
