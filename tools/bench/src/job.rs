@@ -30,7 +30,8 @@ impl Job {
     /// A new customer, with enough cookies to make the request exactly as long as asked.
     pub fn new(args: &Args, work: Work, port: u16, delay: Duration) -> Result<Self> {
         let path = if args.format == Format::Json { "/api/accounts" } else { "/account" };
-        let query = format!("size={}&delay_ms={}{}", args.page, delay.as_millis(), work.end.query());
+        // One random page in 60,000 holds a plain size, and its borrower would be asked whether that may be shown.
+        let query = format!("size={:010}&delay_ms={}{}", args.page, delay.as_millis(), work.end.query());
         let login = Login::fresh();
         let mut job = Self {
             url: format!("https://{}:{port}{path}?{query}", harbor::HOST),

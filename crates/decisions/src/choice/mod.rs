@@ -66,6 +66,8 @@ const TRUSTED_HINT: Duration = Duration::from_secs(2);
 const SECOND_OPINION: u32 = 16;
 /// Once so many of a region's notaries have said that they admit nobody, it has probably lost the log, whatever was said before.
 const CUT_OFF: usize = 2;
+/// Once so many of a region's addresses have failed, and so many more for each that has answered, the rest are probably dead too.
+const DEAD: usize = 8;
 /// A borrower who can dial no node within about this time, at a round trip of 90 ms, is away from every region.
 const AWAY: Duration = Duration::from_millis(230);
 /// The least by which two dials' times must differ to mean anything.
@@ -480,8 +482,12 @@ impl Chooser {
         let mut distances = BTreeMap::<&str, Distance>::new();
         let mut loads = BTreeMap::<&str, Vec<Load>>::new();
         let mut closed = BTreeMap::<&str, usize>::new();
+        let mut dials = BTreeMap::<&str, (usize, usize)>::new();
         for node in &self.nodes {
             let Some(region) = &node.region else { continue };
+            let (failed, answered) = dials.entry(region).or_default();
+            *failed += usize::from(node.failures > 0);
+            *answered += usize::from(node.name.is_some() && node.failures == 0);
             *closed.entry(region).or_default() += usize::from(node.closed);
             if let Some(time) = node.distance {
                 distances.entry(region).and_modify(|least| *least = time.min(*least)).or_insert(time);
@@ -504,7 +510,10 @@ impl Chooser {
                     && region.is_some_and(|region| closed[region] >= CUT_OFF);
                 let said = if is_cut_off { Some(Load::CLOSED) } else { node.load };
                 let load = said.or(median.filter(is_full)).unwrap_or(LIGHT);
-                let is_passed_over = self.is_passed_over(node) || self.may_be_taken(node);
+                // A notary's word that this one serves, or a pardon, still gets it a dial.
+                let seems_dead = (node.load.is_none() && node.not_before.is_zero())
+                    && region.is_some_and(|region| dials[region].0 >= DEAD * (1 + dials[region].1));
+                let is_passed_over = self.is_passed_over(node) || self.may_be_taken(node) || seems_dead;
                 let failures = node.failures + u32::from(is_passed_over && purpose == Purpose::Session);
                 let failures = failures + if purpose == Purpose::Lookup { node.slow_lookups } else { 0 };
                 let class = (purpose == Purpose::Session && self.is_used(node), failures);

@@ -78,8 +78,8 @@ struct Round {
     planned_at: Duration,
     /// An answer that takes longer than this is reason to look farther afield.
     expected: Duration,
-    /// Dials that came to nothing, and haven't been made up for.
-    to_replace: usize,
+    /// The regions of the dials that came to nothing, and haven't been made up for.
+    to_replace: Vec<Option<String>>,
     /// Whether a node was dialled because the best answer was loaded, or farther than expected.
     has_tried_another: bool,
     /// When the last dial began that might beat an earlier one's answer. The others only stand in for silent ones.
@@ -169,7 +169,7 @@ impl Search {
     pub fn answered(&mut self, chooser: &mut Chooser, address: &str, reply: &Reply, now: Duration) {
         let Some(dial_time) = self.end_dial(address, now) else { return };
         if !chooser.answered(self.purpose, address, reply, dial_time, now) {
-            self.round.to_replace += 1;
+            self.round.to_replace.push(chooser.node(address).and_then(|node| node.region.clone()));
             return;
         }
         let candidate = Candidate { address: address.to_owned(), dial_time, load: reply.load, answered: now };
@@ -188,7 +188,7 @@ impl Search {
     /// The dial has failed. Unless it is `worth_retrying`, the address is given up.
     pub fn failed(&mut self, chooser: &mut Chooser, address: &str, worth_retrying: bool, now: Duration) {
         self.end_dial(address, now);
-        self.round.to_replace += 1;
+        self.round.to_replace.push(chooser.node(address).and_then(|node| node.region.clone()));
         chooser.false_leads += u32::from(chooser.node(address).is_some_and(Node::is_hearsay));
         if worth_retrying { chooser.failed(address, now) } else { chooser.give_up(address) }
     }
@@ -315,9 +315,13 @@ impl Search {
             }
         }
         let Some(best) = &self.round.best else {
-            let is_due = self.round.to_replace > 0 || self.next_address_time() <= now;
-            self.round.to_replace = self.round.to_replace.saturating_sub(1);
-            return is_due.then_some(first).into_iter().collect();
+            let Some(region) = self.round.to_replace.pop() else {
+                return (self.next_address_time() <= now).then_some(first).into_iter().collect();
+            };
+            // Its region may be the near one, and must not drop out of the race.
+            let mut equals =
+                open.iter().copied().filter(|it| (it.class, it.predicted) <= (first.class, first.predicted));
+            return vec![equals.find(|it| !chooser.fixed && it.node.region == region).unwrap_or(first)];
         };
         let is_final = self.purpose == Purpose::Lookup || self.round.has_tried_another || self.was_refused();
         if is_final || self.better_answer_until(chooser, best) > now {

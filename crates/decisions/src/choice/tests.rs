@@ -40,6 +40,8 @@ struct Borrower {
     chooser: Chooser,
     now: Duration,
     dials: usize,
+    /// How long a dial to a dead node takes.
+    fails_after_ms: u32,
 }
 
 impl Borrower {
@@ -48,6 +50,7 @@ impl Borrower {
             chooser: Chooser::new(listed, memory.clone(), seed, Duration::ZERO),
             now: Duration::ZERO,
             dials: 0,
+            fails_after_ms: 8000,
         }
     }
 
@@ -60,6 +63,7 @@ impl Borrower {
             chooser: Chooser::fixed(&list(nodes, false), Memory::default(), Duration::ZERO),
             now: Duration::ZERO,
             dials: 0,
+            fails_after_ms: 8000,
         }
     }
 
@@ -74,7 +78,10 @@ impl Borrower {
             match search.next(&mut self.chooser, self.now) {
                 Step::Dial(address) => {
                     self.dials += 1;
-                    pending.push((self.now + MS * at(&address).dial_ms.unwrap_or(8000), at(&address)));
+                    pending.push((
+                        self.now + MS * at(&address).dial_ms.unwrap_or(self.fails_after_ms),
+                        at(&address),
+                    ));
                     pending.sort_by_key(|(time, _)| *time);
                 }
                 Step::Wait(Some(until)) if until < pending[0].0 => self.now = until,
@@ -587,4 +594,27 @@ fn known_issue_two_notaries_that_take_turns_keep_a_borrower_for_many_refusals() 
     let (node, hellos) = Borrower::cold(&nodes, true, 0).ask(&nodes, |node, _| node.region == "r1");
     assert!(node.is_some());
     assert!(hellos <= 5, "two liars kept the borrower for {hellos} hellos");
+}
+
+#[test]
+fn a_refused_borrower_does_not_dial_all_of_a_dead_region_and_finds_the_rest_of_one_that_is_half_dead() {
+    let mut nodes = fleet(66, &[80, 240]);
+    nodes.iter_mut().for_each(|node| node.reply.load = Load(4000));
+    nodes[..66].iter_mut().for_each(|node| node.dial_ms = None);
+    for seed in 0..20 {
+        let mut borrower = Borrower::cold(&nodes, true, seed);
+        borrower.fails_after_ms = 40;
+        let (found, hellos) = borrower.ask(&nodes, |_, now| now > 4000 * MS);
+        assert!(found.is_some() && borrower.dials <= 14 + 2 * hellos as usize, "{} dials", borrower.dials);
+    }
+
+    let mut nodes = fleet(66, &[80, 480]);
+    nodes[..66].iter_mut().step_by(2).for_each(|node| node.dial_ms = None);
+    let is_near = |seed| {
+        let mut borrower = Borrower::cold(&nodes, true, seed);
+        borrower.fails_after_ms = 40;
+        borrower.find(Session, &nodes).unwrap().region == "r0"
+    };
+    let near = (0..200).filter(|&seed| is_near(seed)).count();
+    assert!(near >= 196, "{near}");
 }
