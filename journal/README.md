@@ -198,6 +198,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
 | [The fleet at full size](fleet-at-full-size.md) | Current |
+| [Tenants' shares of the whole fleet](fleet-wide-shares.md) | Current |
 | [The date rides on the append](date-on-the-append.md) | Current |
 
 ## The log

@@ -35,6 +35,7 @@ pub use clock::WallClock;
 pub use epochs::{Carried, EpochMemory, read_epoch, read_restore, write_epoch};
 pub use error::LogError;
 pub use protocol::{
+    demand::{Demand, Division, MAX_TENANTS, TenantTag},
     load::{Load, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled},
     lost::LostInterval,
     needs::Needs,

@@ -3,6 +3,7 @@
 //! A session computes for tens of milliseconds at a stretch. On the runtime that owns the sockets, that
 //! would hold up accepting, refusing, heartbeats and the log. Here it holds up only other sessions.
 //! The one in the latest phase goes first, and then the oldest, so a handshake that a server is waiting on overtakes set-ups.
+//! In a flood, the sessions of tenants that are over their share come after all others.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -26,8 +27,8 @@ use crate::admission;
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
 
-/// A session's phase and the time of its admission. The least goes first.
-type Rank = (Reverse<Phase>, u64);
+/// Whether a session's tenant is over its share, its phase, and the time of its admission. The least goes first.
+type Rank = (bool, Reverse<Phase>, u64);
 
 /// The pool. Its threads end when it is dropped.
 pub(crate) struct Compute {
@@ -93,7 +94,7 @@ impl Compute {
     /// Runs `work` here, for a session in this `phase` that was admitted at `admitted_ms`. Dropping the future cancels it.
     pub fn run<T, F>(
         &self,
-        (phase, admitted_ms): (Phase, u64),
+        (is_heavy, phase, admitted_ms): (bool, Phase, u64),
         stopwatch: Stopwatch,
         work: F,
     ) -> impl Future<Output = Result<T, Lost>> + use<T, F>
@@ -118,7 +119,7 @@ impl Compute {
         let (runnable, task) = async_task::spawn(timed, move |runnable| {
             let now = Instant::now();
             *stopwatch.0.queued_since.lock() = Some(now);
-            shared.push((Reverse(phase), admitted_ms), runnable, now);
+            shared.push((is_heavy, Reverse(phase), admitted_ms), runnable, now);
         });
         runnable.schedule();
         task.fallible().map(|outcome| outcome.and_then(Result::ok).ok_or(Lost))
@@ -188,9 +189,15 @@ mod tests {
     async fn the_session_that_is_furthest_along_goes_first_and_the_others_waits_are_counted() {
         let pool = Compute::start(1).unwrap();
         let (release, held) = mpsc::channel();
-        let blocker = pool.run((Phase::Attest, 0), Stopwatch::default(), async move { held.recv().unwrap() });
+        let blocker =
+            pool.run((false, Phase::Attest, 0), Stopwatch::default(), async move { held.recv().unwrap() });
         let (ran, order) = mpsc::channel();
-        let ranks = [(Phase::Check, 4), (Phase::Handshake, 2), (Phase::Handshake, 3), (Phase::Setup, 1)];
+        let ranks = [
+            (false, Phase::Handshake, 2),
+            (false, Phase::Handshake, 3),
+            (false, Phase::Setup, 1),
+            (true, Phase::Check, 0),
+        ];
         let stopwatch = Stopwatch::default();
         let tasks = [3, 2, 0, 1].map(|at| {
             let (ran, stopwatch) =
@@ -211,9 +218,10 @@ mod tests {
     async fn a_panic_costs_one_session_and_no_thread() {
         let pool = Compute::start(1).unwrap();
         assert_eq!(
-            pool.run::<(), _>((Phase::Setup, 0), Stopwatch::default(), async { panic!("planted") }).await,
+            pool.run::<(), _>((false, Phase::Setup, 0), Stopwatch::default(), async { panic!("planted") })
+                .await,
             Err(Lost)
         );
-        assert_eq!(pool.run((Phase::Setup, 0), Stopwatch::default(), async { 7 }).await, Ok(7));
+        assert_eq!(pool.run((false, Phase::Setup, 0), Stopwatch::default(), async { 7 }).await, Ok(7));
     }
 }

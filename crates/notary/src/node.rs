@@ -147,6 +147,7 @@ impl Notary {
         let mut tasks = JoinSet::new();
         tasks.spawn(reporter.keep());
         tasks.spawn(door.services.room.clone().keep());
+        tasks.spawn(door.services.room.clone().share_demand(door.services.log.clone()));
         tasks.spawn(door.readiness.clock.clone().keep(door.certificate.name().into()));
         if let Some(lessee) = lessee {
             let log = door.services.log.clone();

@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Instant;
 
+use blindnotary_log_client::{LogClient, REPORT_INTERVAL};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
@@ -83,6 +84,20 @@ impl Room {
         locked.0.sessions.insert(slot, sender);
         self.asked.notify_one();
         Booking { slot, orders, room: self.clone() }
+    }
+
+    /// While the node is crowded, tells the log who comes, and hears which tenants are over their share.
+    pub async fn share_demand(self, log: LogClient) {
+        loop {
+            let next = tokio::time::Instant::now() + REPORT_INTERVAL;
+            let report = self.lock().take_demand();
+            if let Some(report) = report
+                && let Ok(heavy) = log.report_demand(report, next).await
+            {
+                self.lock().set_heavy(heavy);
+            }
+            tokio::time::sleep_until(next).await;
+        }
     }
 
     /// Serves the queue for as long as the node runs.

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindnotary_log_client::Division;
 use blindnotary_notary::Capacity;
 use blindnotary_notary::admission::{Admission, Order, Progress, Request, Runnable, Slot, TICK};
 use blindnotary_session::Cost;
@@ -98,8 +99,8 @@ pub(crate) struct Notary {
     /// The usual seconds of the core for each byte sent, and the part of that by which it is slower now.
     work_per_byte: f64,
     slower: f64,
-    /// The sessions that want the core, and since when. Those past their set-up come first, and then the oldest.
-    runnable: BTreeMap<(Reverse<bool>, Duration, Slot), Duration>,
+    /// The sessions that want the core, and since when. Heavy tenants' come last. Those past their set-up come first, and then the oldest.
+    runnable: BTreeMap<(bool, Reverse<bool>, Duration, Slot), Duration>,
     computing: bool,
     /// Until when the core is taken, by a step or by work that goes ahead of the next.
     core_busy_until: Duration,
@@ -153,6 +154,13 @@ impl Notary {
 
     pub fn load(&mut self, now: Duration) -> Load {
         self.ledger(now).load()
+    }
+
+    /// Tells the leader of its tenants, if it is crowded.
+    pub fn share_demand(&mut self, division: &mut Division, now: Duration) {
+        if let Some(report) = self.ledger(now).take_demand() {
+            self.admission.set_heavy(division.note(now, &report));
+        }
     }
 
     /// The load for a greeting.
@@ -292,7 +300,11 @@ impl Notary {
                 agenda
                     .after(path.own_time + path.round_trip * round_trips, self.event(slot, Event::Committed));
             }
-            _ => _ = self.runnable.insert((Reverse(delivered >= SET_UP_STEPS), started, slot), agenda.now),
+            _ => {
+                let is_heavy = self.admission.is_heavy(&self.sessions[&slot].tenant);
+                self.runnable
+                    .insert((is_heavy, Reverse(delivered >= SET_UP_STEPS), started, slot), agenda.now);
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindnotary_client::machine::{self, Link};
+use blindnotary_log_client::Division;
 use blindnotary_notary::admission::Slot;
 use blindnotary_wire::Peer;
 use rand::distr::{Distribution, weighted::WeightedIndex};
@@ -87,6 +88,7 @@ pub(crate) struct Fleet<'a> {
     pub listed: Vec<String>,
     /// For each region, the notaries that the log names, as they last reported.
     reported: Vec<Vec<Peer>>,
+    division: Division,
     /// When the log confirms nothing.
     pub stall: Range<Duration>,
 }
@@ -123,6 +125,7 @@ impl Fleet<'_> {
             let peer =
                 Peer { name: notary.name.clone(), addr: notary.address(), region, load: notary.load(now) };
             self.reported[notary.region].push(peer);
+            notary.share_demand(&mut self.division, now);
         }
     }
 }
@@ -153,7 +156,14 @@ pub fn run(scenario: &Scenario) -> Result<Report> {
     let listed = notaries.iter().map(|it| format!("{}={}", regions[it.region], it.address())).collect();
     let reported = vec![Vec::new(); regions.len()];
     let pause = scenario.log_pause.or(scenario.lose.as_ref().map(|_| ELECTION)).unwrap_or_default();
-    let mut fleet = Fleet { scenario, notaries, listed, reported, stall: scenario.at..scenario.at + pause };
+    let mut fleet = Fleet {
+        division: Division::default(),
+        scenario,
+        notaries,
+        listed,
+        reported,
+        stall: scenario.at..scenario.at + pause,
+    };
     let shares = WeightedIndex::new((0..regions.len()).map(|at| scenario.shares.get(at).unwrap_or(&1.0)))?;
     let tenants = WeightedIndex::new(&scenario.tenants)?;
 

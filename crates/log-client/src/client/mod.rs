@@ -29,6 +29,7 @@ use crate::{
     epochs::EpochMemory,
     error::LogError,
     protocol::{
+        demand::{Demand, TenantTag},
         level,
         load::{Load, NotaryLoad, Pool, Sampled, Sender},
         message::{Obstacle, Reply, Request},
@@ -165,7 +166,7 @@ impl LogClient {
         until_ms: u64,
         deadline: Instant,
     ) -> Result<Option<LoggedCommitment>, LogError> {
-        if self.0.tracker.contact.lock().as_ref().is_none_or(|contact| contact.status.level < level::DATED) {
+        if !self.all_speak(level::DATED) {
             return Ok(None);
         }
         let entry = Entry::Commitment { session, digest };
@@ -283,6 +284,24 @@ impl LogClient {
             if let Reply::Sample(sample) = reply { Some(sample) } else { None }
         })
         .await
+    }
+
+    /// Reports who has come to the calling notary, and returns the tenants that are over their share of the fleet, in order.
+    pub async fn report_demand(
+        &self,
+        report: Vec<(TenantTag, Demand)>,
+        deadline: Instant,
+    ) -> Result<Arc<[TenantTag]>, LogError> {
+        if !self.all_speak(level::DIVIDING) {
+            return Ok(Arc::default());
+        }
+        let heavy = |reply| if let Reply::Heavy(tenants) = reply { Some(tenants) } else { None };
+        self.ask(Request::Demand(report), deadline, heavy).await
+    }
+
+    /// Whether every replica is known to speak this level of the protocol.
+    fn all_speak(&self, level: u8) -> bool {
+        self.0.tracker.contact.lock().as_ref().is_some_and(|contact| contact.status.level >= level)
     }
 
     fn sender(&self) -> Sender {
@@ -445,8 +464,10 @@ impl LogClient {
     /// The reply on `route`. One that no quorum has signed fails if the other seats contradict it.
     async fn call(&self, route: &Arc<Route>, request: &Request, deadline: Instant) -> io::Result<Reply> {
         let reply = route.call(request, PATIENCE).await?;
-        let is_routine =
-            matches!(request, Request::Report(..) | Request::ReportInPool(..) | Request::Poll(_));
+        let is_routine = matches!(
+            request,
+            Request::Report(..) | Request::ReportInPool(..) | Request::Demand(_) | Request::Poll(_)
+        );
         // Seats that are silent mustn't cost the caller its answer.
         let patience = || route::PATIENCE.min(deadline.saturating_duration_since(Instant::now()) / 2);
         match reply {

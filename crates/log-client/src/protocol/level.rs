@@ -7,5 +7,7 @@
 pub const OLDEST: u8 = 7;
 /// From this level on, a replica can read and judge a request that holds only until a time.
 pub const DATED: u8 = 8;
+/// From this level on, the leader divides the fleet's capacity among tenants.
+pub const DIVIDING: u8 = 8;
 /// This release's level.
 pub const CURRENT: u8 = 8;

@@ -9,6 +9,7 @@ use blindnotary_trust::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
+    demand::{Demand, TenantTag},
     load::{self, Load, NotaryLoad, Pool, Sampled, Sender},
     lost::{LostReply, LostRequest},
     needs::Needs,
@@ -150,6 +151,8 @@ pub enum Request<P: Peering = Outside> {
         index: u64,
         size: u64,
     },
+    /// Who has come to a crowded notary. It is answered with the tenants that are over their share.
+    Demand(Vec<(TenantTag, Demand)>),
 }
 
 impl<P: Peering> Request<P> {
@@ -199,6 +202,7 @@ pub enum Reply<P: Peering = Outside> {
     Leader(Option<u8>),
     /// `None` if the replica has no such tree, or that has no such entry.
     Path(Option<Vec<Digest>>),
+    Heavy(Arc<[TenantTag]>),
 }
 
 /// Why a replica can't serve a request at the moment.

@@ -1,6 +1,7 @@
 //! All that a client says to a replica, and hears from it.
 
 pub mod counters;
+pub mod demand;
 pub mod level;
 pub mod load;
 pub mod lost;

@@ -1,9 +1,9 @@
 //! The load reports. They live in the leader's memory only: a new leader hears them all within a second.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use blindnotary_log_client::{
-    Refusal,
+    Demand, Division, Refusal, TenantTag,
     protocol::load::{
         Load, MAX_ADDRESS_LEN, MAX_DETAIL_LEN, NotaryLoad, Pool, REPORT_INTERVAL, Sampled, Sender,
     },
@@ -101,6 +101,8 @@ pub(super) struct Board {
     listed: Vec<(Pool, NodeId)>,
     /// When that list was made.
     listed_at: Option<Instant>,
+    /// The tenants' demand, and when its clock began.
+    division: Option<(Division, Instant)>,
 }
 
 impl Board {
@@ -125,6 +127,12 @@ impl Board {
             load: notary.brief(),
         };
         Ok(self.draw(&pool).map(sampled).collect())
+    }
+
+    /// Notes who has come to a crowded notary, and returns the tenants that are over their share.
+    pub fn divide(&mut self, report: &[(TenantTag, Demand)]) -> Arc<[TenantTag]> {
+        let (division, began) = self.division.get_or_insert_with(|| (Division::default(), Instant::now()));
+        division.note(began.elapsed(), report)
     }
 
     fn note(&mut self, node: &Certificate, latest: Report) -> Result<(), Refusal> {

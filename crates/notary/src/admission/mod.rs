@@ -2,7 +2,7 @@
 //!
 //! 1. A hello joins its tenant's line, at the time when its borrower first came to any notary.
 //! 2. While the threads and the link have under [`BURST`] of work, tenants take turns to start their oldest.
-//!    A tenant that has lately had less than others goes first.
+//!    Tenants that are over their share of the whole fleet go last, and otherwise one that has lately had less goes first.
 //! 3. When over [`BOUND`] of work waits, the hello whose turn is furthest off is refused. Its hint is the time that those
 //!    who were refused before it will take, so it comes back when the line has room for it.
 //!
@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `queue` | The lines |
 //! | `tenants` | Whose turn it is, and who has been told to come back |
+//! | `heavy` | Which tenants are over their share of the fleet |
 //! | `budget` | The work that the threads and the link have been given |
 //! | `seats` | Connections and memory |
 //! | `downloads`, `health`, `plateau` | What the link really delivers |
@@ -20,6 +21,7 @@
 //! |---|---|
 //! | Before any other call | [`advance`](Admission::advance) |
 //! | A borrower is greeted, or the log told | [`load`](Admission::load), [`is_link_sick`](Admission::is_link_sick) |
+//! | Every second | [`take_demand`](Admission::take_demand), and [`set_heavy`](Admission::set_heavy) with the log's answer |
 //! | A hello comes | [`ask`](Admission::ask) |
 //! | Every [`TICK`], while any hello waits | [`serve`](Admission::serve) |
 //! | Every 250 ms of a session, up to its request's tag | [`progress`](Admission::progress) |
@@ -31,6 +33,7 @@
 mod budget;
 mod downloads;
 mod health;
+mod heavy;
 #[cfg(test)]
 mod link_tests;
 mod plateau;
@@ -45,6 +48,7 @@ mod usage;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindnotary_log_client::{Demand, TenantTag};
 use blindnotary_net::Origin;
 use blindnotary_session::Cost;
 use blindnotary_wire::{Load, Priority, Reason};
@@ -53,6 +57,7 @@ use self::budget::Budget;
 pub use self::budget::Runnable;
 use self::downloads::Downloads;
 pub use self::downloads::Progress;
+use self::heavy::{Heavy, tag};
 use self::queue::{Queue, Rank, Waiter};
 use self::seats::{Seat, Seats};
 use self::tenants::Tenants;
@@ -136,6 +141,7 @@ pub enum Order {
 pub struct Admission {
     queue: Queue,
     tenants: Tenants,
+    heavy: Heavy,
     budget: Budget,
     seats: Seats,
     downloads: Downloads,
@@ -152,6 +158,7 @@ impl Admission {
         Self {
             queue: Queue::default(),
             tenants: Tenants::default(),
+            heavy: Heavy::default(),
             budget: Budget::new(capacity),
             seats: Seats::new(capacity),
             downloads: Downloads::new(capacity.bandwidth),
@@ -168,6 +175,7 @@ impl Admission {
         self.now = self.now.max(now);
         self.downloads.advance(self.now);
         self.tenants.advance(self.now);
+        self.heavy.advance(self.now);
         self.queue.advance(self.now);
     }
 
@@ -189,9 +197,12 @@ impl Admission {
             return slot;
         }
         let (started, memory, charged, progress, idle_since, resting_since) = Default::default();
+        let tag = tag(&owner.tenant);
+        self.heavy.count(tag, Demand { came: (waited.is_zero() && !is_low).into(), served: 0 });
         self.queue.push(
             rank,
             Waiter {
+                tag,
                 owner: owner.clone(),
                 ticket,
                 bytes: cost.traffic as u64,
@@ -225,7 +236,7 @@ impl Admission {
     pub fn serve(&mut self) {
         while self.heads().into_iter().any(|rank| self.start(rank, false)) {}
         while self.budget.backlog(self.queue.bytes()) > (BURST + BOUND).as_secs_f64()
-            && let Some(((since_ms, slot), waiter)) = self.queue.last(&self.tenants)
+            && let Some(((since_ms, slot), waiter)) = self.queue.last(&self.tenants, &self.heavy)
         {
             let tenant = waiter.owner.tenant.clone();
             let bytes_ahead =
@@ -245,6 +256,21 @@ impl Admission {
     /// What must be done, in order, as a result of the calls since the last.
     pub fn take_orders(&mut self) -> Vec<(Slot, Order)> {
         std::mem::take(&mut self.orders)
+    }
+
+    /// Who has come and been served since the last call, if the log should hear of it. That is while the notary is full.
+    pub fn take_demand(&mut self) -> Option<Vec<(TenantTag, Demand)>> {
+        Some(self.heavy.take_report()).filter(|_| self.load() >= Load::FULL)
+    }
+
+    /// Takes the log's word on the tenants that are over their share of the fleet.
+    pub fn set_heavy(&mut self, tenants: Arc<[TenantTag]>) {
+        self.heavy.replace(tenants, self.now);
+    }
+
+    /// Whether this tenant's sessions should get a thread only after other tenants'.
+    pub fn is_heavy(&self, tenant: &str) -> bool {
+        self.heavy.contains(tag(tenant))
     }
 
     /// How long the first of a tenant's borrowers has waited, of those who are in line or were told to come back.
@@ -362,7 +388,7 @@ impl Admission {
             self.seats.get(slot).is_some_and(|seat| link_admits(&seat.owner))
                 && !self.seats.is_kept_out(slot, since_ms.min(long_ago_ms))
         };
-        self.queue.heads(&self.tenants, &self.downloads.origins, may_start)
+        self.queue.heads(&self.tenants, &self.heavy, &self.downloads.origins, may_start)
     }
 
     /// The time since a millisecond that has passed, which may be before this notary's start.
@@ -403,6 +429,7 @@ impl Admission {
             seat.progress = Some(Progress::default());
         });
         self.tenants.serve(&owner.tenant, cost.traffic as u64);
+        self.heavy.count(tag(&owner.tenant), Demand { came: 0, served: 1 });
         self.queue.start(&owner.tenant, rank, self.now + Duration::from_secs_f64(self.budget.backlog(0)));
         self.progress(slot, Progress { transferring: true, ..Progress::default() });
         self.orders.push((slot, Order::Start));

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindnotary_log_client::TenantTag;
 use blindnotary_net::Origin;
 
+use super::heavy::Heavy;
 use super::shares::Shares;
 use super::tenants::Tenants;
 use super::{Owner, Slot};
@@ -16,6 +18,7 @@ pub(super) type Rank = (i64, Slot);
 #[derive(Clone)]
 pub(super) struct Waiter {
     pub owner: Owner,
+    pub tag: TenantTag,
     pub ticket: Option<Arc<str>>,
     /// The bytes that its session will be sent.
     pub bytes: u64,
@@ -112,6 +115,7 @@ impl Queue {
     pub fn heads(
         &self,
         tenants: &Tenants,
+        heavy: &Heavy,
         running: &Shares<Origin>,
         may_start: impl Fn(Rank) -> bool,
     ) -> Vec<Rank> {
@@ -126,11 +130,11 @@ impl Queue {
         let head = |line: &Line| {
             let ready = line.iter().filter(|(rank, _)| may_start(**rank));
             let (_, rank) = ready.map(|(rank, waiter)| (sessions(waiter), *rank)).min()?;
-            Some((line[&rank].turn(tenants, rank), rank))
+            Some((heavy.contains(line[&rank].tag), line[&rank].turn(tenants, rank), rank))
         };
         let mut heads = Vec::from_iter(self.lines.values().filter_map(head));
         heads.sort_unstable();
-        heads.into_iter().map(|(_, rank)| rank).collect()
+        heads.into_iter().map(|(.., rank)| rank).collect()
     }
 
     /// Takes out a hello whose session starts, and whose work will have `drained` at a time.
@@ -142,11 +146,11 @@ impl Queue {
 
     /// The hello to turn away, unless only one waits. It is in the line whose last turn is furthest off, and is the youngest
     /// there of the sources with the most.
-    pub fn last(&self, tenants: &Tenants) -> Option<(Rank, &Waiter)> {
+    pub fn last(&self, tenants: &Tenants, heavy: &Heavy) -> Option<(Rank, &Waiter)> {
         let last_turn = |line: &&Line| {
             let (&rank, waiter) = line.last_key_value()?;
             let bytes_before: u64 = line.range(..rank).map(|(_, waiter)| waiter.bytes).sum();
-            Some((waiter.turn(tenants, rank) + bytes_before, rank))
+            Some((heavy.contains(waiter.tag), waiter.turn(tenants, rank) + bytes_before, rank))
         };
         let line = self.lines.values().max_by_key(last_turn).filter(|_| self.len() > 1)?;
         let (rank, waiter) =

@@ -196,8 +196,9 @@ impl Session {
     {
         use blindnotary_session::Error;
         self.enter(phase);
+        let is_heavy = self.services.room.lock().is_heavy(&self.admitted.tenant);
         let task = self.services.compute.run(
-            (phase, self.admitted.id.time_ms()),
+            (is_heavy, phase, self.admitted.id.time_ms()),
             self.stopwatch.clone(),
             step(self.line.clone()),
         );

@@ -72,11 +72,19 @@ const FULL_LINKS: &str = "--notaries 9 --distances a:b=0 --appends 20ms --link-m
 
 #[test]
 fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
-    let report = run(&format!("{FULL_LINKS} --duration 200s"));
+    let report = run(&format!("{FULL_LINKS} --duration 240s"));
     assert!(report.goodput(20..35) > 0.9 * 44.4, "{report}");
-    assert!(report.of(|visit| visit.came_in(125..150)).p99 < 2.2, "{report}");
-    assert!(report.of(|visit| visit.came_in(150..175)).p99 < 2.2, "{report}");
-    assert!(report.of(|visit| visit.came_in(175..200)).p99 < 2.2, "{report}");
+    // When the backlog of these very arrivals is gone, if the links stay 96% full.
+    let mut backlog = 0.0;
+    let is_cleared = |&second: &u64| {
+        backlog =
+            f64::max(0.0, backlog + report.of(|visit| visit.came_in(second..second + 1)).count as f64 - 42.7);
+        second >= 30 && backlog == 0.0
+    };
+    let cleared = 1 + (0..165).find(is_cleared).unwrap();
+    for from in [cleared, cleared + 25, cleared + 50] {
+        assert!(report.of(|visit| visit.came_in(from..from + 25)).p99 < 2.2, "from {from} s\n{report}");
+    }
     let [flooding, small] = [0..1, 1..4].map(|tenants| report.of(|visit| tenants.contains(&visit.tenant)));
     assert!(flooding.failed == 0.0 && flooding.p99 < 35.0, "{report}");
     assert!(small.failed == 0.0 && small.p50 < 2.2 && small.p99 < 6.0, "{report}");

@@ -213,6 +213,7 @@ impl Desk {
             | Request::KeyDigests
             | Request::ActiveKeys
             | Request::KeysRegistered
+            | Request::Demand(_)
             | Request::Report(..)
             | Request::ReportInPool(..) => self.answer_node(caller, request).await,
             Request::Needs

@@ -48,6 +48,10 @@ impl Desk {
                 let node = self.in_role(caller, &[Role::Notary])?;
                 Ok(Reply::Sample(self.board.lock().report_in(pool, node, load, sender)?))
             }
+            Request::Demand(report) => {
+                self.in_role(caller, &[Role::Notary])?;
+                Ok(Reply::Heavy(self.board.lock().divide(&report)))
+            }
             _ => Err(Refusal::NotYours.into()),
         }
     }
