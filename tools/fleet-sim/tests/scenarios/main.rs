@@ -125,9 +125,8 @@ fn known_issue_near_capacity_a_lost_notary_costs_over_five_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "waited over 10 s")]
-fn known_issue_near_capacity_a_lost_region_costs_over_ten_seconds() {
-    // The longest wait is 9 to 11 s, so one seed alone says little.
+fn near_capacity_a_region_that_is_silent_for_eight_seconds_costs_nobody_over_ten() {
+    // The longest wait is close to that, so one seed alone says little.
     for seed in 1..=8 {
         let report =
             run(&format!("{THREE_REGIONS} --rate 52 --lose b --silent-for 8s --duration 60s --seed {seed}"));
