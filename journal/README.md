@@ -59,8 +59,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Dialling the bank at admission](dialling-at-admission.md) | Current |
 | [Where a POST rests](where-a-post-rests.md) | Current |
 | [The marker's answer in other records than at the rehearsal](marker-in-any-records.md) | Current, but for HAProxy's wait, which [two records](two-records.md) end |
-| [A request in two records](two-records.md) | Current |
-| [AES-256 in TLS 1.3, and a browser's hello](a-browsers-hello.md) | Current |
+| [A request in two records](two-records.md) | Current, and [model-reviewed](reviews/two-records-and-short-towers.md) |
+| [AES-256 in TLS 1.3, and a browser's hello](a-browsers-hello.md) | Current, and [model-reviewed](reviews/two-records-and-short-towers.md) |
 
 ## Proofs and templates
 
