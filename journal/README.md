@@ -129,10 +129,10 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Dates after the session](dates-after-the-session.md) | Current |
 | [Closed JSON](closed-json.md) | Current |
 | [Closed CSV](closed-csv.md) | Current |
-| [Banks that read by POST](banks-that-read-by-post.md) | Current |
+| [Banks that read by POST](banks-that-read-by-post.md) | Current, and [model-reviewed](reviews/tables-and-posts.md) |
 | [Headings and totals that passed](headings-and-totals.md) | Current |
 | [Making `changed` cost a lender seconds](amendments.md) | Current |
-| [Every transaction, twelve statements, and the choice of account](tables.md) | Current |
+| [Every transaction, twelve statements, and the choice of account](tables.md) | Current, and [model-reviewed](reviews/tables-and-posts.md) |
 | [One class for each value, and failing closed](one-class-of-secrets.md) | Current |
 | [Outlines in templates, and freezing version 3](outlines-in-templates.md) | Current |
 | [Outlines: accounting for a whole page of HTML or XML](outlines.md) | Current |
