@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use blindnotary_trust::{Entry, KeyCertificate, KeyId, RequestSignature};
+use blindnotary_trust::{Entry, KeyCertificate, KeyId, PreparedKey, RequestSignature};
 use futures::executor::ThreadPool;
 
 use crate::judge::{Asked, Case, requested};
@@ -26,6 +26,12 @@ fn pool(threads: impl Fn(usize) -> usize) -> Option<ThreadPool> {
 /// For each entry of a batch, the signature of its request.
 pub(crate) type Requests = Arc<Vec<Option<RequestSignature>>>;
 
+#[derive(Debug)]
+enum Key {
+    Plain(Box<KeyCertificate>),
+    Prepared(Arc<PreparedKey>),
+}
+
 /// Entries whose signatures are being checked. Dropping it cancels the rest.
 #[derive(Debug)]
 pub struct Checks {
@@ -33,7 +39,7 @@ pub struct Checks {
     /// The signatures of their requests, unless they are read back from a log.
     requests: Option<Requests>,
     /// The key that each entry names, if it is an attestation and the key is known.
-    keys: Vec<Option<Arc<KeyCertificate>>>,
+    keys: Vec<Option<Key>>,
     /// Which signatures hold. Whoever comes to a share first works it out, so nobody waits for a queue.
     shares: Vec<OnceLock<Vec<bool>>>,
 }
@@ -45,19 +51,19 @@ impl Checks {
         requests: Option<Requests>,
         key: impl Fn(KeyId) -> Option<Box<KeyCertificate>>,
     ) -> Arc<Self> {
-        Self::begin_on(&POOL, entries, requests, |id| key(id).map(Arc::from))
+        Self::begin_on(&POOL, entries, requests, |id| key(id).map(Key::Plain))
     }
 
     /// Like [`begin`](Self::begin), on every core, for entries that are read back from a log.
-    pub fn begin_audit(entries: Vec<Entry>, key: impl Fn(KeyId) -> Option<Arc<KeyCertificate>>) -> Arc<Self> {
-        Self::begin_on(&AUDIT_POOL, entries.into(), None, key)
+    pub fn begin_audit(entries: Vec<Entry>, key: impl Fn(KeyId) -> Option<Arc<PreparedKey>>) -> Arc<Self> {
+        Self::begin_on(&AUDIT_POOL, entries.into(), None, |id| key(id).map(Key::Prepared))
     }
 
     fn begin_on(
         pool: &LazyLock<Option<ThreadPool>>,
         entries: Arc<Vec<Entry>>,
         requests: Option<Requests>,
-        key: impl Fn(KeyId) -> Option<Arc<KeyCertificate>>,
+        key: impl Fn(KeyId) -> Option<Key>,
     ) -> Arc<Self> {
         let named =
             |entry: &Entry| if let Entry::Attestation { key_id, .. } = entry { key(*key_id) } else { None };
@@ -91,10 +97,11 @@ impl Checks {
     }
 
     fn share(&self, number: usize) -> &[bool] {
-        let holds = |(case, key): (Case, &Option<Arc<KeyCertificate>>)| match (case.entry, key) {
-            (Entry::Attestation { session, digest, signature, .. }, Some(key)) => {
-                key.verify_attestation(session, digest, signature).is_ok()
-            }
+        let holds = |(case, key): (Case, &Option<Key>)| match (case.entry, key) {
+            (Entry::Attestation { session, digest, signature, .. }, Some(key)) => match key {
+                Key::Plain(key) => key.verify_attestation(session, digest, signature).is_ok(),
+                Key::Prepared(key) => key.has_attested(session, digest, signature),
+            },
             (Entry::Attestation { .. }, None) => false,
             (entry, _) => matches!(case.asked, Asked::Signed(request) if request.verify(entry).is_ok()),
         };
@@ -143,8 +150,13 @@ mod tests {
             let checks = Checks::begin(entries.clone(), None, |id| {
                 (id == known.id()).then(|| Box::new(known.certificate().clone()))
             });
-            let found: Vec<_> = checks.cases().map(|case| (case.entry, case.signature_holds)).collect();
-            assert_eq!(found, entries.iter().zip((0..).map(|number| number % 7 > 2)).collect::<Vec<_>>());
+            let prepared = Arc::new(PreparedKey::from(Box::new(known.certificate().clone())));
+            let audit =
+                Checks::begin_audit(entries.to_vec(), |id| (id == known.id()).then(|| prepared.clone()));
+            for checks in [checks, audit] {
+                let found: Vec<_> = checks.cases().map(|case| (case.entry, case.signature_holds)).collect();
+                assert_eq!(found, entries.iter().zip((0..).map(|number| number % 7 > 2)).collect::<Vec<_>>());
+            }
         }
     }
 }

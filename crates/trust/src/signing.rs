@@ -22,7 +22,7 @@ fixed_bytes!(
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyCertificate {
     node: Certificate,
-    key: PublicKey,
+    pub(crate) key: PublicKey,
     signature: Signature,
 }
 
@@ -50,13 +50,23 @@ impl KeyCertificate {
         digest: &Digest,
         Endorsement { signature, key_digest }: &Endorsement,
     ) -> Result<(), Error> {
+        self.key.verify("attestation", &self.attestation_to_sign(session, digest, *key_digest)?, signature)
+    }
+
+    /// The message of an attestation, if this key may sign for `session`.
+    pub(crate) fn attestation_to_sign(
+        &self,
+        session: &SessionId,
+        digest: &Digest,
+        key_digest: Option<Digest>,
+    ) -> Result<Vec<u8>, Error> {
         if session.node() != self.node.node_id() {
             return Err(Error::ForeignSession);
         }
         if !self.node.covers(session.time_ms()) {
             return Err(Error::OutsideLease);
         }
-        self.key.verify("attestation", &attestation_message(session, digest, *key_digest), signature)
+        Ok(attestation_message(session, digest, key_digest))
     }
 
     /// The key's name.

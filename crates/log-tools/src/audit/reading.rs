@@ -9,7 +9,7 @@ use std::{
 
 use blindnotary_log::{judge::History, signatures::Checks, store::ledger::Ledger};
 use blindnotary_log_client::protocol::message::MAX_READ;
-use blindnotary_trust::{Checkpoint, Entry, KeyCertificate, KeyId};
+use blindnotary_trust::{Checkpoint, Entry, KeyId, PreparedKey};
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 
@@ -22,8 +22,8 @@ use super::{
 const READS: usize = 8;
 /// How many batches may wait for the judge, so that the signatures go on while it seals files.
 const AHEAD: usize = 32;
-/// At this many signing keys in memory, all are forgotten. Those of killed notaries are never retired.
-const KEYS: usize = 1 << 15;
+/// At this many signing keys in memory, of 20 KiB each, all are forgotten. Those of killed notaries are never retired.
+const KEYS: usize = 1 << 13;
 
 /// A log that can be audited.
 pub(crate) trait Feed: Fetch {
@@ -116,7 +116,7 @@ async fn read(feed: &impl Fetch, range: Range<u64>) -> (Vec<Entry>, Result<bool,
 /// then checks its signatures itself. And a second registration of an id is a violation, after which nothing counts.
 struct Keys {
     ledger: Arc<Ledger>,
-    known: HashMap<KeyId, Arc<KeyCertificate>>,
+    known: HashMap<KeyId, Arc<PreparedKey>>,
 }
 
 impl Keys {
@@ -128,7 +128,9 @@ impl Keys {
         let mut earlier = HashSet::new();
         for entry in &entries {
             match entry {
-                Entry::KeyRegistered(key) => _ = self.known.entry(key.id()).or_insert(key.clone().into()),
+                Entry::KeyRegistered(key) => {
+                    _ = self.known.entry(key.id()).or_insert(Arc::new(key.clone().into()))
+                }
                 Entry::Attestation { key_id, .. } if !self.known.contains_key(key_id) => {
                     earlier.insert(*key_id);
                 }
@@ -137,7 +139,8 @@ impl Keys {
         }
         if !earlier.is_empty() {
             let look_up = |ledger: &Ledger| {
-                let found = earlier.into_iter().filter_map(|id| Some((id, ledger.key(id).ok()??.into())));
+                let found =
+                    earlier.into_iter().filter_map(|id| Some((id, Arc::new(ledger.key(id).ok()??.into()))));
                 Ok(Vec::from_iter(found))
             };
             self.known.extend(self.ledger.run(look_up).await.unwrap_or_default());
