@@ -206,6 +206,11 @@ async fn an_archive_serves_an_audit_shows_a_stall_and_remembers_for_a_new_monito
     drop(monitor);
     fs::remove_dir_all(stage.cluster.path("monitor")).unwrap();
     roll_back(&mut stage);
+    for is_resumed in [false, true] {
+        let audit =
+            log(&stage, &["audit", "--archive", "archive", "--archive-only", "--state", "alone"]).ok();
+        assert_eq!((&audit["kinds"]["attestation"], audit["resumed_at"] != 0), (&2.into(), is_resumed));
+    }
     REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
     let monitor = Server::monitor(&stage, &["--archive", "archive"]);
     until("the rollback is reported", async || monitor.finds("rollback")).await;

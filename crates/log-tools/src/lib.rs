@@ -29,7 +29,7 @@ mod witnesses;
 
 pub use adopt::{Description, adopt, describe};
 pub use archive::{Archive, ArchiveError, Archived, Archiver, Source, fetch_for_restore, fetch_to_join};
-pub use audit::{Audit, AuditError, audit, audit_from, audit_with};
+pub use audit::{Audit, AuditError, audit, audit_archive, audit_from, audit_with};
 pub use compare::{Comparison, compare};
 #[cfg(feature = "testing")]
 pub use fill::{fill, take_seat};

@@ -1,18 +1,63 @@
-//! An archive as the source of an audit's entries, which spares the replicas that reading.
+//! An archive as the source of an audit's entries, to spare the replicas that reading, or because none is left.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, path::Path};
 
 use blindnotary_log_client::LogError;
-use blindnotary_trust::{Checkpoint, Entry};
+use blindnotary_trust::{Checkpoint, Entry, RootKey};
 
-use super::{AuditError, mirror::Fetch, reading::Feed, sources::Sources};
+use super::{
+    Audit, AuditError,
+    mirror::{Fetch, Mirror},
+    reading::{Feed, catch_up},
+    sources::Sources,
+};
 use crate::{Archive, ArchiveError};
 
-/// The entries of an archive, for which the replicas vouch by their hashes.
+/// The first entries of an archive.
 pub(super) struct Archived<'a> {
     archive: &'a Archive,
     size: u64,
-    sources: &'a Sources<'a>,
+    voucher: Voucher<'a>,
+}
+
+/// Who says that the entries so far are a quorum's.
+enum Voucher<'a> {
+    Replicas(&'a Sources<'a>),
+    /// The archive's own checkpoint. It covers every shorter tree too, if all of the entries are from the archive.
+    Checkpoint {
+        tree: Checkpoint,
+        has_all: bool,
+    },
+}
+
+/// Like [`audit_from`](super::audit_from), for the entries of `archive` alone. It asks no replica.
+pub async fn audit_archive(
+    state: &Path,
+    archive: &Archive,
+    root: RootKey,
+    mut progress: impl FnMut(u64, u64),
+) -> Result<Audit, AuditError> {
+    let mut mirror = Mirror::open(state, root).await?;
+    let latest = archive.latest().await.map_err(failed)?;
+    let tree = latest.ok_or_else(|| AuditError::State("the archive is empty".into()))?.checkpoint;
+    let resumed_at = mirror.size();
+    let feed = Archived {
+        archive,
+        size: tree.size,
+        voucher: Voucher::Checkpoint { tree, has_all: resumed_at == 0 },
+    };
+    catch_up(&mut mirror, &feed, &mut progress).await?;
+    if mirror.root_at(tree.size, &feed).await? != tree.root {
+        let why =
+            format!("the archive has another history than earlier audits checked, in {}", state.display());
+        return Err(AuditError::Violation(why));
+    }
+    if resumed_at > tree.size {
+        let why = format!("the archive has {} entries, and earlier audits checked {resumed_at}", tree.size);
+        return Err(LogError::Unavailable(why).into());
+    }
+    mirror.save().await?;
+    Ok(Audit { head: tree, cosigned: tree.size, resumed_at, kinds: mirror.kinds(), replicas: Vec::new() })
 }
 
 fn failed(error: ArchiveError) -> AuditError {
@@ -31,7 +76,7 @@ impl<'a> Archived<'a> {
             archive.latest().await.map_err(failed)?.filter(|it| Some(it.cosignatures.origin) == origin);
         let why = "the archive holds nothing under the log's present origin";
         let size = latest.ok_or_else(|| AuditError::State(why.into()))?.checkpoint.size.min(cosigned.size);
-        Ok(Self { archive, size, sources })
+        Ok(Self { archive, size, voucher: Voucher::Replicas(sources) })
     }
 }
 
@@ -50,6 +95,9 @@ impl Feed for Archived<'_> {
     }
 
     async fn vouches(&self, tree: Checkpoint, is_wanted: bool) -> Result<bool, AuditError> {
-        self.sources.vouches(tree, is_wanted).await
+        match self.voucher {
+            Voucher::Replicas(sources) => sources.vouches(tree, is_wanted).await,
+            Voucher::Checkpoint { tree: signed, has_all } => Ok(has_all || tree == signed),
+        }
     }
 }

@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 use blindnotary_log_client::{EpochMemory, LogError};
 use blindnotary_trust::{Checkpoint, RootKey};
 
+pub use self::archived::audit_archive;
 use self::{
     archived::Archived,
     mirror::Mirror,

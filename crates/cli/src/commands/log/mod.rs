@@ -67,6 +67,9 @@ enum Command {
         /// Read the entries that this archive has from there, and only the rest from the replicas
         #[arg(long, value_name = "ARCHIVE")]
         archive: Option<String>,
+        /// Audit only that archive, and ask no replica
+        #[arg(long, requires = "archive", conflicts_with = "replica")]
+        archive_only: bool,
     },
     /// Audit without pause, report a rollback, a fork or a stalled archive, and have outside witnesses sign checkpoints
     Monitor(monitor::Args),
@@ -130,8 +133,13 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         Command::Dump { config, replica, from } => {
             crate::block_on(async { dump(open_reader(&config, replica, output).await?, from, output).await })
         }
-        Command::Audit { config, replica, state, archive } => crate::block_on(async {
-            let (epochs, Located { seats, .. }) = locate_now(&config, replica).await?;
+        Command::Audit { config, replica, state, archive, archive_only } => crate::block_on(async {
+            let (epochs, seats) = match archive_only {
+                true => (locate(&config, replica)?.0, Vec::new()),
+                false => {
+                    locate_now(&config, replica).await.map(|(epochs, located)| (epochs, located.seats))?
+                }
+            };
             let state = state.map_or_else(|| usual_audit_state(epochs.root()), Ok)?;
             let archive = open_archive(archive.as_deref(), epochs.root())?;
             audit(&epochs, &seats, &state, archive.as_ref(), output).await
@@ -349,7 +357,10 @@ async fn audit(
             output.note(format_args!("Checked {done} of {total} entries"));
         }
     };
-    let audit = blindnotary_log_tools::audit_with(state, replicas, epochs, archive, progress).await;
+    let audit = match archive.filter(|_| replicas.is_empty()) {
+        Some(archive) => blindnotary_log_tools::audit_archive(state, archive, epochs.root(), progress).await,
+        None => blindnotary_log_tools::audit_with(state, replicas, epochs, archive, progress).await,
+    };
     let audit = audit.map_err(audit_failure)?;
     let size = audit.head.size;
     let hash = hex::encode(audit.head.root);
