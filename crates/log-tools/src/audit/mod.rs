@@ -151,7 +151,7 @@ pub(crate) async fn read_all(
     }
     for Source { reader, head, signed, .. } in sources.answering().collect::<Vec<_>>() {
         for claim in signed.iter().map(|signed| signed.checkpoint).chain([*head]) {
-            if mirror.root_at(claim.size, sources).await? != claim.root {
+            if claim.size <= mirror.size() && mirror.root_at(claim.size, sources).await? != claim.root {
                 return violation(format!(
                     "{} gives another hash for {} entries",
                     reader.address(),

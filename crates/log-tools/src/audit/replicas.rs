@@ -9,6 +9,8 @@ pub(crate) struct Replicas {
     pub epochs: EpochMemory,
     /// How long a replica has for a question about its tree.
     pub patience: Duration,
+    /// Whether to leave out entries that no quorum has signed yet. A replica could make up any number of those.
+    pub only_signed: bool,
     readers: Mutex<Vec<Arc<Reader>>>,
     pub revoked: Mutex<Revoked>,
 }
@@ -16,7 +18,7 @@ pub(crate) struct Replicas {
 impl Replicas {
     pub fn new(addresses: &[String], epochs: EpochMemory, patience: Duration) -> Self {
         let revoked = Mutex::new(Revoked::new(epochs.root()));
-        let replicas = Self { epochs, patience, readers: Mutex::default(), revoked };
+        let replicas = Self { epochs, patience, only_signed: false, readers: Mutex::default(), revoked };
         replicas.move_to(addresses);
         replicas
     }

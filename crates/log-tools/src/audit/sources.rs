@@ -210,7 +210,8 @@ impl Feed for Sources<'_> {
     /// Any replica's checkpoint is the latest once those with later ones have been left out.
     fn stops(&self) -> BTreeSet<u64> {
         let signed = self.answering().filter_map(|source| Some(source.signed.as_ref()?.checkpoint.size));
-        signed.chain(self.answering().map(|source| source.head.size).max()).collect()
+        let longest = self.answering().map(|source| source.head.size).max();
+        signed.chain(longest.filter(|_| !self.replicas.only_signed)).collect()
     }
 
     async fn vouches(&self, tree: Checkpoint, is_wanted: bool) -> Result<bool, AuditError> {

@@ -71,8 +71,10 @@ impl Monitor {
         let key = disk::read_key(&path).map_err(unusable)?;
         let board = Arc::new(Board::new());
         let submitter = Submitter::new(key, witnesses, board.clone())?;
+        let mut replicas = Replicas::new(&addresses, epochs, PATIENCE);
+        replicas.only_signed = true;
         Ok(Self {
-            replicas: Replicas::new(&addresses, epochs, PATIENCE),
+            replicas,
             configured: addresses,
             sentry: Sentry::new(Latest::open(state.join("seen"))?),
             auditor: Auditor::new(mirror, Latest::open(state.join("audited"))?, submitter),
