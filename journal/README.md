@@ -235,6 +235,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Callers ask the other seats who leads](second-opinions.md) | Current |
 | [Notaries sign their requests to the log](signed-requests.md) | Current |
 | [The log's three crates](log-crates.md) | Current |
+| [A monitor, witnesses, and a quicker audit](log-monitor.md) | Current |
+| [A restart with ten billion entries' files](log-restart.md) | Current |
 
 ## Testing
 

@@ -50,6 +50,7 @@ tests:
       - { series: 'blindnotary_monitor_finding{kind="fork"}', values: 1x1500 }
       - { series: 'blindnotary_monitor_witness_failing{witness="w"}', values: 1x1500 }
       - { series: blindnotary_monitor_archive_lag_seconds, values: 6x1500 }
+      - { series: blindnotary_archive_damage_total, values: 0x1490 1x9 }
       - { series: blindnotary_monitor_log_age_seconds, values: 0+60x1500 }
       - { series: blindnotary_monitor_audit_age_seconds, values: 0+60x1500 }
       - { series: blindnotary_monitor_audited_entries, values: 9x1500 }
@@ -59,7 +60,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1500m
-        exp_samples: [{ labels: "{}", value: 21 }]
+        exp_samples: [{ labels: "{}", value: 22 }]
   - name: a queue that refuses nobody
     interval: 1m
     input_series:

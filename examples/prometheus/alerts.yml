@@ -46,6 +46,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The archive is behind the log, so losing every replica would lose more than seconds. Read the archiver's log.
+      - alert: ArchiveWasDamaged
+        expr: increase(blindnotary_archive_damage_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The store has lost or changed part of the archive. Read and mend all of it with `blindnotary log backup --check`.
       - alert: MonitorIsBlind
         expr: blindnotary_monitor_log_age_seconds > 60
         labels: { severity: ticket }
