@@ -237,6 +237,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The log's three crates](log-crates.md) | Current |
 | [A monitor, witnesses, and a quicker audit](log-monitor.md) | Current |
 | [A restart with ten billion entries' files](log-restart.md) | Current |
+| [What idle notaries cost the leader](idle-notaries.md) | Open |
 
 ## Testing
 
