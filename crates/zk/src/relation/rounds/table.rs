@@ -21,12 +21,17 @@ const PAIR_PRODUCTS: usize = 1250;
 
 const EMPTY: Columns = [[Gf128::ZERO; 16]; 8];
 
-/// Room for the rows. Once `v` variables are bound, every `2^v`-th row is in use. Rows past the end are zero.
+/// With more blocks, the rows of the first variable aren't kept. That halves the table, for a twentieth more time.
+/// The tests' small relations must go both ways.
+const MOST_BLOCKS_KEPT: usize = if cfg!(test) { 16 } else { 1 << 15 };
+
+/// Room for the rows. Once `v` of its variables are bound, every `2^v`-th row is in use. Rows past the end are zero.
 pub struct Table(Scratch<Columns>);
 
 impl Table {
     pub fn new(blocks: usize) -> Self {
-        Self(Scratch::zeroed(blocks.div_ceil(GROUP).max(1)))
+        let group = if blocks > MOST_BLOCKS_KEPT { 2 * GROUP } else { GROUP };
+        Self(Scratch::zeroed(blocks.div_ceil(group).max(1)))
     }
 
     /// Runs the sumcheck over the groups, with the weights eq(`point`, ·), and adds its challenges to the
@@ -36,33 +41,52 @@ impl Table {
         &mut self,
         states: &[State],
         weights: &Columns,
-        point: &[Gf128],
+        mut point: &[Gf128],
         challenges: &mut Vec<Gf128>,
         exchange: &mut impl FnMut(&[Gf128]) -> Gf128,
     ) -> Zeroizing<Columns> {
+        if states.len() > MOST_BLOCKS_KEPT {
+            point = &point[1..];
+            challenges.push(exchange(&unkept_message(states, &Scaling::new(weights, challenges), point)));
+        }
         let scaling = Scaling::new(weights, challenges);
         let mut last = None;
         for variable in 0..point.len() {
             let stride = 1 << variable;
             let pair_weights = equality_table(&point[variable + 1..], self.0.len().div_ceil(2 * stride));
-            let pairs =
-                parallel::share(pair_weights.len(), PAIR_PRODUCTS).min(256).next_multiple_of(SLICED_PAIRS);
+            let pairs = pairs_of_task(pair_weights.len());
             let span = 2 * stride * pairs;
             let tasks = self.0.chunks_mut(span).zip(pair_weights.chunks(pairs)).enumerate();
             let tasks = tasks.map(|(index, (rows, pair_weights))| {
-                let source =
-                    last.map_or(Source::States(&states[GROUP * span * index..], &scaling), Source::Fold);
-                Task { rows, stride, source, pair_weights }
+                let first = Source::States(&states[scaling.group() * span * index..], &scaling);
+                Task { rows, stride, source: last.map_or(first, Source::Fold), pair_weights }
             });
-            let parts = parallel::map(tasks.collect(), vectorized);
-            let message: [Gf128; 7] = from_fn(|degree| sum(parts.iter().map(|part| part[degree + 1])));
-            last = Some(exchange(&message));
+            last = Some(exchange(&message(&parallel::map(tasks.collect(), vectorized))));
             challenges.extend(last);
         }
         let source = last.map_or(Source::States(states, &scaling), Source::Fold);
         vectorized(Task { rows: &mut self.0, stride: 1 << point.len(), source, pair_weights: &[] });
         Zeroizing::new(from_fn(|m| times(&self.0[0][m], &scaling.undo[m])))
     }
+}
+
+fn pairs_of_task(pairs: usize) -> usize {
+    parallel::share(pairs, PAIR_PRODUCTS).min(256).next_multiple_of(SLICED_PAIRS)
+}
+
+fn message(shares: &[[Gf128; 8]]) -> [Gf128; 7] {
+    from_fn(|degree| sum(shares.iter().map(|share| share[degree + 1])))
+}
+
+/// The message for the lowest variable beyond a group, from rows that last only for their task.
+fn unkept_message(states: &[State], scaling: &Scaling, later: &[Gf128]) -> [Gf128; 7] {
+    let pair_weights = equality_table(later, states.len().div_ceil(2 * GROUP));
+    let pairs = pairs_of_task(pair_weights.len());
+    let tasks = states.chunks(2 * GROUP * pairs).zip(pair_weights.chunks(pairs));
+    message(&parallel::map(tasks.collect(), |(states, pair_weights)| {
+        let rows = &mut Scratch::zeroed(states.len().div_ceil(GROUP));
+        vectorized(Task { rows, stride: 1, source: Source::States(states, scaling), pair_weights })
+    }))
 }
 
 fn times(left: &[Gf128; 16], right: &[Gf128; 16]) -> [Gf128; 16] {
@@ -97,11 +121,16 @@ impl Scaling {
         let inverse_root = power(&times(&product_without(0), &weights[0]), u128::MAX - SEVENTH);
         let sixth_power = power(&inverse_root, 6);
         let factors: Columns = from_fn(|m| times(&product_without(m), &sixth_power));
-        let mut bits = Scratch::zeroed(GROUP);
-        for (bits, share) in bits.iter_mut().zip(equality_table(within, GROUP)) {
+        let mut bits = Scratch::zeroed(1 << within.len());
+        for (bits, share) in bits.iter_mut().zip(equality_table(within, 1 << within.len())) {
             *bits = from_fn(|bit| from_fn(|m| times(&factors[m], &[CONJUGATES[m][bit] * share; 16])));
         }
         Self { bits, undo: weights.map(|column| times(&column, &inverse_root)) }
+    }
+
+    /// The blocks of a row.
+    fn group(&self) -> usize {
+        self.bits.len()
     }
 }
 
@@ -139,7 +168,7 @@ impl Vectorized for Task<'_> {
                 let (row, rest) = rows.split_at_mut(1);
                 match source {
                     Source::States(states, scaling) => {
-                        expand::<L>(&states[GROUP * (2 * pair + half)..], scaling, &mut row[0]);
+                        expand::<L>(&states[scaling.group() * (2 * pair + half)..], scaling, &mut row[0]);
                     }
                     Source::Fold(challenge) => {
                         fold::<L>(&mut row[0], rest.get(stride / 2 - 1).unwrap_or(&EMPTY), challenge);

@@ -37,15 +37,22 @@ impl Bits {
     /// The sum of the bits of `row`'s share of a column, with `shares` as their weights.
     #[inline(always)]
     pub fn fold(&self, column: usize, row: usize, shares: &[Gf128]) -> Gf128 {
-        let bits = self.stretch(column, row * shares.len(), shares.len());
-        sum(shares.iter().enumerate().map(|(place, share)| share.mask(bits >> place & 1 == 1)))
+        weigh(self.stretch(column, row * shares.len(), shares.len()), shares)
     }
+}
+
+/// The sum of the `weights` of the lowest `bits` that are set.
+#[inline(always)]
+pub fn weigh(bits: u8, weights: &[Gf128]) -> Gf128 {
+    sum(weights.iter().enumerate().map(|(place, weight)| weight.mask(bits >> place & 1 == 1)))
 }
 
 /// A table with its lowest variables bound. Rows past the end are zero, as are their weights.
 pub enum Columns {
     /// The challenges so far, and their equality table.
     Packed(Bits, Vec<Gf128>, Vec<Gf128>),
+    /// One column with no variable bound. An entry is the sum of the weights of its byte's bits.
+    Bytes(Zeroizing<Vec<u8>>, Box<[Gf128; 8]>),
     Dense(Vec<Zeroizing<Vec<Gf128>>>),
 }
 
@@ -57,6 +64,7 @@ impl Columns {
     pub fn count(&self) -> usize {
         match self {
             Self::Packed(bits, ..) => bits.columns,
+            Self::Bytes(..) => 1,
             Self::Dense(columns) => columns.len(),
         }
     }
@@ -72,6 +80,9 @@ impl Columns {
     pub fn get(&self, column: usize, row: usize) -> Gf128 {
         match self {
             Self::Packed(bits, _, shares) => bits.fold(column, row, shares),
+            Self::Bytes(bytes, weights) => {
+                bytes.get(row).map_or(Gf128::ZERO, |&byte| weigh(byte, &weights[..]))
+            }
             Self::Dense(columns) => entry(&columns[column], row),
         }
     }

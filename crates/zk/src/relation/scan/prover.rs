@@ -1,12 +1,11 @@
 //! The scan's prover.
 
-use blindnotary_crypto::{Gf128, Lanes, Vectorized, dot, vectorized};
+use blindnotary_crypto::{Gf128, dot};
 use zeroize::Zeroizing;
 
 use super::columns::{Bits, Columns};
 use super::sumcheck::{Method, Summation};
 use super::{Layer, Party, Pool, Reduced, Source, Term, interpolation};
-use crate::parallel;
 use crate::relation::Relation;
 use crate::relation::algebra::Ring;
 use crate::relation::circuit::ROW_LEN;
@@ -84,38 +83,7 @@ impl<F> Prover<'_, F> {
                 }
                 Columns::of_bits(bits)
             }
-            Source::Outputs(weights) => {
-                let outputs = &self.witness.outputs;
-                let mut column = Zeroizing::new(vec![Gf128::ZERO; outputs.len()]);
-                parallel::chunks_mut(column.as_chunks_mut().0, 16, |first, entries| {
-                    vectorized(Weighing { outputs: &outputs.as_chunks().0[first..], weights, entries });
-                });
-                Columns::Dense(vec![column])
-            }
-        }
-    }
-}
-
-/// Sets each entry to the sum of the `weights` of its byte's bits, without indexing memory by that byte.
-struct Weighing<'a> {
-    outputs: &'a [[u8; 16]],
-    weights: &'a [Gf128; 8],
-    entries: &'a mut [[Gf128; 16]],
-}
-
-impl Vectorized for Weighing<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<L: Lanes>(self) {
-        for (entries, output) in self.entries.iter_mut().zip(self.outputs) {
-            for at in (0..16).step_by(L::WIDTH) {
-                let mut total = L::splat(Gf128::ZERO);
-                for (bit, &weight) in self.weights.iter().enumerate() {
-                    total = total ^ (L::splat(weight) & L::bit_masks(&output[at..], bit));
-                }
-                total.store(&mut entries[at..]);
-            }
+            Source::Outputs(weights) => Columns::Bytes(self.witness.outputs.clone(), (*weights).into()),
         }
     }
 }

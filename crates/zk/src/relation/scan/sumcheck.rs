@@ -6,7 +6,7 @@ use blindnotary_crypto::{Gf128, Lanes, Vectorized, vectorized, xor_into};
 use foldhash::HashMap;
 use zeroize::Zeroizing;
 
-use super::columns::{Columns, PACKED, entry};
+use super::columns::{Columns, PACKED, entry, weigh};
 use super::interpolation::node;
 use super::sparse;
 use crate::parallel;
@@ -115,6 +115,16 @@ impl Summation {
                         parallel::map((0..bits.columns).collect(), |column| Zeroizing::new(unpack(column)));
                     self.columns = Columns::Dense(columns);
                 }
+            }
+            Columns::Bytes(bytes, weights) => {
+                let of_slope = weights.map(|weight| weight * challenge);
+                let mut column = Zeroizing::new(vec![Gf128::ZERO; bytes.len() / 2]);
+                parallel::chunks_mut(&mut column, 2, |first, entries| {
+                    for (entry, &[low, high]) in entries.iter_mut().zip(&bytes.as_chunks().0[first..]) {
+                        *entry = weigh(low, &weights[..]) ^ weigh(low ^ high, &of_slope);
+                    }
+                });
+                self.columns = Columns::Dense(vec![column]);
             }
             Columns::Dense(columns) => {
                 let rows = self.weights.len();
