@@ -28,7 +28,8 @@ threads) "${bind[@]}" --remove-name-section --out-dir wasm/threads ;;
 flow)
     "${bind[@]}" --out-dir wasm/flow
     # Like functions have like names, and compress better side by side.
-    wasm-opt --reorder-functions-by-name wasm/flow/blindnotary_bg.wasm --output wasm/flow/blindnotary_bg.wasm
+    wasm-opt --coalesce-locals --reorder-locals --vacuum --duplicate-function-elimination --reorder-functions-by-name \
+        wasm/flow/blindnotary_bg.wasm --output wasm/flow/blindnotary_bg.wasm
     # An app carries it with gzip, and Zopfli's is a twentieth smaller than zlib's.
     node -e 'require("@gfx/zopfli").gzipAsync(fs.readFileSync(0), { numiterations: 1 }).then((it) => process.stdout.write(it))' \
         <wasm/flow/blindnotary_bg.wasm >wasm/flow/blindnotary_bg.wasm.gz

@@ -35,7 +35,9 @@ pub(crate) struct Disclosure {
 
 impl Disclosure {
     pub fn of(template: &Template, mut report: Report) -> Self {
-        let whole = json!(report);
+        let mut whole = json!(report);
+        // The review has each as a file, and every copy of a screen would hold it twice.
+        whole.as_object_mut().map(|it| it.remove("documents"));
         // A finished proof adds only what vouches for it.
         report.genuine = false;
         report.cautions.clear();
