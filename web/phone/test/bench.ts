@@ -30,6 +30,8 @@ const { values: flags } = parseArgs({
     native: { type: "boolean", default: false },
     /** How long the borrower takes to log in, with the bank's check. */
     "login-ms": { type: "string", default: "10000" },
+    /** The bank knows the borrower already. The wait is then from the consent to the finished proof. */
+    cold: { type: "boolean", default: false },
     slowdown: { type: "string", default: "4" },
   },
 });
@@ -46,7 +48,7 @@ const server = createServer({ ...identity, minVersion: "TLSv1.3" }, ({ method, u
   function answer(): void {
     if (url === "/me") return void response.setHeader("Content-Type", "application/json").end('{"name":"Ann"}');
     response.setHeader("Content-Type", "text/html");
-    if (method !== "POST") return void response.end('<form method="post"><button>Log in</button></form>');
+    if (method !== "POST" && !flags.cold) return void response.end('<form method="post"><button>Log in</button></form>');
     loggedInAt = performance.now();
     response.setHeader("Set-Cookie", `id=${crypto.randomUUID().padEnd(COOKIE_BYTES, "x")}; Secure; HttpOnly`);
     response.end('<script>fetch("/me")</script>');
@@ -95,6 +97,10 @@ async function downloaded(): Promise<number> {
   return (await shaper.next<{ down: number }>()).down;
 }
 
+function resident({ child }: Jvm, field: string): number {
+  return Number(new RegExp(`${field}:\\s*(\\d+)`).exec(readFileSync(`/proc/${child.pid}/status`, "utf8"))![1]) >> 10;
+}
+
 async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string> {
   const before = await downloaded();
   const phone = new Phone(engine, demo, flags.native ? () => new Jvm([bankPort]) : undefined);
@@ -104,31 +110,40 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
     notaries: flags.native ? notaries : notaries.map(byName),
   });
   await until("the page's script", () => page.evaluate("'requestProof' in window"));
+  const idle = phone.jvm && (await phone.jvm.call("close", "none"), resident(phone.jvm, "VmRSS"));
   await page.evaluate(`void requestProof(${JSON.stringify(signed)}).then((it) => (window.answer = it.status))`);
   const { driver } = engine.browser;
   const groups = [driver.process()!, phone.jvm?.child].flatMap((it) => it?.pid ?? []);
-  const waited = await throttled(groups, Number(flags.slowdown), async () => {
+  /** Only a finished proof names its notary. */
+  const finish = () => press(phone.app, "Details").then(() => see(phone.app, "Notary:"));
+  async function fromConsent(): Promise<number> {
+    const agreedAt = performance.now();
+    await phone.choose("Agree and log in");
+    await see(phone.app, REVIEW);
+    await finish();
+    return performance.now() - agreedAt;
+  }
+  async function fromLogin(): Promise<number> {
     await phone.choose("Agree and log in");
     const bank = await phone.view(`https://${site}`);
     await see(bank, "Log in");
     await sleep(Math.max(LOGIN_MS - CHECK_MS, 0));
     await press(bank, "Log in");
     await see(phone.app, REVIEW);
-    return (performance.now() - loggedInAt) / 1000;
-  });
-  // Only a finished proof names its notary.
-  await press(phone.app, "Details");
-  await see(phone.app, "Notary:");
+    return performance.now() - loggedInAt;
+  }
+  if (flags.cold) await see(phone.app, "Agree and log in");
+  const waited = (await throttled(groups, Number(flags.slowdown), flags.cold ? fromConsent : fromLogin)) / 1000;
+  if (!flags.cold) await finish();
   const sizes = (await peaks(engine.browser)).map((it) => `${it.mebibytes}${it.hasWorker ? " (the prover)" : ""}`);
-  const status = phone.jvm && readFileSync(`/proc/${phone.jvm.child.pid}/status`, "utf8");
-  if (status) sizes.push(`${Math.round(Number(/VmHWM:\s*(\d+)/.exec(status)![1]) / 1024)} (the JVM)`);
+  if (phone.jvm) sizes.push(`${resident(phone.jvm, "VmHWM")} (the JVM, which had ${idle} before it loaded the library)`);
   await phone.choose("Share");
   assert.equal(await until("the answer", () => page.evaluate("window.answer")), "shared");
   await phone.kill();
   const megabytes = ((await downloaded()) - before) / 1e6;
   assert.ok(megabytes > 1, "the session went round the shaped link");
   const memory = `peak of each page's process ${sizes.join(", ")} MiB`;
-  return `review after ${waited.toFixed(2)} s; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;
+  return `${flags.cold ? "proof" : "review"} after ${waited.toFixed(2)} s; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;
 }
 
 try {
