@@ -471,7 +471,7 @@ impl SentValues {
     /// are packed in those, the page's texts that it tests, and the template's constants.
     pub(crate) fn find_among(
         &self,
-        texts: [Vec<String>; 6],
+        texts: [Vec<&[u8]>; 6],
         no_secrets: &[String],
     ) -> Result<Vec<ConsentItem>> {
         let values = self.for_shape(no_secrets, Settings::Consented);
@@ -480,7 +480,7 @@ impl SentValues {
         }
         let search = search_for(&Vec::from_iter(&values));
         let [shown, in_heads, in_files, unpacked, tested, constants] = texts.map(|texts| {
-            let found = BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text.as_bytes())));
+            let found = BTreeSet::from_iter(texts.iter().flat_map(|text| search.find(text)));
             found.into_iter().map(|at| &values[at])
         });
         // A document has a setting by chance: a short one among its numbers, and any among the words that it prints.

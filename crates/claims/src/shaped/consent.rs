@@ -170,7 +170,7 @@ pub(super) fn items(
     // Each text may be one piece of a login.
     shown.push(shown.join(" "));
     let (mut whole_files, mut unpacked) = (Vec::new(), Vec::new());
-    whole_files.extend(told.compressed.iter().map(|bytes| String::from_utf8_lossy(bytes).into_owned()));
+    whole_files.extend(told.compressed.iter().map(|bytes| &bytes[..]));
     for (document, bytes) in told.documents {
         let about = match document.table {
             Some(_) => format!("all of a page of {}", document.label),
@@ -181,13 +181,11 @@ pub(super) fn items(
         };
         let text = format!("{}, with the digest {}", summary(document, bytes), digest(bytes));
         items.push(ConsentItem::new(ConsentKind::Document, about, text));
-        whole_files.push(String::from_utf8_lossy(bytes).into_owned());
+        whole_files.push(bytes);
         if document.table.is_some() {
             continue;
         }
-        unpacked.extend(
-            files::unpacked(bytes)?.into_iter().map(|text| String::from_utf8_lossy(&text).into_owned()),
-        );
+        unpacked.extend(files::unpacked(bytes)?);
     }
     let mut headers = told.headers;
     for head in told.open_heads {
@@ -197,10 +195,13 @@ pub(super) fn items(
             (!lines.is_empty()).then(|| ConsentItem::new(ConsentKind::Extra, about, lines.join(" | "))),
         );
         // A file's name is free text, as the document's is.
-        unpacked.extend(lines);
+        unpacked.extend(lines.into_iter().map(String::into_bytes));
         headers.extend(head.usual.iter().chain([&head.status_line]).cloned());
     }
 
+    let texts = [&shown, &headers, &tested, &constants];
+    let [shown, headers, tested, constants] = texts.map(|it| Vec::from_iter(it.iter().map(String::as_bytes)));
+    let unpacked = Vec::from_iter(unpacked.iter().map(Vec::as_slice));
     items.extend(secrets.find_among([shown, headers, whole_files, unpacked, tested, constants], no_secrets)?);
     Ok(items)
 }
