@@ -27,11 +27,14 @@ module) "${bind[@]}" --remove-name-section --out-dir wasm ;;
 threads) "${bind[@]}" --remove-name-section --out-dir wasm/threads ;;
 flow)
     "${bind[@]}" --out-dir wasm/flow
-    # Like functions have like names, and compress better side by side.
+    # Like functions compress better side by side. Their names say something of that, and their bytes more.
+    file=wasm/flow/blindnotary_bg.wasm
     wasm-opt --coalesce-locals --reorder-locals --vacuum --duplicate-function-elimination --reorder-functions-by-name \
-        wasm/flow/blindnotary_bg.wasm --output wasm/flow/blindnotary_bg.wasm
+        "$file" --output "$file"
+    tsx ../name-functions.ts "$file"
+    wasm-opt --reorder-functions-by-name "$file" --output "$file"
     # An app carries it with gzip, and Zopfli's is a twentieth smaller than zlib's.
     node -e 'require("@gfx/zopfli").gzipAsync(fs.readFileSync(0), { numiterations: 1 }).then((it) => process.stdout.write(it))' \
-        <wasm/flow/blindnotary_bg.wasm >wasm/flow/blindnotary_bg.wasm.gz
+        <"$file" >"$file.gz"
     ;;
 esac

@@ -48,7 +48,8 @@ const server = createServer({ ...identity, minVersion: "TLSv1.3" }, ({ method, u
   function answer(): void {
     if (url === "/me") return void response.setHeader("Content-Type", "application/json").end('{"name":"Ann"}');
     response.setHeader("Content-Type", "text/html");
-    if (method !== "POST" && !flags.cold) return void response.end('<form method="post"><button>Log in</button></form>');
+    if (method !== "POST" && !flags.cold)
+      return void response.end('<form method="post"><button>Log in</button></form>');
     loggedInAt = performance.now();
     response.setHeader("Set-Cookie", `id=${crypto.randomUUID().padEnd(COOKIE_BYTES, "x")}; Secure; HttpOnly`);
     response.end('<script>fetch("/me")</script>');
@@ -136,7 +137,8 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
   const waited = (await throttled(groups, Number(flags.slowdown), flags.cold ? fromConsent : fromLogin)) / 1000;
   if (!flags.cold) await finish();
   const sizes = (await peaks(engine.browser)).map((it) => `${it.mebibytes}${it.hasWorker ? " (the prover)" : ""}`);
-  if (phone.jvm) sizes.push(`${resident(phone.jvm, "VmHWM")} (the JVM, which had ${idle} before it loaded the library)`);
+  if (phone.jvm)
+    sizes.push(`${resident(phone.jvm, "VmHWM")} (the JVM, which had ${idle} before it loaded the library)`);
   await phone.choose("Share");
   assert.equal(await until("the answer", () => page.evaluate("window.answer")), "shared");
   await phone.kill();
