@@ -78,18 +78,21 @@ const FIELDS = {
   balance: { type: "amount", like: "1234.56", at_least: "5000" },
 };
 
+const PDF = { type: "application/pdf", body: Buffer.concat([Buffer.from("%PDF-1.4\n"), randomBytes(3_000_000)]) };
+
 export const PAGES = {
   json: { type: "application/json", body: json() },
   html: { type: "text/html", body: html(false) },
   table: { type: "application/json", body: "" },
-  pdf: { type: "application/pdf", body: Buffer.concat([Buffer.from("%PDF-1.4\n"), randomBytes(3_000_000)]) },
+  pdf: PDF,
+  pdfAndCookie: PDF,
 };
 export type Page = keyof typeof PAGES;
 
 /** The keys of a request that read each page. Version 3 has no outlines. */
 function reading(page: Page, version: number): object {
   if (page === "table") return { document: "Transactions", pages: 20, table: TABLE };
-  if (page === "pdf") return { document: "Statement" };
+  if (PAGES[page] === PDF) return { document: "Statement" };
   const markup = [{ row: "<h1 id='name'>{holder}</h1>" }, { row: "<b id='balance'>{balance}</b>" }];
   if (page === "html") return version === 3 ? { markup } : { outline: html(true).split("\n") };
   const free = version === 3 ? "{any}" : "{value}";
@@ -121,11 +124,10 @@ export class BenchBank {
       }
       if (headers.cookie !== `id=${LOGIN}`)
         return send("text/html", '<form method="post"><button>Log in</button></form>');
-      if (url.startsWith("/table?")) {
-        // A renewed cookie keeps the proof from disclosing the session's key, so each byte is proved.
+      // A renewed cookie keeps the proof from disclosing the session's key, so each byte is proved.
+      if (/^\/(table|pdfAndCookie)/.test(url))
         response.setHeader("Set-Cookie", `visit=${randomBytes(16).toString("hex")}`);
-        return send(PAGES.table.type, table(Number(url.split("=")[1])));
-      }
+      if (url.startsWith("/table?")) return send(PAGES.table.type, table(Number(url.split("=")[1])));
       const page = PAGES[url.slice(1) as Page] ?? { type: "text/html", body: "Welcome" };
       send(page.type, page.body);
     });
@@ -143,6 +145,6 @@ export class BenchBank {
     // As `template new` writes it.
     const tls = `TLS ${this.tls.slice(-3)} with P-256 and AES-128-GCM`;
     const requests = [{ ...request, ...reading(page, version), ...(version > 3 && { tls }) }];
-    return { version, login: this.url, requests, fields: page === "pdf" || page === "table" ? {} : FIELDS };
+    return { version, login: this.url, requests, fields: PAGES[page] === PDF || page === "table" ? {} : FIELDS };
   }
 }

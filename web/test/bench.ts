@@ -132,6 +132,7 @@ const cases: Record<string, Case> = {
   "From the login's end: 32 KB of JSON": { time: fromLogin, bank: tls12, page: "json" },
   "From the login's end: 200 KB of HTML": { time: fromLogin, bank: tls12, page: "html" },
   "From the login's end: a document of 3 MB": { time: fromLogin, bank: tls12, page: "pdf" },
+  "From the login's end: the same beside a cookie": { time: fromLogin, bank: tls12, page: "pdfAndCookie" },
   "From the login's end: 2,000 transactions": { time: fromLogin, bank: tls12, page: "table" },
 };
 
