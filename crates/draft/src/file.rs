@@ -53,14 +53,14 @@ pub fn add_requests(text: &str, other: &str) -> Result<String> {
 
 /// The draft `text` of one request, whose response a proof shows whole under this `label`.
 pub fn with_document(text: &str, label: &str) -> Result<String> {
-    let mut file = parse(text)?;
+    let mut file = in_order(parse(text)?, text);
     file["requests"][0]["document"] = label.into();
     Ok(write(&file))
 }
 
 /// The draft `text`, with its author's word that one login ties its pages to one customer.
 pub fn linked_by_login(text: &str) -> Result<String> {
-    let mut file = parse(text)?;
+    let mut file = in_order(parse(text)?, text);
     file["link_by_login"] = true.into();
     Ok(write(&file))
 }
