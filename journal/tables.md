@@ -1,3 +1,41 @@
 # Tables
 
+A lender wanted every transaction of a period, twelve statements, and a name and a balance from pages with no common id. Shapes could give 64 rows, one file for each login, and nothing compressed. The rules are in [the spec](../docs/spec/tables.md).
+
+## Reading in the clear
+
+| Option | Why not |
+|---|---|
+| Shown fields in a list of a hidden page | Each row costs a circuit, a list has at most 64, and a field's types refuse ordinary memos |
+| A document that the lender parses | Each lender would have to find out for itself what makes a list whole |
+| **A document, with a closed skeleton that the verifier matches in the clear** | |
+
+Everything on these pages is shown, so nothing needs a circuit. The skeleton stays closed, since a new key such as `"truncated": true` changes what the rows mean. CSV is turned into JSON first, so that there is one matcher.
+
+## What makes a list whole
+
+The borrower chooses which requests to send, when, and with which login. Each rule in the spec answers one such choice. These took a second try:
+
+- **A count isn't enough.** A row that is posted between two pages moves the others, so one repeats and another is lost while the count holds. So the period must have closed three days before, and ids must differ.
+- **`has_more: false` ends only a chain of cursors.** With numbered pages it says nothing of the pages before.
+- **A last page that is empty can be another account's.** So each page of a chain names its account.
+- **Running balances** are checked without regard to order, since banks list a day's rows in any order.
+- **A list that isn't whole is genuine, never valid,** unless the template declares it `partial`. A flag beside `valid: true` would be overlooked.
+
+`template draft` needs a sample of two pages, and lets the period start at most a week before the sample's. A bank that silently cuts old rows would otherwise give a whole list of a shorter period.
+
+## One login for pages with no common id
+
+The proof already showed that a hole has one value in all requests. `link_by_login` is the author's word that this hole decides whose page it is. It is refused if a request has any other value of the borrower's that could be a second login.
+
+Twelve PDFs first took twelve sessions, since no file could share one. With `%%EOF` as a file's end, a name, a balance and twelve files take two.
+
+## Compression
+
+A document is inflated in the clear, so a decoder is all that it needs. Hidden parts would need one in the circuit, and stay refused. The brotli decoder passes over trailing bytes, so the search for a login sees the compressed bytes too.
+
 ## Choosing the account
+
+It reuses `picks`, which already chose among matches. Rows are numbered in the order of their values, because the choice is made on one response and proved on another, and a bank may shuffle them. The list of accounts never enters a report.
+
+A test found that an account number of 17 characters was refused as a secret, where one of 15 passed. So a draft declares the hole that chooses the account `public`.

@@ -10,6 +10,7 @@ impl Draft {
     pub(crate) fn document(&mut self, request: usize, samples: &[Sample], answers: &Answers) -> Result<Step> {
         let mut keys = self.file["requests"][request].clone();
         if file::is_known_file(&keys) {
+            self.declare_ids(request);
             return Ok(Step::Done(Shaped { readings: Vec::new(), notes: Vec::new() }));
         }
         let mut interview = Interview::new(answers, request, Map::new());
@@ -32,8 +33,22 @@ impl Draft {
             is_whole && interview.has_pages && samples.iter().all(|it| it.later.is_empty());
         self.file["requests"][request] = keys;
         table::open_period(&mut self.file, request, self.today);
-        table::declare_account(&mut self.file, request);
+        self.declare_ids(request);
         self.applied.extend(interview.applied);
         Ok(Step::Done(Shaped { readings: Vec::new(), notes: interview.notes }))
+    }
+
+    /// Declares the account and the ids that `request` sends no secrets. A document repeats them, and an IBAN would pass
+    /// for a secret by its length.
+    fn declare_ids(&mut self, request: usize) {
+        let keys = &self.file["requests"][request];
+        let sent = format!("{} {}", keys["url"], keys["body"]);
+        let is_account = |hole: &str| keys["table"]["account"] == format!("{{{{{hole}}}}}");
+        let holes = sent.split("{{").skip(1).filter_map(|it| Some(it.split_once("}}")?.0));
+        for hole in Vec::from_iter(holes.filter(|&it| is_account(it) || self.fields.contains_key(it))) {
+            if self.file["holes"].get(hole).is_none() {
+                self.file["holes"][hole] = "public".into();
+            }
+        }
     }
 }

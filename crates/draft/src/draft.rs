@@ -186,6 +186,9 @@ impl Draft {
         if let Some(link) = self.file["link"].as_str() {
             file["fields"][link]["pattern"] = self.any_link().into();
         }
+        for request in file::requests_mut(&mut file).filter(|it| it["pages"].get("each").is_some()) {
+            file::remove(request, "pages");
+        }
         for request in file::requests_mut(&mut file).filter(|it| !file::is_known_file(it)) {
             request["content_type"] = request.get("content_type").cloned().unwrap_or(json!("*/*"));
             if file::is_document(request) {
@@ -271,6 +274,12 @@ impl Draft {
         interview.declared = self.file["requests"][request].clone();
         interview.has_pages = self.file["requests"][request].get("pages").is_some();
         interview.cursor = self.file["requests"][request]["pages"]["cursor"].as_str().map(str::to_owned);
+        for pages in file::requests(&self.file).iter().map(|it| &it["pages"]) {
+            if let Some(id) = pages["each"].as_str().filter(|&it| interview.fields.contains_key(it)) {
+                interview.fields[id]["show"] = true.into();
+                interview.series.insert(id.to_owned(), pages["most"].clone());
+            }
+        }
         let mut pointers = Vec::new();
         for pointer in &self.pointers {
             let wanted = interview.setting(&format!("{}.request", pointer.name));

@@ -51,10 +51,14 @@ pub fn add_requests(text: &str, other: &str) -> Result<String> {
     Ok(write(&file))
 }
 
-/// The draft `text` of one request, whose response a proof shows whole under this `label`.
-pub fn with_document(text: &str, label: &str) -> Result<String> {
+/// The draft `text` of one request, whose response a proof shows whole under this `label`. With `each`, it is sent for
+/// up to so many values of that id.
+pub fn with_document(text: &str, label: &str, each: Option<(&str, usize)>) -> Result<String> {
     let mut file = in_order(parse(text)?, text);
     file["requests"][0]["document"] = label.into();
+    if let Some((id, most)) = each {
+        file["requests"][0]["pages"] = serde_json::json!({"most": most, "each": id});
+    }
     Ok(write(&file))
 }
 

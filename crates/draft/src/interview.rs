@@ -190,6 +190,8 @@ pub struct Interview<'a> {
     pub is_last: bool,
     /// The ids that several rows share, and that so can't tell rows apart.
     pub repeated: BTreeSet<String>,
+    /// The ids for each of whose values a document is fetched, each with the most documents.
+    pub series: BTreeMap<String, Value>,
     /// The amounts that the author points at below zero.
     pub below_zero: BTreeSet<String>,
     /// The template's `fields`.
@@ -224,6 +226,7 @@ impl<'a> Interview<'a> {
             cursor: None,
             is_last: false,
             repeated: BTreeSet::new(),
+            series: BTreeMap::new(),
             below_zero: BTreeSet::new(),
             fields,
             roots: Vec::new(),

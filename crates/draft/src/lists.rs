@@ -31,6 +31,9 @@ impl<'a> Interview<'a> {
             true => json!({"take": "some", "most": 1}),
             false => json!({"take": "one"}),
         };
+        if let Some((id, most)) = fields.iter().find_map(|&name| self.series.get_key_value(name)) {
+            list = json!({"take": "some", "most": most, "distinct": id});
+        }
         if let Some(sum) = fields.iter().find(|name| self.is_summed(name)) {
             let distinct = id.or(of_type("date")).ok_or_else(|| {
                 Error(format!("no row may count twice in {sum}, so point at an id or a date in the same row"))

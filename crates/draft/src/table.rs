@@ -1,6 +1,7 @@
 //! Drafts a `table`: what its author calls each value, and how the bank spells dates and amounts.
 
 use blindnotary_shape::table::SETTLING_DAYS;
+use blindnotary_template::spell_day;
 use jiff::civil::Date;
 use serde_json::{Value, json};
 
@@ -29,6 +30,18 @@ const NONE: &str = "none";
 
 /// How many days further back than its author a lender may ask. A bank that keeps less may not say so.
 const SPARE_DAYS: i32 = 7;
+/// The ways in which a request may spell a day.
+const SPELLINGS: [&str; 9] = [
+    "2026-12-31",
+    "20261231",
+    "12/31/2026",
+    "12%2F31%2F2026",
+    "12-31-2026",
+    "31/12/2026",
+    "31%2F12%2F2026",
+    "31-12-2026",
+    "31.12.2026",
+];
 /// How many of a column's texts a question shows.
 const EXAMPLES: usize = 3;
 
@@ -191,7 +204,7 @@ fn mark(interview: &Interview, role: &str, texts: &[String]) -> String {
     }
 }
 
-/// Makes each day of the period of `request` an input, if the request spells it as an input would.
+/// Makes each day of the period of `request` an input, if the request spells it as an input can.
 pub fn open_period(file: &mut Value, request: usize, today: Date) {
     let from = file["requests"][request]["table"]["from"].as_str().and_then(|it| it.parse::<Date>().ok());
     let Some(most) = from.map(|from| (today - from).get_days() + SPARE_DAYS) else { return };
@@ -202,23 +215,23 @@ pub fn open_period(file: &mut Value, request: usize, today: Date) {
         let Some(day) = own["table"][key].as_str().filter(|it| !it.contains('{')).map(str::to_owned) else {
             continue;
         };
-        let is_sent =
-            ["url", "body"].iter().any(|it| own[it].as_str().is_some_and(|text| text.contains(&day)));
+        let is_sent = |like: &&str| {
+            let parts = ["url", "body"].map(|it| own[it].as_str().unwrap_or_default());
+            parts.iter().any(|text| text.contains(&spell_day(&day, like)))
+        };
         let is_free = file["values"].get(name).map_or(file["inputs"].get(name).is_none(), |it| *it == day);
-        if is_sent && is_free && own["table"]["from"] != own["table"]["to"] {
-            let opened = own.to_string().replace(&day, &format!("{{{{{name}}}}}"));
+        // The fifth of May doesn't tell which comes first.
+        let mut likes = SPELLINGS.into_iter().filter(is_sent);
+        let like = likes.next().filter(|_| likes.next().is_none());
+        if let Some(like) = like.filter(|_| is_free && own["table"]["from"] != own["table"]["to"]) {
+            let place = format!("{{{{{name}}}}}");
+            let opened = own.to_string().replace(&spell_day(&day, like), &place).replace(&day, &place);
             file["requests"][request] = serde_json::from_str(&opened).expect("only strings have changed");
             file["inputs"][name] = json!({"type": "date", "days_ago": [least, most], "label": label});
+            if like != SPELLINGS[0] {
+                file["inputs"][name]["like"] = like.into();
+            }
             file["values"][name] = day.into();
         }
-    }
-}
-
-/// Declares the hole that chooses the account of `request` no secret. An IBAN would pass for one by its length.
-pub fn declare_account(file: &mut Value, request: usize) {
-    let account = file["requests"][request]["table"]["account"].as_str();
-    let hole = account.and_then(|it| it.strip_prefix("{{")?.strip_suffix("}}")).map(str::to_owned);
-    if let Some(hole) = hole.filter(|hole| file["holes"].get(hole).is_none()) {
-        file["holes"][hole] = "public".into();
     }
 }

@@ -21,6 +21,8 @@ pub struct Input {
     /// The lender's value. A template that lacks one can be checked and signed, but not run.
     pub value: Option<String>,
     pub(crate) limits: Limits,
+    /// How a request spells the last day of 2026, if it is a date that the bank takes in another way than its value's.
+    pub(crate) like: Option<String>,
 }
 
 /// The type of an input, and its range. No value of any type can leave its place in a request.

@@ -220,6 +220,11 @@ impl Request {
         self.page
     }
 
+    /// The shown field of another request's rows, if each of its values is sent for one page, in the hole of its name.
+    pub fn each(&self) -> Option<&str> {
+        self.each.as_deref()
+    }
+
     /// The hole in which each later page's request sends what the page before gave.
     pub fn cursor(&self) -> Option<&str> {
         self.cursor.as_deref()

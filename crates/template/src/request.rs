@@ -55,6 +55,7 @@ pub struct Request {
     pub(crate) page: usize,
     pub(crate) cursor: Option<String>,
     pub(crate) has_stable_cursor: bool,
+    pub(crate) each: Option<String>,
     pub(crate) given_holes: Vec<String>,
 }
 

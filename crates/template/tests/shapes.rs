@@ -46,6 +46,23 @@ fn urls(template: &Template) -> Vec<String> {
 }
 
 #[test]
+fn a_date_input_is_sent_as_the_bank_spells_it() {
+    let sent = |like: &str| {
+        let template = serde_json::json!({"version": 4, "values": {"since": "2012-03-05"},
+            "inputs": {"since": {"type": "date", "days_ago": [0, 9000], "like": like}},
+            "requests": [{"url": "https://bank.example/?from={{since}}", "content_type": "application/pdf", "document": "A"}]});
+        Template::parse(&template.to_string())
+            .ok()
+            .map(|it| it.requests()[0].url().replace("https://bank.example/?from=", ""))
+    };
+    let likes = ["12%2F31%2F2026", "31.12.2026", "20261231", "12&31&2026", "12/2026"];
+    assert_eq!(
+        likes.map(sent).each_ref().map(Option::as_deref),
+        [Some("03%2F05%2F2012"), Some("05.03.2012"), Some("20120305"), None, None]
+    );
+}
+
+#[test]
 fn each_page_has_a_request_of_its_own() {
     let template = parse(&income());
     template.check_rules().unwrap();

@@ -38,6 +38,17 @@ pub(crate) fn answer(path: &str, query: &str, login: &Login) -> Option<Page> {
     };
     let (media_type, body) = match path {
         "/api/me" => (JSON, json!({ "name": login.name }).to_string()),
+        "/api/statements" => {
+            let row = |months_ago| json!({ "id": statement_id(login, months_ago), "kind": "Monthly" });
+            (
+                JSON,
+                json!({ "name": login.name, "statements": Vec::from_iter((1..=MONTHS).map(row)) })
+                    .to_string(),
+            )
+        }
+        _ if let Some(id) = path.strip_prefix("/api/statements/") => {
+            ("application/pdf", pdf(login, account, (1..=MONTHS).find(|&it| statement_id(login, it) == id)?)?)
+        }
         "/api/transactions" => (JSON, page(account, &rows(login, account, period()?), &query)?.to_string()),
         "/api/transactions.csv" => ("text/csv", csv(&rows(login, account, period()?))),
         "/api/statement.pdf" => {
@@ -48,8 +59,17 @@ pub(crate) fn answer(path: &str, query: &str, login: &Login) -> Option<Page> {
     Some(Page::private(media_type, body.into()))
 }
 
+/// The id under which a statement is listed.
+pub fn statement_id(login: &Login, months_ago: usize) -> String {
+    hex::encode(&Sha256::digest(format!("{} {months_ago}", login.number))[..16])
+}
+
 fn day(text: &str) -> Option<Date> {
-    let [year, month, day] = Vec::from_iter(text.split('-'))[..] else { return None };
+    let parts = Vec::from_iter(text.split(['-', '/']));
+    let ((&[year, month, day], false) | (&[month, day, year], true)) = (&parts[..], text.contains('/'))
+    else {
+        return None;
+    };
     let month = Month::try_from(month.parse::<u8>().ok()?).ok()?;
     Date::from_calendar_date(year.parse().ok()?, month, day.parse().ok()?).ok()
 }

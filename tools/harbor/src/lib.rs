@@ -18,6 +18,7 @@
 //! | `/api/transactions?from=DAY&to=DAY&page=N`, or `&after=CURSOR` | `/account`, `/currency`, `/count`, the cursor `/next`, and up to 100 `/results`, each with `ref`, `posted`, `status`, `memo`, `amount` and `balance`. Ann has 20 a day, and others 3. `account=NUMBER` chooses among a customer's accounts |
 //! | `/api/transactions.csv?from=DAY&to=DAY` | The same as one file |
 //! | `/api/statement.pdf?months_ago=N` | The statement of each of the last 14 months |
+//! | `/api/statements`, and `/api/statements/ID` | `/name` and `/statements` with the `id` of each of those, and its file |
 //! | `/summary` | HTML without ids: `h1`, and a row `tr.checking.usd` with `$1,234.56` in its second cell, among shuffled rows |
 //! | `/logout` | Ends the login |
 //! | `/redirect?to=URL` | 302 |
@@ -85,6 +86,7 @@ use tokio::runtime::Runtime;
 pub use account::Login;
 pub use api::{GRAPHQL_QUERY, tracking_cookies};
 pub use certificates::Identity;
+pub use ledger::statement_id;
 pub use options::{Chain, ClientCertificate, ExtendedMaster, Key, Only, Options, Pipelined, Signature};
 pub use response::{Charset, End, Framing, Style};
 

@@ -245,7 +245,7 @@ impl<'t> Pages<'t> {
         self.shown_holes.extend(shown.map(named));
         let holes = located.fillings.iter().flatten().filter(|it| it.hole.is_some());
         let ids = holes.filter(|it| self.template.requests().iter().any(|request| request.answers(&it.name)));
-        self.sent_ids.extend(ids.map(named));
+        self.sent_ids.extend(ids.filter(|it| it.hole.is_some_and(|hole| !hole.fresh)).map(named));
         Ok((located, layout))
     }
 
@@ -289,6 +289,17 @@ impl<'t> Pages<'t> {
             }
             let is_link = |name: &str| self.template.link() == Some(name);
             for name in request.given_holes().filter(|name| request.page() == 0 || is_link(name)) {
+                if self.template.hole(name).fresh {
+                    for (page, found) in self.listed(name).iter().enumerate() {
+                        if found.has_secret {
+                            self.check_passing(name, &found.spelling)?;
+                        }
+                        let checked = self.template.hole(name).check(found.spelling.as_bytes());
+                        checked.map_err(|error| Kind::Selector.error(error).of_field(name))?;
+                        values.set_for_page(name, page, &found.spelling);
+                    }
+                    continue;
+                }
                 // A joint list has several owners, so no page of it contradicts the one that was chosen.
                 let is_joint = is_link(name) && self.shape.fields().any(|it| it.name == name && it.in_list);
                 if is_joint && values.get(name).is_some() || self.chosen_ids.contains(name) {
@@ -370,10 +381,37 @@ impl<'t> Pages<'t> {
         let last = pages().take_while(|it| self.pages.contains_key(it)).last();
         let has_cursor = self.template.request(origin).cursor().is_some();
         let goes_on = |peek: Peek| if has_cursor { peek.cursor.is_some() } else { peek.rows > 0 };
+        if self.template.request(origin).each().is_some() {
+            return !self.foretold(origin).is_empty();
+        }
         pages().count() > 1
             && !self.has_all_rows(origin, usize::MAX)
             && self.first_missing(origin).is_none_or(|next| !self.ended.contains(&next))
             && last.and_then(|it| self.glance(it).ok()).is_some_and(goes_on)
+    }
+
+    /// The values of the field `name`, for each of which a document is fetched.
+    fn listed(&self, name: &str) -> Vec<Found> {
+        let list = self.template.requests().iter().position(|request| request.answers(name));
+        list.and_then(|index| self.peek(index)?.fields.remove(name)).unwrap_or_default()
+    }
+
+    /// The requests for the further pages of request `origin`, if a list of documents or a table's count tells how many
+    /// there are.
+    pub fn foretold(&self, origin: usize) -> Vec<usize> {
+        let request = self.template.request(origin);
+        let pages = match (request.each(), self.tallies.get(&origin)) {
+            (Some(name), _) => self.listed(name).len(),
+            (_, Some(&(size @ 1.., count))) if request.cursor().is_none() => count.div_ceil(size),
+            _ => 0,
+        };
+        let is_open = |index: &usize| !self.ended.contains(index) && !self.stopped.contains_key(index);
+        self.template
+            .pages_of(origin)
+            .take(pages)
+            .take_while(is_open)
+            .filter(|it| !self.pages.contains_key(it))
+            .collect()
     }
 
     /// Whether the first `pages` of the table of request `origin` have as many rows as the bank counts.

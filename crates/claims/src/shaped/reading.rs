@@ -203,7 +203,7 @@ impl<'a> Reader<'a> {
         Ok(relation)
     }
 
-    /// Joins each table's pages, and claims that each was requested with the cursor of the one before.
+    /// Joins each table's pages, and claims that each document was requested with the cursor or the id that it must be.
     fn documents(&mut self, fetch: usize, fetched: &mut Fetched) -> Result<()> {
         let documents_of = |copy: usize| {
             let indexes = self.views.iter().filter(|view| view.copy == copy).map(|view| view.fetch.request);
@@ -213,6 +213,16 @@ impl<'a> Reader<'a> {
         };
         Kind::Selector.unless(documents_of(fetch) == documents_of(0), "two fetches have different pages")?;
         for (origin, request) in self.template.requests().iter().enumerate() {
+            if let Some(name) = request.each() {
+                let ids = self.shown.get(name).map_or(&[][..], Vec::as_slice);
+                let files =
+                    Vec::from_iter(self.template.pages_of(origin).map_while(|it| fetched.pages.get(&it)));
+                Kind::Selector
+                    .unless(files.len() == ids.len(), format_args!("each {name} needs its document"))?;
+                for ((page, _), id) in files.into_iter().zip(ids) {
+                    fetched.relation.equal(&page.cursor, id.bytes().map(Plain::known));
+                }
+            }
             let mut pages: Vec<TablePage> = Vec::new();
             for index in self.template.pages_of(origin) {
                 let Some(page) = fetched.tables.remove(&index) else { break };
@@ -296,7 +306,7 @@ impl<'a> Reader<'a> {
                     let text = String::from_utf8_lossy(&opened.sent.bytes[filling.range.clone()]);
                     self.findings.add_hole(hole, self.views.len(), &text)?;
                 }
-                if request.cursor() == Some(&hole.name) {
+                if request.cursor().or(request.each()) == Some(&hole.name) {
                     cursor = value;
                 }
             }

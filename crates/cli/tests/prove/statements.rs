@@ -153,7 +153,9 @@ fn pages_by_cursor_are_drafted_and_proved_whole() {
 #[test]
 fn an_export_in_csv_is_drafted_and_proved_whole() {
     let desk = Desk::new();
-    let path = &desk.path("/api/transactions.csv?");
+    let [from, to] =
+        desk.period.each_ref().map(|day| format!("{}%2F{}%2F{}", &day[5..7], &day[8..], &day[..4]));
+    let path = &format!("/api/transactions.csv?from={from}&to={to}");
     desk.add(path, "--document Transactions");
     let columns = "date=Date amount=Credit debit=Debit memo=Description balance=Balance id=none account=none count=none";
     desk.draft(path, &desk.answers(&format!("{columns} fewer_than=2001")), &["bob", "carla"]).ok();
@@ -193,6 +195,24 @@ fn the_borrower_chooses_the_account_whose_balance_and_transactions_are_shown() {
         "{told}"
     );
     desk.prove("/api/accounts", "bob", "--pick funds=2").refused(2, "can't be picked");
+}
+
+#[test]
+fn the_statements_that_a_page_lists_are_fetched_by_their_ids() {
+    let desk = Desk::new();
+    let id = harbor::statement_id(&Login::of("bob"), 1);
+    desk.add("/api/statements", "");
+    let flags =
+        "--add --hole segment3=statement --each statement --pages 12 --document Statement --no-uploads";
+    desk.add(&format!("/api/statements/{id}"), flags);
+    let fields =
+        format!("--link-by-login --name holder=Bob~Barnes --id statement={id} --hold statements.kind");
+    desk.draft("/api/statements", &fields, &["bob", "carla"]).ok();
+
+    let report = desk.report("/api/statements", "eve", "");
+    let counts =
+        [&report["documents"], &report["fields"]["statement"]].map(|it| it.as_array().unwrap().len());
+    assert_eq!((counts, sessions(&report)), ([12, 12], 3));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! Numbered pages that fit go along in the first page's session. A session pays for each byte of its requests, so for
 //! any others the borrower first *looks ahead* over ordinary connections, and has only those that exist attested.
+//! It needn't where a table's count or a list of documents has told how many there are.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -83,8 +84,11 @@ pub async fn next_groups<P: Platform>(
     if request.cursor().is_some() && !pipelines {
         return Ok(vec![vec![next]]);
     }
-    let needed =
-        look_ahead(context, template, (pages, request.origin()), values, refused, set_cookies).await?;
+    let mut needed = pages.foretold(request.origin());
+    if needed.is_empty() {
+        needed =
+            look_ahead(context, template, (pages, request.origin()), values, refused, set_cookies).await?;
+    }
     if needed.is_empty() {
         return Ok(Vec::from_iter(pages.wanted().map(|next| vec![next])));
     }

@@ -1,6 +1,6 @@
 //! Giving each hole an alphabet that can leave none of its places.
 
-use blindnotary_shape::Shape;
+use blindnotary_shape::{Declared, Shape};
 
 use super::object::Object;
 use crate::{
@@ -66,7 +66,7 @@ pub(super) fn read(
         let object = json.as_ref().and_then(|json| Object::with_keys(json, at.clone(), keys, mistakes));
         let object = object.unwrap_or(Object { at, members: &[] });
         let hole = hole(name, places, *default, inner_equals, &object, mistakes);
-        let is_cursor = requests.iter().any(|request| request.cursor() == Some(name));
+        let is_cursor = requests.iter().any(|request| request.cursor().or(request.each()) == Some(name));
         Hole { fresh: hole.fresh || is_cursor, ..hole }
     });
     holes.collect()
@@ -74,10 +74,29 @@ pub(super) fn read(
 
 /// Checks each hole of version 3 that gets its value from the field of its name.
 pub(super) fn check_against_fields(template: &Template, shape: &Shape, mistakes: &mut Mistakes) {
+    for request in &template.requests {
+        let Some(name) = request.each() else { continue };
+        let is_listed =
+            |it: Declared| it.name == name && it.show && it.in_list && it.requests != [request.origin];
+        let is_only_use =
+            template.requests.iter().filter(|it| it.holes().any(|hole| hole.0 == name)).count() == 1;
+        let is_file =
+            shape.is_closed() && shape.document(request.origin).is_some_and(|it| it.table.is_none());
+        mistakes.unless(
+            is_file && is_only_use && shape.fields().any(is_listed),
+            &format!("requests[{}].pages.each", request.origin),
+            "expected a shown id in the rows of an earlier page, which only this request sends, for a PDF or a picture",
+        );
+    }
     for field in shape.fields() {
+        let is_each = template.requests.iter().any(|request| request.each() == Some(&field.name));
         let Some(hole) = template.holes.iter().find(|hole| hole.name == field.name) else { continue };
         let at = format!("holes.{}", hole.name);
-        mistakes.unless(!hole.fresh, &at, "a fresh value differs in each session, so no field can give it");
+        mistakes.unless(
+            !hole.fresh || is_each,
+            &at,
+            "a fresh value differs in each session, so no field can give it",
+        );
         let problem = format_args!("the field {} gives it its value, and so must be of type id", field.name);
         mistakes.unless(field.is_id, &at, problem);
         mistakes.unless(!hole.guessable, &at, "comparing it with the page's field would test a guess at it");

@@ -44,11 +44,15 @@ fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> O
             "text" => (text(name, values, mistakes), Limits::Text),
             _ => (subdomain(name, values, mistakes), Limits::Subdomain),
         };
-        return Some(Input { name: name.to_owned(), label, value, limits });
+        return Some(Input { name: name.to_owned(), label, value, limits, like: None });
     }
     let is_date = kind == "date";
     let key = if is_date { "days_ago" } else { "range" };
-    let object = Object::with_keys(json, at, &["type", "label", key], mistakes)?;
+    let keys: &[&str] = if is_date { &["type", "label", key, "like"] } else { &["type", "label", key] };
+    let object = Object::with_keys(json, at, keys, mistakes)?;
+    let like = object.text("like", mistakes);
+    let problem = "expected 2026, 12 and 31 with only -, ., / or %2F between them, as in 12/31/2026";
+    mistakes.unless(like.is_none_or(is_spelling), &object.at("like"), problem);
     object.require(key, mistakes);
     let range = object.range(key, 0..=u32::MAX as usize, mistakes)?;
     let value = values.scalar(name, mistakes);
@@ -64,8 +68,23 @@ fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> O
         name: name.to_owned(),
         label: object.text("label", mistakes).unwrap_or(name).to_owned(),
         value,
+        like: like.map(str::to_owned),
         limits: if is_date { Limits::DaysAgo(range) } else { Limits::Integer(range) },
     })
+}
+
+fn is_spelling(like: &str) -> bool {
+    let parts = [["2026", "12", "31"], ["12", "31", "2026"], ["31", "12", "2026"]];
+    parts.iter().any(|parts| ["", "-", ".", "/", "%2F"].iter().any(|between| parts.join(between) == like))
+}
+
+/// A `day` such as `2027-01-05`, spelled as `like` spells the last day of 2026.
+pub fn spell_day(day: &str, like: &str) -> String {
+    let places = like.replace("2026", "y").replace("12", "m").replace("31", "d");
+    ["y", "m", "d"]
+        .into_iter()
+        .zip(day.split('-'))
+        .fold(places, |text, (place, part)| text.replace(place, part))
 }
 
 fn subdomain(name: &str, values: &Object, mistakes: &mut Mistakes) -> Option<String> {
@@ -181,7 +200,10 @@ fn fill_text<'i>(key: &str, json: &mut Json, inputs: &'i [Input], used: &mut Has
             Limits::DaysAgo(_) => "1970-01-01".to_owned(),
             Limits::Subdomain | Limits::Text => continue,
         };
-        let value = input.value.clone().unwrap_or(stand_in);
+        let mut value = input.value.clone().unwrap_or(stand_in);
+        if let Some(like) = input.like.as_ref().filter(|_| key == "url" || key == "body") {
+            value = spell_day(&value, like);
+        }
         let has_place = replace(key, text, &format!("{{{{{}}}}}", input.name), &value);
         used.extend(has_place.then_some(input.name.as_str()));
     }

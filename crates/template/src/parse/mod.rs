@@ -13,6 +13,7 @@ mod request;
 
 use std::{collections::HashSet, sync::Arc};
 
+pub use inputs::spell_day;
 use object::Object;
 use pages::Declared;
 
@@ -238,6 +239,8 @@ fn check_requests(template: &Template, mistakes: &mut Mistakes) {
     mistakes.unless(template.version >= 4 || !names_mode, "requests", "tls needs a template of version 4");
     let names_hello = template.requests.iter().any(|request| request.hello.is_some());
     mistakes.unless(template.version >= 4 || !names_hello, "requests", "hello needs a template of version 4");
+    let spells_day = template.inputs.iter().any(|input| input.like.is_some());
+    mistakes.unless(template.version >= 4 || !spells_day, "inputs", "like needs a template of version 4");
     let pages = template.all_requests().count() * template.fetches();
     let problem =
         format_args!("they may fetch {pages} pages through all notaries, and the limit is {MAX_FETCHED}");

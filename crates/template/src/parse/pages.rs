@@ -33,6 +33,7 @@ struct Paging<'j> {
     first: usize,
     step: usize,
     cursor: Option<&'j str>,
+    each: Option<&'j str>,
     /// The author's word that a cursor can be sent twice, and that its page then gives the same next one.
     is_stable: bool,
     /// The most bytes of the cursor, if that isn't left to the shape.
@@ -100,12 +101,13 @@ pub(super) fn read<'i>(
 }
 
 fn paging<'j>(request: &Object<'j>, mistakes: &mut Mistakes) -> Paging<'j> {
-    const KEYS: &[&str] = &["most", "first", "step", "cursor", "stable", "longest", "url", "body"];
+    const KEYS: &[&str] = &["most", "first", "step", "cursor", "each", "stable", "longest", "url", "body"];
     let plain = Paging {
         most: 1,
         first: 1,
         step: 1,
         cursor: None,
+        each: None,
         is_stable: false,
         longest: None,
         later: Vec::new(),
@@ -123,6 +125,7 @@ fn paging<'j>(request: &Object<'j>, mistakes: &mut Mistakes) -> Paging<'j> {
         first: object.number("first", 0..=1, mistakes).unwrap_or(plain.first),
         step: object.number("step", 1..=100_000, mistakes).unwrap_or(plain.step),
         cursor: object.text("cursor", mistakes),
+        each: object.text("each", mistakes),
         is_stable: object.flag("stable", mistakes).unwrap_or(false),
         longest: object.get("longest"),
         later: later.cloned().collect(),
@@ -150,6 +153,7 @@ fn requests(object: &Object, origin: usize, paging: &Paging, mistakes: &mut Mist
             page,
             cursor,
             has_stable_cursor: paging.is_stable,
+            each: paging.each.map(str::to_owned),
             ..request
         }));
         if mistakes.0.len() > mistakes_before {
@@ -170,6 +174,11 @@ fn check_paging(requests: &[Request], at: &str, mistakes: &mut Mistakes) {
     let has_new_hole = last.holes().any(|(name, _)| !sends(first, name) && Some(name) != first.cursor());
     mistakes.unless(!has_new_hole, at, "later pages may have only the first page's holes, and the cursor");
     match first.cursor() {
+        _ if let Some(name) = first.each() => mistakes.unless(
+            sends(first, name) && first.parts().eq(last.parts()),
+            at,
+            format_args!("with `each`, the pages' requests must differ only by {{{{{name}}}}}"),
+        ),
         Some(cursor) => mistakes.unless(
             !sends(first, cursor) && sends(last, cursor),
             at,

@@ -137,6 +137,7 @@ pub(super) fn read(
         page: 0,
         cursor: None,
         has_stable_cursor: false,
+        each: None,
         given_holes,
     };
     if mistakes.0.len() == mistakes_before {

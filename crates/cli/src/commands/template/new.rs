@@ -49,6 +49,9 @@ pub struct Args {
     /// Show the response whole, under this label: a PDF or a picture, or transactions in JSON or CSV
     #[arg(long, value_name = "LABEL")]
     document: Option<String>,
+    /// Fetch the document for each row of an earlier page's list, up to --pages. This hole gets the row's id
+    #[arg(long, value_name = "HOLE", requires_all = ["document", "pages"])]
+    each: Option<String>,
     /// Your word that no hole can name a file which a customer uploaded
     #[arg(long)]
     no_uploads: bool,
@@ -112,7 +115,7 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let mut options = DraftOptions {
         no_uploads: args.no_uploads,
         refuses_others: args.refuses_others,
-        pages: args.pages,
+        pages: args.pages.filter(|_| args.each.is_none()),
         page_step: args.page_step,
         title: args.title.clone(),
         constants: args.constant.clone(),
@@ -151,7 +154,9 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
         let undecided = Map::from_iter(undecided.into_iter().map(|(name, place)| (name, place.into())));
         return Err(Failure::usage(problem).with("undecided", undecided));
     };
-    let text = args.document.as_ref().map_or(Ok(text.clone()), |label| with_document(&text, label))?;
+    let text = args.document.as_ref().map_or(Ok(text.clone()), |label| {
+        with_document(&text, label, args.each.as_deref().zip(args.pages))
+    })?;
     let text =
         if args.add { files::parse(&args.template, "template", |it| add_requests(it, &text))? } else { text };
     files::write(&args.template, text.as_bytes())?;

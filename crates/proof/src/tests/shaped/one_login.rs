@@ -53,6 +53,38 @@ fn twenty_four_statements_share_a_session_and_none_counts_twice() {
 }
 
 #[test]
+fn each_listed_statement_is_fetched_by_its_own_id() {
+    let mut template = statements(1);
+    let mut file = template["requests"][0].take();
+    file["url"] = "https://harbor.test/statements/{{id}}".into();
+    (file["pages"], file["no_uploads"]) = (json!({"most": 3, "each": "id"}), true.into());
+    let mut list = request("/statements", json!([{"id": "{id}"}]));
+    list["lists"] = json!({"": {"take": "some", "most": 3, "distinct": "id"}});
+    (template["requests"], template["fields"]) =
+        (json!([list, file]), json!({"id": {"type": "id", "show": true}}));
+    let fetching = |ids: &[&str]| {
+        let mut loan = Loan::new(&template);
+        loan.fetch(&[0], &page(r#"[{"id":"jan"},{"id":"feb"}]"#));
+        for (page, id) in ids.iter().enumerate() {
+            loan.values.set("id", id);
+            loan.fetch(&[page + 1], &statement(page));
+        }
+        loan
+    };
+    assert_eq!(fetching(&["jan", "feb"]).prove().unwrap().report().unwrap().documents.len(), 2);
+    for (ids, kind, words) in [
+        (&["jan", "strangers"][..], Kind::Disclosure, UNPROVED),
+        (&["jan"], Kind::Selector, "needs its document"),
+        (&["jan", "feb", "strangers"], Kind::Selector, "needs its document"),
+    ] {
+        let loan = fetching(ids);
+        refused(loan.submit(&loan.plan()), kind, words);
+    }
+    template["fields"]["id"]["show"] = false.into();
+    assert!(Template::parse(&template.to_string()).is_err_and(|it| it.to_string().contains("a shown id")));
+}
+
+#[test]
 fn a_statement_that_does_not_show_its_end_shares_no_session() {
     let responses = statement(1).replace("%%EOF", "%%...") + &statement(2);
     assert_eq!(reason(Loan::new(&statements(2)).fetch(&[0, 1], &responses).proof()), "pipelining");
