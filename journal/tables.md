@@ -38,4 +38,15 @@ A document is inflated in the clear, so a decoder is all that it needs. Hidden p
 
 It reuses `picks`, which already chose among matches. Rows are numbered in the order of their values, because the choice is made on one response and proved on another, and a bank may shuffle them. The list of accounts never enters a report.
 
-A test found that an account number of 17 characters was refused as a secret, where one of 15 passed. So a draft declares the hole that chooses the account `public`.
+A test found that an account number of 17 characters was refused as a secret, where one of 15 passed. So a draft declares `public` the account and the ids that a document's request sends.
+
+## Figures
+
+| 2,000 transactions on 20 pages | Seconds |
+|---|---|
+| Command line, loopback, a short cookie, one session | 2.0 to prove, 0.2 to verify |
+| Chromium from the login's end, 20/100/40, a cookie of 2 KB, and a `Set-Cookie` on each page | 17.7 (median of 3), with 52 MB down |
+
+Both are from development builds on a machine with a load of 130 to 320. **The second misses the target of 15 s.** Its requests have over 40 KB, which is more than a session takes, and it was measured while the prover still fetched every page twice to learn how many there are. A table's count now tells that.
+
+The decoders and tables added about 155 KB of gzip to the app's module, which has 2.79 MB.
