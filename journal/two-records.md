@@ -25,9 +25,11 @@ One record arrived whole or not at all. With two, a borrower can send the first 
 | Trust the RFC | A borrower could drop `&type=credit` from a query |
 | The first record holds no end of a head | Built first, in the commit "Send a request in two records". We had guessed that only toy servers take a head without its end. Java's does, and it is one of the stock servers that we support. This rule also kept bodies under 16 KiB |
 | The template's author opts in, after a trial | Not built. Proofs without a template would have no rule |
-| **The server answered the marker** | Chosen. The marker lies in the second record, so its answer is the server's own word that it read everything before. It needs no knowledge of the server, and allows a long body |
+| The server answered the marker | Built second, and landed. The marker lies in the second record, so its answer is the server's word that it read everything before. We dropped the first rule for it, to allow long bodies. That was wrong: [a review](reviews/two-records-and-short-towers.md) *delayed* the second record, and an application that reads once answered `a=1` for `a=1&type=credit`. The marker was answered afterwards |
+| That, with the cut only at 16,384 bytes | Not built. A padded cookie moves the cut into the body |
+| **Both: a cut inside the first head, and the marker's answer** | Chosen. The first rule stops a delay, and the second a half-close |
 
-The price is that a long request needs a server that answers two requests on one connection.
+So a long request needs a server that answers two requests on one connection, and a body under 16 KiB. One whose head is shorter than a record also pays for keystream that it doesn't use, since a plan's first record is always full.
 
 ## Holding the marker back
 

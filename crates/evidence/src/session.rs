@@ -3,6 +3,7 @@
 use blindnotary_tls::{
     Version, WriteKey,
     record::{ContentType, MAX_PLAINTEXT},
+    request::{BLANK_LINE, last_in_head},
 };
 use blindnotary_trust::{Attestation, SessionId};
 use serde::{Deserialize, Serialize};
@@ -131,18 +132,21 @@ impl Evidence {
 }
 
 impl Opened<'_> {
-    /// Fails if the server may have answered only the first of the request's records. A borrower can withhold the
-    /// second, and some servers take a short head or body for a whole one. `has_marker_answer` says whether the server
-    /// answered a marker behind the request, which it can only have read in the last record.
-    pub fn check_delivery(&self, has_marker_answer: bool) -> Result<()> {
+    /// Fails if the server may have made its page from only the first of the request's records. A borrower can withhold
+    /// or delay the second. Some servers take a short head for a whole one, and some applications read a body only once.
+    ///
+    /// `has_marker` says whether the request ends with the marker, and `has_marker_answer` whether the server answered that.
+    pub fn check_delivery(&self, has_marker: bool, has_marker_answer: bool) -> Result<()> {
         let Some(cut) = self.evidence.transcript.statement.request_cut() else { return Ok(()) };
-        // Without the last head's blank line, a server has the same requests or one fewer. Hidden bytes are zeros.
-        let holds_back = (self.sent.bytes.split_at_checked(cut)).is_some_and(|(first, second)| {
-            first.ends_with(b"\r\nConnection: close\r\n") && second == b"\r\n"
-        });
+        // Without the marker's last line, a server has every other request whole.
+        if has_marker && cut + BLANK_LINE == self.sent.bytes.len() {
+            return Ok(());
+        }
+        let problem = "the request's first record ends beyond its head, so the server may have read only a part of a body";
+        Kind::Request.unless(cut <= last_in_head(&self.sent.bytes), problem)?;
         let problem =
             "the request has two records, and no answer to a marker shows that the server got the second";
-        Kind::Response.unless(has_marker_answer || holds_back, problem)
+        Kind::Response.unless(has_marker_answer, problem)
     }
 }
 

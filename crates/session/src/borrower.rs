@@ -267,18 +267,22 @@ impl Ready {
         self.unsent.plan
     }
 
-    /// Returns the request's records, after one round trip. If it `holds_back`, its last blank line has its own.
+    /// Returns the request's records, after one round trip.
+    ///
+    /// # Panics
+    /// Unless `extent` has the request's length.
     pub async fn seal(
         self,
         link: &mut impl Link,
         request: &[u8],
-        holds_back: bool,
+        extent: Extent,
     ) -> Result<(Vec<u8>, Sent), Failure> {
         let Self { unsent, mut sent } = self;
-        let extent = if holds_back { Extent::HoldingBack } else { Extent::Whole };
-        let lengths = unsent.plan.lengths(extent(request.len())).map_err(Failure::after_guess)?;
+        let lengths = unsent.plan.lengths(extent).map_err(Failure::after_guess)?;
+        let lengths =
+            lengths.filter(|it| it[0] + it[1] == request.len()).expect("the extent must be the request's");
         let party = &mut sent.frozen.party;
-        let (unsent, ciphertext) = unsent.send(party, request, lengths.expect("the length is known"));
+        let (unsent, ciphertext) = unsent.send(party, request, lengths);
         let record = unsent.tag(party, link, ciphertext, &mut sent.witness).await;
         Ok((record.map_err(Failure::after_guess)?, sent))
     }

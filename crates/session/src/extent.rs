@@ -16,6 +16,13 @@ pub enum Extent {
     Whole(usize),
     /// It has this many bytes, and its last blank line is a record of its own. The plan must [allow that](Plan::holding_back), and the rest must fit one record.
     HoldingBack(usize),
+    /// It leaves all at once, in two records.
+    Cut {
+        /// Its bytes.
+        len: usize,
+        /// Those in the first record.
+        first: usize,
+    },
 }
 
 impl From<usize> for Extent {
@@ -64,7 +71,10 @@ impl Plan {
 
     /// None for a request that comes later.
     pub(crate) fn lengths(self, extent: Extent) -> Result<Option<Lengths>, Error> {
-        let (Extent::Whole(length) | Extent::HoldingBack(length)) = extent else { return Ok(None) };
+        let (Extent::Whole(length) | Extent::HoldingBack(length) | Extent::Cut { len: length, .. }) = extent
+        else {
+            return Ok(None);
+        };
         let first = match extent {
             _ if length > self.request_capacity() => {
                 return Err(Error::RequestTooLong { length, limit: self.request_capacity() });
@@ -77,9 +87,17 @@ impl Plan {
             Extent::HoldingBack(_) => {
                 return Err(Error::Malformed("request, of which nothing can be held back"));
             }
+            Extent::Cut { first, .. } => first.min(length),
             _ => needed_cut(length).unwrap_or(length),
         };
-        Ok(Some([first, length - first]))
+        self.check([first, length - first]).map(Some)
+    }
+
+    fn check(self, lengths: Lengths) -> Result<Lengths, Error> {
+        match lengths.into_iter().zip(self.capacities()).find(|(length, limit)| length > limit) {
+            Some((length, limit)) => Err(Error::RequestTooLong { length, limit }),
+            None => Ok(lengths),
+        }
     }
 
     pub(crate) fn send_lengths(self, channel: &mut Channel, lengths: Option<Lengths>) {
@@ -98,9 +116,6 @@ impl Plan {
         if lengths[0] == usize::from(LATER) {
             return Ok(None);
         }
-        match lengths.into_iter().zip(self.capacities()).find(|(length, limit)| length > limit) {
-            Some((length, limit)) => Err(Error::RequestTooLong { length, limit }),
-            None => Ok(Some(lengths)),
-        }
+        self.check(lengths).map(Some)
     }
 }

@@ -44,7 +44,9 @@ impl Tapes for Opened<'_> {
         Kind::Request.unless(is_single || self.evidence.transcript.statement.version() >= 3, problem)?;
         let responses =
             pipeline.walk_with(edition >= Edition::V4, tape, self.records.closed(&self.received.bytes))?;
-        self.check_delivery(responses.marker.is_some())?;
+        // What passes for the marker's answer may be a memo in a page that is longer than it declares.
+        let may_be_memo = responses.pages.last().is_some_and(|page| page.has_surplus);
+        self.check_delivery(pipeline.has_marker, responses.marker.is_some() && !may_be_memo)?;
         Ok(responses.pages)
     }
 

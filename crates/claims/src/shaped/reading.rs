@@ -256,7 +256,7 @@ impl<'a> Reader<'a> {
         let stream = Stream { data: opened.data(), is_closed: opened.is_closed(), has_marker };
         let asked = sharing::asked(self.template, self.shape, group);
         let layout = stream.walk(&asked, |position, _| Ok(session.heads[position].clone()))?;
-        opened.check_delivery(layout.has_marker_answer)?;
+        opened.check_delivery(has_marker, layout.has_marker_answer)?;
         let has_key = opened.evidence.discloses_key();
         let open_heads =
             has_key.then(|| open_heads::of_session(self.shape, &asked, &stream, &layout)).flatten();

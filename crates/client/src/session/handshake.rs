@@ -161,7 +161,7 @@ impl<'a, P: Platform> Session<'a, P> {
         let seal = async {
             match sealer {
                 Sealer::Unchecked(checking) => checking.seal(link, sending.record).await,
-                Sealer::Checked(ready) => ready.seal(link, sending.record, sending.holds_back).await,
+                Sealer::Checked(ready) => ready.seal(link, sending.record, sending.extent).await,
             }
         };
         let (connected, finished) = (keyed.server.connected, keyed.finished_record.clone());
@@ -189,14 +189,15 @@ impl<'a, P: Platform> Session<'a, P> {
             server.becomes_irreplaceable();
         }
         let version = collector.key_exchange().mode().suite.version();
-        let later = if sending.holds_back { version.record_len(BLANK_LINE) } else { 0 };
+        let holds_back = matches!(sending.extent, Extent::HoldingBack(_));
+        let later = if holds_back { version.record_len(BLANK_LINE) } else { 0 };
         let (now, later) = records.request.split_at(records.request.len() - later);
         server.send(&[&held_back[..], now].concat()).await?;
         if !self.order.repeatable {
             *self.context.unrepeatable_left.lock() = Some(self.context.platform.now());
         }
         let mut response = Response::new(server, collector, notary.dial_time);
-        response.held_back = sending.holds_back.then(|| later.to_vec());
+        response.held_back = holds_back.then(|| later.to_vec());
         Ok(response)
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use blindnotary_decisions::ending::expectation::Expectation;
 use blindnotary_proof::Pipeline;
+use blindnotary_session::Extent;
 use blindnotary_transport::{Platform, server::relay::RelayWatch};
 use futures::channel::mpsc;
 
@@ -34,8 +35,8 @@ pub struct Session<'a, P: Platform> {
 /// The record that a session sends, and how its responses will end.
 pub struct Sending<'a> {
     pub record: &'a [u8],
-    /// Whether the marker's last line waits for a pause in the response.
-    pub holds_back: bool,
+    /// How it is cut. A marker's last line that is held back waits for a pause in the response.
+    pub extent: Extent,
     pub pipeline: Pipeline,
     pub expectation: Expectation,
 }

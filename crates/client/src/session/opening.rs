@@ -9,6 +9,7 @@ use blindnotary_decisions::{
 };
 use blindnotary_proof::Pipeline;
 use blindnotary_session::{Extent, Plan};
+use blindnotary_tls::request::{cut_in_head, room_for};
 use blindnotary_transport::{
     Platform,
     platform::{on_heap, within},
@@ -66,8 +67,7 @@ impl<'a, P: Platform> Session<'a, P> {
         };
         let Some(greeted) = on_heap(|| handshake.greet_server(start, false)).await? else { return Ok(None) };
         let sending = self.choose_unless_dropped(plan).await?;
-        let extent = if sending.holds_back { Extent::HoldingBack } else { Extent::Whole };
-        let handshake = Handshake { extent: extent(sending.record.len()), ..handshake };
+        let handshake = Handshake { extent: sending.extent, ..handshake };
         let (exposure, connected) = (self.expose(permit), greeted.server.connected);
         let keys = on_heap(|| handshake.derive_keys(greeted, &exposure));
         let (keyed, checking) = admitted.notary.while_server_waits(connected, keys).await?;
@@ -89,7 +89,7 @@ impl<'a, P: Platform> Session<'a, P> {
     /// Adds the marker if the request's length or the server's habits call for it, and a session of this `plan` has room for it.
     async fn choose(&self, plan: Plan) -> Result<Sending<'a>, Error> {
         let Self { context, order, expectation, .. } = *self;
-        let marked = order.marked().filter(|marked| marked.len() <= plan.request_capacity());
+        let marked = order.marked().filter(|marked| room_for(marked) <= plan.request_capacity());
         let habits = match marked {
             Some(_) => within(&*context.platform, REHEARSAL_GRACE, order.habits(context)).await,
             None => None,
@@ -99,9 +99,17 @@ impl<'a, P: Platform> Session<'a, P> {
             return Err(unanswered_marker().transient());
         }
         let marked = marked.filter(|_| answer.is_some() || order.is_long());
+        let record = marked.unwrap_or(&order.record);
+        let extent = match (cut_in_head(record), record.len()) {
+            (Some(first), len) => Extent::Cut { len, first },
+            (None, len) if marked.is_some() && order.would_hold_back() && plan.can_hold_back() => {
+                Extent::HoldingBack(len)
+            }
+            (None, len) => Extent::Whole(len),
+        };
         Ok(Sending {
-            record: marked.unwrap_or(&order.record),
-            holds_back: marked.is_some() && order.would_hold_back() && plan.can_hold_back(),
+            record,
+            extent,
             pipeline: Pipeline { methods: order.methods.clone(), has_marker: marked.is_some() },
             expectation: expectation.or_marker(answer),
         })

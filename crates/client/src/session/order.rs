@@ -10,7 +10,7 @@ use blindnotary_decisions::{
 };
 use blindnotary_proof::{Binding, Recorded, Recording, Redirected, Template};
 use blindnotary_session::{MAX_REQUEST, Plan};
-use blindnotary_tls::{HelloStyle, Intermediate, Mode, ServerName, record::MAX_PLAINTEXT};
+use blindnotary_tls::{HelloStyle, Intermediate, Mode, ServerName, record::MAX_PLAINTEXT, request::room_for};
 use blindnotary_transport::{
     Platform,
     server::{Target, habits::Habits, set_cookies::SetCookies},
@@ -93,7 +93,7 @@ impl Order<'_> {
         let expects_body = self.methods.last().is_some_and(|it| ["POST", "PUT", "PATCH"].contains(&&**it));
         let is_safe = expects_body || self.record.ends_with(b"\r\n\r\n");
         let helps = |marked: &[u8]| match self.is_long() {
-            true => marked.len() <= MAX_REQUEST,
+            true => room_for(marked) <= MAX_REQUEST,
             false => (self.is_shared() || !self.repeatable) && marked.len() <= MAX_PLAINTEXT,
         };
         self.marked.as_deref().map(Vec::as_slice).filter(|it| is_safe && helps(it))
@@ -103,8 +103,8 @@ impl Order<'_> {
     pub fn least(&self) -> Result<&[u8], Error> {
         let problem = || {
             Error::usage(format_args!(
-                "a request of over {MAX_PLAINTEXT} bytes is followed by `HEAD /`, so it must leave room for that within \
-                 {MAX_REQUEST}, and have a body only if it is a POST, PUT or PATCH"
+                "a request of over {MAX_PLAINTEXT} bytes is followed by `HEAD /`. With that, it may have {MAX_REQUEST} bytes, and \
+                 its body fewer than {MAX_PLAINTEXT}. It may have a body only if it is a POST, PUT or PATCH"
             ))
         };
         if self.is_long() { self.marked().ok_or_else(problem) } else { Ok(&self.record) }
@@ -119,7 +119,7 @@ impl Order<'_> {
     /// A plan for it, with room for the marker if the server may need that.
     pub fn plan(&self, mode: Mode, may_mark: bool) -> Result<Plan, Error> {
         let marked = self.marked().filter(|_| may_mark);
-        let plan = Plan::cold(mode, marked.unwrap_or(self.least()?).len()).map_err(Error::usage)?;
+        let plan = Plan::cold(mode, room_for(marked.unwrap_or(self.least()?))).map_err(Error::usage)?;
         Ok(if marked.is_some() && self.would_hold_back() { plan.holding_back() } else { plan })
     }
 

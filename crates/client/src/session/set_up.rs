@@ -43,7 +43,9 @@ impl<P: Platform> Start<'_, P> {
 
     /// Whether it can send this request now. `replaceable` says whether another session could follow its failure.
     pub fn suits(&mut self, order: &Order<'_>, replaceable: bool) -> bool {
-        let fits = order.least().is_ok_and(|least| least.len() <= self.plan().request_capacity());
+        let fits = order
+            .least()
+            .is_ok_and(|least| blindnotary_tls::request::room_for(least) <= self.plan().request_capacity());
         match self {
             Self::Ready(ready) => fits && ready.suits(order, replaceable),
             _ => fits,

@@ -264,7 +264,7 @@ fn cut_in_two(world: &World, (request, response): (&str, &[u8]), cut: usize) -> 
 
 /// A borrower can withhold the second record, and some servers take a short head or body for a whole one.
 #[test]
-fn a_request_in_two_records_is_taken_only_if_the_server_answered_the_marker_behind_it() {
+fn a_request_in_two_records_is_taken_only_if_it_is_cut_in_its_head_and_the_marker_was_answered() {
     let alone = "POST /api/accounts HTTP/1.1\r\nHost: harbor.test\r\nCookie: a-long-planted-secret\r\n\
                  Content-Length: 15\r\n\r\na=1&type=credit";
     let request = format!("{alone}{}", crate::marker("harbor.test"));
@@ -272,11 +272,23 @@ fn a_request_in_two_records_is_taken_only_if_the_server_answered_the_marker_behi
     let both = [&ok("", b"1")[..], b"HTTP/1.1 200 OK\r\n\r\n"].concat();
     for world in [World::in_mode(Mode::default(), ""), tls13("")] {
         let prove = |session, cut| world.prove(&cut_in_two(&world, session, cut), &Disclosure::body());
-        for cut in [1, 60, alone.len() - 12, alone.len() - 2] {
+        let head = alone.len() - 15;
+        for cut in [1, 60, head - 1] {
             prove((&request, &both), cut).unwrap();
             refused(prove((&request, &page), cut), Kind::Response, "that the server got the second");
             refused(prove((alone, &page), cut), Kind::Response, "that the server got the second");
         }
+        // The borrower can send the rest once the page has come, and the marker is then answered all the same.
+        for cut in [head, head + 3, alone.len() - 1, alone.len(), request.len() - 3] {
+            refused(prove((&request, &both), cut), Kind::Request, "only a part of a body");
+        }
+        let like_a_marker =
+            alone.replace("15", "26").replace("&type=credit", "\r\nConnection: close\r\n\r\n");
+        refused(
+            prove((&like_a_marker, &page), like_a_marker.len() - 2),
+            Kind::Request,
+            "only a part of a body",
+        );
         // A server that closes has the whole POST, though the marker's last line was never sent.
         prove((&request, &page), request.len() - 2).unwrap();
     }

@@ -22,6 +22,8 @@ pub struct Case<'a> {
     pub request_len: usize,
     /// Whether the plan has a record for the last blank line, and whether the request uses that.
     pub holds_back: [bool; 2],
+    /// The request's bytes in the first record, if the borrower chooses that.
+    pub cut: Option<usize>,
     pub extended_master: bool,
     /// Whether the borrower asks for all the bulk, and reads it, before anything else.
     pub hastens: bool,
@@ -47,6 +49,7 @@ impl Default for Case<'_> {
             is_chained: false,
             request_len: 40,
             holds_back: [false; 2],
+            cut: None,
             extended_master: true,
             hastens: false,
             complete_first: false,
@@ -224,11 +227,12 @@ async fn borrow(
         SCRIPT.with_borrow_mut(|script| script.guess = [client, server].concat());
     }
 
-    let request_len = match (case.pauses, case.holds_back[1]) {
-        (true, _) => Extent::Later,
-        (false, true) => Extent::HoldingBack(case.request_len),
-        (false, false) => Extent::Whole(case.request_len),
+    let extent = match (case.cut, case.holds_back[1]) {
+        (Some(first), _) => Extent::Cut { len: case.request_len, first },
+        (None, true) => Extent::HoldingBack(case.request_len),
+        (None, false) => Extent::Whole(case.request_len),
     };
+    let request_len = if case.pauses { Extent::Later } else { extent };
     let checking = match exchange {
         KeyExchange::Tls12(exchange) => {
             let (finished, checking) = prepared.handshake(link, client, exchange, request_len).await?;
@@ -249,7 +253,7 @@ async fn borrow(
     let (request, sent) = if case.pauses {
         let ready = checking.pause(link).await?;
         seen.was_ready = true;
-        ready.seal(link, &seen.request, case.holds_back[1]).await?
+        ready.seal(link, &seen.request, extent).await?
     } else {
         checking.seal(link, &seen.request).await?
     };

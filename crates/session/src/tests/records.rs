@@ -38,6 +38,17 @@ fn a_request_has_a_second_record_only_if_it_needs_one() {
 }
 
 #[test]
+fn a_borrower_can_cut_early_within_both_capacities() {
+    for pauses in [false, true] {
+        let case =
+            Case { capacity: MAX_PLAINTEXT + 32, request_len: 53, cut: Some(21), pauses, ..case(TLS13) };
+        assert_eq!(cut(&case), Some(21));
+        let outcome = run(&Case { cut: Some(20), ..case });
+        assert!(matches!(outcome.borrower, Some(Err(Error::RequestTooLong { length: 33, limit: 32 }))));
+    }
+}
+
+#[test]
 fn the_longest_request_fits_the_dearest_mode() {
     for tower_rounds in [0, 12] {
         let case = Case { capacity: MAX_REQUEST, request_len: MAX_REQUEST, tower_rounds, ..case(SHA384) };

@@ -230,12 +230,14 @@ fn a_login_in_18_or_31_kb_of_cookies() {
 
 #[test]
 #[ignore = "needs stock servers; .ci/interop runs it"]
-fn a_long_body_is_proved_unless_the_server_answers_only_one_request() {
+fn a_long_post_is_proved_if_its_body_fits_a_record_and_the_server_answers_two_requests() {
     let stage = Stage::new(1, &[]);
-    let flags = ["-d", &format!("a={}", "query".repeat(4000)), "-b", LOGIN];
+    let [body, too_long] = [2500, 4000].map(|count| format!("a={}", "query".repeat(count)));
+    let flags = ["-d", &body, "-b", LOGIN, "-H", &format!("X-Context: {}", "x".repeat(6000))];
     let server = serve(&stage, &NODE, &identity(ECDSA), "");
     stage.prove_url(&server.url("/page.json"), &flags, "").ok();
     assert!(stage.verified_body() == (200, page().into()));
+    stage.prove_url(&server.url("/page.json"), &["-d", &too_long], "").refused(2, "body fewer than 16384");
     let server = serve(&stage, &NGINX, &identity(ECDSA), "keepalive_timeout 0;");
     stage.prove_url(&server.url("/page.json"), &flags, "").refused(1, "doesn't answer a second request");
 }

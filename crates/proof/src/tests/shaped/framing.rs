@@ -72,6 +72,11 @@ fn a_request_in_two_records_needs_the_markers_answer_unless_only_its_last_line_w
             refused(loan.proof(), Kind::Response, "that the server got the second");
         }
     }
+    let mut loan = Loan { has_marker: true, ..Loan::new(&funds()) };
+    let head = loan.template.fill_group(&[0], &loan.values, true).unwrap().len()
+        - crate::marker("harbor.test").len();
+    loan.fetch_with(&[0], &(page(FUNDED) + MARKERS_ANSWER), |it| crate::tests::liar::cut_request(it, head));
+    refused(loan.proof(), Kind::Request, "only a part of a body");
 }
 
 #[test]
