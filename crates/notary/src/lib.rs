@@ -31,6 +31,7 @@ mod report;
 mod room;
 mod session;
 pub mod status;
+mod tenant_metrics;
 mod transport;
 
 pub use admission::Usage;

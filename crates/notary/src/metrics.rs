@@ -1,4 +1,4 @@
-//! Counts and timings. No label comes from a borrower, so their number is fixed.
+//! Counts and timings. No label comes from a borrower, and only those of tenants from a ticket.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
@@ -12,6 +12,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
 use crate::compute::Stopwatch;
+use crate::tenant_metrics::TenantMetrics;
 
 /// The reason that is counted for a borrower that gave none.
 pub(crate) const DISCONNECTED: &str = "disconnected";
@@ -29,6 +30,7 @@ pub(crate) struct Metrics {
     pub lookups: Counter,
     pub rotations: Counter,
     pub foreign_keys: Counter,
+    pub tenants: TenantMetrics,
     /// Totals for the node's report. Prometheus sums the families instead.
     pub all_refused: Counter,
     pub all_aborted: Counter,
@@ -57,6 +59,7 @@ impl Metrics {
             lookups: Counter::default(),
             rotations: Counter::default(),
             foreign_keys: Counter::default(),
+            tenants: TenantMetrics::default(),
             all_refused: Counter::default(),
             all_aborted: Counter::default(),
             all_attested: Counter::default(),
@@ -126,6 +129,7 @@ impl Metrics {
         );
         registry.register("sent_bytes", "Bytes that ended sessions sent", self.sent.clone());
         registry.register("received_bytes", "Bytes that ended sessions received", self.received.clone());
+        self.tenants.register(&mut registry);
         registry
     }
 

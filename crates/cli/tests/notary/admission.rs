@@ -29,6 +29,21 @@ fn ticket(stage: &Stage, tenant: &str, expires_s: u64) -> String {
 const FAR_FUTURE: u64 = 1 << 35;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn usage_is_counted_for_the_tickets_tenant() {
+    let mut stage = Stage::new(1, &[]);
+    for tenant in ["acme", "zenith", "acme"] {
+        stage.config.ticket = ticket(&stage, tenant, FAR_FUTURE);
+        stage.proved().await;
+    }
+    let of = |name: &str, tenant: &str| stage.metric(&format!("tenant_{name}_total{{tenant=\"{tenant}\"}}"));
+    until("the sessions' end", async || stage.metric("sessions ") == 0.0).await;
+    assert_eq!(["acme", "zenith", "_other"].map(|tenant| of("attested", tenant)), [2.0, 1.0, 0.0]);
+    assert_eq!(stage.metric("tenant_admitted_total"), stage.metric("admitted_total"));
+    assert_eq!(stage.metric("tenant_sent_bytes_total"), stage.metric("sent_bytes_total"));
+    assert!(of("sent_bytes", "acme") > 0.0 && of("sent_bytes", "zenith") > 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_greeting_comes_before_the_clients_finished_and_lists_the_others() {
     let stage = Stage::new(3, &[]);
     // Nothing is written after the ClientHello.

@@ -26,6 +26,7 @@ use crate::compute::{Compute, Lost, Stopwatch};
 use crate::keys::Keys;
 use crate::metrics::{DISCONNECTED, Metrics};
 use crate::room::{Booking, Room};
+use crate::tenant_metrics::TenantCounters;
 use crate::transport::{Line, Link, farewell};
 
 /// Why a session gave no attestation.
@@ -65,6 +66,7 @@ pub(crate) struct Session {
     link: Link,
     line: Line,
     admitted: Admitted,
+    usage: TenantCounters,
 
     dating: Dating,
     phase: Phase,
@@ -85,6 +87,7 @@ impl Session {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             dating: Dating::new(admitted.id, services.log.clone()),
+            usage: services.metrics.tenants.of(&admitted.tenant),
             services,
             line: Line(link.clone()),
             link,
@@ -101,6 +104,7 @@ impl Session {
     /// Gives the borrower its admission and any new `place`, runs the session to its end, and says how that went.
     pub async fn run(mut self, offer: Offer, place: Option<Box<Place>>) {
         self.services.metrics.admitted.inc();
+        self.usage.admitted.inc();
         self.link.send_message(Message::Admitted(self.admitted.id, place));
         let outcome = self.notarize(offer).await;
         let session = self.admitted.id;
@@ -113,6 +117,7 @@ impl Session {
                 let log_index = attestation.receipt.index;
                 self.link.send_message(Message::Attestation(Box::new(attestation)));
                 self.services.metrics.attested(self.wait);
+                self.usage.attested.inc();
                 let thread_wait_ms = self.stopwatch.waited().as_millis() as u64;
                 tracing::info!(%session, tenant, log_index, wait_ms, busy_ms, thread_wait_ms, "attested");
             }
@@ -297,5 +302,6 @@ fn progress(traffic: Traffic, transferring: bool) -> Progress {
 impl Drop for Session {
     fn drop(&mut self) {
         self.services.metrics.ended(&self.stopwatch, self.link.traffic());
+        self.usage.sent.inc_by(self.link.traffic().sent);
     }
 }
