@@ -43,6 +43,12 @@ impl<'a> Folder<'a> {
             .collect()
     }
 
+    /// Those that the template's own key has signed for it. Only they can add a server's key.
+    pub fn by_author(&self) -> Result<Vec<Amendment>, Failure> {
+        let amendments = self.amendments()?.into_iter().map(|it| it.1);
+        Ok(amendments.filter(|it| it.check(self.template, &[]).is_ok()).collect())
+    }
+
     /// Every change that its files list.
     pub fn accepted(&self) -> Result<Vec<Change>, Failure> {
         describe_all(self.template, self.amendments()?.iter().map(|it| &it.1))

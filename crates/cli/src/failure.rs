@@ -62,6 +62,11 @@ impl Failure {
         Self { retry_after_ms, exit_code: 75, ..self }
     }
 
+    /// Sets an exit code that only one command has.
+    pub fn exiting(self, exit_code: u8) -> Self {
+        Self { exit_code, ..self }
+    }
+
     /// Says what to do about it.
     pub fn advising(self, advice: Advice) -> Self {
         let retry_after_ms = match advice {

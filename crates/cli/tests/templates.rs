@@ -4,6 +4,8 @@
 mod fixture;
 #[path = "templates/new.rs"]
 mod new;
+#[path = "templates/probe.rs"]
+mod probe;
 mod rig;
 #[path = "templates/saved.rs"]
 mod saved;

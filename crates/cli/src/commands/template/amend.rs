@@ -5,7 +5,6 @@ use std::{
     path::PathBuf,
 };
 
-use blindnotary_client::{Error, Target};
 use blindnotary_draft::{check_amendment, without_bounds};
 use blindnotary_proof::{
     Amendment, Pages, Template, amend,
@@ -14,7 +13,6 @@ use blindnotary_proof::{
         shape::{NewName, Offer},
     },
 };
-use blindnotary_tls::ServerName;
 use blindnotary_trust::SecretKey;
 use serde_json::json;
 
@@ -108,22 +106,10 @@ fn sign(args: &Args, template: &Template, key: &SecretKey) -> Result<Amendment, 
 
 /// The keys that the bank's servers have now, and that the template lacks. A proof's word won't do: it may be a sandbox's.
 fn renewed_keys(template: &Template, server: &ServerArgs) -> Result<Vec<NewName>, Failure> {
-    let (roots, platform) = (server.roots()?, server.platform());
+    let prober = super::probe::Prober::new(server)?;
     let mut names = Vec::new();
     for (index, request) in template.requests().iter().enumerate() {
-        let name: ServerName = request.host().parse().map_err(Error::from)?;
-        let (pins, port, only_tls13) = (request.certificate(), request.port(), request.requires_tls13());
-        let target = Target {
-            name: &name,
-            port,
-            roots: &roots,
-            intermediates: pins.intermediates(),
-            only_tls13,
-            named_mode: None,
-            hello: request.hello(),
-        };
-        let probing = async { Ok(target.probe(&platform, crate::now().as_millis() as u64).await?) };
-        let details = crate::block_on(probing)?;
+        let (pins, details) = (request.certificate(), crate::block_on(prober.handshake(request, 0))?);
         pins.check_names(&details.names).map_err(|error| Failure::local("template", error))?;
         names.extend((!pins.allows_key(&details.key_sha256)).then(|| new_key(index, &details.key_sha256)));
     }

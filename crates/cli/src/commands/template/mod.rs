@@ -5,6 +5,7 @@ mod customers;
 mod differences;
 mod draft;
 mod new;
+mod probe;
 mod questions;
 mod revise;
 mod trial;
@@ -55,6 +56,11 @@ enum Command {
         /// The template
         file: PathBuf,
     },
+    /// Check every template of a folder against its bank's TLS, with no login and no fleet
+    ///
+    /// It checks the handshake, the pins and what will expire, and sends no request. The exit code is 1 if a template
+    /// gives no valid proof, else 75 if a bank can't be reached, else 3 if something will expire.
+    Probe(probe::Args),
     /// Sign a template, so that a marketplace's extension will run it
     Sign {
         /// The template
@@ -99,6 +105,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
         Command::Revise(args) => revise::run(args, output),
         Command::Upgrade(args) => upgrade::run(&args, output),
         Command::Try(args) => trial::run(&args, output),
+        Command::Probe(args) => probe::run(&args, output),
         Command::Check { file } => {
             let template = read_checked(&file).map_err(|failure| failure.with("valid", false))?;
             if let Err(error) = template.check_shows_no_login() {
