@@ -129,7 +129,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Dates after the session](dates-after-the-session.md) | Current |
 | [Closed JSON](closed-json.md) | Current |
 | [Closed CSV](closed-csv.md) | Current |
-| [Banks that read by POST](banks-that-read-by-post.md) | Current, and [model-reviewed](reviews/tables-and-posts.md) |
+| [Banks that read by POST](banks-that-read-by-post.md) | Current, and [model-reviewed](reviews/tables-and-posts.md) but for the approval that the review led to |
 | [Headings and totals that passed](headings-and-totals.md) | Current |
 | [Making `changed` cost a lender seconds](amendments.md) | Current |
 | [Every transaction, twelve statements, and the choice of account](tables.md) | Current, and [model-reviewed](reviews/tables-and-posts.md) |

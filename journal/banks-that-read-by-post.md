@@ -22,11 +22,29 @@ A random id needs no such rule, since nobody chooses it. It replaces only a UUID
 
 A guard against replays also made our own retries harmless, so a renewed POST is never repeated. That rules out later pages and several notaries. Paging was nearly allowed under the borrower's tick, until we wrote down `{"amount": {{page}}}`.
 
-We considered a tick for every renewed POST. A borrower can't judge an address, and would tick at most banks, which would cheapen the tick for changed bodies. The consent names the request, and drops its promise about money.
+We considered a tick for every renewed POST. A borrower can't judge an address, and would tick at most banks, which would cheapen the tick for changed bodies. The consent names the request, and drops its promise about money. That was a wrong guess, as the next section says.
 
 A page that gives every request an id broke the first design on paper: a hole takes the latest value that any request had, so the POST no longer matched. The match now uses the values of the very request that it compares with.
 
 Writing the argument down found an older fault. A hole that stood in the body and in a header took the header's value, and the match compared only that. So `mode={{id}}` passed for the page's `mode=preview`, and was sent with another value. Each place is now compared.
+
+## Asking once the POST has been seen
+
+We had thought that a template must spell a payment to double it. [A model's review](reviews/tables-and-posts.md) showed that it needn't: payee and amount are holes, `visit` opens the form, and the hint asks for a fee.
+
+| Option | Outcome |
+|---|---|
+| No hole in the path, query or body but the renewed ones | The attacker knows their own payee and fee, and spells them. It also refuses each read that names an account |
+| A tick on the first screen | It comes before the payment, and shows only holes |
+| **A second screen, with the real address and body** | Chosen. It costs a tick and a press in each attempt at such a bank, and the borrower's time to read, which wasn't measured. The tick asks whether they paid or changed anything, which they can judge even if they can't read the body |
+
+The screen keeps the values that it shows. Reading the login anew after the press would have had fresher cookies, but a later POST could then replace the approved one. A cookie that the bank rotates meanwhile costs an attempt.
+
+Programs without the flow need `--allow renewals`. Reusing `bodies` would have let through every program that already gives it for `own_keys`. The refusal doesn't quote the real body, since errors get logged.
+
+A page that polls under one id gets no rule of its own. The flow asks at the first POST, before a second could show the polling.
+
+A POST without `renew` isn't asked about. That would add a screen at every bank that reads by POST, to stop a replay that carries the bank's own one-time values. It stays a known issue.
 
 ## When to open the page
 
@@ -36,6 +54,8 @@ Writing the argument down found an older fault. A hole that stood in the body an
 | After a posted form | A second factor follows, and leaving its page ends the login |
 | When the address answers 200 | A single-page site always does |
 | **When it answers 200 after it has refused, or on the borrower's word** | Chosen. The first probe waits for the login page, since two first requests could each set a cookie |
+
+At first the flow asked after each step of the login, up to 20 times. The review noted that an address which acts and then redirects looks refused, and would act each time. It now asks twice, and saves the second for the answer to a submitted login. So after a second factor the borrower must press "I've logged in".
 
 ## The browser's headers
 

@@ -87,6 +87,11 @@ for (const brand of BRANDS) {
       const { flow, answer, bank } = await logIn(template, consent);
       await ready?.();
       await press(bank, "Log in");
+      await see(flow, "Whatever it did will be done again");
+      await see(flow, `POST ${site}/accounts`);
+      await look(flow, `${brand}-approval-of-a-post`);
+      await press(flow, "I only looked");
+      await press(flow, "Send it again");
       await decide(flow, "Share");
       const expected = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem"), template, bind: LOAN };
       assert.deepEqual((await verify((await answer()).proof!, expected)).fields, { name: "Ann" });

@@ -44,7 +44,7 @@ pub use blindnotary_proof::{
 pub use blindnotary_requests::{
     draft::{DraftOptions, Drafted, TokenOptions, draft_template},
     secrets::{LoginPart, login_marks, login_parts},
-    sending::{ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, check_sending},
+    sending::{ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, check_sending},
     trial::{Needs, Sampled, TriedRequest, try_template},
     vetting::vet_template,
 };

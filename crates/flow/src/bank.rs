@@ -60,6 +60,8 @@ pub(crate) struct Bank {
     pub steps: u64,
     /// Counts the times that the bank's page has seemed to submit a login.
     pub submissions: u64,
+    /// How many of those had been made when the bank last ended one, or served a page.
+    pub answered_submissions: u64,
 }
 
 impl Bank {
@@ -192,6 +194,11 @@ impl Bank {
         let is_news = (is_arrival && accepted.is_at_bank(&request.url)) || self.is_banks(accepted, request);
         if !is_news || request.method == "OPTIONS" {
             return false;
+        }
+        let ends_login =
+            is_arrival || (request.method == "POST" && accepted.template.is_login_post(&request.url));
+        if ends_login && !(300..400).contains(&status) {
+            self.answered_submissions = self.submissions;
         }
         self.steps += u64::from(request.kind != RequestKind::Script || request.method != "GET");
         true

@@ -1,7 +1,9 @@
 //! Which values a login gives a template, and whether the bank accepts it, without spending a session to find out.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use blindnotary_client::{ALLOW_BODIES, ALLOW_READS, ALLOW_REPEATS, Choices, check_sending, login_parts};
+use blindnotary_client::{
+    ALLOW_BODIES, ALLOW_READS, ALLOW_RENEWALS, ALLOW_REPEATS, Choices, check_sending, login_parts,
+};
 use blindnotary_template::{
     Observed, Template, Values,
     shape::{self, Fault, Peek, Unmet},
@@ -96,11 +98,12 @@ fn head_of(status: u16, headers: &[(String, String)], length: usize) -> Zeroizin
 }
 
 /// Only templates that the marketplace has signed are run, and it vouches for their GETs and for `repeatable`. The
-/// borrower has approved each body of the template's own on the first screen. The review lists all that needs consent,
-/// and nothing is shared until they press Share.
+/// borrower has approved each body of the template's own on the first screen, and the prover gets no login until
+/// they have approved each renewed POST. The review lists all that needs consent, and nothing is shared until they press
+/// Share.
 pub(crate) fn choices() -> Choices {
     Choices {
-        allow: [ALLOW_READS, ALLOW_BODIES, ALLOW_REPEATS].map(str::to_owned).into(),
+        allow: [ALLOW_READS, ALLOW_BODIES, ALLOW_REPEATS, ALLOW_RENEWALS].map(str::to_owned).into(),
         will_review: true,
         ..Choices::default()
     }

@@ -26,6 +26,9 @@ pub const ALLOW_READS: &str = "reads";
 pub const ALLOW_BODIES: &str = "bodies";
 /// In [`Choices::allow`], takes the template's word that a request such as a POST is harmless to send twice.
 pub const ALLOW_REPEATS: &str = "repeats";
+/// In [`Choices::allow`], permits a POST with a [new id or token](Request::renewals), which the bank can't know for a
+/// replay. It may be a payment that the borrower has just made, so first show them its address and body, holes filled.
+pub const ALLOW_RENEWALS: &str = "renewals";
 
 const CHANGING_METHODS: [&str; 5] = ["delete", "merge", "patch", "post", "put"];
 /// Headers that a tracing library adds too, but by which some banks know a payment that they have already made.
@@ -133,6 +136,21 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
             flags.join(" ")
         ));
     }
+    // That the borrower has made a request is no wish to have it take effect twice.
+    for (index, request) in template.requests().iter().enumerate().filter(|it| !it.1.renewals().is_empty()) {
+        let action = action_of(request);
+        if let Err(lack) = template.fill(index, values) {
+            return refuse(format!(
+                "{action} gets a new id or token, so you must see all of it first, but {lack}"
+            ));
+        }
+        if !is_allowed(ALLOW_RENEWALS) {
+            return refuse(format!(
+                "the template would send your own {action} once more, with a new id or token, and whatever it did \
+                 would be done again. Look at that request. If it only reads, add --allow {ALLOW_RENEWALS}"
+            ));
+        }
+    }
     Ok(())
 }
 
@@ -166,9 +184,9 @@ pub fn drop_spent_tokens(template: &Template, values: &mut Values) {
 /// What the borrower has allowed, without the requests and [`ALLOW_READS`].
 fn allowed_hosts(choices: &Choices) -> impl Iterator<Item = &str> {
     let allowed = choices.allow.iter().map(String::as_str);
-    allowed.filter(|allowed| {
-        !allowed.contains(' ')
-            && ![ALLOW_READS, ALLOW_BODIES, ALLOW_REPEATS].iter().any(|it| allowed.eq_ignore_ascii_case(it))
+    let words = [ALLOW_READS, ALLOW_BODIES, ALLOW_REPEATS, ALLOW_RENEWALS];
+    allowed.filter(move |allowed| {
+        !allowed.contains(' ') && !words.iter().any(|it| allowed.eq_ignore_ascii_case(it))
     })
 }
 

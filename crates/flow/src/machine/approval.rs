@@ -1,16 +1,57 @@
-//! Telling the borrower of the pages that a template opens and the POSTs that it renews, and asking about those that it
-//! changes.
+//! Telling the borrower of the pages that a template opens, and asking about the POSTs that it changes or renews.
 
 use blindnotary_template::{Template, Visit};
+use zeroize::Zeroizing;
 
+use super::{Machine, Phase};
 use crate::{
-    Block, Screen,
+    Action, Block, Choice, Screen, ScreenKind,
     Style::{Foreign, Plain},
-    Tone,
+    Tone, Trouble,
+    ask::Accepted,
+    login::{Login, as_fetch},
     screens::Names,
 };
 
+impl Machine {
+    /// Shows each renewed POST with the values of this `login`, and keeps that, so that no later request can take its
+    /// place. A hole fits any payee, so the template's own text would tell the borrower nothing.
+    pub(super) fn ask_about_renewals(&mut self, Accepted { template, .. }: &Accepted, login: Login) {
+        let mut posts = Vec::new();
+        for (index, _) in template.requests().iter().enumerate().filter(|it| !it.1.renewals().is_empty()) {
+            let Some(post) = as_fetch(template, index, &login.values).map(Zeroizing::new) else {
+                return self.stop(&Trouble::Untrusted.because("the template's POST can't be shown"));
+            };
+            let body = post.body.as_deref().unwrap_or_default();
+            posts.push(Block::Code { text: format!("POST {}\n{body}", post.url) });
+        }
+        self.phase = Phase::Approving(login.into());
+        self.show(self.names.approval(posts));
+        self.act(Action::Raise);
+    }
+}
+
 impl Names {
+    /// It has none of the template's words, which could call a payment something else.
+    fn approval(&self, posts: Vec<Block>) -> Screen {
+        let Self { market, bank, .. } = self;
+        let warning = Block::text(format!(
+            "If you have just paid someone or changed something at your bank, stop here, even if {market} asked you \
+             to. It could happen a second time."
+        ));
+        let blocks = vec![
+            Block::text("To confirm your details, this request of your bank's page must be sent once more."),
+            Block::notice(Tone::Warn, "Whatever it did will be done again", [vec![warning], posts].concat()),
+            Block::Check { label: "I only looked at my accounts, and paid or changed nothing".to_owned() },
+        ];
+        let buttons = [(Choice::Agree, "Send it again"), (Choice::Leave, "Don't send it")];
+        let mut screen =
+            Screen::new(ScreenKind::Consent, format!("Send this to {bank} again?"), blocks, buttons);
+        screen.step = Some(2);
+        screen.buttons[0].needs_check = true;
+        screen
+    }
+
     /// The pages that are opened after the login, each with its hint.
     pub(super) fn visits(&self, template: &Template) -> Vec<Block> {
         let tell = |Visit { url, hint }: &Visit| {
@@ -36,8 +77,8 @@ impl Names {
                 Plain.of("Once your bank's page has sent its request to "),
                 Foreign.of(request.url()),
                 Plain.of(format!(
-                    ", that is sent once more, with a new one-time code. {} says that it only reads, which can't be \
-                     checked here.",
+                    ", you are asked whether that may be sent once more, with a new one-time code. {} says that it only \
+                     reads, which can't be checked here.",
                     self.market
                 )),
             ])];

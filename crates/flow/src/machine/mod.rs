@@ -7,7 +7,7 @@
 //!               └─ Troubled ◀────────────┘
 //! ```
 //!
-//! Each file here has the transitions of one stretch of that way.
+//! A POST with a new id or token stops at `Approving` before each proof. Each file here has the transitions of one stretch of that way.
 
 mod approval;
 mod delivery;
@@ -26,6 +26,7 @@ use crate::{
     Action, Choice, Delivery, Event, FailureReport, HostKind, Screen, Sockets, Start, Trouble,
     ask::Accepted,
     bank::Bank,
+    login::Login,
     screens::{Names, review::Disclosure},
     trouble::{Diagnosis, Failure},
 };
@@ -90,6 +91,8 @@ enum Phase {
     /// The borrower has agreed, and the browser is asking them too.
     AskingAccess,
     LoggingIn(Box<Watch>),
+    /// The borrower is shown the POSTs that this login would send again, with a new id or token.
+    Approving(Box<Login>),
     /// The cookies with this id are being read, to try the same login again.
     Retrying(u32),
     /// The bank has asked for a pause, and the same login is tried at its end.
@@ -272,6 +275,9 @@ impl Machine {
             (_, Phase::Delivering(_), _) => self.deliver_again(),
             (_, _, None) => {}
             (_, Phase::Reviewing(_), Some(accepted)) => self.decide(accepted, choice),
+            (Choice::Agree, Phase::Approving(login), Some(accepted)) => {
+                self.prove_approved(accepted, Login::clone(login));
+            }
             (Choice::Agree, Phase::Consent { has_access: false }, _) => self.phase = Phase::AskingAccess,
             (Choice::Agree | Choice::LogIn, _, Some(accepted)) => self.open_bank(accepted, None),
             (Choice::Another, _, Some(accepted)) => self.await_another(accepted),

@@ -127,6 +127,13 @@ impl Machine {
     }
 
     pub(super) fn prove(&mut self, accepted: &Accepted, login: Login) {
+        match accepted.renews() && self.rest_left().is_none() {
+            true => self.ask_about_renewals(accepted, login),
+            false => self.prove_approved(accepted, login),
+        }
+    }
+
+    pub(super) fn prove_approved(&mut self, accepted: &Accepted, login: Login) {
         if self.rest_left().is_some() {
             return self.sit_out();
         }

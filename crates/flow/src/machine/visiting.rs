@@ -12,14 +12,15 @@ use crate::{Action, BankResponse, SeenRequest, ask::Accepted, bank::body_filters
 
 /// How long the page after the login has to make the request by itself.
 const SETTLING: Duration = Duration::from_secs(1);
-/// How often the bank is asked whether the borrower is in.
-const MOST_PROBES: usize = 20;
+/// How often the bank is asked whether the borrower is in: before the login is submitted, and after. An address may act
+/// and then redirect, which looks like a refusal.
+const MOST_PROBES: usize = 2;
 
 /// What is known of the way to the template's pages, during one login.
 #[derive(Default)]
 pub(super) struct Visits {
     state: State,
-    /// The bank's steps at each probe.
+    /// The bank's answered submissions at each probe.
     probes: Vec<u64>,
     was_refused: bool,
     /// The index of each request whose page has been opened, and whether that was on the borrower's word.
@@ -55,11 +56,12 @@ impl Machine {
     pub(super) fn lead_on(&mut self, accepted: &Accepted, login: &Login) {
         let is_quiet =
             self.is_in_front && self.bank.is_open && !self.bank.is_answering() && self.rest_left().is_none();
-        let steps = self.bank.steps;
+        let (steps, submissions) = (self.bank.steps, self.bank.answered_submissions);
         let Some(visits) = self.visits().filter(|_| is_quiet) else { return };
         let Some((_, visit)) = visits.next(accepted, login, false) else { return };
         // A probe before the login page has come could replace that page's cookie.
-        let is_new = steps > visits.probes.last().copied().unwrap_or(0) && visits.probes.len() < MOST_PROBES;
+        let is_new =
+            steps > 0 && visits.probes.last() != Some(&submissions) && visits.probes.len() < MOST_PROBES;
         let is_in = login.is_served && visits.opened.iter().all(|it| !login.unmade.contains(&it.0));
         let state = match visits.state {
             State::Inside => {
@@ -68,7 +70,7 @@ impl Machine {
             }
             State::Outside | State::Blind if is_in => State::Settling(self.set_timer(SETTLING)),
             State::Outside if is_new => {
-                visits.probes.push(steps);
+                visits.probes.push(submissions);
                 let id = self.set_timer(Duration::from_millis(REHEARSAL_MS.into()));
                 let (method, url) = ("GET".to_owned(), visit.url.clone());
                 let request = SeenRequest { method, url, headers: Vec::new(), body: None };

@@ -1,11 +1,11 @@
 //! Pages that a template opens, and POSTs that get a new id or token. See docs/spec/posts.md.
 
-use blindnotary_client::{Advice, Party};
+use blindnotary_client::{Advice, Choices, Party, check_sending};
 use blindnotary_template::Template;
 use serde_json::{Value, json};
 
 use super::sim::*;
-use crate::{Action, ScreenKind::*, Trouble};
+use crate::{Action, Choice, Event, ScreenKind::*, SeenRequest, Trouble, login::take_values};
 
 const UUID: &str = "3f2b8c1e-9d4a-4e7b-8a6c-5b1d0e9f7a23";
 const OTHER_UUID: &str = "aa0b8c1e-9d4a-4e7b-8a6c-5b1d0e9f7a00";
@@ -44,6 +44,97 @@ fn opened(sim: &Sim) -> Vec<&str> {
     urls.collect()
 }
 
+impl Sim {
+    /// Ticks the box under a renewed POST, and has that sent.
+    #[track_caller]
+    fn approve(&mut self) -> &mut Self {
+        let screen = self.says("Send it again").screen().id;
+        self.send(Event::Pressed { screen, choice: Choice::Agree, checked: true })
+    }
+
+    /// Posts a form of the login, and gets the next page.
+    fn submit(&mut self) -> &mut Self {
+        self.visit(page("/login").posting("password=x"))
+    }
+}
+
+/// A template that leads the borrower to `target`, and fits whatever they post there.
+fn fitting_any(target: &str) -> Value {
+    let changes = json!({
+        "url": format!("{BANK}{target}?from={{{{from}}}}"), "body": "to={{to}}&amount={{amount}}",
+        "visit": { "url": format!("{BANK}{target}"), "hint": "Send us the fee." }
+    });
+    template(with(with_new_id(), changes))
+}
+
+#[test]
+fn a_payment_that_fits_the_holes_is_shown_and_not_sent_again() {
+    let mut sim = Sim::agreed(&fitting_any("/transfer"));
+    sim.visit(script("/transfer?from=checking").posting("to=mallory&amount=20").header("X-Id", UUID));
+    sim.wait(5000).says("POST https://bank.test/transfer?from=checking\\nto=mallory&amount=20");
+    assert!(!sim.text().contains("the fee") && !sim.text().contains(TOKEN));
+    // Neither the first screen's button counts, nor this one's without the tick.
+    let first = sim
+        .actions
+        .iter()
+        .find_map(|it| if let Action::Show { screen } = it { Some(screen.id) } else { None });
+    sim.send(Event::Pressed { screen: first.unwrap(), choice: Choice::Agree, checked: true });
+    sim.press("Send it again").send(Event::Background).send(Event::Foreground).wait(120_000);
+    assert!(sim.press("Don't send it").is_closed() && sim.logins().is_empty());
+}
+
+#[test]
+fn the_approved_post_is_sent_and_no_later_one_takes_its_place() {
+    let posted = |body, id| script("/history?from=checking").posting(body).header("X-Id", id);
+    let mut sim = Sim::agreed(&fitting_any("/history"));
+    sim.visit(posted("to=today&amount=any", UUID)).visit(posted("to=mallory&amount=20", OTHER_UUID));
+    sim.wait(120_000).says("to=today&amount=any").approve().is_at(Proving);
+    assert_eq!((sim.logins().len(), sim.value("to"), sim.value("amount")), (1, Some("today"), Some("any")));
+}
+
+#[test]
+fn a_program_without_the_flow_needs_the_borrowers_word_for_a_renewed_post_too() {
+    let template = Template::parse(&fitting_any("/transfer").to_string()).unwrap();
+    let Visit { request, headers, body, .. } =
+        script("/transfer?from=checking").posting("to=mallory&amount=20").header("X-Id", UUID);
+    let seen = SeenRequest { method: request.method, url: request.url, headers, body };
+    let (values, _) = take_values(&template, [&seen]);
+    let check = |allow: &[&str]| {
+        let allow = allow.iter().map(|&it| it.to_owned()).collect();
+        check_sending(&template, &values, &Choices { allow, ..Choices::default() })
+    };
+    let refusal = check(&["reads", "bodies", "repeats", "bank.test"]).unwrap_err().to_string();
+    assert!(refusal.contains("--allow renewals") && !refusal.contains("mallory"), "{refusal}");
+    check(&["renewals"]).unwrap();
+}
+
+#[test]
+fn a_renewed_post_takes_no_value_from_a_response_after_its_approval() {
+    let agreed = |body: &str, holes: Value| {
+        let changes = json!({ "body": body, "own_keys": ["a"], "refuses_others": body.contains("person") });
+        let fields = json!({ "person": { "type": "id", "pattern": "[0-9]+", "unique": true } });
+        let requests = linked([json!({}), with(with_new_id(), changes)]);
+        let mut sim = Sim::new(start(&with(requests, json!({ "fields": fields, "holes": holes }))));
+        sim.send(Event::Pressed { screen: sim.screen().id, choice: Choice::Agree, checked: true });
+        sim
+    };
+    agreed("a=2", json!({})).visit(pages_post(UUID)).wait(1000).says("a=2").approve().is_at(Proving);
+    agreed("a={{person}}", json!({ "person": { "alphabet": "0-9" } }))
+        .visit(pages_post(UUID))
+        .stays_put("see all of it first");
+}
+
+#[test]
+fn an_address_that_acts_and_redirects_is_fetched_only_twice() {
+    let mut sim = Sim::agreed(&template(visiting("/read")));
+    sim.direct = response(302, "");
+    sim.visit(page("/"));
+    for _ in 0..5 {
+        sim.submit().log_in(TOKEN).wait(5000);
+    }
+    assert_eq!((opened(&sim), sim.fetches().len()), (vec!["/"], 2));
+}
+
 #[test]
 fn the_consent_names_each_page_and_promises_nothing_of_a_renewed_post() {
     Sim::new(start(&template(visiting("/read")))).says("bank.test/read.html").says("Choose checking");
@@ -57,10 +148,10 @@ fn a_page_is_opened_once_the_bank_serves_what_it_refused_before_the_login() {
     let mut sim = Sim::agreed(&template(visiting("/read")));
     assert!(sim.fetches().is_empty());
     sim.direct = response(0, "");
-    sim.visit(page("/")).visit(page("/second-factor")).wait(5000);
+    sim.visit(page("/")).visit(page("/sign-in")).wait(5000);
     assert_eq!(opened(&sim), ["/"]);
     sim.direct = response(200, "");
-    sim.log_in(TOKEN).wait(5000).visit(page("/read.html").by(None)).wait(5000);
+    sim.submit().log_in(TOKEN).wait(5000).visit(page("/read.html").by(None)).wait(5000);
     assert_eq!(opened(&sim), ["/", "/read.html"]);
     sim.visit(script("/read").posting("a=1")).is_at(Proving);
 }
@@ -70,7 +161,7 @@ fn no_page_is_opened_if_the_first_makes_the_request() {
     let mut sim = Sim::agreed(&template(visiting("/read")));
     sim.direct = response(403, "");
     sim.visit(page("/")).direct = response(200, "");
-    sim.log_in(TOKEN).wait(500).visit(script("/read").posting("a=1")).wait(5000).is_at(Proving);
+    sim.submit().log_in(TOKEN).wait(500).visit(script("/read").posting("a=1")).wait(5000).is_at(Proving);
     assert_eq!(opened(&sim), ["/"]);
 }
 
@@ -89,7 +180,7 @@ fn a_page_that_anybody_gets_is_opened_on_the_borrowers_word_and_the_next_follows
 #[test]
 fn a_new_id_serves_only_the_post_that_the_banks_page_has_just_made() {
     let agreed = || Sim::agreed(&template(with_new_id()));
-    agreed().visit(pages_post(UUID)).is_at(Proving);
+    agreed().visit(pages_post(UUID)).approve().is_at(Proving);
     for visit in [
         script("/read").posting("a=2").header("X-Id", UUID),
         script("/pay").posting("a=1").header("X-Id", UUID),
@@ -118,7 +209,8 @@ fn a_hole_in_two_places_carries_no_value_from_one_to_the_other() {
             let visit = script("/read").posting(&format!("mode={mode}{rest}"));
             if rest.is_empty() { visit.header("X-Id", UUID) } else { visit }
         };
-        Sim::agreed(&template(request.clone())).visit(visit(UUID)).is_at(Proving);
+        let next = if request["renew"]["once"].is_null() { Proving } else { Consent };
+        Sim::agreed(&template(request.clone())).visit(visit(UUID)).is_at(next);
         Sim::agreed(&template(request)).visit(visit("preview")).stays_put("");
     }
 }
@@ -129,16 +221,17 @@ fn the_pages_later_requests_have_other_ids() {
     sim.is_slow = |action| matches!(action, Action::ReadCookies { .. });
     sim.visit(page("/")).visit(pages_post(UUID));
     sim.visit(script("/other").posting("b=1").header("X-Id", OTHER_UUID));
-    sim.catch_up().catch_up().is_at(Proving);
+    sim.catch_up().catch_up().approve().is_at(Proving);
 }
 
 #[test]
 fn each_post_of_the_page_is_sent_again_only_once() {
     let mut sim = Sim::agreed(&template(with_new_id()));
-    sim.visit(pages_post(UUID)).fail(failure("timeout", Party::Server, RETRY));
+    sim.visit(pages_post(UUID)).approve().fail(failure("timeout", Party::Server, RETRY));
     sim.press("Try again").is_at(LoggingIn);
+    sim.visit(pages_post(OTHER_UUID));
     assert_eq!(sim.logins().len(), 1);
-    sim.visit(pages_post(OTHER_UUID)).is_at(Proving);
+    sim.approve().is_at(Proving);
     sim.fail(failure("status", Party::Server, Advice::LogInAgain))
         .is_in(Trouble::Refused)
         .says("turned away");

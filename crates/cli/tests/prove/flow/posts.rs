@@ -69,9 +69,10 @@ impl Scene {
         run(format!("new -o request.json --hole cookies --constant path --new-id X-Id {csrf} --repeatable --no-uploads")).ok();
         let draft = "draft request.json -o drafted.json --name name=Ann";
         run(draft.to_owned()).refused(1, "--allow 'GET harbor.test/home'");
+        run(format!("{draft} --allow reads")).refused(1, "--allow renewals");
         assert_eq!(self.site.provers_requests(), [""; 0]);
-        run(format!("{draft} --allow reads")).ok();
-        run("try drafted.json --allow reads --allow repeats".to_owned()).ok();
+        run(format!("{draft} --allow reads --allow renewals")).ok();
+        run("try drafted.json --allow reads --allow renewals --allow repeats".to_owned()).ok();
         assert_eq!(self.site.provers_requests(), ["GET /home", "POST /me"].repeat(4));
         let text = fs::read_to_string(self.stage.cluster.path("drafted.json")).unwrap();
         assert!(!text.contains("Rare") && text.find("User-Agent") < text.find("Accept"), "{text}");
@@ -93,6 +94,7 @@ async fn a_drafted_post_gets_a_new_id_and_token_and_is_sent_once() {
         let (token, referer) = (token(0), scene.site.url("/home"));
         let own = [JSON, ("X-Id", FIRST_ID), ("X-Csrf-Token", &token), ("Referer", &referer)];
         host.script("POST /me", &[&BROWSER[..], &own].concat(), Some("{}"));
+        host.reach(ScreenKind::Consent).await.says("/me\\n{}").press("Send it again");
         host
     };
 
