@@ -40,13 +40,18 @@ It reuses `picks`, which already chose among matches. Rows are numbered in the o
 
 A test found that an account number of 17 characters was refused as a secret, where one of 15 passed. So a draft declares `public` the account and the ids that a document's request sends.
 
+## What a review found
+
+[The review](reviews/tables-and-posts.md) made four valid proofs that misled. An echoed filter and the empty list of an unknown account are now refused. A setting for a page's size and a series that stops early can't be seen in a proof, so the report has a caution for each.
+
 ## Figures
 
 | 2,000 transactions on 20 pages | Seconds |
 |---|---|
 | Command line, loopback, a short cookie, one session | 2.0 to prove, 0.2 to verify |
-| Chromium from the login's end, 20/100/40, a cookie of 2 KB, and a `Set-Cookie` on each page | 17.7 (median of 3), with 52 MB down |
+| Chromium from the login's end, 20/100/40, a cookie of 2 KB, and a `Set-Cookie` on each page | 17.2 to 17.9, median 17.7 of 3, at a load of 323 |
+| The same, once the count replaced looking ahead | 11.1 to 16.8, median 13.2 of 3, at a load of 175 |
 
-Both are from development builds on a machine with a load of 130 to 320. **The second misses the target of 15 s.** Its requests have over 40 KB, which is more than a session takes, and it was measured while the prover still fetched every page twice to learn how many there are. A table's count now tells that.
+The target is 15 s. The notaries were development builds, and the machine was busy, so the last two rows don't tell the change from the load. Chromium's requests have over 40 KB, which is more than one session takes, and it downloads 52 to 57 MB.
 
-The decoders and tables added about 155 KB of gzip to the app's module, which has 2.79 MB.
+The decoders and tables added about 155 KB of gzip to the app's module.

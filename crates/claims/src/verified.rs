@@ -92,10 +92,14 @@ impl Verified {
         let skips = skips.chain(elements.map(|(line, element)| {
             format!("The template skips whatever the page has in {}, at {line}.", escape(&element))
         }));
-        let by_login = self.template().filter(|it| it.is_linked_by_login()).map(|_| BY_LOGIN.to_owned());
-        let partial = self.tables().iter().filter(|it| !it.whole);
-        let partial = partial.map(|it| format!("{} may leave out transactions.", escape(&it.label)));
-        let skips = skips.chain(by_login).chain(partial);
+        let by_login = self.template().filter(|it| it.is_linked_by_login()).map(|template| {
+            let has_others = template.requests().iter().any(|it| it.cookie_alphabets().next().is_some());
+            format!(
+                "{BY_LOGIN}{}",
+                if has_others { " Nor may an optional cookie log anyone in." } else { "" }
+            )
+        });
+        let skips = skips.chain(by_login).chain(self.document_cautions());
         let of_sessions =
             BTreeSet::from_iter(handshakes.chain(pages).chain(excused).chain(of_format).chain(skips));
         // The template's is the same in each of its proofs, so it comes last.

@@ -142,7 +142,7 @@ fn ending(interview: &mut Interview, has_end: bool) -> Result<Vec<(&'static str,
     }
     if !has_end && !is_partial && !interview.has_pages && interview.questions.is_empty() {
         let text = "How many rows does the bank give at most? A list with fewer counts as whole. If you don't know, \
-                    set table.partial=true";
+                    or a customer can lower it, set table.partial=true";
         if let Some(size) = interview.answer(key(interview, "fewer_than"), text.to_owned(), Vec::new()) {
             let size: usize = size.parse().map_err(|_| Error("fewer_than must be a number".to_owned()))?;
             keys.push(("fewer_than", size.into()));

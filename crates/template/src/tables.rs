@@ -5,6 +5,14 @@ use std::collections::BTreeSet;
 use crate::{mistakes::Mistakes, template::Template};
 
 impl Template {
+    /// Whether a request that sends nothing but logins gives `name`. Any other may only echo the borrower's filter.
+    fn is_banks_own(&self, name: &str) -> bool {
+        self.requests.iter().any(|request| {
+            let is_login = |hole| self.hole(hole).is_declared_secret() || request.may_log_in_with(hole);
+            request.answers(name) && self.values_of(request).all(|(hole, _)| hole != name && is_login(hole))
+        })
+    }
+
     pub(crate) fn check_tables(&self, mistakes: &mut Mistakes) {
         let Some(shape) = self.shape() else { return };
         for request in self.all_requests().filter(|it| it.page() < 2) {
@@ -16,7 +24,8 @@ impl Template {
                 let problem = format_args!("every page's request must send one {{{{{account}}}}}");
                 mistakes.unless(is_sent, &format!("{at}.account"), problem);
             }
-            names.retain(|name| shape.fields().all(|field| field.name != *name || field.is_picked));
+            let is_picked = |name: &str| shape.fields().any(|field| field.name == name && field.is_picked);
+            names.retain(|name| is_picked(name) || !self.is_banks_own(name));
             let is_login = |name: &&str| {
                 let hole = self.hole(name);
                 !hole.fresh

@@ -78,6 +78,28 @@ impl Contents {
         })
     }
 
+    /// A sentence for each table or series of files of which the borrower may have left something out.
+    pub(crate) fn document_cautions(&self) -> Vec<String> {
+        let Some((template, shape)) = self.template().and_then(|it| Some((it, it.shape()?))) else {
+            return Vec::new();
+        };
+        let of_tables = self.tables().iter().filter_map(|it| match crate::escape(&it.label) {
+            label if !it.whole => Some(format!("{label} may leave out transactions.")),
+            _ if shape.table(it.request_index)?.has_balances() => None,
+            label => Some(format!(
+                "{label} is whole unless a setting at the bank filters its rows, or changes their order or the size \
+                 of a page. The template's author vouches that none does."
+            )),
+        });
+        let of_series = (0..template.requests().len()).filter_map(|origin| {
+            let label = crate::escape(&shape.document(origin).filter(|it| it.table.is_none())?.label);
+            let files = self.documents().filter(|it| template.request(it.1.fetch.request).origin() == origin);
+            let (found, most) = (files.count(), template.pages_of(origin).count());
+            (found < most).then(|| format!("{label}: {found} of up to {most}. The bank may have more."))
+        });
+        of_tables.chain(of_series).collect()
+    }
+
     /// Each table as CSV and each other document as it came, after a name for its file that has nothing of the bank's.
     pub fn files(&self) -> Vec<(String, Vec<u8>)> {
         let tables =

@@ -93,6 +93,10 @@ impl Table {
             _ if by_cursor && last.cursor.is_some() => Gap::GoesOn,
             _ if by_cursor && matches!(first.cursor.as_deref(), Some("1" | "2")) => Gap::Numbered,
             _ if by_cursor && self.account.is_none() && is_unnamed(pages) => Gap::Unnamed,
+            // A bank may answer so for an account that doesn't exist.
+            _ if self.account_hole().is_some() && rows.is_empty() && first.accounts.is_empty() => {
+                Gap::Unnamed
+            }
             _ if matches!(self.end, End::FewerThan(size) if rows.len() >= size) => Gap::Full,
             _ if !add_up(pages, &rows) => Gap::Balances,
             _ => return None,

@@ -119,6 +119,11 @@ impl Table {
         self.has_cursor
     }
 
+    /// Whether the bank's opening and closing balances bound its rows.
+    pub fn has_balances(&self) -> bool {
+        self.page.has(Role::Opening)
+    }
+
     /// The hole whose value chooses the account.
     pub fn account_hole(&self) -> Option<&str> {
         self.account.as_deref()?.strip_prefix("{{")?.strip_suffix("}}")

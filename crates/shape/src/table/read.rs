@@ -213,7 +213,13 @@ fn repeats_key(json: &Json) -> bool {
     children(json).into_iter().any(|(key, child)| !seen.insert(key) || repeats_key(child))
 }
 
+const MAX_CELL_NAME: usize = 200;
+
 fn flatten(json: &Json, name: &str, cells: &mut BTreeMap<String, String>) {
+    // Each cell below would repeat the name.
+    if name.len() > MAX_CELL_NAME {
+        return;
+    }
     cells.extend(text_of(json).map(|text| (name.to_owned(), text)));
     for (key, child) in children(json) {
         flatten(child, &if name.is_empty() { key } else { format!("{name}.{key}") }, cells);

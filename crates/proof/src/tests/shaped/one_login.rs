@@ -125,3 +125,15 @@ fn no_second_value_of_the_borrowers_can_choose_another_customer() {
         assert!(found.contains(words) && found.is_empty() == words.is_empty(), "{words}: {found}");
     }
 }
+
+#[test]
+fn a_series_that_stops_early_has_a_caution() {
+    let mut template = statements(1);
+    template["requests"][0]["url"] = "https://harbor.test/statement?month={{page}}".into();
+    template["requests"][0]["pages"] = 2.into();
+    let mut loan = Loan::new(&template);
+    let has_caution = |verified: Verified| verified.cautions().iter().any(|it| it.contains("of up to 2"));
+    loan.fetch(&[0], &statement(1));
+    assert!(has_caution(loan.submit(&loan.plan()).unwrap()));
+    assert!(!has_caution(loan.fetch(&[1], &statement(2)).prove().unwrap()));
+}

@@ -388,3 +388,39 @@ fn a_template_that_could_call_a_partial_list_whole_is_refused() {
     assert_eq!(mistakes(&since(sending("from={{since}}"))), "");
     assert_eq!(mistakes(&and(with(chosen, "", "refuses_others", true.into()), "link_by_login", true)), "");
 }
+
+#[test]
+fn a_whole_list_says_that_it_rests_on_the_banks_settings() {
+    let verified = fetched(&numbered(), &[rows(&[1, 2, 3, 4, 5, 6])]).prove().unwrap();
+    assert!(verified.cautions().iter().any(|it| it.contains("the size of a page")));
+}
+
+#[test]
+fn the_empty_list_of_an_account_that_no_page_names_is_not_whole() {
+    let chosen = with(
+        template("/tx?quarter=2025-1&of={{of}}", json!({"no_uploads": true})),
+        "/table",
+        "account",
+        "{{of}}".into(),
+    );
+    let unnamed = with(chosen, "/table/json", "account", "{value}".into());
+    assert_eq!(mistakes(&unnamed), "");
+    let mut loan = Loan::new(&unnamed);
+    loan.values.set("of", "nosuch");
+    assert_not_whole(loan.fetch(&[0], &response(&and(rows(&[]), "count", 0))), "which account");
+}
+
+#[test]
+fn an_echoed_filter_is_not_the_banks_id() {
+    let after = |url: &str| {
+        let mut template = template("/tx?quarter=2025-1&q={{q}}", json!({"refuses_others": true}));
+        let first = json!({"url": format!("https://harbor.test{url}"), "headers": {"Authorization": "Bearer {{token}}"},
+            "content_type": "application/json", "json": {"q": "{q}"}, "refuses_others": true});
+        template["requests"].as_array_mut().unwrap().insert(0, first);
+        mistakes(&and(and(template, "fields", json!({"q": {"type": "id"}})), "link_by_login", true))
+    };
+    assert!(!after("/me").contains("could leave rows out"));
+    for url in ["/search?q={{q}}", "/search?q={{other}}"] {
+        assert!(after(url).contains("could leave rows out"), "{}", after(url));
+    }
+}
