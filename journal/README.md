@@ -193,8 +193,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The queue in three regions, on separate machines](regions-on-machines.md) | Current |
 | [The floors under the queue's missed targets](queue-floors.md) | Current |
 | [A flood by many tenants](many-tenants.md) | Current |
-| [A default for the link's rate, in place of discovering it](link-default.md) | Current, but for floods |
-| [A flood on a link that is slower than its setting](slow-link-guard.md) | Current |
+| [A default for the link's rate, in place of discovering it](link-default.md) | Current |
+| [A flood on a link that is slower than its setting](slow-link-guard.md) | Tried, and taken out |
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
 | [The fleet at full size](fleet-at-full-size.md) | Current |

@@ -10,6 +10,20 @@ The machine was a virtual Zen 5 without cycle counters, at a load of 100 to 400.
 
 Single changes were timed on the session alone: four at once, of 2, 4, 6 and 8 KB, with no sockets. Their shares come from `perf`, scaled by the curves' samples, which no change touched. They are good to about half a percent.
 
+## The result
+
+**The must of 0.7 was narrowly missed, and the aim widely.** Three alternating runs of `notary_cpu.py` had release builds of 0.5.0 and `42831e80`, which has the engine's new plans too, with five other benchmarks on the machine's other cores. The sums fell from 758, 719 and 673 ms to 530, 514 and 509: ratios of 0.70, 0.72 and 0.76.
+
+The table is from the busy machine. There the new build lacked link-time optimisation, and the others had it. Each figure is one run, at a load of 75 to 300.
+
+| A live notary | 2 KB | 4 KB | 6 KB | 8 KB | Sum | Saturated by all four sizes |
+|---|--:|--:|--:|--:|--:|---|
+| 0.5.0 | 86 ms | 107 | 113 | 121 | 426 | 8.5 a second, at 111 ms |
+| Before these changes | | | | | | 10.4, at 86 ms |
+| After | 68 | 80 | 86 | 93 | 326 | 11.9, at 81 ms |
+
+For each size, the two notaries shared one core at the same moment, with two proofs at a time each: the ratio is 0.77. Taking turns, with four at a time, two rounds gave 0.79 and 0.90, the second while the machine was short of memory. This Zen 5 is quicker than the Zen 3 on which we missed 9 a second.
+
 ## Where the time went
 
 This is a live notary on the mix of 2, 2, 4 and 8 KB, before these changes. The floors are counts: 22 million AES blocks at 0.35 ns, and the bytes that leave the core's cache at the 6 to 8 GB/s that the busy machine gave one core.
@@ -48,7 +62,7 @@ The earlier trial of `SCHED_BATCH` found a fifth fewer switches, and left it. Th
 
 ### The check
 
-The old check weighed all 1,024 leaves of a tree at a hashed point, as if a cheating keeper could change any of them. It can't. At the first level where two punctures need different nodes, the difference is one block, at the two nodes on their paths. Sums by each bit of a node's number find that for certain, and each such sum is a sum of leaves. So 45 products serve in place of 1,024, nothing is hashed, and the bound loses its term of T·2⁻¹¹⁰. A keeper holds 196 KB for each batch until the challenge comes.
+The old check weighed all 1,024 leaves of a tree at a hashed point, as if a cheating keeper could change any of them. It can't. At the first level where two punctures need different nodes, the difference is one block, at the two nodes on their paths. Sums by each bit of a node's number find that for certain, and each such sum is a sum of leaves. So 45 products serve in place of 1,024, nothing is hashed, and the bound loses its term of T·2⁻¹¹⁰. A keeper holds 196 KB for each batch until the challenge comes. A model [reviewed it](reviews/two-records-and-short-towers.md), and found nothing.
 
 One coefficient for each row and one for each column would have spared a browser 12,000 AES blocks a batch. It doubles the term of 2⁻¹²⁸, so we didn't build it. We didn't time a browser.
 

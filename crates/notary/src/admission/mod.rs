@@ -13,7 +13,7 @@
 //! | `heavy` | Which tenants are over their share of the fleet |
 //! | `budget` | The work that the threads and the link have been given |
 //! | `seats` | Connections and memory |
-//! | `downloads`, `health`, `plateau` | What the link really delivers |
+//! | `downloads`, `health` | What the link really delivers |
 //!
 //! [`Admission`] reads no clock and does no I/O, so a simulation can drive it as a node does:
 //!
@@ -36,7 +36,6 @@ mod health;
 mod heavy;
 #[cfg(test)]
 mod link_tests;
-mod plateau;
 mod queue;
 mod seats;
 mod shares;
@@ -161,7 +160,7 @@ impl Admission {
             heavy: Heavy::default(),
             budget: Budget::new(capacity),
             seats: Seats::new(capacity),
-            downloads: Downloads::new(capacity.bandwidth),
+            downloads: Downloads::default(),
             hellos: 0,
             was_last_low: false,
             orders: Vec::new(),
@@ -187,8 +186,7 @@ impl Admission {
         let rank = (self.now.as_millis() as i64 - waited.as_millis() as i64, slot);
         let is_low = priority.is_low;
         // One that can never start must not reserve memory from those that can.
-        let may_ask = self.seats.could_hold(cost.memory)
-            && (!is_low || self.has_spare_room(&owner.tenant) && self.downloads.admits()(&owner));
+        let may_ask = self.seats.could_hold(cost.memory) && (!is_low || self.has_spare_room(&owner.tenant));
         if !may_ask || !self.make_room(&owner, cost, is_low, |seats| seats.seat_use() < seats.limit(&owner)) {
             let is_over_share = may_ask && self.seats.is_over_share(&owner, !is_low);
             let reason = if is_over_share { Reason::OverShare } else { Reason::Busy };
@@ -325,7 +323,7 @@ impl Admission {
     pub fn progress(&mut self, slot: Slot, progress: Progress) {
         let Some((seat, before)) = self.seats.note(slot, progress) else { return };
         let new_bytes = progress.delivered.saturating_sub(before.delivered);
-        self.downloads.note(slot, &seat.owner, progress, new_bytes);
+        self.downloads.note(slot, seat.owner.origin, progress, new_bytes);
     }
 
     /// Says whether a session may be evicted to make room.
@@ -379,15 +377,11 @@ impl Admission {
     /// The hellos whose turn has come, in order. One that must wait for an earlier session's memory anyway lets others
     /// pass, if that session has already outlasted a hello's stay.
     fn heads(&self) -> Vec<Rank> {
-        if self.queue.is_empty() || self.budget.backlog(0) >= BURST.as_secs_f64() {
+        if self.budget.backlog(0) >= BURST.as_secs_f64() {
             return Vec::new();
         }
         let long_ago_ms = self.now.as_millis() as i64 - LONGEST_HOLD.as_millis() as i64;
-        let link_admits = self.downloads.admits();
-        let may_start = |(since_ms, slot): Rank| {
-            self.seats.get(slot).is_some_and(|seat| link_admits(&seat.owner))
-                && !self.seats.is_kept_out(slot, since_ms.min(long_ago_ms))
-        };
+        let may_start = |(since_ms, slot): Rank| !self.seats.is_kept_out(slot, since_ms.min(long_ago_ms));
         self.queue.heads(&self.tenants, &self.heavy, &self.downloads.origins, may_start)
     }
 
