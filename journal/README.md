@@ -198,7 +198,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
 | [The fleet at full size](fleet-at-full-size.md) | Current |
-| [Tenants' shares of the whole fleet](fleet-wide-shares.md) | Current |
+| [Tenants' shares of the whole fleet](fleet-wide-shares.md) | Current, and [model-reviewed](reviews/shares-archive-and-monitor.md) |
 | [The date rides on the append](date-on-the-append.md) | Current |
 
 ## The log
@@ -228,14 +228,14 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [How a receipt names its roster](roster-records.md) | Current |
 | [Notaries remember what the disks forget](notaries-remember.md) | Current |
 | [Backups of a running log](live-backups.md) | Replaced by [the archive](archive.md) |
-| [A continuous archive](archive.md) | Current |
+| [A continuous archive](archive.md) | Current, and [model-reviewed](reviews/shares-archive-and-monitor.md) |
 | [What epochs and revocations leave open](limits-of-epochs-and-stolen-keys.md) | Current |
 | [Merging trust files](merging-trust-files.md) | Current |
 | [What no replica can know](what-no-replica-can-know.md) | Current |
 | [Callers ask the other seats who leads](second-opinions.md) | Current |
 | [Notaries sign their requests to the log](signed-requests.md) | Current |
 | [The log's three crates](log-crates.md) | Current |
-| [A monitor, witnesses, and a quicker audit](log-monitor.md) | Current |
+| [A monitor, witnesses, and a quicker audit](log-monitor.md) | Current, and [model-reviewed](reviews/shares-archive-and-monitor.md) |
 | [A restart with ten billion entries' files](log-restart.md) | Current |
 | [What idle notaries cost the leader](idle-notaries.md) | Open |
 
