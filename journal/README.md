@@ -11,7 +11,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Which protocol splits the keys](protocol.md) | Current |
 | [Garbling: three halves in place of half-gates](garbling.md) | Current |
 | [Table S-boxes or garbled AES](table-sbox.md) | Current |
-| [The tower S-box](tower-sbox.md) | Current, and now [chosen by the round](fewer-round-trips.md) |
+| [The tower S-box](tower-sbox.md) | Replaced in part, by [short-towers.md](short-towers.md) |
 | [Which way the borrower's check travels](linear-test.md) | Current |
 | [Which local hashes need a proof](local-hashes.md) | Current |
 | [Searching the key schedule's unproved hashes](substitutions.md) | Current |
@@ -25,8 +25,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Base OTs: a curve kernel of our own, and eight choices](base-ots.md) | Current |
 | [Keeping the uplink busy during the round trips](overlap.md) | Current |
 | [The slowest borrowers' wait](slow-links.md) | Replaced in part, by the next |
-| [Far paths: the gauge, the plan and the first window](far-paths.md) | Current |
-| [The shorter session's waits, against its targets](session-waits.md) | Current |
+| [Far paths: the gauge, the plan and the first window](far-paths.md) | Replaced in part, by [short-towers.md](short-towers.md) |
+| [The shorter session's waits, against its targets](session-waits.md) | Replaced, by [short-towers.md](short-towers.md) |
 | [Measuring on the kernel's TCP](measuring-on-tcp.md) | Current |
 | [Removing the leak to a guessing notary](bounded-leak.md) | Rejected |
 | [Holding the bound on a notary's guesses](guess-budget.md) | Current |
@@ -45,6 +45,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [What ending the leaks cost a borrower](cost-of-the-late-proof.md) | Current |
 | [The timeline of a cold proof](cold-timeline.md) | Current |
 | [Fewer round trips, and a plan for each path](fewer-round-trips.md) | Current |
+| [Short towers, and a link that never idles](short-towers.md) | Current |
+| [The search for far fewer bytes](fewer-bytes.md) | Rejected |
 | [Labels as MACs, and a release that opens only keys](labels-as-macs.md) | Current, and [model-reviewed](reviews/shorter-sessions.md) |
 
 ## TLS

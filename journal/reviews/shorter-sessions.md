@@ -53,6 +53,5 @@ A separate small model of the silent code gives 2⁻⁶⁹ for a bad word of wei
 
 ## What is left
 
-- No test covers the wait of a *paused* session's tag for its id, or a paused notary beside old replicas.
-- The test that the lender's proof follows every hang-up counts notaries' connections, and no open one to a server or a relay. No timing was measured.
+- No timing of the hang-up was measured. Tests now count the connections to notaries and to servers or relays, and cover a paused session's wait for its id and a paused notary beside an old replica.
 - There is still no composition proof, and the silent code has had no outside study.

@@ -111,6 +111,22 @@ fn a_borrower_that_asks_twice_gets_one_answer() {
     }
 }
 
+#[test]
+fn a_borrower_may_ask_for_the_bulk_only_once_and_not_after_it_has_settled() {
+    const HASTEN: u8 = 2;
+    let [up, _] = frames(Mode::default(), None);
+    let start_len = up[up.iter().rposition(|frame| frame[..2] == [0, 1]).unwrap() + 2].len();
+    let tamper = |role, _, frame: &mut Vec<u8>| {
+        if role == Borrower && frame.len() == start_len && frame[..3] == [0, 0, 1] {
+            frame.insert(2, HASTEN);
+        }
+    };
+    for (hastens, complete_first) in [(true, false), (false, true), (true, true)] {
+        let outcome = run(&Case { hastens, complete_first, tamper: &tamper, ..Case::default() });
+        assert!(matches!(outcome.notary, Some(Err(crate::Error::Malformed("start of the handshake")))));
+    }
+}
+
 /// The first seed tests the powers too.
 #[test]
 fn a_notary_that_keeps_back_its_commitment_to_the_powers_gets_no_seed() {
