@@ -97,7 +97,7 @@ Weak links ran on a machine with a load of about 200, beside the commit before t
 | 60 phones: the median; the slowest | 5.5; 40 | 5.0; **69** |
 | Their worst case, 8 KB on a lossy 1.5/6/120 that pauses, six times | 33.6–41.0 | 38.0–43.3 |
 
-**We haven't explained the 69 s.** It looks like a second session, but that run kept no samples, and none of the last row's needed one.
+**We haven't explained the 69 s.** It looks like a second session, but that run kept no samples, and none of the last row's needed one. A second run of the 60 had a median of 4.9 s and a slowest of 45, which was 8 KB in one session.
 
 ## What failed
 
