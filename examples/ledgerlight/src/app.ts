@@ -10,6 +10,7 @@ import { basicAuth } from "hono/basic-auth";
 import { csrf } from "hono/csrf";
 import { secureHeaders } from "hono/secure-headers";
 
+import { alarmRoutes, alarmsOf } from "./alarms.js";
 import { accept, acceptedOf } from "./amendments.js";
 import { detourRoutes } from "./detour.js";
 import { healthOf } from "./health.js";
@@ -91,7 +92,8 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
   );
   async function office(c: Context, notice?: string, status: 200 | 409 | 500 = 200): Promise<Response> {
     const health = banks.map(async (bank) => healthOf(bank, store, await acceptedOf(site, store, bank.template)));
-    return c.html(officerPage(store, await Promise.all(health), !!settings.amendKey, notice), status);
+    const alarms = alarmsOf(site, store);
+    return c.html(officerPage(store, await Promise.all(health), !!settings.amendKey, notice, alarms), status);
   }
 
   /** Whatever changes the amendments has every waiting proof verified again. */
@@ -105,6 +107,7 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
   }
 
   app.get("/officer", (c) => office(c));
+  app.route("/officer", alarmRoutes(site, store));
   app.get("/officer/:reference/statements/:index?", (c) => {
     const application = store.find(c.req.param("reference"));
     const statements = application && store.statementsOf(application);

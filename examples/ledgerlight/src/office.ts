@@ -3,6 +3,7 @@
 import type { Change, FailureReport } from "blindnotary";
 import { html } from "hono/html";
 
+import { type Alarm, alarmCard } from "./alarms.js";
 import type { Health } from "./health.js";
 import { type Html, page } from "./pages.js";
 import { type Application, OTHER_LOAN, type Store } from "./store.js";
@@ -119,12 +120,19 @@ function applicationCard(application: Application, store: Store, mayAccept: bool
   </article>`;
 }
 
-export function officerPage(store: Store, health: Health[], mayAccept: boolean, notice?: string): Html {
+export function officerPage(
+  store: Store,
+  health: Health[],
+  mayAccept: boolean,
+  notice?: string,
+  alarms: Alarm[] = [],
+): Html {
   const cards = store.all().map((application) => applicationCard(application, store, mayAccept));
   return page(
     "Applications",
-    html`${notice && html`<p class="card" role="alert"><b>${notice}</b></p>`}
+    html`${notice && html`<p class="card" role="alert"><b>${notice}</b></p>`} ${alarms.map(alarmCard)}
       <h1>Banks, in the last day</h1>
+      <p><a href="/officer/shares">Compare each bank's attempts with the week before</a></p>
       ${health.map(healthCard)}
       ${
         store.all().some((application) => store.awaitsAmendment(application)) &&

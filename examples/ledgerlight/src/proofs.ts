@@ -11,7 +11,7 @@ import { statementsOf } from "./statements.js";
 import { type Application, type Decision, OTHER_LOAN, type Store, WAS_DECLINED } from "./store.js";
 
 const OTHER_NAME = "The account is in another name";
-const NOT_VALID = "The proof isn't valid, and no amendment can make it so. Ask for other evidence";
+export const NOT_VALID = "The proof isn't valid, and no amendment can make it so. Ask for other evidence";
 
 export type Taken = { outcome: Told } | { refusal: string; status: 409 | 422 };
 
