@@ -62,12 +62,15 @@ fn a_value_and_its_name_enter_a_draft_only_on_the_authors_word() {
 fn a_cookie_or_a_header_is_left_out_unless_the_author_names_it() {
     let rest = "/ -b SESSION=0123456789abcdef;currency=USD -H X-Access:Secure.Bank99 -A App/1.0";
     let (ran, text) = new(rest);
-    assert!(["SESSION", "currency", "access", "user_agent"].iter().all(|it| ran.stderr.contains(it)));
+    assert!(["SESSION", "currency", "access"].iter().all(|it| ran.stderr.contains(it)));
     assert!(["SESSION", "USD", "Access", "App/"].iter().all(|it| !text.as_ref().unwrap().contains(it)));
 
     let request = drafted(&format!("{rest} --hole SESSION --constant cookies,X-Access"));
     assert_eq!(request["headers"]["Cookie"], "SESSION={{SESSION}}; currency=USD");
-    assert!(request["headers"]["X-Access"] == "Secure.Bank99" && request["headers"]["User-Agent"].is_null());
+    assert!(
+        request["headers"]["X-Access"] == "Secure.Bank99"
+            && request["headers"]["User-Agent"] == "{{user_agent}}"
+    );
     assert_eq!(request["headers"]["Cache-Control"], "no-cache");
 }
 
@@ -84,7 +87,7 @@ fn a_list_is_paged_from_the_number_of_its_first_page() {
 #[test]
 fn each_header_of_a_request_that_may_act_is_the_authors_to_decide() {
     let rest = "/ -d a=1 --constant a -H X-Dry-Run:yes";
-    assert_eq!(undecided(rest), ["accept", "dry_run", "user_agent"]);
+    assert_eq!(undecided(rest), ["dry_run"]);
     let request = drafted(&format!("{rest} --constant dry_run --omit headers"));
     assert_eq!(request["headers"]["X-Dry-Run"], "yes");
     assert_eq!(request["headers"]["Content-Type"], "application/x-www-form-urlencoded");
@@ -215,8 +218,9 @@ fn a_text_planted_in_one_request_never_reaches_the_file_unasked() {
             }
         }
         let (ran, shared) = new(&format!("{own} --next https://bank.example{}", of("bob", &planted)));
-        let is_in_login = request.split('@').nth(planted_at).unwrap().ends_with('#');
-        assert_eq!(shared.expect(&ran.stdout).contains(&planted), !is_in_login, "{own}");
+        let before = request.split('@').nth(planted_at).unwrap();
+        let is_in_a_hole = before.ends_with('#') || before.ends_with("-A ");
+        assert_eq!(shared.expect(&ran.stdout).contains(&planted), !is_in_a_hole, "{own}");
     }
 }
 

@@ -173,20 +173,20 @@ fn check_paging(requests: &[Request], at: &str, mistakes: &mut Mistakes) {
     mistakes.unless(!sends(first, "page") && !sends(last, "page"), at, problem);
     let has_new_hole = last.holes().any(|(name, _)| !sends(first, name) && Some(name) != first.cursor());
     mistakes.unless(!has_new_hole, at, "later pages may have only the first page's holes, and the cursor");
-    match first.cursor() {
-        _ if let Some(name) = first.each() => mistakes.unless(
+    match (first.each(), first.cursor()) {
+        (Some(name), _) => mistakes.unless(
             sends(first, name) && first.parts().eq(last.parts()),
             at,
             format_args!("with `each`, the pages' requests must differ only by {{{{{name}}}}}"),
         ),
-        Some(cursor) => mistakes.unless(
+        (None, Some(cursor)) => mistakes.unless(
             !sends(first, cursor) && sends(last, cursor),
             at,
             format_args!(
                 "give the later pages a `url` or a `body` with {{{{{cursor}}}}}, which the first lacks"
             ),
         ),
-        None => mistakes.unless(
+        (None, None) => mistakes.unless(
             requests.windows(2).all(|pair| pair[0].parts().ne(pair[1].parts())),
             at,
             format_args!("the URL or the body needs {PAGE}, for the page's number"),

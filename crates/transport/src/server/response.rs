@@ -226,7 +226,8 @@ impl<'a, P: Platform> Response<'a, P> {
             };
             let heard = match race(self.server.receive().map(Some), silence.map(|()| None)).await {
                 Some(bytes) => Some(bytes),
-                None if let Some(record) = self.held_back.take() => {
+                None if self.held_back.is_some() => {
+                    let record = self.held_back.take().expect("it was just seen");
                     self.marked_at = if may_end { self.collector.records().len() } else { 0 };
                     self.server.send(&record).await?;
                     continue;
