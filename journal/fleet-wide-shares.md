@@ -17,7 +17,7 @@ Even its median was 5.2 s, since an admitted session shared the core with a seco
 | Pass counts around in the sample of other notaries | Not built. Sixteen notaries still see too few of a small tenant, and every sample would grow |
 | **Full notaries report to the leader, which divides** | Chosen. It costs nothing while there is room, and a flood in one region is divided among the notaries that it fills |
 
-Heavy tenants go last in line and for a thread. They can't starve: the others together ask for less than is served, by the way that the share is found. A count must pass the share by one standard deviation, or chance would mark small tenants.
+Heavy tenants first went last in line. [A review](reviews/shares-archive-and-monitor.md) showed that one false report could then starve any tenant, so their turns are now only put back by a dozen sessions. A count must pass the share by one standard deviation, or chance would mark small tenants.
 
 ## Figures
 

@@ -71,7 +71,7 @@ impl Division {
     }
 
     /// The smallest tenants get all that they ask for, and the others equal shares of the rest. Sessions count as asked
-    /// for, so a tenant gains nothing by passing its newcomers off as borrowers who return.
+    /// for, so a tenant that passes its newcomers off as borrowers who return is still heavy in another's flood.
     fn divide(&self) -> Arc<[TenantTag]> {
         let mut asked = Vec::from_iter(self.counts.iter().map(|(&tenant, it)| (it.0.max(it.1), tenant)));
         asked.sort_unstable_by(|a, b| b.partial_cmp(a).expect("counts are finite"));

@@ -2,7 +2,7 @@
 //!
 //! 1. A hello joins its tenant's line, at the time when its borrower first came to any notary.
 //! 2. While the threads and the link have under [`BURST`] of work, tenants take turns to start their oldest.
-//!    Tenants that are over their share of the whole fleet go last, and otherwise one that has lately had less goes first.
+//!    A tenant that has lately had less than others goes first, and one that is over its share of the fleet is put back.
 //! 3. When over [`BOUND`] of work waits, the hello whose turn is furthest off is refused. Its hint is the time that those
 //!    who were refused before it will take, so it comes back when the line has room for it.
 //!

@@ -9,8 +9,12 @@ use blindnotary_net::Origin;
 
 use super::heavy::Heavy;
 use super::shares::Shares;
-use super::tenants::Tenants;
+use super::tenants::{CREDIT, Tenants};
 use super::{Owner, Slot};
+
+/// The bytes by which a heavy tenant's turns are put back. Another's can get further ahead than that, so a tenant that a
+/// false report has made heavy still gets its share.
+const PENALTY: u64 = CREDIT / 2;
 
 /// A hello's place in line: the millisecond at which its borrower first came to any notary, and then its number here.
 pub(super) type Rank = (i64, Slot);
@@ -42,8 +46,9 @@ impl Waiter {
         ticket.into_iter().chain([Source::Address(self.owner.origin)])
     }
 
-    fn turn(&self, tenants: &Tenants, (since_ms, _): Rank) -> u64 {
-        tenants.turn(&self.owner.tenant, since_ms, if self.is_new { 0 } else { self.bytes })
+    fn turn(&self, tenants: &Tenants, heavy: &Heavy, (since_ms, _): Rank) -> u64 {
+        let penalty = if heavy.contains(self.tag) { PENALTY } else { 0 };
+        tenants.turn(&self.owner.tenant, since_ms, if self.is_new { 0 } else { self.bytes }) + penalty
     }
 
     /// How many other hellos its address and its ticket have `waiting`.
@@ -130,11 +135,11 @@ impl Queue {
         let head = |line: &Line| {
             let ready = line.iter().filter(|(rank, _)| may_start(**rank));
             let (_, rank) = ready.map(|(rank, waiter)| (sessions(waiter), *rank)).min()?;
-            Some((heavy.contains(line[&rank].tag), line[&rank].turn(tenants, rank), rank))
+            Some((line[&rank].turn(tenants, heavy, rank), rank))
         };
         let mut heads = Vec::from_iter(self.lines.values().filter_map(head));
         heads.sort_unstable();
-        heads.into_iter().map(|(.., rank)| rank).collect()
+        heads.into_iter().map(|(_, rank)| rank).collect()
     }
 
     /// Takes out a hello whose session starts, and whose work will have `drained` at a time.
@@ -150,7 +155,7 @@ impl Queue {
         let last_turn = |line: &&Line| {
             let (&rank, waiter) = line.last_key_value()?;
             let bytes_before: u64 = line.range(..rank).map(|(_, waiter)| waiter.bytes).sum();
-            Some((heavy.contains(waiter.tag), waiter.turn(tenants, rank) + bytes_before, rank))
+            Some((waiter.turn(tenants, heavy, rank) + bytes_before, rank))
         };
         let line = self.lines.values().max_by_key(last_turn).filter(|_| self.len() > 1)?;
         let (rank, waiter) =

@@ -14,7 +14,7 @@ use super::Slot;
 use super::shares::Shares;
 
 /// How far one tenant's turn can be behind another's: the bytes of about two dozen sessions.
-const CREDIT: u64 = 256 << 20;
+pub(super) const CREDIT: u64 = 256 << 20;
 /// The bytes by which the earliest turn moves on in a second at least, so that tenants who have left are forgotten.
 const FADING: u64 = 128 << 10;
 /// How quickly the measure of a full share follows the sessions that start.

@@ -607,3 +607,29 @@ fn unfinished_sessions_add_to_the_load_though_they_are_not_downloading() {
     done.iter().for_each(|&slot| ledger.shrink(slot, Duration::from_millis(1)));
     assert_eq!(ledger.load(), Load(0));
 }
+
+#[test]
+fn a_tenant_that_is_falsely_called_heavy_still_gets_its_share_in_a_flood() {
+    let served = |heavy: &[TenantTag]| {
+        let mut ledger = Admission::new(ROOMY);
+        let (mut tenants, mut served) = (HashMap::new(), [0_u32; 2]);
+        for tick in 0..3000 {
+            ledger.advance(TICK * tick, Runnable::default());
+            ledger.set_heavy(heavy.into());
+            let tenant = usize::from(tick % 25 != 0);
+            tenants.insert(ledger.ask(request(owner(["a", "b"][tenant], tick), 0)), tenant);
+            for (slot, _) in ledger.take_orders().into_iter().filter(|(_, order)| *order == Order::Start) {
+                deliver(&mut ledger, slot);
+                ledger.shrink(slot, Duration::from_millis(200));
+                ledger.leave(slot);
+                served[tenants[&slot]] += 1;
+            }
+        }
+        served
+    };
+    // It asks 120 times, and the notary serves 300.
+    for heavy in [&[][..], &[tag("a")], &[tag("b")]] {
+        let [victim, flood] = served(heavy);
+        assert!(victim >= 108 && flood > 150, "{victim} {flood}");
+    }
+}

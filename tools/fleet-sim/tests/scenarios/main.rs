@@ -81,8 +81,8 @@ fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
             f64::max(0.0, backlog + report.of(|visit| visit.came_in(second..second + 1)).count as f64 - 42.7);
         second >= 30 && backlog == 0.0
     };
-    let cleared = 1 + (0..165).find(is_cleared).unwrap();
-    for from in [cleared, cleared + 25, cleared + 50] {
+    let calm = 1 + (0..140).find(is_cleared).expect("the backlog lasts beyond 140 s") - 3;
+    for from in [calm, calm + 25, calm + 50] {
         assert!(report.of(|visit| visit.came_in(from..from + 25)).p99 < 2.2, "from {from} s\n{report}");
     }
     let [flooding, small] = [0..1, 1..4].map(|tenants| report.of(|visit| tenants.contains(&visit.tenant)));
