@@ -134,7 +134,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Banks that read by POST](banks-that-read-by-post.md) | Current, and [model-reviewed](reviews/tables-and-posts.md) but for the approval that the review led to |
 | [Headings and totals that passed](headings-and-totals.md) | Current |
 | [Making `changed` cost a lender seconds](amendments.md) | Current |
-| [Every transaction, twelve statements, and the choice of account](tables.md) | Current, and [model-reviewed](reviews/tables-and-posts.md) |
+| [Every transaction, twelve statements, and the choice of account](tables.md) | Current, [model-reviewed](reviews/tables-and-posts.md), and [tried by a model from the guides](reviews/statements-trial.md) |
 | [One class for each value, and failing closed](one-class-of-secrets.md) | Current |
 | [Outlines in templates, and freezing version 3](outlines-in-templates.md) | Current |
 | [Outlines: accounting for a whole page of HTML or XML](outlines.md) | Current |
