@@ -34,7 +34,7 @@ A time is one whole run of `prove` through `cluster up`, with no added delay, on
 ## Findings
 
 1. **A wrong answer: the draft takes a period that the request doesn't ask for.** We pasted `from=2026-11-01&to=2026-12-30`, and answered `--set table.from=2026-10-01`. The draft made `until` an input, left the first day a constant, and asked nothing. The proof was valid, and said "1305 transactions from 2026-10-01 to 2026-12-30. The list is proved whole." The database has 1,979. The draft takes a late `table.to` too, and `template check` finds no mistake in such a template. The reference leaves constants to the author's word, but the draft never asks for that word. It should stop when it can't find a day in the request.
-2. **No table can be drafted with 2026-12-31 as `table.from` or `table.to`,** which rules out the last quarter of 2026. The error is `table.dates.like: expected 31 December 2026 as the page spells it`, and names a key that the author never wrote. Periods that end on six other days worked, with or without rows of that day. We guess that the draft also puts its input into `like`, whose example is that day. A template drafted on another period can be filled with this one.
+2. **No table can be drafted with 2026-12-31 as `table.from` or `table.to`,** which rules out the last quarter of 2026. The error is `table.dates.like: expected 31 December 2026 as the page spells it`, and names a key that the author never wrote. Periods that end on seven other days worked, with or without rows of that day. We guess that the draft also puts its input into `like`, whose example is that day. A template drafted on another period can be filled with this one.
 3. **Pages by cursor need JSON written by hand, and the guide had no example.** `template new --pages` refuses them, and speaks only of page numbers. The keys were in one cell of another page. Our first guess at them worked, but the draft then still asked for a count. The reference now has an example.
 4. **`--new-id` on `X-Request-Id` needs `--no-uploads`,** because "the borrower has a say in what is fetched". `template new` writes the file without it, and only `draft` objects. The reference now says so.
 5. **Smaller things.** The answer `table.chosen_by` was in no guide, and is now. With Django's usual names, the header `X-CSRFToken` is called `csrftoken`, and the cookie `csrftoken` is called `csrftoken2`, so `--hole csrftoken` names the header. A misspelt `--set table.meno` only brings the question about the memo again. A report says "number is there, in one row" of an id that fills a hole. The error for a compressed page ends in a long report for "the template's author", even when the author is drafting.
