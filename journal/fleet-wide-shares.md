@@ -32,8 +32,10 @@ Simulated, with 18 notaries in three regions, 300% for 70 s and one seed. Cells 
 
 **The third row made other things worse.** Near capacity some notaries are always full, and more borrowers come to those than they serve. So the largest tenant was heavy with no flood. After a region's loss at 90% of what was left, its neighbour's p99 rose from 4.2 s to 4.6, as the mean of six seeds. With the margin it is 4.2 again.
 
+With [200 real notaries](fleet-at-full-size.md#the-second-run-at-36aeae25-on-zen-3) and 24 tenants, the p99 fell from 48.6 s to 7.7, and the median from 5.2 to 3.3. The bounded penalty came later, and changed neither simulated cell.
+
 The p99 among 1,000 tenants is still missed. Eighteen notaries serve each of them about one borrower in ten seconds, which is again too few to judge by. We didn't get a figure for 200 notaries, whose simulation takes over ten minutes.
 
 ## A test that passed by luck
 
-`full_links_stay_full_in_a_burst_spare_small_tenants_and_recover` wanted a backlog gone by 125 s. Arrivals come from the run's one generator, so any change of behaviour redraws them. The old code failed that limit with three seeds of four, at the same 42.7 proofs a second as the new. The test now computes when its own arrivals are cleared at that rate, and applies the same limits from there.
+`full_links_stay_full_in_a_burst_spare_small_tenants_and_recover` wanted a backlog gone by 125 s. Arrivals come from the run's one generator, so any change of behaviour redraws them. The old code failed that limit with three seeds of four, at the same 42.7 proofs a second as the new. The test now computes when its own arrivals are cleared at that rate, which must be by 140 s, and applies the same limits from 3 s before that. Our first version began at the clearing itself, and the review found it easier than the old one.
