@@ -20,6 +20,15 @@ The browsers ran 580feb7f with this work, against notaries built with `--profile
 | The same with the native prover | | 2.03, 1.68, 1.90 | | 1.0 s: **missed** |
 | The native prover, slowed, from the consent to the proof | | 7.33, 8.43, 7.93 | | 3.5 s: **missed** |
 
+A second series in Chromium, on the cores without a compiler but at the same load, spread even more. **So the extension may have become slower than its quiet 0.72,** and only a quiet machine can tell.
+
+| Seconds | 0.5.0 | Now | Ratio |
+|---|--:|--:|--:|
+| The package from cold | 4.62, 5.50, 4.23 | 4.00, 3.57, 4.89 | 0.87 |
+| The extension from cold | 4.29, 4.66, 4.01 | 4.70, 2.89, 5.35 | 1.10 |
+| The same, slowed | 17.8, 22.5, 15.7 | 18.8, 11.7, 22.8 | 1.05 |
+| 32 KB of JSON, from the login's end | 1.63, 1.43, 1.51 | 1.25, 1.38, 1.36 | 0.90 |
+
 The phone's rows are `web/phone/test/bench.ts --usual-length 3900`. The last has `--native --cold --link 20/100/40 --cookie 1800 --usual-length 1800`, and includes a slowed Chromium's loading of the bank's page. The native library was a development build from after 42831e80. We saw no sign that the WebView has become slower than 0.5.0's, but the spread would hide a third.
 
 | Size | Before | Now | Target |
