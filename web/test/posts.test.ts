@@ -138,7 +138,7 @@ for (const brand of BRANDS) {
 
     test("without `renew`, the bank's refusal is reported", async () => {
       const statuses = serveBank("token", "/home");
-      const { flow, answer, bank } = await logIn(templateWith({}), /can't move your money/);
+      const { flow, answer, bank } = await logIn(templateWith({}), /password or your login\./);
       await press(bank, "Log in");
       await press(flow, "Tell Ledgerlight");
       assert.deepEqual([(await answer()).report?.failure, statuses], ["turned_away", [200, 403]]);

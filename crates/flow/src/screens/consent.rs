@@ -89,10 +89,10 @@ impl Names {
                  gives it up when you close this tab. Your browser may say “read and change”, but nothing is changed."
             ),
         };
-        let is_copy = |request: &Request| request.own_keys().is_empty() && request.renewals().is_empty();
-        let promise = match template.all_requests().all(is_copy) {
+        let only_gets = |request: &Request| request.method() == "GET";
+        let promise = match template.all_requests().all(only_gets) {
             true => "It will never see your password or your login, and can't move your money.",
-            // Only the marketplace vouches for what a body of its own does, or a second POST.
+            // Only the marketplace vouches for what a POST does, even if the bank's page has just made it.
             false => "It will never see your password or your login.",
         };
         vec![Block::text(promise), Block::quiet(access)]
