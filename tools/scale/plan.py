@@ -36,7 +36,11 @@ def read_lists(lists: dict[str, Path], first_port: int) -> list[Member]:
     members: list[Member] = []
     taken: Counter[str] = Counter()
     for role, path in lists.items():
-        lines = [line.split() for line in path.read_text().splitlines() if line.strip()]
+        lines = [
+            line.split()
+            for line in path.read_text("utf-8-sig").splitlines()
+            if line.strip()
+        ]
         if not lines or any(len(words) not in (2, 3) for words in lines):
             raise SystemExit(f"{path}: each line needs HOST REGION [CPUS]")
         for number, (host, region, *cpus) in enumerate(lines):
