@@ -36,7 +36,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [The speed targets of 0.3.0, and which were missed](speed-targets.md) | Current |
 | [Speed work that 0.4.0 leaves out](dropped-speed-work.md) | Current |
 | [A model that a machine checks](symbolic-model.md) | Current |
-| [Checking that no secret steers a notary](constant-time.md) | Current |
+| [Checking that no secret steers a notary](constant-time.md) | Current. [A model's review](reviews/branches-and-cuts.md) ran it, and found a branch on secrets |
 | [Kernels: one source for three register widths, and AES without AES instructions](kernels.md) | Current |
 | [Arm's kernels, and products in a browser](portable-kernels.md) | Current |
 | [Cheaper arithmetic, with the same bytes on the wire](cheaper-arithmetic.md) | Current |
