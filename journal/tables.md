@@ -44,6 +44,23 @@ A test found that an account number of 17 characters was refused as a secret, wh
 
 [The review](reviews/tables-and-posts.md) made four valid proofs that misled. An echoed filter and the empty list of an unknown account are now refused. A setting for a page's size and a series that stops early can't be seen in a proof, so the report has a caution for each.
 
+## A period that the request doesn't ask for
+
+[A trial](reviews/statements-trial.md) drafted a table with a first day that its request lacked, and got a valid proof of a longer period than was fetched. Only inputs were checked, and constants were the author's word.
+
+| Option | Why not |
+|---|---|
+| The draft stops | A template that is written or edited by hand can make the same slip |
+| Only inputs may state a period | A second table with a period of its own would need more inputs, and the draft would need its own check anyway |
+| A day that the page holds as a constant counts too | It would save `quarter=4`, but only for one fixed period, and needs a second rule. Not built |
+| **The template's check looks for both days in the request** | |
+
+One spelling must fit both days, or else `10/01/2026` could pass for 10 January. A later page by cursor has a hand-written address, in which another day would end the list early, so it may have no day that the first page lacks. The price is that a period in seconds, in words or without leading zeros can't be stated. No check can tell what the bank means by a parameter.
+
+The draft had put its inputs into the request's whole text, and so into `dates.like` when the day was 2026-12-31. It now changes only URLs and bodies.
+
+The refusal of an unknown account's empty list also hit an honest borrower who picked an account without rows, at a bank that names the account only in rows. An id that the bank's own list gave now counts as naming it.
+
 ## Figures
 
 | 2,000 transactions on 20 pages | Seconds |

@@ -105,7 +105,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
-| A table can't be drafted with 2026-12-31 as its first or last day, and the error blames `dates.like`. No test | Draft on another period, and `template fill` this one | [More](../reviews/statements-trial.md#findings) |
 | `template new` can't write pages by cursor, and with `--new-id` can write a request that `draft` refuses for lack of `no_uploads`. No test | Write `pages` by hand, and add `--no-uploads` | [More](../reviews/statements-trial.md#findings) |
 | A JSONPath filter reads `@.days late` as one name, and should refuse it | Write `@['days late']` | |
 | The Helm chart needs IPv4, and gives relays no region | Edit its `_settings.tpl` | [More](../helm-chart.md) |

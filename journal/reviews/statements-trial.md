@@ -2,7 +2,7 @@
 
 A model that hadn't seen the project tried [tables](../../docs/spec/tables.md) and [reads by POST](../../docs/spec/posts.md) as a marketplace's engineer would. It read the README, `docs/` and `--help`, and no source.
 
-**Each task gave a valid proof that matched the database. But one slip of the author's gave a wrong answer, and one ordinary period couldn't be drafted.**
+**Each task gave a valid proof that matched the database. But one slip of the author's gave a wrong answer, and one ordinary period couldn't be drafted.** Both are [fixed](../tables.md#a-period-that-the-request-doesnt-ask-for).
 
 ## Method
 

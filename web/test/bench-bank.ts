@@ -127,7 +127,7 @@ export class BenchBank {
       // A renewed cookie keeps the proof from disclosing the session's key, so each byte is proved.
       if (/^\/(table|pdfAndCookie)/.test(url))
         response.setHeader("Set-Cookie", `visit=${randomBytes(16).toString("hex")}`);
-      if (url.startsWith("/table?")) return send(PAGES.table.type, table(Number(url.split("=")[1])));
+      if (url.startsWith("/table?")) return send(PAGES.table.type, table(Number(url.split("page=")[1])));
       const page = PAGES[url.slice(1) as Page] ?? { type: "text/html", body: "Welcome" };
       send(page.type, page.body);
     });
@@ -140,7 +140,7 @@ export class BenchBank {
   }
 
   template(page: Page, version: number): object {
-    const url = this.url + page + (page === "table" ? "?page={{page}}" : "");
+    const url = this.url + page + (page === "table" ? `?period=${TABLE.from}_${TABLE.to}&page={{page}}` : "");
     const request = { url, headers: { Cookie: "id={{id}}" }, content_type: PAGES[page].type };
     // As `template new` writes it.
     const tls = `TLS ${this.tls.slice(-3)} with P-256 and AES-128-GCM`;

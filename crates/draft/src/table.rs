@@ -1,7 +1,7 @@
 //! Drafts a `table`: what its author calls each value, and how the bank spells dates and amounts.
 
 use blindnotary_shape::table::SETTLING_DAYS;
-use blindnotary_template::spell_day;
+use blindnotary_template::{spell_day, spellings_in};
 use jiff::civil::Date;
 use serde_json::{Value, json};
 
@@ -30,18 +30,6 @@ const NONE: &str = "none";
 
 /// How many days further back than its author a lender may ask. A bank that keeps less may not say so.
 const SPARE_DAYS: i32 = 7;
-/// The ways in which a request may spell a day.
-const SPELLINGS: [&str; 9] = [
-    "2026-12-31",
-    "20261231",
-    "12/31/2026",
-    "12%2F31%2F2026",
-    "12-31-2026",
-    "31/12/2026",
-    "31%2F12%2F2026",
-    "31-12-2026",
-    "31.12.2026",
-];
 /// How many of a column's texts a question shows.
 const EXAMPLES: usize = 3;
 
@@ -204,34 +192,33 @@ fn mark(interview: &Interview, role: &str, texts: &[String]) -> String {
     }
 }
 
-/// Makes each day of the period of `request` an input, if the request spells it as an input can.
+/// Makes the days of the period of `request` inputs. A day that the request lacks stays, and the template is refused.
 pub fn open_period(file: &mut Value, request: usize, today: Date) {
-    let from = file["requests"][request]["table"]["from"].as_str().and_then(|it| it.parse::<Date>().ok());
-    let Some(most) = from.map(|from| (today - from).get_days() + SPARE_DAYS) else { return };
-    let least = if file["requests"][request].get("pages").is_some() { SETTLING_DAYS } else { 0 };
-    for (key, name, label) in [("from", "since", "Transactions from"), ("to", "until", "Transactions until")]
-    {
-        let own = &file["requests"][request];
-        let Some(day) = own["table"][key].as_str().filter(|it| !it.contains('{')).map(str::to_owned) else {
+    let own = &file["requests"][request];
+    let days = ["from", "to"].map(|key| own["table"][key].as_str()?.parse::<Date>().ok());
+    let [Some(from), Some(to)] = days else { return };
+    let least = if own.get("pages").is_some() { SETTLING_DAYS } else { 0 };
+    let days_ago = [least, (today - from).get_days() + SPARE_DAYS];
+    let [from, to] = [from, to].map(|it| it.to_string());
+    let likes = spellings_in(own, &[&from, &to]);
+    // The fifth of May doesn't tell which comes first, and one day doesn't tell which place is the period's start.
+    let ([like], false) = (&likes[..], from == to) else { return };
+    for (key, name, day) in [("from", "since", from), ("to", "until", to)] {
+        if !file["values"].get(name).map_or(file["inputs"].get(name).is_none(), |it| *it == day) {
             continue;
-        };
-        let is_sent = |like: &&str| {
-            let parts = ["url", "body"].map(|it| own[it].as_str().unwrap_or_default());
-            parts.iter().any(|text| text.contains(&spell_day(&day, like)))
-        };
-        let is_free = file["values"].get(name).map_or(file["inputs"].get(name).is_none(), |it| *it == day);
-        // The fifth of May doesn't tell which comes first.
-        let mut likes = SPELLINGS.into_iter().filter(is_sent);
-        let like = likes.next().filter(|_| likes.next().is_none());
-        if let Some(like) = like.filter(|_| is_free && own["table"]["from"] != own["table"]["to"]) {
-            let place = format!("{{{{{name}}}}}");
-            let opened = own.to_string().replace(&spell_day(&day, like), &place).replace(&day, &place);
-            file["requests"][request] = serde_json::from_str(&opened).expect("only strings have changed");
-            file["inputs"][name] = json!({"type": "date", "days_ago": [least, most], "label": label});
-            if like != SPELLINGS[0] {
-                file["inputs"][name]["like"] = like.into();
-            }
-            file["values"][name] = day.into();
         }
+        let (own, place) = (&mut file["requests"][request], format!("{{{{{name}}}}}"));
+        for part in ["/url", "/body", "/pages/url", "/pages/body"] {
+            if let Some(Value::String(text)) = own.pointer_mut(part) {
+                *text = text.replace(&spell_day(&day, like), &place);
+            }
+        }
+        own["table"][key] = place.into();
+        let label = if key == "from" { "Transactions from" } else { "Transactions until" };
+        file["inputs"][name] = json!({"type": "date", "days_ago": days_ago, "label": label});
+        if like != "2026-12-31" {
+            file["inputs"][name]["like"] = like.as_str().into();
+        }
+        file["values"][name] = day.into();
     }
 }

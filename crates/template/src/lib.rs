@@ -62,7 +62,7 @@ pub use logins::is_login_cookie;
 pub use mistakes::{Mistake, Mistakes};
 pub use observe::Observed;
 pub use open::list_len;
-pub use parse::spell_day;
+pub use parse::{spell_day, spellings_in};
 pub use pins::Pins;
 pub use renewal::{Renewal, TokenPage, Visit};
 pub use request::Request;

@@ -13,6 +13,12 @@ impl Template {
         })
     }
 
+    /// Whether the bank itself gives the account that the table of the request with this index asks for, so that it exists.
+    pub fn gives_account_of(&self, request: usize) -> bool {
+        let hole = self.shape().and_then(|shape| shape.table(request)?.account_hole());
+        hole.is_some_and(|name| self.is_banks_own(name))
+    }
+
     pub(crate) fn check_tables(&self, mistakes: &mut Mistakes) {
         let Some(shape) = self.shape() else { return };
         for request in self.all_requests().filter(|it| it.page() < 2) {

@@ -235,7 +235,7 @@ impl<'a> Reader<'a> {
                 pages.push(page);
             }
             if fetch == 0 {
-                self.tables.extend(TableReport::new(self.shape, origin, pages, self.claim.time_ms()));
+                self.tables.extend(TableReport::new(self.template, origin, pages, self.claim.time_ms()));
             }
         }
         Ok(())

@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use blindnotary_template::shape::{
-    Shape, Unmet, decimal,
-    table::{Gap, Table, TablePage},
+use blindnotary_template::{
+    Template,
+    shape::{
+        Shape, Unmet, decimal,
+        table::{Gap, Table, TablePage},
+    },
 };
 use serde::Serialize;
 
@@ -72,13 +75,14 @@ pub(super) fn read_page(shape: &Shape, table: &Table, body: &[u8]) -> Result<Tab
 impl TableReport {
     /// Joins the `pages` of the request with this index, if it has a table. They were fetched from `time_ms` on.
     pub(super) fn new(
-        shape: &Shape,
+        template: &Template,
         request_index: usize,
         pages: Vec<TablePage>,
         time_ms: u64,
     ) -> Option<Self> {
+        let shape = template.shape()?;
         let (document, table) = (shape.document(request_index)?, shape.table(request_index)?);
-        let joined = table.join(pages, time_ms);
+        let joined = table.join(pages, time_ms, template.gives_account_of(request_index));
         let plain = |units| decimal(units, table.decimals());
         let total = |sign: i128| plain(joined.rows.iter().map(|row| (sign * row.amount).max(0)).sum());
         let (money_in, money_out) = (total(1), total(-1));

@@ -142,7 +142,7 @@ impl Pages<'_> {
         let report = |(origin, pages): (usize, Vec<Page<&[u8]>>)| {
             let table = shape.table(origin)?;
             let pages = pages.iter().flat_map(|page| table.read(shape, page.body)).collect();
-            TableReport::new(shape, origin, pages, time_ms)
+            TableReport::new(self.template, origin, pages, time_ms)
         };
         Ok(self.in_order().into_iter().enumerate().filter_map(report).collect())
     }

@@ -9,6 +9,7 @@ mod limits;
 mod misleading;
 mod ordinary;
 mod outlines;
+mod periods;
 mod picks;
 mod redrafts;
 mod repeated;

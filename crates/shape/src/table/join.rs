@@ -60,10 +60,11 @@ pub struct Joined {
 
 impl Table {
     /// Joins the `pages` that were fetched from `time_ms` since 1970 on. The caller has checked that they answer the
-    /// template's requests from the first on, each with the cursor of the page before.
-    pub fn join(&self, pages: Vec<TablePage>, time_ms: u64) -> Joined {
+    /// template's requests from the first on, each with the cursor of the page before. `is_given` says whether
+    /// another page of the bank's gave the account that they ask for.
+    pub fn join(&self, pages: Vec<TablePage>, time_ms: u64, is_given: bool) -> Joined {
         let mut accounts = BTreeSet::from_iter(pages.iter().flat_map(|page| page.accounts.iter().cloned()));
-        let gap = if accounts.len() > 1 { Some(Gap::Accounts) } else { self.gap(&pages, time_ms) };
+        let gap = if accounts.len() > 1 { Some(Gap::Accounts) } else { self.gap(&pages, time_ms, is_given) };
         let mut ids = BTreeSet::new();
         let rows = pages.into_iter().flat_map(|page| page.rows);
         Joined {
@@ -73,12 +74,13 @@ impl Table {
         }
     }
 
-    fn gap(&self, pages: &[TablePage], time_ms: u64) -> Option<Gap> {
+    fn gap(&self, pages: &[TablePage], time_ms: u64, is_given: bool) -> Option<Gap> {
         let (Some(first), Some(last)) = (pages.first(), pages.last()) else { return Some(Gap::GoesOn) };
         let rows = Vec::from_iter(pages.iter().flat_map(|page| &page.rows));
         let today = day_in(Offset::UTC, time_ms);
         let is_settled = self.period().is_some_and(|it| (today - *it.end()).get_days() >= SETTLING_DAYS);
         let mut ids = BTreeSet::new();
+        let may_be_made_up = self.account_hole().is_some() && !is_given;
         let by_cursor = self.end == End::Cursor;
         Some(match first.count {
             _ if self.is_partial() => Gap::Partial,
@@ -94,9 +96,7 @@ impl Table {
             _ if by_cursor && matches!(first.cursor.as_deref(), Some("1" | "2")) => Gap::Numbered,
             _ if by_cursor && self.account.is_none() && is_unnamed(pages) => Gap::Unnamed,
             // A bank may answer so for an account that doesn't exist.
-            _ if self.account_hole().is_some() && rows.is_empty() && first.accounts.is_empty() => {
-                Gap::Unnamed
-            }
+            _ if may_be_made_up && rows.is_empty() && first.accounts.is_empty() => Gap::Unnamed,
             _ if matches!(self.end, End::FewerThan(size) if rows.len() >= size) => Gap::Full,
             _ if !add_up(pages, &rows) => Gap::Balances,
             _ => return None,

@@ -52,7 +52,7 @@ fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> O
     let object = Object::with_keys(json, at, keys, mistakes)?;
     let like = object.text("like", mistakes);
     let problem = "expected 2026, 12 and 31 with only -, ., / or %2F between them, as in 12/31/2026";
-    mistakes.unless(like.is_none_or(is_spelling), &object.at("like"), problem);
+    mistakes.unless(like.is_none_or(|like| spellings().any(|it| it == like)), &object.at("like"), problem);
     object.require(key, mistakes);
     let range = object.range(key, 0..=u32::MAX as usize, mistakes)?;
     let value = values.scalar(name, mistakes);
@@ -73,9 +73,10 @@ fn input(name: &str, json: &Json, values: &Object, mistakes: &mut Mistakes) -> O
     })
 }
 
-fn is_spelling(like: &str) -> bool {
-    let parts = [["2026", "12", "31"], ["12", "31", "2026"], ["31", "12", "2026"]];
-    parts.iter().any(|parts| ["", "-", ".", "/", "%2F"].iter().any(|between| parts.join(between) == like))
+/// The ways in which a request may spell the last day of 2026.
+pub(super) fn spellings() -> impl Iterator<Item = String> {
+    let orders = [["2026", "12", "31"], ["12", "31", "2026"], ["31", "12", "2026"]];
+    orders.into_iter().flat_map(|parts| ["", "-", ".", "/", "%2F"].map(|between| parts.join(between)))
 }
 
 /// A `day` such as `2027-01-05`, spelled as `like` spells the last day of 2026.
@@ -149,23 +150,6 @@ pub(super) fn fill<'i>(request: &Json, inputs: &'i [Input], used: &mut HashSet<&
         }
     }
     request
-}
-
-/// Fails if an input bounds the period of the table of `request`, which hasn't been filled, and the bank isn't sent it.
-pub(super) fn check_period(request: &Json, at: &str, mistakes: &mut Mistakes) {
-    let Ok(request) = serde_json::from_str::<serde_json::Value>(&request.compact()) else { return };
-    // A cursor carries the period itself.
-    let later = if request["pages"]["cursor"].is_null() { &request["pages"] } else { &request };
-    for key in ["from", "to"] {
-        let Some(input) = request["table"][key].as_str().filter(|it| it.contains("{{")) else { continue };
-        let sends = |own: &serde_json::Value| {
-            let mut parts = ["url", "body"].into_iter().filter_map(|it| own.get(it).or(request.get(it)));
-            parts.any(|part| part.as_str().is_some_and(|text| text.contains(input)))
-        };
-        let problem =
-            format_args!("each page's request must ask for this day, with {input} in its URL or body");
-        mistakes.unless(sends(&request) && sends(later), &format!("{at}.table.{key}"), problem);
-    }
 }
 
 /// Like [`fill`], for the tests of an object of fields.

@@ -7,6 +7,7 @@ mod link;
 mod neighbours;
 mod object;
 mod pages;
+mod period;
 mod places;
 mod renewal;
 mod request;
@@ -16,6 +17,7 @@ use std::{collections::HashSet, sync::Arc};
 pub use inputs::spell_day;
 use object::Object;
 use pages::Declared;
+pub use period::spellings_in;
 
 use crate::{
     MAX_FETCHES, MAX_FIELDS, MAX_REQUESTS, MAX_TEMPLATE,
@@ -128,7 +130,7 @@ fn read(text: &str, frozen: Option<&'static Frozen>, mistakes: &mut Mistakes) ->
     let mistakes_before = mistakes.0.len();
     let inputs = inputs::read(&top, mistakes);
     let mut used = HashSet::new();
-    listed.iter().for_each(|(at, json)| inputs::check_period(json, at, mistakes));
+    listed.iter().for_each(|(at, json)| period::check(json, at, &inputs, mistakes));
     let in_host = Vec::from_iter(listed.iter().map(|(_, json)| inputs::is_in_host(json, &inputs)));
     let filled = listed.into_iter().map(|(at, json)| (at, inputs::fill(json, &inputs, &mut used)));
     let filled = Vec::from_iter(filled);

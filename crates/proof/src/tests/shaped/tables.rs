@@ -25,12 +25,12 @@ fn template(url: &str, keys: Value) -> Value {
 }
 
 fn numbered() -> Value {
-    template("/tx?quarter=2025-1&page={{page}}", json!({"pages": 4}))
+    template("/tx?from=2025-01-01&to=2025-03-31&page={{page}}", json!({"pages": 4}))
 }
 
 fn by_cursor() -> Value {
     let pages = json!({"most": 4, "cursor": "next", "url": "https://harbor.test/tx?after={{next}}"});
-    let mut template = template("/tx?quarter=2025-1", json!({"pages": pages}));
+    let mut template = template("/tx?from=2025-01-01&to=2025-03-31", json!({"pages": pages}));
     let skeleton = &mut template["requests"][0]["table"]["json"];
     (skeleton["count"], skeleton["next"]) = ("{value}".into(), "{next}".into());
     template
@@ -147,7 +147,8 @@ fn only_one_page_can_be_whole_in_a_period_that_is_still_open() {
         let time = std::time::SystemTime::now() - std::time::Duration::from_secs(days_ago * 86_400);
         json!(humantime::format_rfc3339(time).to_string()[..10])
     };
-    let until = |to: Value| with(numbered(), "/table", "to", to);
+    let until =
+        |to: Value| numbered().to_string().replace("2025-03-31", to.as_str().unwrap()).parse().unwrap();
     let pages = [rows(&[1, 2, 3]), rows(&[5, 6, 7])];
     assert_not_whole(&fetched(&until(day(1)), &pages), "less than 3 days ago");
     assert!(report(fetched(&until(day(3)), &pages).prove()).whole);
@@ -358,7 +359,9 @@ fn a_document_may_be_compressed_and_is_searched_and_limited_as_inflated() {
 #[test]
 fn a_template_that_could_call_a_partial_list_whole_is_refused() {
     assert_eq!([numbered(), by_cursor(), csv()].map(|it| mistakes(&it)), ["", "", ""]);
-    let url = |query: &str| json!(format!("https://harbor.test/tx?page={{{{page}}}}&{query}"));
+    let url = |query: &str| {
+        json!(format!("https://harbor.test/tx?span=2025-01-01_2025-03-31&page={{{{page}}}}&{query}"))
+    };
     let sending = |query: &str| with(with(numbered(), "", "url", url(query)), "", "no_uploads", true.into());
     let unnamed = with(sending("of={{of}}"), "/table/json", "account", Value::Null);
     let chosen = with(unnamed.clone(), "/table", "account", "{{of}}".into());
@@ -398,7 +401,7 @@ fn a_whole_list_says_that_it_rests_on_the_banks_settings() {
 #[test]
 fn the_empty_list_of_an_account_that_no_page_names_is_not_whole() {
     let chosen = with(
-        template("/tx?quarter=2025-1&of={{of}}", json!({"no_uploads": true})),
+        template("/tx?from=2025-01-01&to=2025-03-31&of={{of}}", json!({"no_uploads": true})),
         "/table",
         "account",
         "{{of}}".into(),
@@ -411,9 +414,34 @@ fn the_empty_list_of_an_account_that_no_page_names_is_not_whole() {
 }
 
 #[test]
+fn the_empty_list_of_an_account_that_the_bank_lists_is_whole() {
+    let chosen = template("/tx?from=2025-01-01&to=2025-03-31&of={{of}}", json!({"no_uploads": true}));
+    let chosen = with(chosen, "/table", "account", "{{of}}".into());
+    let mut template = with(chosen, "/table/json", "account", "{value}".into());
+    let accounts = json!({"url": "https://harbor.test/accounts", "headers": {"Authorization": "Bearer {{token}}"},
+        "content_type": "application/json", "json": {"accounts": [{"number": "{of}"}]},
+        "lists": {"/accounts": {"take": "one"}}});
+    template["requests"].as_array_mut().unwrap().insert(0, accounts);
+    let template = and(and(template, "fields", json!({"of": {"type": "id"}})), "link_by_login", true);
+    assert_eq!(mistakes(&template), "");
+    let asking_for = |account: &str| {
+        let mut loan = Loan::new(&template);
+        loan.fetch(&[0], &response(&json!({"accounts": [{"number": "4711"}, {"number": "4712"}]})));
+        loan.values.set("of", account);
+        loan.fetch(&[1], &response(&and(rows(&[]), "count", 0)));
+        loan
+    };
+    let table = report(asking_for("4712").prove());
+    assert_eq!((table.whole, table.rows.len()), (true, 0));
+    assert!(asking_for("4713").proof().is_err());
+    refused(asking_for("4713").lie(|_| {}), Kind::Disclosure, UNPROVED);
+}
+
+#[test]
 fn an_echoed_filter_is_not_the_banks_id() {
     let after = |url: &str| {
-        let mut template = template("/tx?quarter=2025-1&q={{q}}", json!({"refuses_others": true}));
+        let mut template =
+            template("/tx?from=2025-01-01&to=2025-03-31&q={{q}}", json!({"refuses_others": true}));
         let first = json!({"url": format!("https://harbor.test{url}"), "headers": {"Authorization": "Bearer {{token}}"},
             "content_type": "application/json", "json": {"q": "{q}"}, "refuses_others": true});
         template["requests"].as_array_mut().unwrap().insert(0, first);
