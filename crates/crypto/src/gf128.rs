@@ -1,7 +1,7 @@
 //! GF(2^128), whose elements double as labels, keys and MACs.
 
 use std::fmt;
-use std::hint::select_unpredictable;
+use std::hint::black_box;
 use std::ops::{BitXor, BitXorAssign};
 
 use bytemuck::{Pod, Zeroable};
@@ -53,8 +53,8 @@ impl Gf128 {
     /// `self` if `bit` is set and zero otherwise, without a branch.
     #[inline]
     pub fn mask(self, bit: bool) -> Self {
-        // A plain `&` lets the optimiser recover the condition and compile a jump.
-        Self(self.0 & i128::from(select_unpredictable(bit, -1_i64, 0)) as u128)
+        // An optimiser that can see the mask recovers the condition and compiles a jump, even from a select.
+        Self(self.0 & i128::from(black_box(-i64::from(bit))) as u128)
     }
 
     /// The product with X.
