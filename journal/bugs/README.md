@@ -41,6 +41,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A backup with entries that were never confirmed can raise the `lost/` alarm | Run `log recover` on that folder | |
 | The signers of a replica's checkpoints vary, and one replica's tiles can lag another's checkpoint | Read both from one replica. `log monitor` signs under one key | |
 | A replica that loses power just after a change of seats may catch up 30 s late. The likely cause is fixed, but no test confirms that | None | [More](append-waited-on-a-replaced-connection.md) |
+| While an archiver catches up on more than 4,096 entries, one slow replica can hold it to about 500 entries a second. No test | Stop that replica. The monitor reports the stall | [More](../reviews/shares-archive-and-monitor.md) |
+| An archive's store can choose which of one epoch's histories a restore takes, and can change the time that `--describe` prints. No test | Compare the count of entries with the monitor's | [More](../reviews/shares-archive-and-monitor.md) |
+| A running monitor reads each object of the archive once, so it misses a segment that is lost later, or a piece that is changed later. No test | Keep an archiver running, which checks every five minutes, and heed `ArchiveWasDamaged` | [More](../reviews/shares-archive-and-monitor.md#what-was-mended) |
 
 ### Load
 

@@ -46,6 +46,22 @@ At the default setting, the plateau trusts 20 downloads. A few more than that, e
 | A restore and restart as a storm | Sound. It covers only the new fault, until the fleet is healthy. So nothing but the wait for health bounds that time |
 | `counts_as` | As strict. A recovered entry counts as a duplicate too, and the confirmed entries that the archive had must keep their places |
 
+## What was mended
+
+By another model, after the review. The changes to the fault tester have had no second reader.
+
+| Finding | Now |
+|---|---|
+| An audit passes a damaged archive | Both kinds of audit fail and name the object, for damage in any history. The monitor had reported only a stall, and only while the damage left the archive behind the log. It now counts a damaged archive as unread and names the damage, but still holds the replicas to what is left of it |
+| A fork reads as one bad replica | The finding names every replica that differs, and counts the seats that don't, since a silent replica is on neither side. The audit's own comparison of heads had the same fault |
+| One replica can stall the archiver | Each question for a hash or for 4,096 entries has a limit: 2 s in a short step, even one that ends a segment, and otherwise 60 s |
+| `was_among_the_lost` | The commitment must be sent by the disaster's time. The share may leave up to 1 s later, since a receipt can be on its way when the replicas stop. The whole outage, up to the restore, is noted as having no quorum |
+| `Disaster::took` | It exempts only receipts from before the restore, in every check that uses it |
+
+With these checks, `lose-every-disk` kept all five promises with seeds 1, 2 and 3, on SeaweedFS. The machine was overloaded, so failover times weren't judged.
+
+What remains of the findings about the archive is among [the open bugs](../bugs/README.md#the-log).
+
 ## What held
 
 - **The prepared verifier** accepts what `verify_strict` does. It hashes the same bytes, wants a reduced scalar and a key of large order, and compares the canonical encoding of the same point. Its teeth span 259 bits. A library's batch would not do, for the reason in its comment. `curve25519-dalek`'s `EdwardsBasepointTable` could replace the comb, at 30 KB a key; its speed wasn't measured.

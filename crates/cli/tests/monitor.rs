@@ -155,6 +155,48 @@ async fn a_fork_behind_a_stopped_monitor_is_reported_and_never_signed() {
     until("both parts report it", async || monitor.finds("fork") && monitor.finds("invalid")).await;
     assert!(findings(&stage).contains("are not those that a quorum signed"), "{}", findings(&stage));
     assert_eq!(monitor.get("/checkpoint"), "");
+
+    // A replica may have lagged at the first look. The finding comes back when its file is gone.
+    let file = stage.cluster.path("monitor/findings/fork.txt");
+    until("all three replicas are named", async || {
+        let Ok(text) = fs::read_to_string(&file) else { return false };
+        fs::remove_file(&file).unwrap();
+        let why = text.lines().next().unwrap();
+        why.matches("127.0.0.1:").count() == 3 && why.ends_with("seats that give the earlier one: 0")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_archive_that_lacks_a_piece_passes_no_audit_and_no_monitor_until_it_is_mended() {
+    let stage = Stage::new(1, &[]);
+    let log = |args: &[&str]| stage.run(&[&["log"], args, &["--config", "client.toml"]].concat());
+    for _ in 0..3 {
+        stage.proved().await;
+        log(&["backup", "archive"]).ok();
+    }
+    let audits: [&[&str]; 3] = [
+        &["audit", "--archive", "archive", "--state", "resumed"],
+        &["audit", "--archive", "archive"],
+        &["audit", "--archive", "archive", "--archive-only"],
+    ];
+    audits.iter().for_each(|audit| _ = log(audit).ok());
+
+    let pieces = fs::read_dir(stage.cluster.path("archive/tails/founded")).unwrap();
+    let mut pieces = Vec::from_iter(pieces.map(|piece| piece.unwrap().path()));
+    pieces.sort();
+    fs::remove_file(&pieces[1]).unwrap();
+    let damage = format!("{} follows entries that are missing", pieces[2].file_name().unwrap().display());
+    for audit in audits {
+        log(audit).refused(1, &damage);
+    }
+    let _monitor = Server::monitor(&stage, &["--archive", "archive"]);
+    let is_logged = |words| fs::read_to_string(stage.cluster.path("monitor.log")).unwrap().contains(words);
+    until("the monitor names the damage", async || is_logged(&*damage)).await;
+
+    log(&["backup", "archive", "--check"]).ok();
+    audits.iter().for_each(|audit| _ = log(audit).ok());
+    until("the monitor is content", async || is_logged("the archive has caught up")).await;
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ mod adopt;
 mod archive;
 mod audit;
 mod compare;
-#[cfg(feature = "testing")]
+#[cfg(any(test, feature = "testing"))]
 mod fill;
 #[cfg(feature = "testing")]
 mod holdings;
@@ -31,7 +31,7 @@ pub use adopt::{Description, adopt, describe};
 pub use archive::{Archive, ArchiveError, Archived, Archiver, Source, fetch_for_restore, fetch_to_join};
 pub use audit::{Audit, AuditError, audit, audit_archive, audit_from, audit_with};
 pub use compare::{Comparison, compare};
-#[cfg(feature = "testing")]
+#[cfg(any(test, feature = "testing"))]
 pub use fill::{fill, take_seat};
 #[cfg(feature = "testing")]
 pub use holdings::{Holdings, holdings};

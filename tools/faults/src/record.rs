@@ -349,9 +349,11 @@ pub struct Disaster {
 }
 
 impl Disaster {
-    /// Whether it took this entry, of a session that was admitted before the restore.
-    pub fn took(&self, entry: &Line) -> bool {
-        entry.index >= self.kept && entry.session.is_some_and(|session| session.time_ms() < self.restored)
+    /// Whether it took this entry, whose receipt came at the time `confirmed`. It took none that the restored log confirmed.
+    pub fn took(&self, entry: &Line, confirmed: Ms) -> bool {
+        entry.index >= self.kept
+            && confirmed < self.restored
+            && entry.session.is_some_and(|session| session.time_ms() < self.restored)
     }
 }
 
@@ -462,9 +464,9 @@ impl Record {
         self.history.jobs.iter().any(|job| job.kind == Kind::Ready)
     }
 
-    /// Whether a disaster took this entry.
-    pub fn is_lost(&self, entry: &Line) -> bool {
-        self.history.disasters.iter().any(|disaster| disaster.took(entry))
+    /// Whether a disaster took this entry, whose receipt came at the time `confirmed`.
+    pub fn is_lost(&self, entry: &Line, confirmed: Ms) -> bool {
+        self.history.disasters.iter().any(|disaster| disaster.took(entry, confirmed))
     }
 
     /// The faults with this effect.

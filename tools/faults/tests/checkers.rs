@@ -109,17 +109,43 @@ fn a_disaster_excuses_only_what_the_archive_lacked_and_no_proof_has() {
             *disaster(record) = Disaster { at: Ms::MAX, kept: 0, restored: Ms::MAX };
         })],
     );
-    assert_caught(
-        &record,
-        check::release,
-        &[("lacks its commitment", |record| {
-            let call = finished(record);
-            let session = call.admitted.unwrap().1;
-            (call.committed, call.released) = (Some(1), Some(2));
-            record.dumps[0].retain(|line| line.session != Some(session));
-        })],
-    );
+    assert_caught(&record, check::release, RELEASE_IN_A_DISASTER);
+
+    let mut excused = record.clone();
+    lose_commitment(&mut excused, |it| (it.at - 1, it.at + 1000));
+    assert!(check::release(&excused).holds(), "{}", check::release(&excused));
+    let mut excused = record.clone();
+    lose_last_append(&mut excused, |it| it.restored - 1);
+    let verdict = check::saved(&excused);
+    assert!(!verdict.violations.iter().any(|it| it.contains("lost the")), "{verdict}");
 }
+
+/// Takes a session from before the disaster out of a log, and sets the times of its commitment and its release.
+fn lose_commitment(record: &mut Record, times: fn(Disaster) -> (Ms, Ms)) {
+    let disaster = *disaster(record);
+    let mut calls = record.history.jobs.iter_mut().flat_map(|job| &mut job.calls);
+    let call = calls.find(|call| call.released.is_some_and(|at| at <= disaster.at)).unwrap();
+    let (session, (committed, released)) = (call.admitted.unwrap().1, times(disaster));
+    (call.committed, call.released) = (Some(committed), Some(released));
+    record.dumps[0].retain(|line| line.session != Some(session));
+}
+
+/// Makes the last receipt one that no log bears out, for a session from before the disaster, and sets when it came.
+fn lose_last_append(record: &mut Record, time: fn(Disaster) -> Ms) {
+    let ended = time(*disaster(record));
+    let early = record.history.appends.iter().map(|append| append.session).min_by_key(|it| it.time_ms());
+    let last = record.history.appends.iter_mut().rfind(|append| append.receipt.is_some()).unwrap();
+    (last.session, last.ended) = (early.unwrap(), ended);
+}
+
+const RELEASE_IN_A_DISASTER: &[Doctoring] = &[
+    ("lacks its commitment", |record| lose_commitment(record, |_| (1, 2))),
+    ("lacks its commitment", |record| lose_commitment(record, |it| (it.at - 1, it.at + 1001))),
+    ("lacks its commitment", |record| lose_commitment(record, |it| (it.at + 1, it.at + 2))),
+    ("lacks its commitment", |record| lose_commitment(record, |it| (it.restored, it.restored + 1))),
+    ("had no quorum", |record| lose_commitment(record, |it| (it.at, it.at + 1))),
+    ("had no quorum", |record| lose_commitment(record, |it| (it.restored - 2, it.restored - 1))),
+];
 
 fn disaster(record: &mut Record) -> &mut Disaster {
     &mut record.history.disasters[0]
@@ -140,6 +166,8 @@ const SAVED_IN_A_DISASTER: &[Doctoring] = &[
         let last = record.history.appends.iter().rev().find_map(|append| append.entry()).unwrap();
         record.dumps[0][last.index as usize].digest = None;
     }),
+    // The restored log confirmed it, though its session is from before.
+    ("seat 0 lost the commitment", |record| lose_last_append(record, |it| it.restored)),
     // The histories may differ only beyond the archive.
     ("two different trees", |record| {
         let mut early =

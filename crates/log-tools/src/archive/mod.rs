@@ -8,7 +8,7 @@ mod point;
 mod prefix;
 mod store;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod unpack;
 mod writer;
 
@@ -101,6 +101,8 @@ pub struct Archive {
     histories: tokio::sync::Mutex<BTreeMap<String, History>>,
     /// What [`latest`](Self::latest) last gave.
     newest: Mutex<Arc<Prefix>>,
+    /// The damage that it then found, in any history.
+    harm: Mutex<Option<String>>,
     /// Segments that were found damaged. They count as missing until they are stored again.
     unreadable: Arc<Mutex<BTreeSet<SegmentName>>>,
 }
@@ -113,7 +115,14 @@ impl Archive {
     }
 
     fn in_store(store: Arc<Store>, root: RootKey, unreadable: Arc<Mutex<BTreeSet<SegmentName>>>) -> Self {
-        Self { store, root, histories: Default::default(), newest: Mutex::default(), unreadable }
+        Self {
+            store,
+            root,
+            histories: Default::default(),
+            newest: Mutex::default(),
+            harm: Mutex::default(),
+            unreadable,
+        }
     }
 
     /// Whether `place` names a bucket, or a folder that holds an archive.
@@ -123,9 +132,12 @@ impl Archive {
 
     /// The newest checkpoint whose segments are all listed, and whose other entries have all been read. It is verified,
     /// but not against revocations that the store leaves out. A later call reads only what is new.
+    ///
+    /// Damage may hide later checkpoints, which [`check_whole`](Self::check_whole) then tells.
     pub async fn latest(&self) -> Result<Option<Signed>, ArchiveError> {
         let mut histories = self.histories().await?;
         let harm = histories.iter().find_map(|history| history.harm.clone());
+        self.harm.lock().clone_from(&harm);
         match histories.pop() {
             Some(History { prefix, point: Some(point), .. }) => {
                 *self.newest.lock() = prefix;
@@ -133,6 +145,11 @@ impl Archive {
             }
             _ => harm.map_or(Ok(None), |why| Err(ArchiveError::Damaged(why))),
         }
+    }
+
+    /// Fails if [`latest`](Self::latest) last met a piece that can't be used, so that a history is cut short.
+    pub fn check_whole(&self) -> Result<(), ArchiveError> {
+        self.harm.lock().clone().map_or(Ok(()), |why| Err(ArchiveError::Damaged(why)))
     }
 
     /// Entries from the index `from` on, under the checkpoint that [`latest`](Self::latest) last gave: at least one, and

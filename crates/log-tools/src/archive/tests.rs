@@ -1,12 +1,20 @@
 //! Replicas and stores that lie. The archive's other tests need a whole cluster, and are in the log's crate.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    time::Duration,
+};
 
 use blindnotary_log::{Replica, ReplicaConfig, consensus::lineage::Lineage, protocol::backup::RestorePoint};
 use blindnotary_log_client::{LogClient, Reader};
 use blindnotary_net::Credentials;
-use blindnotary_trust::{Cosignatures, Origin, Role, Root, Scope, SecretKey};
-use tokio::time::Instant;
+use blindnotary_trust::{Checkpoint, Cosignatures, Origin, Role, Root, Scope, SecretKey, SessionId};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::Instant,
+};
 
 use super::{layout::Piece, *};
 
@@ -15,6 +23,19 @@ type Lie = fn(&mut RestorePoint);
 /// A running log of this many seats, which holds one revocation.
 async fn start(dir: &Path, seats: u8) -> (Root, Vec<Credentials>, Vec<Source>) {
     let root = Root::new(SecretKey::generate(), "test", seats).unwrap();
+    let (keys, addresses) = start_under(&root, dir, seats, 0).await;
+    let readers = addresses.iter().map(|address| Reader::new(address, root.key()).into()).collect();
+    (root, keys, readers)
+}
+
+/// Starts a log, and gives its replicas' keys and addresses. A log of one seat can have whole segments, of `filled` commitments, before
+/// its revocation.
+pub(crate) async fn start_under(
+    root: &Root,
+    dir: &Path,
+    seats: u8,
+    filled: u64,
+) -> (Vec<Credentials>, Vec<String>) {
     // A socket that is bound and doesn't listen keeps the port for the replica.
     let holds = Vec::from_iter((0..seats).map(|_| tokio::net::TcpSocket::new_v4().unwrap()));
     for hold in &holds {
@@ -34,6 +55,13 @@ async fn start(dir: &Path, seats: u8) -> (Root, Vec<Credentials>, Vec<Source>) {
             addresses.clone(),
         );
         blindnotary_log::create(&config).unwrap();
+        if filled > 0 {
+            let node = own.certificate().node_id();
+            let commitment =
+                |time_ms| Entry::Commitment { session: SessionId::mint(time_ms, node), digest: [1; 32] };
+            let make = |range: std::ops::Range<u64>| range.map(commitment).collect();
+            crate::fill(&config, filled, filled, make).await.unwrap();
+        }
         tokio::spawn(Replica::open(&config, Default::default()).await.unwrap().run(std::future::pending()));
         keys.push(own);
     }
@@ -41,8 +69,50 @@ async fn start(dir: &Path, seats: u8) -> (Root, Vec<Credentials>, Vec<Source>) {
     let entry = Entry::Revocation(root.revoke(other.certificate(), Scope::Retired).into());
     let deadline = Instant::now() + Duration::from_secs(90);
     LogClient::connect(&addresses, &keys[0]).append(&entry, deadline).await.unwrap();
-    let readers = addresses.iter().map(|address| Reader::new(address, root.key()).into()).collect();
-    (root, keys, readers)
+    (keys, addresses)
+}
+
+/// An address for one connection to `replica`, whose answers are each held for 3 s while `is_slow`.
+async fn detour(replica: &str, is_slow: Arc<AtomicBool>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, replica) = (listener.local_addr().unwrap().to_string(), replica.to_owned());
+    tokio::spawn(async move {
+        let (mut questions, mut back) = listener.accept().await?.0.into_split();
+        let (mut answers, mut on) = TcpStream::connect(replica).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut questions, &mut on).await });
+        let mut bytes = vec![0; 1 << 16];
+        while let count @ 1.. = answers.read(&mut bytes).await? {
+            if is_slow.load(SeqCst) {
+                tokio::time::sleep(Duration::from_secs(3)).await;
+            }
+            back.write_all(&bytes[..count]).await?;
+        }
+        io::Result::Ok(())
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_replica_is_left_in_a_step_that_ends_a_segment() {
+    let (dir, root) = (tempfile::tempdir().unwrap(), Root::new(SecretKey::generate(), "test", 1).unwrap());
+    let (keys, addresses) = start_under(&root, dir.path(), 1, SEGMENT).await;
+    let (key, sources) = (root.key(), [Source::from(Reader::new(&addresses[0], root.key()))]);
+    let archiver = Archiver::new(&dir.path().join("archive").display().to_string(), key).unwrap();
+    let (replica, point) = (&sources[0].reader, sources[0].ask(&key).await.unwrap().point);
+    let (mut early, size) = (point.clone(), SEGMENT - 1);
+    let tree = Checkpoint { size, root: replica.root(size).await.unwrap().unwrap() };
+    (early.signed.checkpoint, early.saved.head.checkpoint) = (tree, tree);
+    let signature = tree.sign(keys[0].identity(), Origin::Founded);
+    early.signed.cosignatures = Cosignatures::new(Origin::Founded, vec![signature]);
+    assert_eq!(archiver.extend_to(early, replica, false).await.unwrap().checkpoint, tree);
+
+    let is_slow = Arc::new(AtomicBool::new(false));
+    let slow = Reader::new(&detour(&addresses[0], is_slow.clone()).await, key);
+    slow.heads().await.unwrap();
+    is_slow.store(true, SeqCst);
+    let error = archiver.extend_to(point, &slow, true).await.unwrap_err();
+    assert!(error.to_string().contains("it is too slow"), "{error}");
+    assert_eq!(archiver.step(&sources).await.unwrap().checkpoint.size, SEGMENT + 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -16,7 +16,7 @@ use blindnotary_log::{
 };
 use blindnotary_log_client::{LogError, Reader, protocol::message::MAX_READ};
 use blindnotary_net::disk;
-use blindnotary_trust::{Checkpoint, Entry, RootKey};
+use blindnotary_trust::{Checkpoint, Digest, Entry, RootKey};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
@@ -37,6 +37,8 @@ const MAX_PIECES: usize = 256;
 const IDLE_MS: u64 = 60_000;
 /// How long a replica has for a step of few entries. Another then takes its place.
 const FEW_ENTRIES: Duration = Duration::from_secs(2);
+/// How long a replica has for each question of any other step, however many answers it makes of it.
+const MANY_ENTRIES: Duration = Duration::from_secs(60);
 const READ_AHEAD: usize = 8;
 /// How many replicas a step tries.
 const ATTEMPTS: usize = 3;
@@ -70,6 +72,8 @@ pub struct Archiver {
 struct Step<'a> {
     archive: &'a Archive,
     replica: &'a Reader,
+    /// How long the replica has for each question.
+    patience: Duration,
     prefix: Prefix,
     copied: u64,
     sent: u64,
@@ -134,7 +138,10 @@ impl Archiver {
         };
         let (saved, tree, held) =
             (point.saved.head.checkpoint, point.signed.checkpoint, history.prefix.size());
-        let mut step = Step { archive, replica, prefix: (*history.prefix).clone(), copied: 0, sent: 0 };
+        let is_short = is_brisk && tree.size.saturating_sub(held) <= MAX_READ;
+        let patience = if is_short { FEW_ENTRIES } else { MANY_ENTRIES };
+        let mut step =
+            Step { archive, replica, patience, prefix: (*history.prefix).clone(), copied: 0, sent: 0 };
         let is_news = |last: &RestorePoint| {
             saved.size >= held
                 && (tree.size > held
@@ -148,9 +155,9 @@ impl Archiver {
             step.check_continues(&history, tree).await?;
             if is_due { step.fetch(saved, tree).await } else { Ok(()) }
         };
-        if is_brisk && tree.size.saturating_sub(held) <= MAX_READ && tree.size >> HEIGHT == held >> HEIGHT {
-            let late = |_| LogError::Unavailable(format!("{}: it is too slow", replica.address()));
-            timeout(FEW_ENTRIES, fetch).await.map_err(late)??;
+        // Storing a segment takes time that isn't the replica's, so such a step is limited only question by question.
+        if is_short && tree.size >> HEIGHT == held >> HEIGHT {
+            in_time(replica, patience, fetch).await?;
         } else {
             fetch.await?;
         }
@@ -229,10 +236,14 @@ impl Archiver {
 }
 
 impl Step<'_> {
+    async fn replicas_root(&self, size: u64) -> Result<Option<Digest>, LogError> {
+        in_time(self.replica, self.patience, self.replica.root(size)).await
+    }
+
     /// Fails unless the replica's log begins with all that the archive has had under this origin.
     async fn check_continues(&self, history: &History, tree: Checkpoint) -> Result<(), ArchiveError> {
         let Some(held) = history.furthest.filter(|held| *held != tree) else { return Ok(()) };
-        let lags = match self.replica.root(held.size).await? {
+        let lags = match self.replicas_root(held.size).await? {
             Some(root) if root == held.root => return Ok(()),
             Some(_) => false,
             None => {
@@ -257,9 +268,11 @@ impl Step<'_> {
         while self.prefix.size() < tree.size {
             self.skip_stored(&stored, saved.size).await?;
             let range = self.prefix.size()..tree.size.min(self.prefix.tail_start() + SEGMENT);
-            let replica = self.replica;
+            let (replica, patience) = (self.replica, self.patience);
             let parts = range.clone().step_by(MAX_READ as usize);
-            let read = |from: u64| read_range(replica, from..range.end.min(from + MAX_READ));
+            let read = |from: u64| {
+                in_time(replica, patience, read_range(replica, from..range.end.min(from + MAX_READ)))
+            };
             let mut parts = stream::iter(parts).map(read).buffered(READ_AHEAD);
             while let Some(entries) = parts.try_next().await? {
                 let from = self.prefix.size();
@@ -296,7 +309,7 @@ impl Step<'_> {
             while parted - shared > 1 {
                 let count = shared.midpoint(parted);
                 let last = run[count - 1];
-                match self.replica.root(last.end()).await?.map(short) == Some(last.after) {
+                match self.replicas_root(last.end()).await?.map(short) == Some(last.after) {
                     true => shared = count,
                     false => parted = count,
                 }
@@ -337,6 +350,16 @@ impl Step<'_> {
         let patience = if bytes.len() > 1 << 20 { BULK } else { BRISK };
         self.archive.store.put(name, bytes, patience).await
     }
+}
+
+/// Gives up on `work` that `replica` holds up for longer than `patience`.
+async fn in_time<T, E: From<LogError>>(
+    replica: &Reader,
+    patience: Duration,
+    work: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
+    let late = |_| LogError::Unavailable(format!("{}: it is too slow", replica.address()));
+    timeout(patience, work).await.map_err(late)?
 }
 
 /// Whether the entry leaves log time, the members and the revocations as they were.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path};
 
-use blindnotary_log_client::LogError;
+use blindnotary_log_client::{LogError, Signed};
 use blindnotary_trust::{Checkpoint, Entry, RootKey};
 
 use super::{
@@ -38,7 +38,7 @@ pub async fn audit_archive(
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Audit, AuditError> {
     let mut mirror = Mirror::open(state, root).await?;
-    let latest = archive.latest().await.map_err(failed)?;
+    let latest = latest_of_whole(archive).await?;
     let tree = latest.ok_or_else(|| AuditError::State("the archive is empty".into()))?.checkpoint;
     let resumed_at = mirror.size();
     let feed = Archived {
@@ -60,6 +60,13 @@ pub async fn audit_archive(
     Ok(Audit { head: tree, cosigned: tree.size, resumed_at, kinds: mirror.kinds(), replicas: Vec::new() })
 }
 
+/// The archive's newest checkpoint. A damaged archive fails, since its sound beginning would pass for all of it.
+async fn latest_of_whole(archive: &Archive) -> Result<Option<Signed>, AuditError> {
+    let latest = archive.latest().await.map_err(failed)?;
+    archive.check_whole().map_err(failed)?;
+    Ok(latest)
+}
+
 fn failed(error: ArchiveError) -> AuditError {
     match error {
         ArchiveError::Store(_) => LogError::Unavailable(format!("the archive: {error}")).into(),
@@ -72,8 +79,7 @@ impl<'a> Archived<'a> {
     pub async fn open(archive: &'a Archive, sources: &'a Sources<'a>) -> Result<Self, AuditError> {
         let (cosigned, _) = sources.quorum()?;
         let origin = sources.latest_signed().map(|signed| signed.cosignatures.origin);
-        let latest =
-            archive.latest().await.map_err(failed)?.filter(|it| Some(it.cosignatures.origin) == origin);
+        let latest = latest_of_whole(archive).await?.filter(|it| Some(it.cosignatures.origin) == origin);
         let why = "the archive holds nothing under the log's present origin";
         let size = latest.ok_or_else(|| AuditError::State(why.into()))?.checkpoint.size.min(cosigned.size);
         Ok(Self { archive, size, voucher: Voucher::Replicas(sources) })

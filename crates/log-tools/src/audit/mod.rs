@@ -97,9 +97,10 @@ pub async fn audit_with(
     let cosigned = match outcome {
         Err(AuditError::Violation(why)) if resumed_at > 0 => {
             // Sound entries of another history may seem to break any rule, when they are judged on top of this one.
-            let why = sources.contradicting(remembered).await.map_or(why, |address| {
-                format!("history has changed: {address} gives another hash for {resumed_at} entries")
-            });
+            let why = sources
+                .contradicting(remembered)
+                .await
+                .map_or(why, |how| format!("history has changed: {how}"));
             let state = state.display();
             // Replicas could note a loss to cover a rewrite, so only the operator may say that this one is genuine.
             let advice = match sources.has_noted_loss() {
@@ -149,16 +150,22 @@ pub(crate) async fn read_all(
             mirror.size()
         ));
     }
+    let mut others = Vec::new();
     for Source { reader, head, signed, .. } in sources.answering().collect::<Vec<_>>() {
         for claim in signed.iter().map(|signed| signed.checkpoint).chain([*head]) {
-            if claim.size <= mirror.size() && mirror.root_at(claim.size, sources).await? != claim.root {
-                return violation(format!(
-                    "{} gives another hash for {} entries",
-                    reader.address(),
-                    claim.size
-                ));
+            if claim.size > mirror.size() {
+                continue;
+            }
+            let root = mirror.root_at(claim.size, sources).await;
+            // A later failure to read must not hide what has been found.
+            if root.is_err() && !others.is_empty() {
+                break;
+            }
+            if root? != claim.root {
+                others.push(format!("{} gives another hash for {} entries", reader.address(), claim.size));
+                break;
             }
         }
     }
-    Ok(cosigned.size)
+    if others.is_empty() { Ok(cosigned.size) } else { violation(others.join("; ")) }
 }

@@ -102,10 +102,22 @@ impl<'a> Sources<'a> {
         seat_count(holders.map(|(source, _)| source))
     }
 
-    /// The address of a replica that says that its log begins with another tree of this size.
-    pub async fn contradicting(&self, tree: Checkpoint) -> Option<&str> {
-        let (source, _) = self.roots_at(tree.size).await.find(|(_, root)| *root != tree.root)?;
-        Some(source.reader.address())
+    /// Names every replica that says that its log begins with another tree of this size, if any does. It also counts
+    /// the seats that have this tree, since a replica that is silent or shorter is on neither side.
+    pub async fn contradicting(&self, tree: Checkpoint) -> Option<String> {
+        let (same, other): (Vec<_>, Vec<_>) =
+            self.roots_at(tree.size).await.partition(|(_, root)| *root == tree.root);
+        let addresses = Vec::from_iter(other.iter().map(|(source, _)| source.reader.address()));
+        let who = match addresses[..] {
+            [] => return None,
+            [only] => format!("{only} gives"),
+            _ => format!("{} give", addresses.join(", ")),
+        };
+        let seats = seat_count(same.into_iter().map(|(source, _)| source));
+        Some(format!(
+            "{who} another hash for {} entries; seats that give the earlier one: {seats}",
+            tree.size
+        ))
     }
 
     fn each(&self) -> impl Iterator<Item = Result<&Source, &LogError>> {
@@ -218,5 +230,34 @@ impl Feed for Sources<'_> {
         let (cosigned, quorum) = self.quorum()?;
         Ok(tree == cosigned
             || tree.size < cosigned.size && is_wanted && self.seats_holding(tree).await >= quorum)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_trust::{Root, SecretKey};
+
+    use super::*;
+    use crate::archive::tests::start_under;
+
+    /// Each log is founded apart under one root, so each has its own history.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn every_replica_that_contradicts_a_tree_is_named_and_no_other() {
+        let (dir, root) =
+            (tempfile::tempdir().unwrap(), Root::new(SecretKey::generate(), "test", 1).unwrap());
+        let mut addresses = Vec::new();
+        for name in ["a", "b", "c"] {
+            addresses.extend(start_under(&root, &dir.path().join(name), 1, 0).await.1);
+        }
+        let [a, b, c] = &addresses[..] else { unreachable!() };
+        let tree = Reader::new(a, root.key()).heads().await.unwrap().0;
+        let among = async |addresses: &[String]| {
+            let replicas = Replicas::new(addresses, root.key().into(), Duration::from_secs(60));
+            Sources::open(&replicas).await.contradicting(tree).await
+        };
+        let rest = "another hash for 1 entries; seats that give the earlier one:";
+        assert_eq!(among(&addresses[..1]).await, None);
+        assert_eq!(among(&addresses[..2]).await, Some(format!("{b} gives {rest} 1")));
+        assert_eq!(among(&addresses[1..]).await, Some(format!("{b}, {c} give {rest} 0")));
     }
 }

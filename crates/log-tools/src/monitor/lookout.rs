@@ -45,11 +45,10 @@ pub(super) async fn watch(archive: &Archive, board: &Board) -> Infallible {
     let last = Mutex::new((Instant::now(), None));
     let read = async {
         loop {
-            match archive.latest().await {
-                Ok(signed) => {
-                    board.show_archived(signed);
-                    *last.lock() = (Instant::now(), None);
-                }
+            // What is left of a damaged archive can still show a rollback.
+            let read = archive.latest().await.map(|signed| board.show_archived(signed));
+            match read.and_then(|()| archive.check_whole()) {
+                Ok(()) => *last.lock() = (Instant::now(), None),
                 Err(error) => last.lock().1 = Some(error.to_string()),
             }
             sleep(PAUSE).await;

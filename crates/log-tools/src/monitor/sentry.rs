@@ -88,11 +88,8 @@ fn extends(next: &Signed, last: &Signed) -> bool {
 /// How the replicas depart from a checkpoint that was known before they were asked, if they do.
 async fn departure(last: Option<&Signed>, sources: &Sources<'_>) -> Option<(Kind, String)> {
     let (last, size) = (last?, last?.checkpoint.size);
-    if let Some(address) = sources.contradicting(last.checkpoint).await {
-        return Some((
-            Kind::Fork,
-            format!("{address} gives another hash for the {size} entries that a quorum signed"),
-        ));
+    if let Some(how) = sources.contradicting(last.checkpoint).await {
+        return Some((Kind::Fork, format!("a quorum signed {size} entries, but {how}")));
     }
     let held = sources.shrunk_from(last)?;
     Some((Kind::Rollback, format!("a quorum signed {size} entries, and now a quorum holds {held} at most")))

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::lookup::{by_session, is_within};
 use super::verdict::Verdict;
-use crate::record::{Append, Effect, Head, Kind, Line, Ms, Outcome, Record, Reply};
+use crate::record::{Append, Attested, Effect, Head, Kind, Line, Ms, Outcome, Record, Reply};
 
 /// Something that the log gave a receipt for.
 struct Confirmed<'a> {
@@ -34,7 +34,7 @@ pub fn saved(record: &Record) -> Verdict {
         if let Some((line, _)) = dump.iter().zip(&record.dumps[0]).find(|(own, first)| own != first) {
             verdict.require(false, format_args!("seats 0 and {seat} differ at entry {}", line.index));
         }
-        for Confirmed { entry, .. } in confirmed.iter().filter(|it| !record.is_lost(&it.entry)) {
+        for Confirmed { entry, .. } in confirmed.iter().filter(|it| !record.is_lost(&it.entry, it.at)) {
             let kept = dump.get(entry.index as usize) == Some(entry);
             verdict.require(kept, format_args!("seat {seat} lost the {} at {}", entry.kind, entry.index));
         }
@@ -73,9 +73,9 @@ fn confirmation(append: &Append) -> Option<Confirmed<'_>> {
 /// Each attestation that a disaster took, and that a borrower has in a proof, is in the log again.
 fn recovered(record: &Record, verdict: &mut Verdict) {
     let in_a_proof = record.calls().filter_map(|(job, call)| {
-        let entry = &call.attested.as_ref()?.entry;
+        let Attested { at, entry, .. } = call.attested.as_ref()?;
         let Outcome::Proved { session, .. } = job.outcome else { return None };
-        (entry.session == Some(session) && record.is_lost(entry)).then_some((session, entry))
+        (entry.session == Some(session) && record.is_lost(entry, *at)).then_some((session, entry))
     });
     let in_a_proof = Vec::from_iter(in_a_proof);
     for (seat, dump) in record.logs() {
@@ -118,7 +118,7 @@ fn one_tree(record: &Record, confirmed: &[Confirmed<'_>], verdict: &mut Verdict)
 /// A replica that was down answers with all that was confirmed by then, or not at all.
 fn restarts(record: &Record, confirmed: &[Confirmed<'_>], verdict: &mut Verdict) {
     let mut size = 0;
-    let sizes = confirmed.iter().filter(|it| !record.is_lost(&it.entry)).map(|confirmed| {
+    let sizes = confirmed.iter().filter(|it| !record.is_lost(&it.entry, it.at)).map(|confirmed| {
         size = size.max(confirmed.entry.index + 1);
         (confirmed.at, size)
     });

@@ -158,8 +158,11 @@ pub fn timing(record: &Record) -> Verdict {
 fn judge_losses(record: &Record, verdict: &mut Verdict) {
     let mut lengths = Vec::new();
     for disaster in &record.history.disasters {
-        let lost =
-            record.history.appends.iter().filter(|it| it.entry().is_some_and(|entry| disaster.took(&entry)));
+        let lost = record
+            .history
+            .appends
+            .iter()
+            .filter(|it| it.entry().is_some_and(|entry| disaster.took(&entry, it.ended)));
         let length = lost.map(|append| disaster.at.saturating_sub(append.ended)).max().unwrap_or(0);
         verdict
             .require(length <= LOSS_LIMIT_MS, format_args!("the archive lacked the last {}", spell(length)));

@@ -58,7 +58,7 @@ pub(super) fn inflict(saboteur: &mut Saboteur<'_>, archive: &mut Archive) -> Res
     for name in &replicas {
         std::fs::remove_dir_all(&saboteur.fleet.cluster.node(name).data_dir)?;
     }
-    saboteur.endure(Effect::NoQuorum);
+    saboteur.linger();
 
     let fleet = &mut *saboteur.fleet;
     let files = Vec::from_iter(replicas.iter().map(|name| format!("{name}.json")));
@@ -75,6 +75,7 @@ pub(super) fn inflict(saboteur: &mut Saboteur<'_>, archive: &mut Archive) -> Res
     let epoch = signed["file"].as_str().context("`restore` names no file")?;
     replicas.iter().try_for_each(|name| on_replica(fleet, name, "--adopt", epoch).map(drop))?;
     let restored = load.now();
+    load.note(&saboteur.what, at, Effect::NoQuorum);
     load.note_disaster(Disaster { at, kept: kept.context("the copy has no size")?, restored });
     fleet.revive()?;
     archive.follow(fleet)?;

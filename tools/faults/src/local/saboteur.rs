@@ -270,6 +270,11 @@ impl Saboteur<'_> {
         self.endure_longer(effect, Duration::ZERO);
     }
 
+    /// Waits as long as [`endure`](Self::endure), for a fault that goes on afterwards and is recorded at its end.
+    pub fn linger(&mut self) {
+        sleep(TAKES_EFFECT + self.outage());
+    }
+
     pub fn endure_longer(&mut self, effect: Effect, longer: Duration) {
         sleep(TAKES_EFFECT);
         let from = self.load.now();
