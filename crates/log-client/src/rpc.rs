@@ -81,12 +81,19 @@ async fn receive<T: DeserializeOwned>(
     decode(&timeout(IDLE_TIME, read_frame(stream, limit)).await??.ok_or_else(closed)?)
 }
 
-async fn send_all(stream: impl AsyncWrite + Unpin, mut queue: mpsc::Receiver<Vec<u8>>) -> io::Result<()> {
+/// `may_follow` says whether other tasks may be about to queue frames too.
+async fn send_all(
+    stream: impl AsyncWrite + Unpin,
+    mut queue: mpsc::Receiver<Vec<u8>>,
+    may_follow: impl Fn() -> bool,
+) -> io::Result<()> {
     let mut stream = BufWriter::with_capacity(BUFFER, stream);
     let mut frames = Vec::new();
     while queue.recv_many(&mut frames, 256).await > 0 {
         // A checkpoint releases many calls at once. Letting those run first saves a packet for each.
-        tokio::task::yield_now().await;
+        if may_follow() {
+            tokio::task::yield_now().await;
+        }
         frames.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(256));
         let write = async {
             for frame in frames.drain(..) {
@@ -123,15 +130,22 @@ where
 {
     let (reader, writer) = tokio::io::split(stream);
     let (replies, queue) = mpsc::channel(calls.min(256));
+    let room = Arc::new(Semaphore::new(calls));
     let read = async {
         let mut reader = BufReader::with_capacity(BUFFER, reader);
         let mut tasks = JoinSet::new();
-        let room = Arc::new(Semaphore::new(calls));
         loop {
             let (number, request) = receive(&mut reader, limit).await?;
             let place = room.clone().acquire_owned().await.map_err(io::Error::other)?;
             let mut reply = Box::pin(answer(request));
             let ready = unconstrained(&mut reply).now_or_never();
+            // A task would cost more than most answers do.
+            if let Some(reply) = &ready
+                && let Ok(slot) = replies.try_reserve()
+            {
+                slot.send(encode(number, reply));
+                continue;
+            }
             let replies = replies.clone();
             while tasks.try_join_next().is_some() {}
             tasks.spawn(async move {
@@ -143,7 +157,7 @@ where
     };
     tokio::select! {
         result = read => result,
-        result = send_all(writer, queue) => result,
+        result = send_all(writer, queue, || room.available_permits() < calls) => result,
     }
 }
 
@@ -415,7 +429,7 @@ impl<P: Peering> Connection<P> {
             let (reader, writer) = tokio::io::split(stream);
             let Err(error) = (tokio::select! {
                 result = shared.deliver(BufReader::with_capacity(BUFFER, reader), epochs) => result,
-                result = send_all(writer, queue) => result,
+                result = send_all(writer, queue, || true) => result,
             }) else {
                 return;
             };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindnotary_log_client::{Load, LogClient, LogError, Pool, REPORT_INTERVAL};
-use blindnotary_trust::{Digest, SessionId};
+use blindnotary_trust::{Entry, Receipt};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// How often a notary asks about its keys.
@@ -13,7 +13,7 @@ const DETAIL_LEN: usize = 480;
 /// No borrower speaks this protocol, so no real one is sent to a stand-in.
 const PROTOCOL: u8 = 0;
 /// How long after its date a commitment may be logged.
-pub const DATED_MS: u64 = 30_000;
+const DATED_MS: u64 = 30_000;
 
 /// Reports the load of the notary called `name`, and asks about its keys, until it is dropped.
 pub async fn routine(log: LogClient, name: String) {
@@ -40,17 +40,16 @@ pub async fn routine(log: LogClient, name: String) {
     tokio::join!(report, recount);
 }
 
-/// Logs a commitment that is dated `time_ms`, and asks for the time and tries again if that was too long ago.
+/// Logs a `commitment` that is dated `time_ms`, and asks for the time and tries again if that was too long ago.
 pub async fn commit(
     log: &LogClient,
-    session: SessionId,
-    digest: Digest,
+    commitment: &Entry,
     time_ms: u64,
     deadline: Instant,
-) -> Result<(), LogError> {
-    if log.commit_until(session, digest, time_ms + DATED_MS, deadline).await?.is_none() {
-        log.fresh_time_ms(deadline).await?;
-        log.commit(session, digest, deadline).await?;
+) -> Result<Receipt, LogError> {
+    if let Some(receipt) = log.append_until(commitment, time_ms + DATED_MS, deadline).await? {
+        return Ok(receipt);
     }
-    Ok(())
+    log.fresh_time_ms(deadline).await?;
+    log.append(commitment, deadline).await
 }

@@ -59,7 +59,7 @@ impl Notary {
         let asked = Instant::now();
         let time_ms = self.log.fresh_time_ms(deadline()).await?;
         let dating = asked.elapsed();
-        stand_in::commit(&self.log, session, digest, time_ms, deadline()).await?;
+        stand_in::commit(&self.log, &Entry::Commitment { session, digest }, time_ms, deadline()).await?;
         let committed = Instant::now();
         self.log.append(&attest(&self.key, session, digest), deadline()).await?;
         Ok((session, (due, [committed - due - dating, committed.elapsed()])))

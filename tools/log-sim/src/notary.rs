@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use blindnotary_log_client::{LogClient, LogError, REPORT_INTERVAL, Refusal};
+use blindnotary_log_client::{LogClient, LogError, Refusal};
+use blindnotary_log_tools::stand_in;
 use blindnotary_net::Credentials;
 use blindnotary_trust::{Attestation, Digest, Entry, Receipt, SessionId, SigningKey};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{
     fleet::Fleet,
@@ -59,20 +60,13 @@ impl Notary {
         let key = Arc::new(SigningKey::generate_strict(credentials.identity()));
         let notary = Arc::new(Self { credentials, log, key: key.clone().into(), history, finished });
         notary.register(&key).await;
-        tokio::spawn(notary.clone().report());
+        tokio::spawn(stand_in::routine(notary.log.clone(), format!("notary-{number}")));
         loop {
             wait_ms(draw(0..=2 * work.gap_ms)).await;
             let burst = if work.varied && chance(3) { draw(2..40) } else { 1 };
             for _ in 0..burst {
                 tokio::spawn(notary.clone().act(if work.varied { draw(0..100) } else { 99 }));
             }
-        }
-    }
-
-    async fn report(self: Arc<Self>) {
-        loop {
-            let deadline = Instant::now() + REPORT_INTERVAL;
-            tokio::join!(self.log.report(Default::default(), deadline), sleep(REPORT_INTERVAL)).0.ok();
         }
     }
 
@@ -88,7 +82,16 @@ impl Notary {
 
     /// `None` if no answer came in time, or a refusal that is `expected`.
     async fn append(&self, entry: &Entry, expected: &[Refusal]) -> Option<Receipt> {
-        match self.log.append(entry, Instant::now() + PATIENCE).await {
+        self.judge(entry, self.log.append(entry, Instant::now() + PATIENCE).await, expected)
+    }
+
+    fn judge(
+        &self,
+        entry: &Entry,
+        outcome: Result<Receipt, LogError>,
+        expected: &[Refusal],
+    ) -> Option<Receipt> {
+        match outcome {
             Ok(receipt) => {
                 self.history.lock().receipt(entry, &receipt);
                 Some(receipt)
@@ -112,7 +115,13 @@ impl Notary {
         let begun_ms = now_ms();
         let session = self.mint(self.log.now_ms()?);
         let digest: Digest = rand::random();
-        self.append(&Entry::Commitment { session, digest }, &[]).await?;
+        let (commitment, deadline) = (Entry::Commitment { session, digest }, Instant::now() + PATIENCE);
+        // A real notary asks for the time beside a set-up, which these sessions lack.
+        let (_, outcome) = tokio::join!(
+            self.log.fresh_time_ms(deadline),
+            stand_in::commit(&self.log, &commitment, session.time_ms(), deadline)
+        );
+        self.judge(&commitment, outcome, &[])?;
         let committed_ms = now_ms();
         let key = self.key.lock().clone();
         // Half of the sessions have a key digest, as those of TLS 1.3 do.

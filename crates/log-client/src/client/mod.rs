@@ -3,6 +3,7 @@
 pub(crate) mod gone;
 mod lost;
 pub(crate) mod reader;
+mod rhythm;
 mod rivals;
 mod route;
 mod seats;
@@ -109,7 +110,16 @@ impl LogClient {
 
     /// Appends `entry`, and returns its verified receipt. If it is logged already, the receipt is for that index.
     pub async fn append(&self, entry: &Entry, deadline: Instant) -> Result<Receipt, LogError> {
-        self.ask(self.request_for(entry.clone()), deadline, |reply| match reply {
+        self.append_with(self.request_for(entry.clone()), entry, deadline).await
+    }
+
+    async fn append_with(
+        &self,
+        request: Request,
+        entry: &Entry,
+        deadline: Instant,
+    ) -> Result<Receipt, LogError> {
+        self.ask(request, deadline, |reply| match reply {
             Reply::Receipt(receipt) if self.covers(&receipt, entry) => Some(receipt),
             _ => None,
         })
@@ -166,13 +176,32 @@ impl LogClient {
         until_ms: u64,
         deadline: Instant,
     ) -> Result<Option<LoggedCommitment>, LogError> {
+        let commit = |request| self.commit_with(request, session, digest, deadline);
+        self.dated(Entry::Commitment { session, digest }, until_ms, commit).await
+    }
+
+    /// [`commit_until`](Self::commit_until), for a caller that wants the commitment's receipt.
+    pub async fn append_until(
+        &self,
+        entry: &Entry,
+        until_ms: u64,
+        deadline: Instant,
+    ) -> Result<Option<Receipt>, LogError> {
+        self.dated(entry.clone(), until_ms, |request| self.append_with(request, entry, deadline)).await
+    }
+
+    async fn dated<T, F: Future<Output = Result<T, LogError>>>(
+        &self,
+        entry: Entry,
+        until_ms: u64,
+        send: impl FnOnce(Request) -> F,
+    ) -> Result<Option<T>, LogError> {
         if !self.all_speak(level::DATED) {
             return Ok(None);
         }
-        let entry = Entry::Commitment { session, digest };
         let identity = self.0.credentials.as_ref().ok_or(Refusal::NotYours)?.identity();
         let signature = identity.sign_request_until(&entry, until_ms).into();
-        match self.commit_with(Request::AppendSigned(entry, signature), session, digest, deadline).await {
+        match send(Request::AppendSigned(entry, signature)).await {
             Err(LogError::Refused(Refusal::OutsideWindow | Refusal::Outdated)) => Ok(None),
             outcome => outcome.map(Some),
         }
@@ -281,7 +310,8 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<Vec<Sampled>, LogError> {
         self.ask(Request::ReportInPool(load, self.sender(), pool), deadline, |reply| {
-            if let Reply::Sample(sample) = reply { Some(sample) } else { None }
+            let Reply::Sample(sample) = reply else { return None };
+            Some(sample.into_iter().map(Arc::unwrap_or_clone).collect())
         })
         .await
     }
@@ -514,6 +544,7 @@ impl LogClient {
         accept: impl Fn(Reply) -> Option<T>,
     ) -> Result<T, LogError> {
         let tracker = &self.0.tracker;
+        tracker.rhythm.note(&request);
         let mut leaders = tracker.leader.subscribe();
         let mut trouble = None;
         let attempts = async {

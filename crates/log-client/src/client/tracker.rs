@@ -32,6 +32,7 @@ use tokio::{
 
 use super::{
     jittered,
+    rhythm::{POLL, Rhythm},
     route::{Confirmed, PATIENCE, Route},
 };
 use crate::{
@@ -41,7 +42,6 @@ use crate::{
     rpc::{FAR_MS, Remote},
 };
 
-const POLL: Duration = Duration::from_millis(400);
 const SEARCH: Duration = Duration::from_millis(50);
 /// Often enough to keep a follower's connection open for the day that it leads, and to know how far away it is.
 const KEEP_WARM: Duration = Duration::from_secs(5);
@@ -97,6 +97,7 @@ struct Sighting {
 pub(super) struct Tracker {
     pub epochs: EpochMemory,
     pub confirmed: Confirmed,
+    pub rhythm: Rhythm,
     revoked: Mutex<Revoked>,
     /// The seats that have answered since the start.
     heard: watch::Sender<BTreeSet<u8>>,
@@ -127,6 +128,7 @@ impl Tracker {
         Self {
             epochs,
             confirmed: Confirmed::default(),
+            rhythm: Rhythm::default(),
             revoked,
             heard,
             leader,
@@ -260,6 +262,7 @@ impl Tracker {
         let route = ways[0].clone();
         let mut first = true;
         loop {
+            let asked = Instant::now();
             let polled = self.ask(&route, self.is_in_doubt()).await;
             match polled {
                 Ok(_) => self.ways.lock().insert(address.into(), ways.clone()),
@@ -298,7 +301,16 @@ impl Tracker {
             if has_failed {
                 sleep(jittered(2 * SEARCH)).await;
             }
-            self.pause(if self.leads(&route) || self.is_on_detour() { POLL } else { KEEP_WARM }).await;
+            if self.leads(&route) && !self.is_in_doubt() {
+                let mut known = self.leader_known.subscribe();
+                tokio::select! {
+                    biased;
+                    () = self.rhythm.next_poll(asked) => {}
+                    _ = known.wait_for(|known| !known) => {}
+                }
+            } else {
+                self.pause(if self.leads(&route) || self.is_on_detour() { POLL } else { KEEP_WARM }).await;
+            }
         }
     }
 

@@ -24,6 +24,7 @@ pub struct Load {
     /// Whether borrowers should be sent to it.
     pub accepting: bool,
     /// Anything else, in its own format.
+    #[serde(with = "serde_bytes")]
     pub detail: Vec<u8>,
 }
 

@@ -180,7 +180,7 @@ pub enum Reply<P: Peering = Outside> {
     Count(u64),
     Names(Vec<String>),
     Attested(Listing),
-    Sample(Vec<Sampled>),
+    Sample(Vec<Arc<Sampled>>),
     /// A status with only those revocations that follow the caller's.
     ShortStatus(#[serde(with = "status::wire")] Status),
     Namesakes(Vec<Certificate>),

@@ -18,6 +18,8 @@ const SAMPLE: usize = 16;
 /// How much of a sample is kept for other regions, where borrowers go when their own is full or lost.
 const FROM_AFAR: usize = 4;
 const RELIST: Duration = Duration::from_millis(100);
+/// How often it is made though no report changes it, which forgets the nodes that have gone.
+const SWEEP: Duration = REPORT_INTERVAL;
 /// Up to this many nodes, a change is listed at once. To a new leader every node is a change.
 const RELIST_AT_ONCE: usize = 256;
 /// How often the reports under one key must go back to an earlier process before that counts as a twin. Once may
@@ -41,6 +43,17 @@ impl Report {
         self.at.elapsed() < LIFETIME
     }
 
+    fn sampled(&self, node: &Certificate) -> Arc<Sampled> {
+        let load = Load { address: self.load.address.clone(), detail: Vec::new(), ..self.load };
+        let region = self.pool.as_ref().and_then(|pool| pool.region.clone());
+        Arc::new(Sampled { name: node.name().into(), region, load })
+    }
+
+    /// The pool whose samples it belongs in, if it takes sessions.
+    fn listing(&self) -> Option<&Pool> {
+        self.pool.as_ref().filter(|_| self.load.accepting)
+    }
+
     fn process(&self) -> (u64, &str) {
         (self.sender.process, &self.load.address)
     }
@@ -53,10 +66,18 @@ struct Reporter {
     /// The last report of each other process, newest first.
     others: Vec<Report>,
     returns: u8,
+    /// The latest report as a sample has it. Each is in sixteen samples, which share it.
+    sampled: Arc<Sampled>,
 }
 
 impl Reporter {
+    fn new(certificate: &Certificate, latest: Report) -> Self {
+        let sampled = latest.sampled(certificate);
+        Self { certificate: certificate.clone(), latest, others: Vec::new(), returns: 0, sampled }
+    }
+
     fn update(&mut self, report: Report) {
+        self.sampled = report.sampled(&self.certificate);
         let last = std::mem::replace(&mut self.latest, report);
         self.others.retain(Report::is_live);
         if self.others.is_empty() {
@@ -81,17 +102,6 @@ impl Reporter {
             twin: twin.map(|other| other.load.address.clone()),
         }
     }
-
-    /// The report as a sample has it.
-    fn brief(&self) -> Load {
-        let load = &self.latest.load;
-        Load { address: load.address.clone(), detail: Vec::new(), ..*load }
-    }
-
-    /// The pool whose samples it belongs in, if it takes sessions.
-    fn listing(&self) -> Option<Pool> {
-        self.latest.pool.clone().filter(|_| self.latest.load.accepting)
-    }
 }
 
 #[derive(Default)]
@@ -103,6 +113,8 @@ pub(super) struct Board {
     listed_at: Option<Instant>,
     /// The tenants' demand, and when its clock began.
     division: Option<(Division, Instant)>,
+    /// Whether a node has come, or has changed its pool or its mind, since then.
+    has_changed: bool,
 }
 
 impl Board {
@@ -118,15 +130,12 @@ impl Board {
         node: &Certificate,
         load: Load,
         sender: Sender,
-    ) -> Result<Vec<Sampled>, Refusal> {
+    ) -> Result<Vec<Arc<Sampled>>, Refusal> {
         pool.region.as_deref().map_or(Ok(()), check_region).map_err(|_| Refusal::TooLarge)?;
         self.note(node, Report { load, sender, pool: Some(pool.clone()), at: Instant::now() })?;
-        let sampled = |notary: &Reporter| Sampled {
-            name: notary.certificate.name().into(),
-            region: notary.latest.pool.as_ref().and_then(|pool| pool.region.clone()),
-            load: notary.brief(),
-        };
-        Ok(self.draw(&pool).map(sampled).collect())
+        let now = Instant::now();
+        let live = self.draw(&pool).filter(|notary| now < notary.latest.at + LIFETIME);
+        Ok(live.map(|notary| notary.sampled.clone()).collect())
     }
 
     /// Notes who has come to a crowded notary, and returns the tenants that are over their share.
@@ -139,22 +148,25 @@ impl Board {
         if latest.load.detail.len() > MAX_DETAIL_LEN || latest.load.address.len() > MAX_ADDRESS_LEN {
             return Err(Refusal::TooLarge);
         }
-        let changed = if let Some(reporter) = self.reporters.get_mut(&node.node_id()) {
-            let before = reporter.listing();
+        let now = latest.at;
+        if let Some(reporter) = self.reporters.get_mut(&node.node_id()) {
+            self.has_changed |= reporter.latest.listing() != latest.listing();
             reporter.update(latest);
-            before != reporter.listing()
         } else {
-            let reporter = Reporter { certificate: node.clone(), latest, others: Vec::new(), returns: 0 };
-            self.reporters.insert(node.node_id(), reporter);
-            true
+            self.has_changed = true;
+            self.reporters.insert(node.node_id(), Reporter::new(node, latest));
+        }
+        let is_due = |at: Instant| match self.has_changed {
+            true => self.reporters.len() <= RELIST_AT_ONCE || now > at + RELIST,
+            false => now > at + SWEEP,
         };
-        let is_small = self.reporters.len() <= RELIST_AT_ONCE;
-        if changed && is_small || self.listed_at.is_none_or(|at| at.elapsed() > RELIST) {
-            self.reporters.retain(|_, reporter| reporter.latest.is_live());
-            let listed = self.reporters.iter().filter_map(|(id, reporter)| Some((reporter.listing()?, *id)));
+        if self.listed_at.is_none_or(is_due) {
+            self.reporters.retain(|_, reporter| now < reporter.latest.at + LIFETIME);
+            let listed =
+                self.reporters.iter().filter_map(|(id, it)| Some((it.latest.listing()?.clone(), *id)));
             self.listed = listed.collect();
             self.listed.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-            self.listed_at = Some(Instant::now());
+            (self.listed_at, self.has_changed) = (Some(now), false);
         }
         Ok(())
     }
@@ -259,6 +271,26 @@ mod tests {
         assert_eq!(sample(&older, 4).unwrap().len(), 2);
         sample(&upgraded, 5).unwrap();
         assert!(sample(&older, 4).unwrap().iter().all(|it| it.name == "older"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sample_has_each_latest_load_and_no_notary_that_has_fallen_silent() {
+        let (fleet, mut board) = (Fleet::new(), Board::default());
+        let other = fleet.root.enroll("other", Role::Notary, None).unwrap();
+        let mut report = |node: &Certificate, sessions| {
+            let load = Load { accepting: true, sessions, ..Load::default() };
+            let sample =
+                board.report_in(Pool { protocol: 1, region: None }, node, load, Sender::default()).unwrap();
+            sample.iter().find(|it| it.name == "other").map(|it| it.load.sessions)
+        };
+        for sessions in [1, 2] {
+            report(other.certificate(), sessions);
+            assert_eq!(report(fleet.notary.certificate(), 0), Some(sessions));
+        }
+        tokio::time::advance(LIFETIME - Duration::from_millis(1)).await;
+        assert_eq!(report(fleet.notary.certificate(), 0), Some(2));
+        tokio::time::advance(Duration::from_millis(1)).await;
+        assert_eq!(report(fleet.notary.certificate(), 0), None);
     }
 
     #[tokio::test(start_paused = true)]

@@ -40,6 +40,10 @@ const FEWEST_FILES: usize = 1024;
 const MOST_SOCKETS: usize = 1 << 16;
 /// Room for connections that have been turned out, and are about to close.
 const LEAVING: usize = 32;
+/// How often a connection that is in use takes a new place. At every request, that would cost more than the request.
+const REENTER: Duration = Duration::from_millis(10);
+/// The same for a notary or a relay. They are thousands, and no stranger can crowd one out.
+const NODES_REENTER: Duration = Duration::from_secs(5);
 /// How often an open connection's lease is held against log time.
 const LEASE_CHECK: Duration = Duration::from_secs(60);
 
@@ -115,6 +119,8 @@ impl Door {
             Some(_) => (MAX_REQUEST, rpc::MAX_CALLS),
             None => (MAX_REQUEST, ANONYMOUS_CALLS),
         };
+        let is_node = caller.as_ref().is_some_and(|it| matches!(it.role(), Role::Notary | Role::Relay));
+        let reenter = if is_node { NODES_REENTER } else { REENTER };
         let node = caller.as_ref().map(Certificate::node_id);
         let lobby = self.lobby_of(node);
         let caller = caller.map(Arc::new);
@@ -125,7 +131,7 @@ impl Door {
         });
         tokio::select! {
             ended = served => ended,
-            () = stay([&lobby, &self.finished], origin, &used) => Err(crowded()),
+            () = stay([&lobby, &self.finished], origin, &used, reenter) => Err(crowded()),
             () = self.lapse(caller.as_deref()) => Err(lapsed()),
         }
     }
@@ -163,13 +169,12 @@ impl Door {
 }
 
 /// Takes a new place whenever the connection is used, so that the longest idle one is the first to be turned out.
-async fn stay(lobbies: [&Lobby; 2], origin: Origin, used: &Notify) {
+async fn stay(lobbies: [&Lobby; 2], origin: Origin, used: &Notify, reenter: Duration) {
     loop {
         let [(_own, crowded), (_shared, full)] = lobbies.map(|lobby| lobby.enter(origin));
         tokio::select! {
             biased;
-            // Not at every request, which would cost more than the request.
-            () = sleep(Duration::from_millis(10)).then(|()| used.notified()) => {}
+            () = sleep(reenter).then(|()| used.notified()) => {}
             () = crowded => return,
             () = full => return,
         }

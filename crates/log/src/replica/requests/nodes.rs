@@ -37,7 +37,10 @@ impl Desk {
             }
             Request::KeysRegistered => {
                 let node = self.in_role(caller, &[Role::Notary])?.node_id();
-                Ok(Reply::Count(core.read(move |ledger| ledger.keys_registered(node)).await?))
+                Ok(Reply::Count(match core.ledger.known_keys_registered(node) {
+                    Some(count) => count,
+                    None => core.read(move |ledger| ledger.keys_registered(node)).await?,
+                }))
             }
             Request::Report(load, _, sender) => {
                 let node = self.in_role(caller, &[Role::Notary, Role::Relay])?;

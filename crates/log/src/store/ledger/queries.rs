@@ -61,18 +61,27 @@ impl Ledger {
         names
     }
 
+    /// How many segments are archived, and how many keys `node` has registered in the others.
+    fn recent_registrations(&self, node: NodeId) -> (u64, u64) {
+        let (term, tip) = (count_term(node), self.tip.read());
+        (tip.archived(), tip.segments().filter_map(|segment| segment.keys.get(&term)).sum())
+    }
+
+    /// [How many keys](Self::keys_registered) `node` has ever registered, if that can be had without the disk.
+    pub fn known_keys_registered(&self, node: NodeId) -> Option<u64> {
+        let (archived, recent) = self.recent_registrations(node);
+        let (older, segments) = *self.counted.lock().get(&node)?;
+        (segments == archived).then_some(older + recent)
+    }
+
     /// How many keys `node` has ever registered. Every notary asks this every few seconds.
     pub fn keys_registered(&self, node: NodeId) -> io::Result<u64> {
+        if let Some(count) = self.known_keys_registered(node) {
+            return Ok(count);
+        }
+        let (archived, recent) = self.recent_registrations(node);
         let term = count_term(node);
-        let (archived, recent) = {
-            let tip = self.tip.read();
-            (tip.archived(), tip.segments().filter_map(|segment| segment.keys.get(&term)).sum::<u64>())
-        };
-        let known = self.counted.lock().get(&node).copied();
-        let older = match known {
-            Some((count, segments)) if segments == archived => count,
-            _ => self.archive.key_values(archived, &term).map(|row| Ok(row?.1)).sum::<io::Result<_>>()?,
-        };
+        let older = self.archive.key_values(archived, &term).map(|row| Ok(row?.1)).sum::<io::Result<_>>()?;
         let mut counted = self.counted.lock();
         if counted.len() == COUNTED {
             counted.clear();
