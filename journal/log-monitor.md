@@ -38,7 +38,9 @@ Half of the entries are attestations, and their signatures were four fifths of t
 | Check signatures on every core, not half, and ahead of the judge | Not measured alone. With it a development build did 85,000 entries a second, on six cores that five replicas and compilers shared |
 | A table of 20 KiB for each key | 22 to 24 µs of CPU a signature, against 44 to 46, in a release build on a loaded machine |
 
-The whole audit wasn't timed on eight idle cores. A release build took 17 µs of CPU an entry, over a million entries, so eight cores allow 475,000 a second at most. On cores that compilers shared it got half of one, and did 33,000. The judge is serial, and may be the next limit. To time it, run `log-load --entries 3000000 --rate 1 --rounds audit`.
+The whole audit wasn't timed on eight idle cores. A release build took 17 µs of CPU an entry, over a million entries, so eight cores allow 475,000 a second at most. On cores that compilers shared it got half of one, and did 33,000. The judge is serial, and may be the next limit.
+
+Later, `log-load --entries 3000000 --rate 1 --seconds 1 --rounds audit` gave **82,000 entries a second**, in 247 MiB, so the 150,000 that we wanted is still not shown. That was one run of a release build, held to eight cores together with its five replicas. The machine's load was 130 on 32 cores, and compilers and tests used those eight too.
 
 A batch check of Ed25519 would be quicker still, and wasn't built: it can pass a signature whose `R` is off by a point of small order, which every lender refuses. The curve library's own precomputation always doubles 256 times, so it saves little. The comb works out the very point that the strict check does, with 111 additions and neither point decompressed. Its tests compare the two verdicts on all pairs of small-order offsets.
 
