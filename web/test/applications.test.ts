@@ -267,15 +267,20 @@ test("an applicant whose proof waits for an amendment can start again", async (t
   assert.doesNotMatch(await see(page, "Confirm with my bank"), /We have your details/);
 });
 
+/** Signs a template from before the classic site changed, and returns its file's name. */
+function classicWith(name: string, now: string, earlier: string): string {
+  writeFileSync(demo.file(name), demo.read("harbor-classic.json").replace(now, earlier));
+  demo.run("template", "sign", name, "--key", "template.key");
+  return name;
+}
+
 test("a borrower sees each edit before sharing, and an officer's one press decides the loan", async (t) => {
-  const earlier = demo.read("harbor-classic.json").replace("&#9875; Harbor Savings", "Harbor Bank");
-  writeFileSync(demo.file("earlier.json"), earlier);
-  demo.run("template", "sign", "earlier.json", "--key", "template.key");
-  const { site, browser, review } = await scene(t, { templates: ["earlier.json"] });
+  const templates = [classicWith("footer.json", "</main>", "</main><footer>Closed on Sundays</footer>")];
+  const { site, browser, review } = await scene(t, { templates });
   const page = await browser.open(site.origin);
   const share = await review(page);
   const flow = await browser.tab(FLOW);
-  const edit = /has "⚓ Harbor Savings" in place of "Harbor Bank"/i;
+  const edit = /lacks "Closed on Sundays"/i;
   assert.match(await see(flow, "isn't quite as Ledgerlight expects"), edit);
   await look(flow, "review-with-edit", 520);
   await flow.setViewport({ width: 360, height: 553 });
@@ -295,6 +300,17 @@ test("a borrower sees each edit before sharing, and an officer's one press decid
   await see(office, "Decided: 1.");
   await look(office, "office-after-edit");
   await inFront(page, /is approved/);
+});
+
+test("an officer can't accept an edit above the amounts", async (t) => {
+  const templates = [classicWith("heading.json", "&#9875; Harbor Savings", "Harbor Bank")];
+  const { site, browser, review, office } = await scene(t, { templates });
+  const page = await browser.open(site.origin);
+  await review(page).then((share) => share());
+  await see(page, "We have your details.");
+  const shown = await office();
+  assert.match(shown, /in place of &quot;Harbor Bank[^]*only the key that signed the template can accept it/);
+  assert.doesNotMatch(shown, /Accept in every proof/);
 });
 
 test("a proof with a change that no amendment can cover goes to an officer, who is told that it isn't valid", async (t) => {
