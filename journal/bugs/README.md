@@ -809,6 +809,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A browser test counted a session that was free](browser-test-counts-a-free-session.md)
 - [A browser test left a tab behind, and counted on a notary that never pauses](browser-test-leaves-a-tab.md)
 - [A browser test's click missed its button](browser-tests-click-misses.md)
+- [The example's statements asked the borrower about their own account's number](statements-asked-for-a-tick.md)
 - [A test in Chromium hung CI](browser-tests-hang.md)
 - [Browser tests that could lose a race with the extension](browser-tests-race-the-extension.md)
 - [The fault tester ran out of files in a mixed crowd](fault-tester-runs-out-of-files.md)

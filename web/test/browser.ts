@@ -186,11 +186,22 @@ export async function see(page: Page, words: string | RegExp): Promise<string> {
   return until(`“${words}”`, async () => says(await textOf(page))).catch(quoting(page));
 }
 
-/** Adds all that a page says to a failure, closed details included. */
+/** Runs in the page. Gives all that it shows, closed details included, and nothing that is hidden. */
+function allShown(): string {
+  for (const details of document.querySelectorAll("details")) details.open = true;
+  return (document.querySelector("main") ?? document.body).innerText.replace(/\s+/g, " ");
+}
+
+/** Adds what a page says to a failure, and what the other tabs say, since it may be waiting for one of them. */
 export function quoting(page: Page): (error: Error) => Promise<never> {
+  const quote = async (tab: Page) => {
+    const text = tab.evaluate(allShown).catch(String);
+    return (await Promise.race([text, sleep(10_000, "(no answer)", { ref: false })])).slice(0, 2000);
+  };
   return async ({ message }) => {
-    const text = await page.evaluate(() => (document.querySelector("main") ?? document.body).textContent);
-    throw new Error(`${message}, on a page that says: ${text.slice(0, 2000)}`);
+    const others = (await page.browserContext().pages()).filter((tab) => tab !== page);
+    const beside = await Promise.all(others.map(async (tab) => `\nThe tab at ${tab.url()} says: ${await quote(tab)}`));
+    throw new Error(`${message}, on a page that says: ${await quote(page)}${beside.join("")}`);
   };
 }
 

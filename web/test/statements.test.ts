@@ -40,7 +40,10 @@ async function apply(bank: string, [user, applicant]: [string, string], asked: R
   await see(flow, asked);
   await press(flow, "Agree and log in");
   await logIn(await browser.tab(BANK), user);
-  assert.match(await see(flow, REVIEW), shown);
+  const review = await see(flow, REVIEW);
+  assert.match(review, shown);
+  // Share would wait for a tick.
+  assert.doesNotMatch(review, /Check these codes/);
   await look(flow, `statements-review-${user}`);
   await decide(flow, "Share");
   await see(ledgerlight, /approved/i);
