@@ -273,6 +273,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A filter's own word was taken for a login if the page escaped it](escaped-word-taken-for-a-code.md)
 - [A row that failed a filter showed an escape](failed-row-shows-an-escape.md)
 - [Some secrets weren't wiped, and proving isn't constant-time in the page](hash-states-not-wiped.md)
+- [A constant-time mask became a jump](mask-became-a-jump.md)
 - [A login that was sent inside another value showed](login-inside-a-value-shows.md)
 - [A usage error in npm quoted the login](npm-error-quotes-login.md)
 - [An id's pattern confirmed a guess at the login](pattern-spells-the-login.md)

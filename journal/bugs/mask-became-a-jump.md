@@ -1,0 +1,9 @@
+# A constant-time mask became a jump
+
+**How it showed.** [A review](../reviews/branches-and-cuts.md) ran `.ci/timing`, which we hadn't run since before 41703ce5. A notary branched on each digit of its offset and on its shares of garbled inputs, and skipped a whole loop by each bit of a VOLE's offset. No release had this.
+
+**The cause.** That commit built `Gf128::mask` by sign extension, to save an instruction. The optimiser saw through `select_unpredictable`, which is only a hint, and made a jump of it. The ordinary tests can't see that, and `.ci/run` doesn't include the timing check, which needs two release builds.
+
+**What was done.** The mask now passes through `black_box`, so the optimiser never sees the condition. Both sites then left the check's report. We didn't time what the barrier costs, and builds for browsers and Arm are unchecked. The check also gained a session with SHA-384.
+
+Five other places were new in the report, and we accepted them by reading their lines: two use opened constants, two pass on a check's verdict, and one is the state of an iterator. That last is the least certain.
