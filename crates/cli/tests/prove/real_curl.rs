@@ -107,7 +107,7 @@ fn random_cookie_files_give_the_cookies_that_curl_sends_in_its_order() {
 #[ignore = "needs curl; .ci/interop runs it"]
 fn a_browsers_copy_arrives_as_it_was_meant() {
     let stage = Stage::new(1, &[]);
-    let url = stage.bank.url(r"/api/./accounts?filter\[kind\]=savings&q=\{x\}'\n");
+    let url = stage.bank.url(r"/./api/accounts?filter\[kind\]=savings&q=\{x\}'\n");
     for flags in [&[][..], &["-g"], &["--path-as-is"]] {
         let expected = curls(&stage.bank, &url, flags);
         // The hidden `savings` may be a secret, and the page for an unknown path has the bank's name.
