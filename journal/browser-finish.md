@@ -6,6 +6,29 @@ After [threads](browser-threads.md), these targets were missed or not shown: a d
 
 ## Results
 
+Release 0.5.0 (6dd4484a) and 5f1f0370 were timed in turn, three times each, in release builds and with no warm-up. The virtual machine ran nothing else, and had 32 cores of an AMD EPYC (Zen 3: family 25, model 1). Chromium 156 had four of them, and the fleet the rest. Both ran `web/test/bench.ts --runs 1` of 5f1f0370 on 20/100/40, 0.5.0 with `--released`. Every browser's proof was verified. Runs are in their order, and a ratio is of medians.
+
+| Seconds | 0.5.0 | 5f1f0370 | Ratio | Target |
+|---|--:|--:|--:|---|
+| The extension, from cold | 3.47, 3.48, 4.26 | 2.66, 3.15, 2.88 | 0.83 | 0.75: **missed** |
+| The same, slowed four times | 14.89, 17.33, 18.03 | 10.19, 15.77, 13.87 | 0.80 | 0.65: **missed** |
+| The package, from cold | 3.90, 3.56, 3.83 | 3.02, 3.34, 4.00 | 0.87 | 0.75: **missed** |
+| 2,000 transactions (60 MB down), from the login's end | | 9.58, 12.17, 8.13 | | 15 s: met |
+| A 3 MB document by its key, from the login's end | | 2.07, 2.69, 2.07 | | 5 s: met |
+
+| The extension's largest process, MiB | 0.5.0 | 5f1f0370 | Target |
+|---|--:|--:|---|
+| From cold | 270, 265, 279 | 331, 330, 292 | 350: met |
+| The same, slowed | 282, 287, 288 | 311, 308, 308 | 350: met |
+| The transactions | | 433, 433, 438 | |
+| The document | | 391, 388, 378 | 350: **missed** |
+
+After each round of 5f1f0370, `tools/bench/notary_cpu.py target/release --saturate 18 --rounds 1` gave 8.54, 6.55 and 8.95 proofs a second, at 116.8, 151.2 and 115.1 ms each. **The target of 9 is missed.** The app's module had 2,738,297 bytes with gzip. All of this predates 66a45b78, which changed a mask in the arithmetic's inner loops.
+
+**The machine's host was quiet only in the first round.** The virtual cores waited for it for 0.0, 0.4 and 7.8 s in all during the rounds of 0.5.0, and for 2.2, 68.6 and 10.5 s during those of 5f1f0370, which took two and a half times as long. In the first round the extension took 2.66 s, and 10.19 slowed, against [2.62 to 2.94 and 10.69 to 10.95 before](browser-threads.md). So we see no sign that it has become slower, and each of its runs beat all of 0.5.0's from cold. But the spread would hide a tenth, and the earlier 0.72 was not repeated: the rounds' own ratios are 0.77, 0.91 and 0.68.
+
+### Earlier series, on a busy machine
+
 The browsers ran 580feb7f with this work, against notaries built with `--profile quick`, in turn with release 0.5.0 (`web/test/bench.ts --runs 1`, and `--released`). Each series had six virtual cores of an AMD EPYC, which it shared with its fleet **and with compilers, at a load of 100 to 200.** Threads gain least there, so these ratios don't replace the quiet ones. The documents' six cores had no compiler. Every browser's proof was verified. Runs are in their order, and a ratio is of medians.
 
 | Seconds | 0.5.0 | Now | Ratio | Target |
@@ -20,7 +43,7 @@ The browsers ran 580feb7f with this work, against notaries built with `--profile
 | The same with the native prover | | 2.03, 1.68, 1.90 | | 1.0 s: **missed** |
 | The native prover, slowed, from the consent to the proof | | 7.33, 8.43, 7.93 | | 3.5 s: **missed** |
 
-A second series in Chromium, on the cores without a compiler but at the same load, spread even more. **So the extension may have become slower than its quiet 0.72,** and only a quiet machine can tell.
+A second series in Chromium, on the cores without a compiler but at the same load, spread even more. It suggested that the extension had become slower than its quiet 0.72, which led to the series above.
 
 | Seconds | 0.5.0 | Now | Ratio |
 |---|--:|--:|--:|
