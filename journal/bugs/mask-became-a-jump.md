@@ -6,4 +6,4 @@
 
 **What was done.** The mask now passes through `black_box`, so the optimiser never sees the condition. Both sites then left the check's report. We didn't time what the barrier costs, and builds for browsers and Arm are unchecked. The check also gained a session with SHA-384.
 
-Five other places were new in the report, and we accepted them by reading their lines: two use opened constants, two pass on a check's verdict, and one is the state of an iterator. That last is the least certain.
+Six other places were new in the report, and we accepted them by reading their lines: three use opened values, two pass on a check's verdict, and one is the state of an iterator. That last is the least certain.
