@@ -61,7 +61,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Dialling the bank at admission](dialling-at-admission.md) | Current |
 | [Where a POST rests](where-a-post-rests.md) | Current |
 | [The marker's answer in other records than at the rehearsal](marker-in-any-records.md) | Current, but for HAProxy's wait, which [two records](two-records.md) end |
-| [A request in two records](two-records.md) | Current, and [model-reviewed](reviews/two-records-and-short-towers.md) |
+| [A request in two records](two-records.md) | Current, and [model-reviewed](reviews/two-records-and-short-towers.md). [A later review](reviews/paging-holes-and-formats.md) widened what it assumes of a server |
 | [AES-256 in TLS 1.3, and a browser's hello](a-browsers-hello.md) | Current, and [model-reviewed](reviews/two-records-and-short-towers.md) |
 
 ## Proofs and templates
@@ -131,7 +131,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Dates after the session](dates-after-the-session.md) | Current |
 | [Closed JSON](closed-json.md) | Current |
 | [Closed CSV](closed-csv.md) | Current |
-| [Banks that read by POST](banks-that-read-by-post.md) | Current, and [model-reviewed](reviews/tables-and-posts.md) but for the approval that the review led to |
+| [Banks that read by POST](banks-that-read-by-post.md) | Current, and [model-reviewed](reviews/tables-and-posts.md). [A second review](reviews/paging-holes-and-formats.md) read the approval, and found POSTs that a list could change |
 | [Headings and totals that passed](headings-and-totals.md) | Current |
 | [Making `changed` cost a lender seconds](amendments.md) | Current |
 | [Every transaction, twelve statements, and the choice of account](tables.md) | Current, [model-reviewed](reviews/tables-and-posts.md), and [tried by a model from the guides](reviews/statements-trial.md) |
