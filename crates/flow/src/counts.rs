@@ -14,7 +14,7 @@ use blindnotary_template::{Place, Request, Template, Values};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{old_counts, site_of};
+use crate::site_of;
 
 /// A count is kept for this many milliseconds after it was last written.
 pub const COUNT_LIFETIME_MS: u64 = 24 * 3_600_000;
@@ -137,7 +137,6 @@ impl Counts {
         mut name: impl FnMut() -> String,
     ) -> Account {
         self.hashes.retain(|key, _| self.logins.contains_key(key));
-        self.take_over_old_rows(template, values);
         let hidden = hidden(template, values);
         let with = |role: Role| hidden.iter().filter(move |(_, it)| **it >= role).map(|(whole, _)| whole);
         // After a restart, the many values beside a login would leave a new credential few bits to be new in.
@@ -160,27 +159,10 @@ impl Counts {
         Account { keys, lost }
     }
 
-    /// Copies the rows that release 0.4.0 wrote for this login. They stay until they expire, since others may share them.
-    fn take_over_old_rows(&mut self, template: &Template, values: &Values) {
-        for part in login_parts(template, values) {
-            for old in old_counts::keys_of(template, &part) {
-                let (Some(&row), Some(whole)) = (self.logins.get(&old), part.value.map(hash)) else {
-                    continue;
-                };
-                let key = format!("{} {old}", &whole[..1]);
-                self.logins.insert(key.clone(), row);
-                self.hashes.insert(key, whole);
-            }
-        }
-    }
-
     /// The rows that may be of the value with this hash.
     fn rows_of<'a>(&'a self, whole: &'a str) -> impl Iterator<Item = &'a String> {
         let is_its = move |key: &&String| self.hashes.get(*key).is_none_or(|known| known == whole);
-        self.logins
-            .keys()
-            .filter(move |key| key.starts_with(&whole[..1]) && !old_counts::is_key(key))
-            .filter(is_its)
+        self.logins.keys().filter(move |key| key.starts_with(&whole[..1])).filter(is_its)
     }
 
     /// Writes a login's new count. An attempt that lost nothing leaves no row.
@@ -195,7 +177,6 @@ impl Counts {
     pub(crate) fn unclaimed(&self, template: &Template) -> u32 {
         places(template)
             .iter()
-            .chain(&old_counts::places(template))
             .filter_map(|key| self.unclaimed.get(key))
             .map(|row| row.lost)
             .max()
@@ -203,8 +184,6 @@ impl Counts {
     }
 
     pub(crate) fn set_unclaimed(&mut self, template: &Template, lost: u32, now_ms: u64) {
-        let old = old_counts::places(template);
-        self.unclaimed.retain(|key, _| !old.contains(key));
         self.unclaimed.extend(places(template).into_iter().map(|key| (key, Count { lost, at: now_ms })));
     }
 }

@@ -25,7 +25,6 @@ mod guarded;
 mod host;
 mod login;
 mod machine;
-mod old_counts;
 mod screen;
 mod screens;
 #[cfg(test)]

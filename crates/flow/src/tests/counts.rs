@@ -4,9 +4,7 @@ use blindnotary_client::{Advice, Party};
 use serde_json::{Value, json};
 
 use super::sim::*;
-use crate::{
-    Action, COUNT_LIFETIME_MS, Count, Event, ScreenKind, Sockets, Trouble, counts::hash, machine::News,
-};
+use crate::{Action, COUNT_LIFETIME_MS, Event, ScreenKind, Sockets, Trouble, counts::hash, machine::News};
 
 fn spend(sim: &mut Sim) -> &mut Sim {
     sim.hear(News::LoginLost(3)).fail(failure("login_spent", Party::Local, Advice::LogInAgain))
@@ -166,23 +164,6 @@ fn the_count_of_a_pin_is_kept_at_every_site_and_cant_confirm_a_guess() {
         for (pin, lost) in [(pin.to_owned(), 1), (twin(pin, true), 1), (twin(pin, false), 0)] {
             assert_eq!(ask(&first, BANK, "X-Auth", &pin).lost(), lost);
         }
-    }
-}
-
-/// The keys are those that release 0.4.0 gives a long cookie, a short one, and the place of that cookie.
-#[test]
-fn the_rows_of_release_0_4_0_still_count() {
-    for (login, key) in [(TOKEN, "1051835715"), ("471108", "2095689983")] {
-        let mut old = fresh();
-        let row = Count { lost: 2, at: START_MS };
-        old.counts.logins.insert(key.to_owned(), row);
-        old.counts.unclaimed.insert("3554991872".to_owned(), Count { lost: 1, ..row });
-        let ask = |login: &str| ask_again(&old, &template(json!({})), &format!("id={login}"), page("/"));
-        let sim = ask(login);
-        assert_eq!((sim.lost(), sim.prepared()), (2, vec![1]), "{login}");
-
-        let mut others = (0..).map(|number| format!("{TOKEN}{number}"));
-        assert_eq!(ask(&others.find(|other| hash(other)[..1] == key[..1]).unwrap()).lost(), 0);
     }
 }
 
