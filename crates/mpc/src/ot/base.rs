@@ -6,7 +6,7 @@
 //!
 //! A choice is three bits of the receiver's 128, and has a pad for each of them.
 
-use std::iter::{repeat_n, successors};
+use std::iter::successors;
 
 use blindnotary_crypto::{Gf128, Prg};
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -66,10 +66,9 @@ pub(super) fn pads(
 /// A pad for each bit, from a point for each OT. That repeats for as many choices as there are points for.
 fn pads_of_doubles(transcript: &[u8; 32], points: &[RistrettoPoint]) -> Zeroizing<Vec<Gf128>> {
     let encoded = Zeroizing::new(RistrettoPoint::double_and_compress_batch(points));
-    let by_bit = encoded
-        .chunks(OTS)
-        .flat_map(|points| points.iter().flat_map(|point| repeat_n(point, WIDTH)).take(BITS));
-    pads(transcript, by_bit.map(CompressedRistretto::as_bytes))
+    // Nested iterators would branch on fields that they never wrote, where the stack may still have a secret.
+    let of_bit = |i: usize| encoded[i / BITS * OTS + i % BITS / WIDTH].as_bytes();
+    pads(transcript, (0..points.len() / OTS * BITS).map(of_bit))
 }
 
 /// The party that gets every pad.
