@@ -3,6 +3,8 @@
 //! A node's right child is its hash, and its left child is the rest, so every level has the same sum:
 //! Δ for the keeper, and zero for the holder. Their nodes differ, by Δ, only on the path to the puncture.
 
+use std::hint::black_box;
+
 use blindnotary_crypto::{Ccr, Gf128, Lanes, Vectorized, vectorized, wipe_slice, xor_into};
 
 use super::{DEPTH, GROUP, LEAVES};
@@ -71,7 +73,7 @@ impl<'a> Grove<'a> {
             let sums = &mut self.sums[level - 1];
             xor_into(sums, &self.hash.branch(lefts, rights));
             if let Some(punctures) = self.punctures {
-                let paths = punctures.map(|puncture| in_both_halves(usize::from(puncture) % (1 << level)));
+                let paths = punctures.map(|puncture| in_both_halves(i64::from(puncture % (1 << level))));
                 vectorized(Repair { lefts, rights, paths: &paths, repair: sums });
             }
             each(rights);
@@ -98,14 +100,8 @@ impl<'a> Grove<'a> {
             }
             if let Some(punctures) = self.punctures {
                 let sum = columns.iter().fold(self.sums[level - 1][tree], |sum, &part| sum ^ part);
-                let path = usize::from(punctures[tree]) % (1 << level);
-                let repair = std::array::from_fn(|column| sum.mask(column == path % GROUP));
-                vectorized(Repair {
-                    lefts,
-                    rights,
-                    paths: &[in_both_halves(path / GROUP); GROUP],
-                    repair: &repair,
-                });
+                let path = punctures[tree] % (1 << level);
+                vectorized(RepairOne { lefts, rights, path, repair: sum });
             }
         }
     }
@@ -122,8 +118,8 @@ impl Drop for Grove<'_> {
     }
 }
 
-fn in_both_halves(number: usize) -> Gf128 {
-    bytemuck::cast([number as u64; 2])
+fn in_both_halves(number: i64) -> Gf128 {
+    bytemuck::cast([number; 2])
 }
 
 /// Adds to both children of each column's node on the path.
@@ -151,6 +147,36 @@ impl Vectorized for Repair<'_> {
                 let repair = L::load(&self.repair[at..]) & (before ^ after).negative_halves();
                 (L::load(&left[at..]) ^ repair).store(&mut left[at..]);
                 (L::load(&right[at..]) ^ repair).store(&mut right[at..]);
+            }
+        }
+    }
+}
+
+/// Adds to both children of the node on the path, in rows that have one tree's nodes in order.
+struct RepairOne<'a> {
+    lefts: &'a mut [Row],
+    rights: &'a mut [Row],
+    path: u16,
+    repair: Gf128,
+}
+
+impl Vectorized for RepairOne<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        let minus_one = L::splat(Gf128(u128::MAX));
+        let step = L::splat(in_both_halves(-(L::WIDTH as i64)));
+        // The optimiser must not see that the countdown is a comparison, or it may branch.
+        let firsts = black_box([0, 1, 2, 3].map(|lane| in_both_halves(i64::from(self.path) - lane)));
+        let mut countdown = L::load(&firsts);
+        for (left, right) in self.lefts.iter_mut().zip(self.rights) {
+            for at in (0..GROUP).step_by(L::WIDTH) {
+                let is_zero = (countdown ^ countdown.add_halves(minus_one)).negative_halves();
+                let repair = L::splat(self.repair) & is_zero;
+                (L::load(&left[at..]) ^ repair).store(&mut left[at..]);
+                (L::load(&right[at..]) ^ repair).store(&mut right[at..]);
+                countdown = countdown.add_halves(step);
             }
         }
     }
