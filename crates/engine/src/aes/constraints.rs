@@ -1,6 +1,8 @@
 //! The constraints of table S-boxes. With x an S-box's input and y the inverse that its output
 //! implies, they are x²·y = x and x·y² = y, which also hold for x = y = 0.
 
+use std::sync::Arc;
+
 use blindnotary_crypto::gf8::{BASIS, BASIS_SQUARED};
 use blindnotary_crypto::{Gf128, prefetch, prefetch_far, vectorized, widened};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
@@ -15,7 +17,7 @@ use crate::wires::{View, viewed_len};
 use crate::{Secret, Wires};
 
 pub(super) struct SharedBlocks {
-    pub wiring: Wiring,
+    pub wiring: Arc<Wiring>,
     /// In the order of [`Bytes`].
     pub wires: [Wires; 3],
 }
@@ -352,7 +354,7 @@ impl Stages {
     }
 
     /// All that is left.
-    pub fn rest(self, wiring: Wiring) -> impl Shortcut {
+    pub fn rest(self, wiring: Arc<Wiring>) -> impl Shortcut {
         LastStage(self, wiring)
     }
 
@@ -394,7 +396,7 @@ impl Tested for Stage<'_> {
     }
 }
 
-struct LastStage(Stages, Wiring);
+struct LastStage(Stages, Arc<Wiring>);
 
 impl Shortcut for LastStage {
     fn tested<'a>(&'a mut self, variables: &[&'a Wires], _: Gf128, _: &[u8]) -> Box<dyn Tested + 'a> {

@@ -13,6 +13,7 @@ mod tests;
 
 use std::array::from_fn;
 use std::mem::take;
+use std::sync::Arc;
 
 use blindnotary_crypto::{Gf128, Prg, dot, gf8, mul_slices, xor_into};
 use blindnotary_mpc::{Error, Link};
@@ -86,7 +87,7 @@ impl Fold {
     }
 
     /// Takes every byte's public difference from its mask: the inputs', then the round keys' and the outputs'.
-    pub fn with_offsets(self, wiring: Wiring, offsets: &[u8], delta: Gf128) -> Folded {
+    pub fn with_offsets(self, wiring: Arc<Wiring>, offsets: &[u8], delta: Gf128) -> Folded {
         let [inputs, round_keys, _] = wiring.sizes();
         let bytes = Bytes::from([
             &offsets[..inputs],
@@ -109,7 +110,7 @@ fn factors([x, y]: [u8; 2]) -> [u8; 3] {
 /// A fold whose S-boxes have been computed.
 pub(super) struct Folded {
     fold: Fold,
-    wiring: Wiring,
+    wiring: Arc<Wiring>,
     /// The differences of each x and y from their masks.
     offsets: Vec<[u8; 2]>,
     delta: Zeroizing<Gf128>,

@@ -120,6 +120,9 @@ impl Cipher {
         let rounds = Rounds::new(self.size, self.masks, Wiring::new(self.size, &longest), keys);
         let told = (told > 0).then(|| &mut streams[longest.len() - told..]);
         let outputs = rounds.run(engine, link, self.sboxes, fold, told).await?;
+        if blocks(streams) == blocks(&longest) {
+            return Ok(outputs);
+        }
         let wanted = streams.iter().enumerate().map(|(i, stream)| {
             let start = 16 * blocks(&longest[..i]);
             outputs.slice(start..start + 16 * stream.counters.len())

@@ -5,6 +5,7 @@ mod tower;
 
 use std::collections::VecDeque;
 use std::mem::take;
+use std::sync::Arc;
 
 use blindnotary_mpc::{Error, Link};
 
@@ -55,7 +56,10 @@ impl Rounds {
             shares: wiring.start(&given.shares),
             results: Secret::new(Vec::with_capacity(wiring.sboxes.len())),
             announced: Vec::with_capacity(wiring.sboxes.len()),
-            blocks: SharedBlocks { wiring, wires: [Wires::default(), given, Wires::default()] },
+            blocks: SharedBlocks {
+                wiring: wiring.into(),
+                wires: [Wires::default(), given, Wires::default()],
+            },
             joined: 0,
             stages: Stages::default(),
             challenges: Vec::new(),
@@ -134,7 +138,7 @@ impl Rounds {
         let outputs = engine.join(outputs, keys);
         self.blocks.wires[2] = outputs.clone();
 
-        let wiring = self.blocks.wiring.clone();
+        let wiring = Arc::clone(&self.blocks.wiring);
         if let Some(fold) = fold {
             let mut offsets = self.shares[0].to_vec();
             xor_bytes(&mut offsets, &self.own_bits);
@@ -162,7 +166,7 @@ impl Rounds {
             let mut change = engine.tell(link, Role::Notary, &streams[0].prefix).await?;
             xor_bytes(&mut change, &streams[0].prefix);
             streams.iter_mut().for_each(|stream| xor_bytes(&mut stream.prefix, &change));
-            self.blocks.wiring.set_last_prefixes(streams);
+            Arc::make_mut(&mut self.blocks.wiring).set_last_prefixes(streams);
         }
         Ok(())
     }

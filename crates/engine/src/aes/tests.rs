@@ -58,7 +58,7 @@ fn the_fold_has_both_constraints_of_every_use_under_coefficients_of_their_own() 
         }
 
         let mut verifier = Verifier::new(&[Gf128::ZERO; 128], delta, seed);
-        SharedBlocks { wiring, wires }.fold_keys(&mut verifier);
+        SharedBlocks { wiring: wiring.into(), wires }.fold_keys(&mut verifier);
         assert_eq!(verifier.finish().linear_term(Gf128::ZERO), error * delta, "{blocks} blocks");
     }
 }

@@ -107,7 +107,7 @@ fn a_groups_error_has_both_constraints_of_every_use() {
             Wires { shares: bytes.clone(), macs: Vec::new(), keys }
         });
         let point = Point::new(seed);
-        let mut folded = fold.with_offsets(wiring.clone(), &offsets, delta);
+        let mut folded = fold.with_offsets(wiring.clone().into(), &offsets, delta);
         // The choices spell this party's shares at the seed's own point.
         let message = folded.message(seed);
         assert_eq!(message, *folded.choices(&point));
