@@ -282,6 +282,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 - [A short token, or the answer to a guess, could leave with a proof](short-token-or-guess-leaves.md)
 - [A hole for all of Authorization let a field show the token](whole-header-hole-shows-login.md)
 - [The browser's worker left its seeds in memory](worker-seeds-not-wiped.md)
+- [A list's ids or cursors overwrote a value that the borrower had posted](paging-overwrote-a-vouched-value.md)
 - [A bound decided whose cursor was followed](bound-chooses-the-cursor.md)
 - [A proof gave away the login inside a PDF's compressed stream](login-in-a-document.md)
 - [An honest PDF was refused for the cookie `tz=-300`](setting-refuses-a-document.md)

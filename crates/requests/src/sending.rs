@@ -37,6 +37,10 @@ pub(super) const REQUEST_IDS: [&str; 3] = ["request-id", "x-correlation-id", "x-
 /// Fails if running `template` with `values` could send a value of the borrower's to a stranger,
 /// or act in the borrower's name. `Client::prove_template` makes this check.
 pub fn check_sending(template: &Template, values: &Values, choices: &Choices) -> Result<(), Error> {
+    // Each page overwrites such a hole with a text from the bank, so the value that it has now vouches for nothing.
+    let mut lasting = values.clone();
+    template.all_requests().filter_map(|it| it.cursor().or(it.each())).for_each(|name| lasting.remove(name));
+    let values = &lasting;
     let rules = Rules { template, values, seen: values.seen().collect() };
     let is_allowed = |what: &str| choices.allow.iter().any(|allowed| allowed.eq_ignore_ascii_case(what));
     let is_action_allowed =

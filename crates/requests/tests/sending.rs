@@ -349,6 +349,55 @@ fn a_cursor_with_letters_could_name_an_operation_and_needs_its_request_allowed()
 }
 
 #[test]
+fn a_posted_value_doesnt_vouch_for_a_hole_that_a_list_will_overwrite() {
+    let posting = |body: &str| {
+        let mut request = transfer(body);
+        request["headers"]["Content-Type"] = "application/json".into();
+        (request["repeatable"], request["no_uploads"]) = (true.into(), true.into());
+        (request["content_type"], request["json"]) = ("application/json".into(), json!({"of": "{of}"}));
+        request
+    };
+    let listing = |mut request: Value, pages: Value| {
+        request["content_type"] = "application/json".into();
+        request["json"] = json!({"of": "{of}", "next": "{next}", "rows": [{"tx": "{tx}"}]});
+        request["lists"] = json!({"/rows": {"take": "some", "most": 4, "distinct": "tx"}});
+        request["pages"] = pages;
+        request
+    };
+    let is_sent = |requests: Value, posted: &str| {
+        let fields = json!({"of": {"type": "id", "pattern": "c-[0-9]{5,}"}, "tx": {"type": "id"}});
+        let template = json!({"version": 4, "link": "of", "requests": requests, "fields": fields});
+        is_body_sent(&Template::parse(&template.to_string()).unwrap(), posted, &[])
+    };
+    let (posted, shared, apart) =
+        (r#"{"op":"view","n":1}"#, r#"{"op":"{{next}}","n":1}"#, r#"{"op":"{{op}}","n":1}"#);
+    let pages = json!({"most": 2, "cursor": "next", "url": "bank.example/tx?after={{next}}"});
+    let by_get = listing(with_token("bank.example/tx"), pages);
+    assert!(!is_sent(json!([by_get, posting(shared)]), posted));
+    assert!(is_sent(json!([by_get, posting(apart)]), posted));
+    let pages = json!({"most": 2, "cursor": "next", "body": r#"{"op":"{{next}}","n":2}"#});
+    let mut by_post = listing(posting(posted), pages);
+    by_post["own_keys"] = json!(["n"]);
+    assert!(!is_sent(json!([posting(shared), by_post]), posted));
+
+    let for_each = |mut file: Value| {
+        let mut list = with_token("bank.example/list");
+        (list["content_type"], list["json"]) = ("application/json".into(), json!([{"id": "{id}"}]));
+        list["lists"] = json!({"": {"take": "some", "most": 3, "distinct": "id"}});
+        file.as_object_mut().unwrap().remove("json");
+        (file["content_type"], file["document"]) = ("application/pdf".into(), "Statement".into());
+        file["pages"] = json!({"most": 3, "each": "id"});
+        let template = json!({"version": 4, "link_by_login": true, "requests": [list, file],
+            "fields": {"id": {"type": "id", "show": true}}});
+        is_body_sent(&Template::parse(&template.to_string()).unwrap(), posted, &[])
+    };
+    let mut by_post = posting(r#"{"op":"{{id}}","n":2}"#);
+    by_post["own_keys"] = json!(["n"]);
+    assert!(!for_each(by_post));
+    assert!(for_each(with_token("bank.example/file/{{id}}")));
+}
+
+#[test]
 fn one_post_vouches_for_one_body_of_the_templates_own_and_each_is_shown() {
     let with_bodies = |bodies: &[&str]| {
         let mut requests = Vec::from_iter(bodies.iter().map(|body| transfer(body)));
