@@ -99,7 +99,7 @@ class TestApp(settings: FlowSettings, signed: String, counts: String? = null, pa
 
     suspend fun agree() {
         press(reach("consent"), "agree")
-        next("read_cookies")
+        next("open_bank")
     }
 
     /** `isSeen` says whether the flow hears of the password's POST, and so does its handshakes ahead. */

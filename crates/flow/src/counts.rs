@@ -117,6 +117,10 @@ fn places(template: &Template) -> Vec<String> {
 }
 
 impl Counts {
+    pub(crate) fn has_rows(&self) -> bool {
+        !self.logins.is_empty() || !self.unclaimed.is_empty()
+    }
+
     /// Drops the rows that no longer count. One that a wrong clock dated far ahead
     /// doesn't count, or it would stay until then.
     pub(crate) fn expire(&mut self, now_ms: u64) {

@@ -130,6 +130,8 @@ pub(crate) struct Machine {
     is_in_front: bool,
     /// The id of the newest counts that the host has yet to store.
     unstored: Option<u32>,
+    /// Whether the counts that the host last gave or was given have a row. Storing none over none would only cost time.
+    host_has_rows: bool,
     /// Random, for the names of rows.
     seed: [u8; 16],
     last_id: u32,
@@ -147,6 +149,7 @@ impl Machine {
                 market: start.settings.name.clone(),
                 bank: "your bank".to_owned(),
             },
+            host_has_rows: start.counts.has_rows(),
             start,
             accepted: None,
             phase: Phase::CheckingAccess,

@@ -71,12 +71,16 @@ impl Machine {
 
     /// Holds the sockets until the counts are on disk, so that no guess is possible before it is counted.
     fn store_counts(&mut self) {
+        self.start.counts.expire(self.now_ms);
+        let had_rows = std::mem::replace(&mut self.host_has_rows, self.start.counts.has_rows());
+        if !had_rows && !self.host_has_rows {
+            return;
+        }
         let id = self.new_id();
         if self.unstored.replace(id).is_none() {
             self.attempts.held_since_ms = self.now_ms;
             self.outputs.push(Output::Sockets(Sockets::Held));
         }
-        self.start.counts.expire(self.now_ms);
         self.act(Action::StoreCounts { id, counts: self.start.counts.clone() });
     }
 
@@ -97,7 +101,7 @@ impl Machine {
 
     /// Prepares sessions while the borrower logs in, unless the device would only cut them off.
     pub(super) fn prepare_ahead(&mut self) {
-        let is_awaited = matches!(&self.phase, Phase::LoggingIn(watch) if watch.has_opened);
+        let is_awaited = matches!(self.phase, Phase::LoggingIn(_));
         if is_awaited && self.is_in_front && (self.is_online || self.attempts.restarts == 0) {
             self.prepare();
         }

@@ -22,8 +22,6 @@ pub(super) const REHEARSAL_MS: u32 = 10_000;
 pub(super) struct Watch {
     /// The login that won't do.
     old: Option<Identity>,
-    /// Whether the login page has begun to load. Data may cost the borrower money, so no session is prepared before.
-    pub has_opened: bool,
     awaited: Awaited,
     /// Whether the bank has answered something since the cookies were last asked for.
     has_news: bool,
@@ -59,9 +57,13 @@ impl Machine {
     pub(super) fn open_bank(&mut self, accepted: &Accepted, old: Option<Identity>) {
         self.bank.reopen();
         self.phase = Phase::LoggingIn(Watch { old, ..Watch::default() }.into());
-        self.show_logging_in();
-        let (url, sites) = (accepted.login.to_string(), accepted.sites.clone());
-        self.act(Action::OpenBank { url, sites, bodies: body_filters(accepted) });
+        self.prepare_ahead();
+        // The ask may have expired.
+        if matches!(self.phase, Phase::LoggingIn(_)) {
+            self.show_logging_in();
+            let (url, sites) = (accepted.login.to_string(), accepted.sites.clone());
+            self.act(Action::OpenBank { url, sites, bodies: body_filters(accepted) });
+        }
     }
 
     pub(super) fn show_logging_in(&mut self) {
@@ -84,13 +86,12 @@ impl Machine {
 
     pub(super) fn hear_bank(&mut self, accepted: &Arc<Accepted>, event: Event) {
         match event {
-            Event::BankOpened => {
-                let Phase::LoggingIn(watch) = &mut self.phase else { return };
-                watch.has_opened = true;
+            Event::BankOpened if matches!(self.phase, Phase::LoggingIn(_)) => {
                 self.bank.is_open = true;
-                self.prepare_ahead();
                 self.look(accepted);
             }
+            // Sessions are prepared while the page opens, so it may have come to cover their failure.
+            Event::BankOpened if matches!(self.phase, Phase::Troubled(_)) => self.act(Action::Raise),
             Event::BankClosed => {
                 self.bank.is_open = false;
                 self.look(accepted);
@@ -150,7 +151,11 @@ impl Machine {
         match &self.phase {
             Phase::LoggingIn(watch) => match watch.awaited {
                 Awaited::Cookies { id, steps, ref sightings } if id == answered => {
-                    self.judge(accepted, Login::new(accepted, sightings, cookies), steps);
+                    let (seen, newest) = (Login::new(accepted, sightings, cookies), login());
+                    // The page may have made the request meanwhile, and its own answer spares a rehearsal.
+                    let is_under_way =
+                        seen.is_under_way || newest.is_under_way || (newest.is_served && watch.has_news);
+                    self.judge(accepted, Login { is_under_way, ..seen }, steps);
                 }
                 Awaited::Claim { id } if id == answered => self.judge_claim(accepted, login()),
                 _ => {}

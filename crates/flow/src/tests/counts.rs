@@ -226,6 +226,17 @@ fn nothing_leaves_until_the_newest_count_is_stored() {
 }
 
 #[test]
+fn the_disk_is_left_alone_only_while_it_has_no_count_and_needs_none() {
+    let stores = |sim: &Sim| sim.deeds().iter().filter(|it| *it == "store_counts").count();
+    let mut sim = Sim::proving();
+    assert_eq!(stores(sim.hear(News::LoginLost(0)).hear(News::UnclaimedLost(0))), 0);
+    assert_eq!(stores(sim.hear(News::LoginLost(1)).hear(News::LoginLost(0)).hear(News::LoginLost(0))), 2);
+    assert!(sim.counts.logins.is_empty());
+    let mut next = sim.hear(News::UnclaimedLost(1)).next_ask(&template(json!({})));
+    assert!(next.press("Agree").hear(News::UnclaimedLost(0)).counts.unclaimed.is_empty());
+}
+
+#[test]
 fn nothing_ever_leaves_if_a_count_cant_be_stored() {
     let mut sim = Sim::proving();
     sim.is_slow = |action| matches!(action, Action::StoreCounts { .. });

@@ -52,6 +52,17 @@ fn the_bank_isnt_asked_while_its_own_script_waits_for_the_same_page() {
 }
 
 #[test]
+fn nor_is_it_asked_if_that_script_began_while_the_cookies_were_read() {
+    for (status, fetches, screen) in [(None, 0, LoggingIn), (Some(200), 0, Proving), (Some(401), 1, Proving)]
+    {
+        let mut sim = Sim::agreed(&template(json!({})));
+        sim.is_slow = |action| matches!(action, Action::ReadCookies { .. });
+        sim.log_in(TOKEN).visit(script("/me").answered(status)).is_slow = |_| false;
+        assert_eq!(sim.catch_up().is_at(screen).fetches().len(), fetches, "{status:?}");
+    }
+}
+
+#[test]
 fn a_bank_that_doesnt_answer_this_device_is_waited_for_ten_seconds() {
     let mut sim = Sim::agreed(&template(json!({})));
     sim.is_slow = |action| matches!(action, Action::Fetch { .. });

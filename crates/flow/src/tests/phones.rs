@@ -46,12 +46,21 @@ fn only_an_apps_consent_says_that_it_can_read_the_login() {
 }
 
 #[test]
-fn sessions_are_prepared_only_once_the_login_page_opens_and_only_for_one_proof() {
+fn sessions_are_prepared_only_once_the_borrower_agrees_and_only_for_one_proof() {
     let start = Start { host: HostKind::App, ..start(&template(json!({}))) };
     let mut sim = Sim::with(start, START_MS, |sim| sim.is_slow = |it| matches!(it, Action::OpenBank { .. }));
-    assert!(sim.press("Agree").send(ONLINE).wait(60_000).prepared().is_empty());
+    assert!(sim.send(ONLINE).send(Background).send(Foreground).wait(60_000).prepared().is_empty());
+    assert_eq!(sim.press("Agree").prepared(), [0]);
     sim.catch_up().send(Event::BankOpened).send(ONLINE).send(Background).send(Foreground);
     assert_eq!(sim.log_in(TOKEN).finish("Ann").wait(60_000).prepared(), [0]);
+}
+
+#[test]
+fn a_failure_before_the_login_page_has_opened_isnt_left_behind_it() {
+    let start = Start { host: HostKind::App, ..start(&template(json!({}))) };
+    let mut sim = Sim::with(start, START_MS, |sim| sim.is_slow = |it| matches!(it, Action::OpenBank { .. }));
+    sim.press("Agree").fail(cut_off()).is_in(Trouble::ServiceSilent);
+    assert!(matches!(sim.catch_up().actions[..], [.., Action::Show { .. }, Action::Raise]));
 }
 
 #[test]
