@@ -38,7 +38,9 @@ function runNatively(native: NativeProvers, host: Host, onMissing: () => void): 
     if (isClosed) return;
     if (id === null) return onMissing();
     host.tellProver = (message) => native.tell(id, JSON.stringify(message));
-    for (let text; (text = await native.next(id)) !== null && !isClosed;) host.hearProver(text);
+    for (let lines; (lines = await native.next(id)) !== null && !isClosed;) {
+      for (const line of lines.split("\n")) host.hearProver(line);
+    }
   }
   opened.then(listen).catch((error) => host.breakDown(String(error)));
   return () => {

@@ -25,6 +25,9 @@ import { ErrandPage } from "./errands";
 import { type FromProver, originOf } from "./messages";
 import { Reports } from "./reports";
 
+/** By this long after a look for the login, the bank's page has loaded, or the proof has begun. */
+const LULL_MS = 2000;
+
 /** One ask, and what to do with its answer. */
 export interface Check {
   /** What the app was built to trust. Never take it from the network. */
@@ -146,8 +149,7 @@ export class Host {
       case "show_bank":
         return this.#change({ isBankInFront: !!this.state.bank });
       case "read_cookies": {
-        // A page takes a while to start, and a `fetch` may follow.
-        for (const { url } of action.queries) this.#errandsAt(url);
+        if (this.state.bank?.reports.hasArrived) this.#expectErrands(action.queries).catch(this.#fail);
         const headers = await Promise.all(action.queries.map(({ url }) => cookieHeader(url)));
         return this.tell({ type: "cookies", id: action.id, headers });
       }
@@ -201,6 +203,12 @@ export class Host {
       await store("visited", [...this.#visited]);
     };
     return (this.#wiped = this.#wiped.then(wipe, wipe));
+  }
+
+  /** A `fetch` may follow the login. Its page is slow to start, so that is done while the borrower types. */
+  async #expectErrands(places: { url: string }[]): Promise<void> {
+    await new Promise<void>((resolve) => setTimeout(resolve, LULL_MS));
+    if (this.state.isBankInFront) for (const { url } of places) this.#errandsAt(url);
   }
 
   #errandsAt(url: string): ErrandPage {

@@ -14,7 +14,9 @@ export class Reports {
   readonly #open = new Map<string, BankRequest>();
   /** Whether the window has set out for another site since the bank's last page. */
   #hasStrayed = false;
-  #taken: Promise<void> = Promise.resolve();
+  #told: Promise<void> = Promise.resolve();
+  /** Whether a page of the bank's has come. */
+  hasArrived = false;
 
   constructor(
     readonly watching: Watching,
@@ -25,20 +27,23 @@ export class Reports {
 
   /** The WebView itself says that its top frame is going to `url`. */
   navigating(url: string): void {
-    this.#inTurn(() => void (this.#hasStrayed ||= !this.#siteOf(url)));
+    this.#hasStrayed ||= !this.#siteOf(url);
   }
 
   /** `sender` is the WebView's word for where the message came from. On Android, any frame can send one. */
   hear(text: string, sender: string): void {
     const report = this.#siteOf(sender) && read(text, this.watching.secret);
-    if (report) this.#inTurn(() => this.#take(report, originOf(sender)!));
+    if (report) this.#take(report, originOf(sender)!);
   }
 
-  #inTurn(step: () => void | Promise<void>): void {
-    this.#taken = this.#taken.then(step).catch((error) => this.tell({ type: "failed", message: String(error) }));
+  /** Events keep their order, though several requests' cookies are read at once. */
+  #tellInTurn(event: FlowEvent | Promise<FlowEvent>): void {
+    const failed = (error: unknown): FlowEvent => ({ type: "failed", message: String(error) });
+    const settled = Promise.resolve(event).catch(failed);
+    this.#told = this.#told.then(async () => this.tell(await settled)).catch((error) => this.tell(failed(error)));
   }
 
-  async #take(report: Report, origin: string): Promise<void> {
+  #take(report: Report, origin: string): void {
     if (report.type === "framed") return this.onFrame(report.url);
     if (report.type === "answered") return this.#answer(report.id, report.status);
     if (report.type === "sent") {
@@ -56,7 +61,8 @@ export class Reports {
     // Another site's link or redirect mustn't choose a value. Without an initiator, only the login page counts.
     const initiator = !this.#hasStrayed && this.#siteOf(report.referrer) ? origin : undefined;
     this.#hasStrayed = false;
-    await this.#send(
+    this.hasArrived = true;
+    this.#send(
       { id: `page ${Math.random()}`, window: 1, kind: "page", method: "GET", url: report.url, initiator },
       report.headers,
       true,
@@ -65,20 +71,24 @@ export class Reports {
     for (const { id, kind } of [...this.#open.values()]) this.#answer(id, kind === "page" ? report.status : 599);
   }
 
-  async #send(request: BankRequest, given: [string, string][], hasCookies: boolean, body?: string): Promise<void> {
+  #send(request: BankRequest, given: [string, string][], hasCookies: boolean, body?: string): void {
     this.#open.set(request.id, request);
     if (this.#open.size > MAX_OPEN) this.#answer([...this.#open.keys()][0]!, 599);
-    this.tell({ type: "request_begun", request, body });
+    this.#tellInTurn({ type: "request_begun", request, body });
+    this.#tellInTurn(this.#sent(request, given, hasCookies));
+  }
+
+  async #sent(request: BankRequest, given: [string, string][], hasCookies: boolean): Promise<FlowEvent> {
     const headers = given.filter(([name]) => name.toLowerCase() !== "cookie");
     const cookies = hasCookies && (await this.cookieHeader(request.url));
     if (cookies) headers.push(["Cookie", cookies]);
-    this.tell({ type: "request_sent", request, headers });
+    return { type: "request_sent", request, headers };
   }
 
   #answer(id: string, status: number): void {
     const request = this.#open.get(id);
     this.#open.delete(id);
-    if (request) this.tell({ type: "answered", request, status });
+    if (request) this.#tellInTurn({ type: "answered", request, status });
   }
 
   #siteOf(url: string): string | undefined {

@@ -30,9 +30,10 @@ export async function writeText(key: string, text: string): Promise<void> {
       await AsyncStorage.setItem(`${key}.${value}.${index}`, text.slice(index * PIECE, (index + 1) * PIECE));
     }
   }
-  await AsyncStorage.setItem(key, value);
-  for (const side of SIDES.filter((side) => side !== value)) {
-    const { length } = await piecesOf(key, side);
+  // A session waits for its count to be stored, so the look for old pieces goes along with the write.
+  const looks = SIDES.filter((side) => side !== value).map(async (side) => [side, await piecesOf(key, side)] as const);
+  const [, ...unused] = await Promise.all([AsyncStorage.setItem(key, value), ...looks]);
+  for (const [side, { length }] of unused) {
     for (let index = length - 1; index >= 0; index--) await AsyncStorage.setItem(`${key}.${side}.${index}`, "");
   }
 }

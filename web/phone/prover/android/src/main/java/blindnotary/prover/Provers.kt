@@ -35,7 +35,7 @@ class Provers(private val resolve: List<Resolve> = emptyList()) {
         open[id]?.tell(message)
     }
 
-    /** Gives `hear` the prover's next message once there is one, or null once it is closed. */
+    /** Gives `hear` the prover's new messages, one a line, once there is any, or null once it is closed. */
     fun next(id: String, hear: (String?) -> Unit) {
         open[id]?.next(hear) ?: hear(null)
     }
@@ -49,7 +49,7 @@ class Provers(private val resolve: List<Resolve> = emptyList()) {
 
     private inner class Prover : FlowHost {
         private var flow: BorrowerFlow? = null
-        private val unheard = ArrayDeque(listOf("""{"ready":true}"""))
+        private val unheard = mutableListOf("""{"ready":true}""")
         private var listener: ((String?) -> Unit)? = null
         private var isClosed = false
 
@@ -58,7 +58,11 @@ class Provers(private val resolve: List<Resolve> = emptyList()) {
 
         @Synchronized
         fun next(hear: (String?) -> Unit) {
-            if (isClosed || unheard.isNotEmpty()) hear(unheard.removeFirstOrNull()) else listener = hear
+            when {
+                isClosed -> hear(null)
+                unheard.isEmpty() -> listener = hear
+                else -> hear(unheard.joinToString("\n").also { unheard.clear() })
+            }
         }
 
         @Synchronized
