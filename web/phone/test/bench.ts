@@ -3,6 +3,7 @@
 // native library on a JVM that is slowed alike, and the bank is behind the link.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:https";
 import { loadavg } from "node:os";
@@ -33,6 +34,10 @@ const { values: flags } = parseArgs({
     /** The bank knows the borrower already. The wait is then from the consent to the finished proof. */
     cold: { type: "boolean", default: false },
     slowdown: { type: "string", default: "4" },
+    /** The cores that the browser and the JVM share, such as 0-3. */
+    cores: { type: "string" },
+    /** Prints when the bank was asked for what, and what the app said to its prover and its WebViews. */
+    timeline: { type: "boolean", default: false },
   },
 });
 const LOGIN_MS = Number(flags["login-ms"]);
@@ -40,17 +45,40 @@ const COOKIE_BYTES = Number(flags.cookie);
 const CHECK_MS = 1500;
 const ROUND_TRIP_MS = Number(flags.link.split("/")[2]);
 
+function note(what: string): void {
+  if (flags.timeline && what) console.log((performance.now() / 1000).toFixed(3), what);
+}
+
+/** The names of the calls, events, actions and screens in a message. */
+function gist(traffic: object): string {
+  const text = JSON.stringify(traffic).replace(/[\\"]/g, "");
+  const names = Array.from(text.matchAll(/[{,](?:name|type|title):([\w ]+)/g), ([, name]) => name);
+  return [...new Set(names)].join(", ");
+}
+
+/** The programs that `launch` starts get only the phone's cores. */
+async function onPhonesCores<T>(launch: () => Promise<T>): Promise<T> {
+  const all = /Cpus_allowed_list:\s*(\S+)/.exec(readFileSync("/proc/self/status", "utf8"))![1]!;
+  const pin = (cores: string) => execFileSync("taskset", ["--cpu-list", "--pid", cores, String(process.pid)]);
+  pin(flags.cores ?? all);
+  return launch().finally(() => pin(all));
+}
+
 const demo = await startDemo();
 const market = await Market.start(demo);
 let loggedInAt = 0;
 const identity = { cert: demo.read("bank/chain.pem"), key: demo.read("bank/key.pem") };
 const server = createServer({ ...identity, minVersion: "TLSv1.3" }, ({ method, url, headers }, response) => {
+  note(`the bank is asked ${method} ${url}`);
   function answer(): void {
     if (url === "/me") return void response.setHeader("Content-Type", "application/json").end('{"name":"Ann"}');
     response.setHeader("Content-Type", "text/html");
     if (method !== "POST" && !flags.cold)
       return void response.end('<form method="post"><button>Log in</button></form>');
-    loggedInAt = performance.now();
+    if (url === "/") {
+      note("the login has ended");
+      loggedInAt = performance.now();
+    }
     response.setHeader("Set-Cookie", `id=${crypto.randomUUID().padEnd(COOKIE_BYTES, "x")}; Secure; HttpOnly`);
     response.end('<script>fetch("/me")</script>');
   }
@@ -58,6 +86,7 @@ const server = createServer({ ...identity, minVersion: "TLSv1.3" }, ({ method, u
   const trip = headers["sec-fetch-site"] && !flags.native ? ROUND_TRIP_MS : 0;
   setTimeout(answer, (method === "POST" ? CHECK_MS : 0) + trip);
 });
+server.on("connection", () => note("the bank is dialled"));
 const port = await listen(server);
 const shaper = start(
   "examples/shape",
@@ -105,7 +134,8 @@ function resident({ child }: Jvm, field: string): number {
 async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string> {
   const before = await downloaded();
   const phone = new Phone(engine, demo, flags.native ? () => new Jvm([bankPort]) : undefined);
-  const page = await phone.launch(market.origin);
+  if (flags.timeline) phone.trace = (traffic) => note(gist(traffic));
+  const page = await onPhonesCores(() => phone.launch(market.origin));
   const signed = await market.ask(template, {
     relays: [relay!],
     notaries: flags.native ? notaries : notaries.map(byName),
@@ -118,6 +148,7 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
   /** Only a finished proof names its notary. */
   const finish = () => press(phone.app, "Details").then(() => see(phone.app, "Notary:"));
   async function fromConsent(): Promise<number> {
+    note("the wait has begun");
     const agreedAt = performance.now();
     await phone.choose("Agree and log in");
     await see(phone.app, REVIEW);
@@ -133,8 +164,12 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
     await see(phone.app, REVIEW);
     return performance.now() - loggedInAt;
   }
-  if (flags.cold) await see(phone.app, "Agree and log in");
+  // A screen's buttons don't work at first, and nobody can consent before they do.
+  const canAgree = `[...document.querySelectorAll("button:enabled")].some((it) => it.innerText.startsWith("Agree"))`;
+  if (flags.cold) await until("the consent's button", () => phone.app.evaluate(canAgree));
   const waited = (await throttled(groups, Number(flags.slowdown), flags.cold ? fromConsent : fromLogin)) / 1000;
+  note("the wait has ended");
+  const sinceLogin = ((performance.now() - loggedInAt) / 1000).toFixed(2);
   if (!flags.cold) await finish();
   const sizes = (await peaks(engine.browser)).map((it) => `${it.mebibytes}${it.hasWorker ? " (the prover)" : ""}`);
   if (phone.jvm)
@@ -145,12 +180,14 @@ async function run(engine: Awaited<ReturnType<typeof chromium>>): Promise<string
   const megabytes = ((await downloaded()) - before) / 1e6;
   assert.ok(megabytes > 1, "the session went round the shaped link");
   const memory = `peak of each page's process ${sizes.join(", ")} MiB`;
-  return `${flags.cold ? "proof" : "review"} after ${waited.toFixed(2)} s; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;
+  const wait = `after ${waited.toFixed(2)} s`;
+  const outcome = flags.cold ? `proof ${wait}, of which ${sinceLogin} after the bank's first answer` : `review ${wait}`;
+  return `${outcome}; ${memory}; ${megabytes.toFixed(1)} MB down; load average ${loadavg()[0]!.toFixed(0)}`;
 }
 
 try {
   for (let turn = 0; turn < Number(flags.runs); turn++) {
-    const engine = await chromium(demo);
+    const engine = await onPhonesCores(() => chromium(demo));
     console.log(await run(engine).finally(() => engine.stop()));
   }
 } finally {

@@ -52,6 +52,8 @@ export class Phone {
   readonly disk = new Map<string, string>();
   /** What the app has opened in the phone's browser. */
   readonly browsed: string[] = [];
+  /** Hears of each call that the app makes of the device, and of all that it is told. */
+  trace?: (traffic: object) => void;
   #link: string | null = null;
   /** The native half of the running app, if that has the native prover. */
   jvm: Jvm | undefined;
@@ -79,6 +81,7 @@ export class Phone {
     const launched: Promise<View> = this.engine.open({ html, baseUrl: "http://app.localhost/" }, ({ data }) => {
       if (!data || this.#launched !== launched) return;
       const { from, name, args } = JSON.parse(data) as { from: string; name: string; args: never[] };
+      this.trace?.({ name, args });
       void Promise.resolve(this.#native[name]!(...args)).then(
         (value) => (this.#launched === launched ? this.tell(from, value) : undefined),
         (error) => {
@@ -102,6 +105,7 @@ export class Phone {
 
   /** Sends the app an event of the device's, or of a WebView's. */
   async tell(to: string, value: unknown): Promise<void> {
+    this.trace?.({ to, value });
     await (await this.#launched)?.evaluate(telling({ to, value })).catch(() => {});
   }
 
