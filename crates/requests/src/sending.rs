@@ -86,6 +86,15 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
             rules.made(index).chain(rules.made_but_for_figures(index).filter(|_| is_allowed(ALLOW_BODIES)));
         if let Some(seen) = vouching.find(|seen| !spent.contains(seen)) {
             spent.push(seen);
+            // The template's word that it only reads is no reason to pass the bank's guard against replays.
+            let is_waived =
+                may_repeat(request, choices) || is_action_allowed(request) || !request.renewals().is_empty();
+            if let Some(id) = dropped_id(request, &rules.seen[seen]).filter(|_| !is_waived) {
+                return refuse(format!(
+                    "the template would send your own {action} without its {id} header, by which a bank may know \
+                     that it has already acted on it. If that request only reads, add --allow {ALLOW_REPEATS}"
+                ));
+            }
         } else if let Some(at) = unspent.iter().position(|allowed| names_request(allowed, request)) {
             unspent.remove(at);
         } else if is_action_allowed(request) || rules.made(index).next().is_some() {
@@ -156,6 +165,12 @@ pub fn check_sending(template: &Template, values: &Values, choices: &Choices) ->
         }
     }
     Ok(())
+}
+
+/// One of [`REQUEST_IDS`] that `seen` has and `request` lacks.
+fn dropped_id(request: &Request, seen: &Observed<'_>) -> Option<&'static str> {
+    let has = |id: &str| request.parts().any(|it| it.to_ascii_lowercase().starts_with(&format!("{id}: ")));
+    REQUEST_IDS.into_iter().find(|id| seen.header(id).next().is_some() && !has(id))
 }
 
 /// Whether the form of `request`, or the borrower, says that sending it twice is harmless. Nobody's word counts for

@@ -498,7 +498,7 @@ fn only_a_request_that_reads_or_that_the_borrower_made_is_sent_unasked() {
     }
     for (header, is_same) in [
         ("Referer", true),
-        ("X-Request-Id", true),
+        ("X-Request-Id", false),
         ("Save-Data", true),
         ("X-B3-SpanId", true),
         ("X-Dry-Run", false),
@@ -507,6 +507,8 @@ fn only_a_request_that_reads_or_that_the_borrower_made_is_sent_unasked() {
         let with_more = made("bank.example/search?a=1", r#"{"b":2}"#).header(header, "1").unwrap();
         assert_eq!(is_sent(&search, &pasted(&search, with_more), &[]), is_same, "{header}");
     }
+    let with_id = made("bank.example/search?a=1", r#"{"b":2}"#).header("X-Request-Id", "1").unwrap();
+    assert!(is_sent(&search, &pasted(&search, with_id), &["repeats"]));
     for (path, body, only_reads) in [
         ("graphql", r#"{"query":"{me{id}}"}"#, true),
         ("graphql", r#"{"query":"mutation{pay}"}"#, false),

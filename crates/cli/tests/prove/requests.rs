@@ -262,18 +262,19 @@ fn a_post_with_keys_of_its_own_needs_the_pasted_one_and_approval() {
 }
 
 #[test]
-fn a_repeatable_post_needs_no_request_id_and_a_trial_repeats_it_only_if_allowed() {
+fn a_repeatable_post_loses_its_request_id_and_is_repeated_only_if_allowed() {
     let scene = Scene::new();
     scene.serve_if(|visit| visit.header("cookie").is_some());
     let headers = json!({"Cookie": "S={{login}}", "Content-Type": "application/json"});
     scene.write_one("/rpc", json!({"method": "POST", "repeatable": true, "headers": headers, "body": "{}"}));
     let posted = ["-H", JSON, "-H", "X-Request-Id: 41", "--data-raw", "{}"];
     let trial = ["template", "try", "template.json", &scene.site.url("/rpc"), "-b", &format!("S={LOGIN}")];
-    scene.run(&trial, &posted).ok();
+    scene.prove("/rpc", &posted).refused(1, "without its x-request-id header");
+    scene.run(&trial, &["-H", JSON, "--data-raw", "{}"]).ok();
     assert_eq!(scene.site.provers_requests().len(), 1);
     scene.run(&trial, &[&posted[..], &["--allow", "repeats"]].concat()).ok();
     assert!(scene.site.provers_requests().len() > 2);
-    scene.prove("/rpc", &posted).ok();
+    scene.prove("/rpc", &[&posted[..], &["--allow", "repeats"]].concat()).ok();
 }
 
 #[test]
