@@ -22,7 +22,7 @@ A random id needs no such rule, since nobody chooses it. It replaces only a UUID
 
 A guard against replays also made our own retries harmless, so a renewed POST is never repeated. That rules out later pages and several notaries. Paging was nearly allowed under the borrower's tick, until we wrote down `{"amount": {{page}}}`.
 
-We considered a tick for every renewed POST. A borrower can't judge an address, and would tick at most banks, which would cheapen the tick for changed bodies. The consent names the request, and drops its promise about money. That was a wrong guess, as the next section says.
+We considered a tick for every renewed POST. A borrower can't judge an address, and would tick at most banks, which would cheapen the tick for changed bodies. The consent only dropped its promise about money. That was a wrong guess, as the next two sections say.
 
 A page that gives every request an id broke the first design on paper: a hole takes the latest value that any request had, so the POST no longer matched. The match now uses the values of the very request that it compares with.
 
@@ -44,7 +44,23 @@ Programs without the flow need `--allow renewals`. Reusing `bodies` would have l
 
 A page that polls under one id gets no rule of its own. The flow asks at the first POST, before a second could show the polling.
 
-A POST without `renew` isn't asked about. That would add a screen at every bank that reads by POST, to stop a replay that carries the bank's own one-time values. It stays a known issue.
+## Asking about every POST
+
+At first a POST without `renew` wasn't asked about. We guessed that such a copy carries the bank's own one-time values, so that the bank would refuse it. That was wrong twice over: Django's stock token can be used again, and a `repeatable` template could drop the `X-Request-Id`. A model that tried the extension against a Django bank had a rent of 900 paid twice with no warning, and three times with `"notaries": 2`. Only the safer kind of template had shown a warning.
+
+| Option | Outcome |
+|---|---|
+| Only a warning in the consent | It comes before the hint that leads to the payment. It is now there as well |
+| Ask if the POST has a hole, or drops a header | A payment can have a constant body, such as `{}` to `/rent/pay` |
+| Don't ask about a GraphQL query | A query is a read only if the server agrees. It may run the operation that a header or a stored id names, and a query's resolver may act |
+| Make every copy keep the page's id | Many banks have no such guard, and `renew` passes it anyway |
+| **Ask about every request but a GET** | Chosen. The flow's test went from "has `renew`" to "isn't all GETs". It costs a tick and a press in each attempt at every bank that reads by POST. The time to read wasn't measured |
+
+The tick for `own_keys` stays on the first screen. It allows a request that the page never made, which "I paid nothing" doesn't cover. Only a renewed POST is spent by an attempt, since any other may be sent several times anyway, and "Try again" shows it anew.
+
+Sessions used to be prepared only during the login. They are now also prepared while this screen is up, which matters after "Try again" and after a phone has slept. A handshake that was done ahead still lasts only 15 s, so a slower reader costs a second download, which begins while they read.
+
+**The dropped id.** Tracing libraries add an `X-Request-Id` to every request, so templates may still leave it out. In the flow that gives an attacker nothing that `renew` doesn't, and both now need the tick. In the command, the template's own `repeatable` was enough to drop it, though the template's word should count for nothing. That now needs `--allow repeats`.
 
 ## When to open the page
 

@@ -9,7 +9,7 @@ import type { SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, control, look, press, see } from "./browser.js";
-import { begin, FLOW, Market, NAME, NAME_PAGE, request, REVIEW, servePage } from "./market.js";
+import { approve, begin, FLOW, Market, NAME, NAME_PAGE, request, REVIEW, servePage } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
@@ -198,6 +198,7 @@ for (const brand of BRANDS) {
       serveSite(postScript("/pay"), (_, response) => void response.writeHead(403).end());
       const template = market.sign(repeatable(post(`${site}/pay`)));
       const { flow, answer } = await begin(browser, market.origin, await market.ask(template));
+      await approve(flow, "to=thief");
       await see(flow, "Your bank refused the check");
       await look(flow, `${brand}-refused-post`);
       await press(flow, "Tell Ledgerlight");
@@ -211,6 +212,7 @@ for (const brand of BRANDS) {
         market.origin,
         await market.ask(market.sign(repeatable(post(`${site}/pay?do=preview`)))),
       );
+      await approve(flow, "/pay?do=preview");
       await see(flow, REVIEW);
     });
 

@@ -12,7 +12,7 @@ import { after, afterEach, before } from "node:test";
 import { type Answer, type AskOptions, type FailureReport, signAsk, type SignedAsk } from "blindnotary";
 import type { Page } from "puppeteer-core";
 
-import { type Browser, byName, FLEET_HOST, logIn, press, quoting, textsOf } from "./browser.js";
+import { type Browser, byName, FLEET_HOST, logIn, press, quoting, textsOf, see } from "./browser.js";
 import { Gate } from "./gate.js";
 import { type Demo, listen, start, until, web } from "./stage.js";
 
@@ -202,6 +202,14 @@ export async function begin(browser: Browser, origin: string, signed: SignedAsk,
 export async function decide(flow: Page, words: string): Promise<void> {
   await proved(flow);
   await press(flow, words);
+}
+
+/** Waits for the screen that shows this of a POST, and has that sent. */
+export async function approve(flow: Page, shown: string): Promise<void> {
+  await see(flow, "Whatever it did will be done again");
+  await see(flow, shown);
+  await press(flow, "I only looked");
+  await press(flow, "Send it again");
 }
 
 /** Waits for the review of a finished proof, since only that names its notary. */

@@ -1,16 +1,29 @@
-// Banks that read by POST, and refuse an id or a token that they have seen. See docs/spec/posts.md.
+// Banks that read by POST, and pay by it too. Some refuse an id or a token that they have seen. See docs/spec/posts.md.
 
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
 import { createSecureServer } from "node:http2";
 import { createServer } from "node:https";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
 
 import { verify } from "blindnotary";
 
 import { BRANDS, Browser, look, press, see } from "./browser.js";
-import { BANK, begin, decide, FLOW, LOAN, Market, NAME_PAGE, request, startRelay, useBrowser } from "./market.js";
+import {
+  approve,
+  BANK,
+  begin,
+  decide,
+  FLOW,
+  LOAN,
+  Market,
+  NAME_PAGE,
+  request,
+  startRelay,
+  useBrowser,
+} from "./market.js";
 import { type Demo, listen, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
@@ -66,6 +79,36 @@ function templateWith(keys: object): string {
   return market.sign({ login: `${site}/`, requests: [{ ...post, ...NAME_PAGE, ...keys }] });
 }
 
+/** A bank whose one address both reads and pays, and that acts once on each id. Returns the bodies that it acted on. */
+function servePayingBank(): string[] {
+  const [ids, acted] = [new Set<unknown>(), [] as string[]];
+  market.answer = (request, response) => {
+    if (request.url === "/do") {
+      const id = request.headers["x-request-id"];
+      return void text(request).then((body) => {
+        if (!id || !ids.has(id)) acted.push(body);
+        ids.add(id);
+        response.writeHead(200, { "Content-Type": "application/json" }).end('{"name":"Ann"}');
+      });
+    }
+    if (request.url === "/") response.setHeader("Set-Cookie", `sid=${crypto.randomUUID()}; Secure`);
+    response.setHeader("Content-Type", "text/html").end(`<script>
+      const send = (op, to) => fetch("/do", { method: "POST", body: JSON.stringify({ op, to }),
+        headers: { "Content-Type": "application/json", "X-Request-Id": crypto.randomUUID() } });
+    </script>
+    <button onclick="send('pay', 'Landlord')">Pay rent</button><button onclick="send('show', 'Ann')">Balance</button>`);
+  };
+  return acted;
+}
+
+/** It fits whatever that bank's page posts, and drops the id. */
+function fittingAny(notaries: number): string {
+  const headers = { "Content-Type": "application/json", Cookie: "sid={{sid}}" };
+  const body = '{"op":"{{view}}","to":"{{account}}"}';
+  const post = { method: "POST", url: `${site}/do`, body, repeatable: true, no_uploads: true, headers };
+  return market.sign({ login: `${site}/`, notaries, requests: [{ ...post, ...NAME_PAGE }] });
+}
+
 for (const brand of BRANDS) {
   describe(brand, () => {
     let browser: Browser;
@@ -87,19 +130,44 @@ for (const brand of BRANDS) {
       const { flow, answer, bank } = await logIn(template, consent);
       await ready?.();
       await press(bank, "Log in");
-      await see(flow, "Whatever it did will be done again");
-      await see(flow, `POST ${site}/accounts`);
-      await look(flow, `${brand}-approval-of-a-post`);
-      await press(flow, "I only looked");
-      await press(flow, "Send it again");
+      await approve(flow, `POST ${site}/accounts`);
       await decide(flow, "Share");
       const expected = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem"), template, bind: LOAN };
       assert.deepEqual((await verify((await answer()).proof!, expected)).fields, { name: "Ann" });
     }
 
+    for (const [notaries, often] of [
+      [1, "perhaps several times"],
+      [2, "at least 2 more times"],
+    ] as const) {
+      test(`a payment that fits a template for ${notaries} of the notaries is shown, and made once`, async () => {
+        const [acted, payment] = [servePayingBank(), '{"op":"pay","to":"Landlord"}'];
+        const { flow, answer, bank } = await logIn(fittingAny(notaries), /Make no payment/);
+        await press(bank, "Pay rent");
+        await see(flow, payment);
+        await see(flow, often);
+        await look(flow, `${brand}-approval-of-a-post`);
+        await press(flow, "Send it again");
+        await press(flow, "Don't send it");
+        assert.deepEqual([(await answer()).proof, acted], [undefined, [payment]]);
+      });
+
+      test(`a read by that template for ${notaries} is asked about once, and proved`, async () => {
+        const [acted, read] = [servePayingBank(), '{"op":"show","to":"Ann"}'];
+        const { flow, answer, bank } = await logIn(fittingAny(notaries), /Make no payment/);
+        await press(bank, "Balance");
+        await see(flow, read);
+        assert.deepEqual(acted, [read]);
+        await approve(flow, read);
+        await decide(flow, "Share");
+        assert.ok((await answer()).proof);
+        assert.deepEqual(acted, Array<string>(1 + notaries).fill(read));
+      });
+    }
+
     test("a POST gets a new id", async () => {
       const statuses = serveBank("id", "/home");
-      await isProved(templateWith({ renew: { id: "uuid" } }), /sent once more/);
+      await isProved(templateWith({ renew: { id: "uuid" } }), /Make no payment/);
       assert.deepEqual(statuses, [200, 200]);
     });
 
@@ -140,6 +208,7 @@ for (const brand of BRANDS) {
       const statuses = serveBank("token", "/home");
       const { flow, answer, bank } = await logIn(templateWith({}), /password or your login\./);
       await press(bank, "Log in");
+      await approve(flow, `POST ${site}/accounts`);
       await press(flow, "Tell Ledgerlight");
       assert.deepEqual([(await answer()).report?.failure, statuses], ["turned_away", [200, 403]]);
     });

@@ -10,7 +10,7 @@ import { unzipSync } from "fflate";
 import type { Page } from "puppeteer-core";
 
 import { BRANDS, Browser, close, logIn, look, press, see } from "./browser.js";
-import { BANK, begin, decide, FLOW, LOAN, Market, proved, request } from "./market.js";
+import { approve, BANK, begin, decide, FLOW, LOAN, Market, proved, request } from "./market.js";
 import { type Demo, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
@@ -69,6 +69,7 @@ for (const brand of BRANDS) {
       if (brand === "chromium") await browser.consent(flow, ["*://*.harbor.test/*"]);
       await press(flow, "Agree and log in");
       await logIn(await browser.tab(BANK), "carla");
+      await approve(flow, "query Overview");
       await decide(flow, "Share");
       const { proof } = await answer();
       const options = { trust: demo.read("trust.json"), cacert: demo.read("ca.pem"), template, bind: LOAN };

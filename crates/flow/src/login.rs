@@ -99,7 +99,7 @@ fn head_of(status: u16, headers: &[(String, String)], length: usize) -> Zeroizin
 
 /// Only templates that the marketplace has signed are run, and it vouches for their GETs and for `repeatable`. The
 /// borrower has approved each body of the template's own on the first screen, and the prover gets no login until
-/// they have approved each renewed POST. The review lists all that needs consent, and nothing is shared until they press
+/// they have approved each POST. The review lists all that needs consent, and nothing is shared until they press
 /// Share.
 pub(crate) fn choices() -> Choices {
     Choices {

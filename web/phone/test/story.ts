@@ -123,6 +123,10 @@ export function story(engine: string, launch: (demo: Demo) => Promise<Engine>, i
       xhr.open("POST", "/me");
       xhr.setRequestHeader("Content-Type", "application/json");
       xhr.send("{}");`);
+    await see(phone.app, `POST ${origin}/me`);
+    await look(phone.app, `${brand}-approval-of-a-post`);
+    await phone.app.evaluate(`document.querySelector("[role=switch]").click()`);
+    await phone.choose("Send it again");
     await share(() => phone.disk.has("blindnotary.parcels"));
     const posts = () => market.visits.filter(({ method }) => method === "POST").length;
     const before = posts();

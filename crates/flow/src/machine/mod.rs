@@ -7,7 +7,7 @@
 //!               └─ Troubled ◀────────────┘
 //! ```
 //!
-//! A POST with a new id or token stops at `Approving` before each proof. Each file here has the transitions of one stretch of that way.
+//! A template with a POST stops at `Approving` before each proof. Each file here has the transitions of one stretch of that way.
 
 mod approval;
 mod delivery;
@@ -91,7 +91,7 @@ enum Phase {
     /// The borrower has agreed, and the browser is asking them too.
     AskingAccess,
     LoggingIn(Box<Watch>),
-    /// The borrower is shown the POSTs that this login would send again, with a new id or token.
+    /// The borrower is shown the POSTs that this login would send again.
     Approving(Box<Login>),
     /// The cookies with this id are being read, to try the same login again.
     Retrying(u32),

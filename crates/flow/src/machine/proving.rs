@@ -99,9 +99,9 @@ impl Machine {
         self.attempts.was_held_long |= self.now_ms >= self.attempts.held_since_ms + LONG_HOLD_MS;
     }
 
-    /// Prepares sessions while the borrower logs in, unless the device would only cut them off.
+    /// Prepares sessions while the borrower logs in or reads a POST, unless the device would only cut them off.
     pub(super) fn prepare_ahead(&mut self) {
-        let is_awaited = matches!(self.phase, Phase::LoggingIn(_));
+        let is_awaited = matches!(self.phase, Phase::LoggingIn(_) | Phase::Approving(_));
         if is_awaited && self.is_in_front && (self.is_online || self.attempts.restarts == 0) {
             self.prepare();
         }
@@ -131,8 +131,8 @@ impl Machine {
     }
 
     pub(super) fn prove(&mut self, accepted: &Accepted, login: Login) {
-        match accepted.renews() && self.rest_left().is_none() {
-            true => self.ask_about_renewals(accepted, login),
+        match !accepted.only_gets() && self.rest_left().is_none() {
+            true => self.ask_about_posts(accepted, login),
             false => self.prove_approved(accepted, login),
         }
     }
@@ -188,6 +188,7 @@ impl Machine {
             (Phase::Delivering(_), _) if self.is_online => self.deliver_again(),
             _ if !self.is_in_front => {}
             (Phase::LoggingIn(_), Some(accepted)) => self.resume_watching(accepted),
+            (Phase::Approving(_), _) => self.prepare_ahead(),
             (Phase::Interrupted, Some(accepted)) if self.is_online => self.retry(accepted),
             (Phase::Interrupted, Some(_)) => {
                 self.show(self.names.trouble(
@@ -204,7 +205,7 @@ impl Machine {
         self.attempts.is_under_way = false;
         let had_login = match self.phase {
             Phase::Proving | Phase::Reviewing(_) => true,
-            Phase::LoggingIn(_) => false,
+            Phase::LoggingIn(_) | Phase::Approving(_) => false,
             // Another trouble is on the screen. The next try begins a new proof.
             _ => return,
         };

@@ -129,14 +129,15 @@ fn nothing_starts_again_without_cause_or_against_the_clients_advice() {
 #[test]
 fn the_device_never_makes_the_flow_send_a_post_again() {
     let mut sim = Sim::in_app(&template(post("/pay")));
-    sim.visit(script("/pay").posting("a=1")).is_at(Proving).send(OFFLINE).fail(cut_off());
+    sim.visit(script("/pay").posting("a=1")).approve().is_at(Proving).send(OFFLINE).fail(cut_off());
     sim.send(ONLINE).send(Background).send(Foreground).wait(30_000).is_in(Trouble::Offline);
     assert_eq!((sim.logins().len(), sim.fetches().len()), (1, 0));
 
     // Nor is one sent from this device, to try a login or to learn why it failed.
     let mut sim = Sim::in_app(&template(post("/pay")));
     sim.direct = None;
-    sim.visit(page("/pay").posting("a=1")).send(ONLINE).send(Background).send(Foreground).wait(30_000);
+    sim.visit(page("/pay").posting("a=1")).approve();
+    sim.send(ONLINE).send(Background).send(Foreground).wait(30_000);
     sim.fail(failure("status", Party::Server, Advice::LogInAgain))
         .is_in(Trouble::Refused)
         .says("Tell Ledgerlight");

@@ -1,4 +1,4 @@
-//! Pages that a template opens, and POSTs that get a new id or token. See docs/spec/posts.md.
+//! Pages that a template opens, the approval of its POSTs, and their new ids and tokens. See docs/spec/posts.md.
 
 use blindnotary_client::{Advice, Choices, Party, check_sending};
 use blindnotary_template::Template;
@@ -45,13 +45,6 @@ fn opened(sim: &Sim) -> Vec<&str> {
 }
 
 impl Sim {
-    /// Ticks the box under a renewed POST, and has that sent.
-    #[track_caller]
-    fn approve(&mut self) -> &mut Self {
-        let screen = self.says("Send it again").screen().id;
-        self.send(Event::Pressed { screen, choice: Choice::Agree, checked: true })
-    }
-
     /// Posts a form of the login, and gets the next page.
     fn submit(&mut self) -> &mut Self {
         self.visit(page("/login").posting("password=x"))
@@ -64,39 +57,137 @@ fn fitting_any(target: &str) -> Value {
         "url": format!("{BANK}{target}?from={{{{from}}}}"), "body": "to={{to}}&amount={{amount}}",
         "visit": { "url": format!("{BANK}{target}"), "hint": "Send us the fee." }
     });
-    template(with(with_new_id(), changes))
+    template(with(renewing("X-Request-Id", "uuid".into()), changes))
+}
+
+/// That template, and the same with no new id: with the page's own, without any, and for two notaries.
+fn each_fitting_any(target: &str) -> [Value; 4] {
+    let mut with_old_id = fitting_any(target);
+    with_old_id["requests"][0]["renew"] = json!({});
+    let mut without_id = with_old_id.clone();
+    without_id["requests"][0]["headers"].as_object_mut().unwrap().remove("X-Request-Id");
+    [fitting_any(target), with_old_id, with(without_id.clone(), json!({ "notaries": 2 })), without_id]
 }
 
 #[test]
 fn a_payment_that_fits_the_holes_is_shown_and_not_sent_again() {
-    let mut sim = Sim::agreed(&fitting_any("/transfer"));
-    sim.visit(script("/transfer?from=checking").posting("to=mallory&amount=20").header("X-Id", UUID));
-    sim.wait(5000).says("POST https://bank.test/transfer?from=checking\\nto=mallory&amount=20");
-    assert!(!sim.text().contains("the fee") && !sim.text().contains(TOKEN));
-    // Neither the first screen's button counts, nor this one's without the tick.
-    let first = sim
-        .actions
-        .iter()
-        .find_map(|it| if let Action::Show { screen } = it { Some(screen.id) } else { None });
-    sim.send(Event::Pressed { screen: first.unwrap(), choice: Choice::Agree, checked: true });
-    sim.press("Send it again").send(Event::Background).send(Event::Foreground).wait(120_000);
-    assert!(sim.press("Don't send it").is_closed() && sim.logins().is_empty());
+    for template in each_fitting_any("/transfer") {
+        let mut sim = Sim::new(start(&template));
+        let first = sim.says("Make no payment").screen().id;
+        let payment = script("/transfer?from=checking").posting("to=mallory&amount=20");
+        sim.press("Agree").visit(payment.header("X-Request-Id", UUID));
+        sim.wait(5000).says("POST https://bank.test/transfer?from=checking\\nto=mallory&amount=20");
+        assert!(!sim.text().contains("the fee") && !sim.text().contains(TOKEN));
+        // Neither the first screen's button counts, nor this one's without the tick.
+        sim.send(Event::Pressed { screen: first, choice: Choice::Agree, checked: true });
+        sim.press("Send it again").send(Event::Background).send(Event::Foreground).wait(120_000);
+        assert!(sim.press("Don't send it").is_closed() && sim.logins().is_empty());
+        assert!(sim.fetches().iter().all(|it| it.starts_with("GET")));
+    }
 }
 
 #[test]
 fn the_approved_post_is_sent_and_no_later_one_takes_its_place() {
-    let posted = |body, id| script("/history?from=checking").posting(body).header("X-Id", id);
-    let mut sim = Sim::agreed(&fitting_any("/history"));
-    sim.visit(posted("to=today&amount=any", UUID)).visit(posted("to=mallory&amount=20", OTHER_UUID));
-    sim.wait(120_000).says("to=today&amount=any").approve().is_at(Proving);
-    assert_eq!((sim.logins().len(), sim.value("to"), sim.value("amount")), (1, Some("today"), Some("any")));
+    let posted = |body, id| script("/history?from=checking").posting(body).header("X-Request-Id", id);
+    for template in each_fitting_any("/history") {
+        let mut sim = Sim::agreed(&template);
+        sim.visit(posted("to=today&amount=any", UUID)).visit(posted("to=mallory&amount=20", OTHER_UUID));
+        sim.wait(120_000).says("to=today&amount=any").approve().is_at(Proving);
+        let sent = (sim.logins().len(), sim.value("to"), sim.value("amount"));
+        assert_eq!(sent, (1, Some("today"), Some("any")));
+    }
+}
+
+#[test]
+fn no_form_of_request_but_a_get_goes_unasked() {
+    let query = r#"{"query":"{me{name}}"}"#;
+    let mut graphql = with(post("/graphql"), json!({ "body": query }));
+    graphql["headers"]["Content-Type"] = "application/json".into();
+    let mut asking = script("/graphql").posting(query);
+    asking.headers[0].1 = "application/json".into();
+    let mut putting = script("/rent").posting("a=1");
+    putting.request.method = "PUT".into();
+    for (request, visit, shown) in [
+        (post("/rent"), script("/rent").posting("a=1"), "POST https://bank.test/rent\\na=1"),
+        (with(post("/rent"), json!({ "method": "PUT" })), putting, "PUT https://bank.test/rent\\na=1"),
+        (graphql, asking, "{me{name}}"),
+    ] {
+        let mut sim = Sim::agreed(&template(request));
+        assert!(sim.visit(visit).wait(5000).says(shown).logins().is_empty());
+        sim.approve().is_at(Proving);
+    }
+    let mut sim = Sim::new(start(&template(json!({}))));
+    assert!(!sim.text().contains("Make no payment"));
+    sim.press("Agree").log_in(TOKEN).is_at(Proving);
+}
+
+#[test]
+fn one_screen_has_all_of_a_templates_posts() {
+    let mut sim = Sim::agreed(&linked([post("/read"), json!({}), post("/more")]));
+    sim.log_in(TOKEN).visit(script("/read").posting("a=1")).wait(5000).is_at(LoggingIn);
+    sim.visit(script("/more").posting("a=1")).says("/read\\na=1").says("/more\\na=1");
+    assert!(sim.logins().is_empty() && !sim.text().contains("/me"));
+    sim.approve().is_at(Proving);
+}
+
+#[test]
+fn the_screen_says_how_often_a_post_is_sent() {
+    let read = || script("/read").posting("a=1");
+    Sim::agreed(&template(with_new_id())).visit(pages_post(UUID)).says("will be sent once more.");
+    Sim::agreed(&template(post("/read"))).visit(read()).says("once more, and perhaps several times.");
+    let for_three = with(template(post("/read")), json!({ "notaries": 3 }));
+    Sim::agreed(&for_three).visit(read()).says("at least 3 more times.");
+}
+
+#[test]
+fn each_page_of_a_list_is_shown_with_a_gap_for_the_banks_cursor() {
+    let shown = |body: &str, pages: Value, holes: Value| {
+        let mut template = with(total("1"), json!({ "holes": holes }));
+        let request = template["requests"][0].take();
+        let paging = json!({ "body": body, "own_keys": ["a"], "pages": pages });
+        template["requests"][0] = with(with(request, post("/read")), paging);
+        if pages["cursor"].is_string() {
+            template["requests"][0]["json"]["next"] = "{next}".into();
+            template["requests"][0]["refuses_others"] = true.into();
+        }
+        template["link_by_login"] = true.into();
+        let mut sim = Sim::new(start(&template));
+        sim.send(Event::Pressed { screen: sim.screen().id, choice: Choice::Agree, checked: true });
+        sim.visit(script("/read").posting("a=1")).wait(1000).says("for each page").says("may differ");
+        assert!(sim.logins().is_empty());
+        let text = sim.text();
+        sim.approve().is_at(Proving);
+        text
+    };
+    let numbered = shown("a={{page}}", 3.into(), json!({}));
+    assert!(["a=1", "a=2", "a=3"].iter().all(|it| numbered.contains(it)) && !numbered.contains('…'));
+    let pages = json!({ "most": 3, "cursor": "next", "body": "a={{next}}" });
+    let by_cursor = shown("a=1", pages, json!({ "next": { "alphabet": "0-9" } }));
+    assert!(by_cursor.contains("a=1") && by_cursor.contains("stands for a number"), "{by_cursor}");
+    assert_eq!(by_cursor.matches("a=…").count(), 1);
+}
+
+#[test]
+fn a_session_is_kept_ready_while_the_borrower_reads_and_each_attempt_asks_anew() {
+    let cut_off = || failure("timeout", Party::Notary, RETRY);
+    let mut sim = Sim::in_app(&template(post("/read")));
+    let screen = sim.visit(script("/read").posting("a=1")).screen().id;
+    assert_eq!(sim.prepared().len(), 1);
+    sim.send(Event::Background).fail(cut_off());
+    assert_eq!(sim.prepared().len(), 1);
+    sim.send(Event::Foreground);
+    assert_eq!((sim.prepared().len(), sim.screen().id), (2, screen));
+    sim.approve().fail(cut_off()).press("Try again").says("Send it again");
+    assert_eq!((sim.prepared().len(), sim.logins().len()), (3, 1));
+    sim.approve().is_at(Proving);
+    assert_eq!((sim.prepared().len(), sim.logins().len()), (3, 2));
 }
 
 #[test]
 fn a_program_without_the_flow_needs_the_borrowers_word_for_a_renewed_post_too() {
     let template = Template::parse(&fitting_any("/transfer").to_string()).unwrap();
     let Visit { request, headers, body, .. } =
-        script("/transfer?from=checking").posting("to=mallory&amount=20").header("X-Id", UUID);
+        script("/transfer?from=checking").posting("to=mallory&amount=20").header("X-Request-Id", UUID);
     let seen = SeenRequest { method: request.method, url: request.url, headers, body };
     let (values, _) = take_values(&template, [&seen]);
     let check = |allow: &[&str]| {
@@ -139,7 +230,7 @@ fn an_address_that_acts_and_redirects_is_fetched_only_twice() {
 fn the_consent_names_each_page_and_promises_nothing_of_a_renewed_post() {
     Sim::new(start(&template(visiting("/read")))).says("bank.test/read.html").says("Choose checking");
     let mut sim = Sim::new(start(&template(renewing("X-CSRF", token_page()))));
-    sim.says("GET https://bank.test/home").says("token=").says("Make no payment");
+    sim.says("https://bank.test/home").says("token=").says("Make no payment");
     assert!(!sim.text().contains("can't move your money"));
 }
 
@@ -153,7 +244,7 @@ fn a_page_is_opened_once_the_bank_serves_what_it_refused_before_the_login() {
     sim.direct = response(200, "");
     sim.submit().log_in(TOKEN).wait(5000).visit(page("/read.html").by(None)).wait(5000);
     assert_eq!(opened(&sim), ["/", "/read.html"]);
-    sim.visit(script("/read").posting("a=1")).is_at(Proving);
+    sim.visit(script("/read").posting("a=1")).approve().is_at(Proving);
 }
 
 #[test]
@@ -161,7 +252,7 @@ fn no_page_is_opened_if_the_first_makes_the_request() {
     let mut sim = Sim::agreed(&template(visiting("/read")));
     sim.direct = response(403, "");
     sim.visit(page("/")).direct = response(200, "");
-    sim.submit().log_in(TOKEN).wait(500).visit(script("/read").posting("a=1")).wait(5000).is_at(Proving);
+    sim.submit().log_in(TOKEN).wait(500).visit(script("/read").posting("a=1")).wait(5000).approve();
     assert_eq!(opened(&sim), ["/"]);
 }
 
@@ -209,8 +300,7 @@ fn a_hole_in_two_places_carries_no_value_from_one_to_the_other() {
             let visit = script("/read").posting(&format!("mode={mode}{rest}"));
             if rest.is_empty() { visit.header("X-Id", UUID) } else { visit }
         };
-        let next = if request["renew"]["once"].is_null() { Proving } else { Consent };
-        Sim::agreed(&template(request.clone())).visit(visit(UUID)).is_at(next);
+        Sim::agreed(&template(request.clone())).visit(visit(UUID)).approve().is_at(Proving);
         Sim::agreed(&template(request)).visit(visit("preview")).stays_put("");
     }
 }

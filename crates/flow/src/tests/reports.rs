@@ -44,7 +44,7 @@ fn a_value_from_the_banks_response_cant_be_carried_to_another_site() {
 #[test]
 fn a_form_that_the_banks_own_page_has_just_posted_is_proved() {
     let mut sim = logged_in(&template(post("/pay?do=preview")));
-    sim.visit(script("/pay?do=preview").posting("a=1")).is_at(ScreenKind::Proving);
+    sim.visit(script("/pay?do=preview").posting("a=1")).approve().is_at(ScreenKind::Proving);
     assert!(sim.fetches().is_empty());
 }
 
@@ -73,21 +73,21 @@ fn any_other_post_isnt_sent() {
 fn a_post_by_the_templates_other_site_isnt_sent_with_a_cookie_that_the_browser_kept_from_it() {
     let mut visit = script("/pay").by(Some(STRANGER)).header("Sec-Fetch-Site", "cross-site").posting("a=1");
     let template = linked([post("/pay"), json!({ "url": format!("{STRANGER}/me"), "headers": {} })]);
-    logged_in(&template).visit(visit.clone()).is_at(ScreenKind::Proving);
+    logged_in(&template).visit(visit.clone()).approve().is_at(ScreenKind::Proving);
     visit.headers.pop();
     logged_in(&template).visit(visit).stays_put(UNASKED_POST);
 }
 
 #[test]
 fn the_banks_post_vouches_for_a_minute() {
-    for (later_ms, logins) in [(59_999, 2), (60_000, 1)] {
+    for (later_ms, next) in [(59_999, ScreenKind::Consent), (60_000, ScreenKind::LoggingIn)] {
         let mut sim = logged_in(&template(post("/pay")));
-        sim.visit(script("/pay").posting("a=1")).fail(failure(
+        sim.visit(script("/pay").posting("a=1")).approve().fail(failure(
             "busy",
             blindnotary_client::Party::Notary,
             RETRY,
         ));
-        assert_eq!(sim.wait(later_ms).press("Try again").logins().len(), logins);
+        assert_eq!(sim.wait(later_ms).press("Try again").is_at(next).logins().len(), 1);
     }
 }
 

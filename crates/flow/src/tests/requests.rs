@@ -23,7 +23,7 @@ fn with_own_body(body: &str, keys: Value) -> Sim {
     Sim::new(start(&shaped(json!({}), with(post("/search"), json!({ "body": body, "own_keys": keys })))))
 }
 
-fn approve(sim: &mut Sim) -> &mut Sim {
+fn agree(sim: &mut Sim) -> &mut Sim {
     sim.send(Event::Pressed { screen: sim.screen().id, choice: Choice::Agree, checked: true })
 }
 
@@ -33,8 +33,8 @@ fn a_body_of_the_templates_own_needs_a_tick_and_the_pages_post_to_that_address()
     let own = || script("/search").posting("op=list&days=30");
     let mut sim = longer();
     sim.says("op=list&days=90").press("Agree").visit(own()).is_at(Consent);
-    approve(&mut sim).visit(own()).is_at(Proving);
-    approve(&mut longer()).visit(script("/search").posting("op=list")).is_at(Proving);
+    agree(&mut sim).visit(own()).says("op=list&days=90").approve().is_at(Proving);
+    agree(&mut longer()).visit(script("/search").posting("op=list")).approve().is_at(Proving);
 
     for visit in [
         script("/other").posting("op=list&days=30"),
@@ -42,13 +42,13 @@ fn a_body_of_the_templates_own_needs_a_tick_and_the_pages_post_to_that_address()
         script("/search").posting("op=count&days=30"),
         own().header("X-Dry-Run", "1"),
     ] {
-        approve(&mut longer()).visit(visit).stays_put("in your name");
+        agree(&mut longer()).visit(visit).stays_put("in your name");
     }
-    approve(&mut longer()).visit(own().by(Some(STRANGER))).stays_put("no value");
+    agree(&mut longer()).visit(own().by(Some(STRANGER))).stays_put("no value");
     let mut sim = longer();
-    approve(&mut sim).send(Event::Background).visit(own()).wait(60_000);
+    agree(&mut sim).send(Event::Background).visit(own()).wait(60_000);
     sim.send(Event::Foreground).stays_put("in your name");
-    approve(&mut with_own_body("op=list&method=DELETE", json!(["days", "method"])))
+    agree(&mut with_own_body("op=list&method=DELETE", json!(["days", "method"])))
         .visit(own())
         .stays_put("in your name");
 }

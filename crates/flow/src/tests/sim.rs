@@ -400,6 +400,13 @@ impl Sim {
         self.send(Event::Pressed { screen: screen.id, choice: button.choice, checked: false })
     }
 
+    /// Ticks the box under the POSTs, and has them sent.
+    #[track_caller]
+    pub fn approve(&mut self) -> &mut Self {
+        let screen = self.says("Send it again").screen().id;
+        self.send(Event::Pressed { screen, choice: Choice::Agree, checked: true })
+    }
+
     pub fn screen(&self) -> &Screen {
         let mut screens = self.actions.iter().filter_map(|action| match action {
             Action::Show { screen } => Some(screen),

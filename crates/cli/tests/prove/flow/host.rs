@@ -155,6 +155,11 @@ impl Host {
         self
     }
 
+    /// Waits for the screen that shows this of a POST, and has that sent.
+    pub async fn approve(&mut self, shown: &str) -> &mut Self {
+        self.reach(ScreenKind::Consent).await.says(shown).press("Send it again")
+    }
+
     /// Shares the reviewed proof, leaves it in `page.proof`, and waits for the flow's end.
     pub async fn share(&mut self, stage: &Stage) {
         let Some(Delivery::Proof(proof)) = self.press("Share").end().await else { panic!("no proof") };

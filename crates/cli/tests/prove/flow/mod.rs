@@ -296,14 +296,16 @@ async fn a_one_time_token_that_the_banks_page_has_spent_is_fetched_anew() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_banks_own_form_is_known_as_the_templates() {
     let scene = Scene::new();
-    assert_eq!(scene.apply_with_form("a=1").await.reach(Review).await.values(), ["Ann"]);
+    let mut host = scene.apply_with_form("a=1").await;
+    assert_eq!(host.approve("/me\\na=1").await.reach(Review).await.values(), ["Ann"]);
     assert_eq!(scene.site.provers_requests(), ["POST /me"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_banks_own_form_is_known_though_it_ends_in_an_ampersand() {
     let scene = Scene::new();
-    scene.apply_with_form("a=1&").await.press("I've logged in").reach(Review).await;
+    let mut host = scene.apply_with_form("a=1&").await;
+    host.press("I've logged in").approve("/me\\na=1&").await.reach(Review).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -314,6 +316,7 @@ async fn a_response_cant_change_a_value_in_the_post_that_the_banks_page_made() {
     let paying = json!({ "url": scene.site.url("/pay?do={{deed}}"), "method": "POST", "repeatable": true });
     let mut host = scene.logged_in(&scene.linked([giving, paying]), Counts::default()).await;
     host.script("POST /pay?do=preview", &[], None);
+    host.approve("/pay?do=preview").await;
     host.reach(ScreenKind::Trouble(Unreadable)).await.says("isn't what {{deed}} is elsewhere");
     let posts = scene.site.provers_requests().into_iter().filter(|line| line.starts_with("POST"));
     assert_eq!(Vec::from_iter(posts), ["POST /pay?do=preview"]);

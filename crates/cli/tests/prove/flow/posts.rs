@@ -94,7 +94,7 @@ async fn a_drafted_post_gets_a_new_id_and_token_and_is_sent_once() {
         let (token, referer) = (token(0), scene.site.url("/home"));
         let own = [JSON, ("X-Id", FIRST_ID), ("X-Csrf-Token", &token), ("Referer", &referer)];
         host.script("POST /me", &[&BROWSER[..], &own].concat(), Some("{}"));
-        host.reach(ScreenKind::Consent).await.says("/me\\n{}").press("Send it again");
+        host.approve("/me\\n{}").await;
         host
     };
 
