@@ -2,13 +2,12 @@
 // gzip looks back only 32 KB, so `wasm-opt --reorder-functions-by-name` then makes the module smaller.
 
 import { readFileSync, writeFileSync } from "node:fs";
-import { crc32 } from "node:zlib";
 
 const [CUSTOM, CODE] = [0, 10];
-/** A function is known by one in four of its runs of this many bytes. */
-const RUN = 8;
+/** A function is known by its runs of this many bytes. */
+const RUN = 6;
 /** A run that more functions have tells nothing. */
-const MOST_HOLDERS = 60;
+const MOST_HOLDERS = 100;
 /** The bytes of the latest functions that the next should resemble. */
 const WINDOW = 20_000;
 
@@ -26,8 +25,7 @@ const sized = (bytes: number[]): number[] => spelled(bytes.length).concat(bytes)
 const text = (ascii: string): number[] => sized([...Buffer.from(ascii)]);
 
 function runsOf(body: Buffer): number[] {
-  const hashes = Array.from(body.subarray(RUN), (_, start) => crc32(body.subarray(start, start + RUN)));
-  return [...new Set(hashes.filter((hash) => hash % 4 === 0))];
+  return [...new Set(Array.from(body.subarray(RUN), (_, start) => body.readUIntLE(start, RUN)))];
 }
 
 /** The indexes of `bodies`, each time that of the one which has the largest share of its runs in the window. */
@@ -46,7 +44,7 @@ function inOrder(bodies: Buffer[]): number[] {
     return change * bodies[index]!.length;
   }
   // The constant keeps the shortest functions from always winning.
-  const share = (index: number) => shared[index]! / (runs[index]!.length + 40);
+  const share = (index: number) => shared[index]! / (runs[index]!.length + 160);
   const [left, order] = [[...bodies.keys()], [] as number[]];
   for (let oldest = 0, size = 0; left.length > 0;) {
     const next = left.reduce((best, index) => (share(index) > share(best) ? index : best));

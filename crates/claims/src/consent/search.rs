@@ -8,7 +8,7 @@ use std::{
     sync::{LazyLock, OnceLock},
 };
 
-use aho_corasick::{AhoCorasick, AhoCorasickKind, BuildError, Input, Match};
+use aho_corasick::{BuildError, Input, Match, automaton::Automaton, nfa::noncontiguous::NFA};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use blindnotary_template::shape::Veiled;
 use memchr::memmem;
@@ -56,7 +56,7 @@ struct Needles {
     starts: Zeroizing<Vec<u128>>,
     /// The lengths that those have.
     start_lens: BTreeSet<usize>,
-    wholes: OnceLock<Result<AhoCorasick, BuildError>>,
+    wholes: OnceLock<Result<NFA, BuildError>>,
 }
 
 impl Search {
@@ -205,7 +205,10 @@ impl Needles {
         let part = |it: Match| Veiled { range: it.range(), secret: self.needles[it.pattern()].0 };
         match self.wholes.get_or_init(|| searcher(&self.needles)) {
             Ok(wholes) => {
-                let matches = |stretch| wholes.find_overlapping_iter(Input::new(text).range(stretch));
+                let matches = |stretch| {
+                    let input = Input::new(text).range(stretch);
+                    wholes.try_find_overlapping_iter(input).expect("it was built for every kind of search")
+                };
                 stretches.into_iter().flat_map(matches).map(part).collect()
             }
             // What can't be ruled out counts as found.
@@ -227,12 +230,9 @@ fn start(bytes: &[u8]) -> u128 {
     bytes.iter().take(START).fold(0, |start, byte| start << 8 | u128::from(byte | 0x20))
 }
 
-fn searcher(needles: &[(usize, Secret)]) -> Result<AhoCorasick, BuildError> {
+fn searcher(needles: &[(usize, Secret)]) -> Result<NFA, BuildError> {
     // A DFA for a few kilobytes of cookies takes longer to build than the whole proof.
-    AhoCorasick::builder()
-        .kind(Some(AhoCorasickKind::NoncontiguousNFA))
-        .ascii_case_insensitive(true)
-        .build(needles.iter().map(|(_, needle)| &needle[..]))
+    NFA::builder().ascii_case_insensitive(true).build(needles.iter().map(|(_, needle)| &needle[..]))
 }
 
 /// `text` without ASCII's marks and spaces. That also makes one of the two alphabets of Base64.
