@@ -1,9 +1,14 @@
 // What the package's sockets keep, and for how long.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 
+import { WebSocket, WebSocketServer } from "ws";
+
+import { Dials } from "../package/dist/dials.js";
 import { environment } from "../package/dist/environment.js";
 import { Socket } from "../package/dist/socket.js";
 import { Spares } from "../package/dist/spares.js";
@@ -46,3 +51,27 @@ for (const isCalledOff of [false, true]) {
     assert.deepEqual(dialled, isCalledOff ? ["near"] : ["near", "near"]);
   });
 }
+
+test("a dial takes over one that was just dropped, if that is young, unopened and to the same notary", async (t) => {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  await once(server, "listening");
+  t.after(() => server.close());
+  t.mock.method(environment, "webSocket", (url: string) => new WebSocket(url).on("error", () => {}));
+  const url = `ws://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const dials = new Dials();
+
+  const first = dials.open(url);
+  dials.drop(first);
+  const elsewhere = dials.open(`${url}other`);
+  assert.ok(elsewhere !== first && dials.open(url) === first);
+  dials.drop(elsewhere);
+  await Promise.all([once(first, "open"), new Promise((resolve) => (elsewhere.onclose = resolve))]);
+
+  dials.drop(first);
+  const old = dials.open(url);
+  nowMs += 2000;
+  dials.drop(old);
+  assert.ok(old !== first && [first, old].every(({ readyState }) => readyState >= WebSocket.CLOSING));
+});

@@ -1,6 +1,7 @@
 // WebSocket, to a notary or through a relay to the server. The module chooses which notary and which relay,
 // and when to give one up.
 
+import { Dials } from "./dials.js";
 import { environment } from "./environment.js";
 import { Line, type Opening } from "./opening.js";
 import { type Heard, Socket, type Transport } from "./socket.js";
@@ -34,12 +35,13 @@ abstract class Wired extends Socket implements Opening {
   readonly #socket: WebSocket;
   readonly #ready = settlement();
   readonly #ticks = setInterval(() => this.tick(), TICK_MS);
+  #isClosed = false;
 
-  constructor(url: string) {
+  constructor(url: string, dial = environment.webSocket) {
     super();
     try {
       // A browser won't even try some addresses, such as ws:// from an https:// page.
-      this.#socket = environment.webSocket(url);
+      this.#socket = dial(url);
     } catch (error) {
       clearInterval(this.#ticks);
       throw error;
@@ -78,12 +80,13 @@ abstract class Wired extends Socket implements Opening {
 
   protected fail(close: Close): void {
     this.close();
+    this.#socket.close();
     this.#ready.reject(this.explain(close));
     this.ended(close.code === NORMAL.code ? undefined : this.explain(close));
   }
 
   protected send(message: string | Uint8Array<ArrayBuffer>): void {
-    if (this.#socket.readyState === this.#socket.OPEN) this.#socket.send(message.slice());
+    if (this.isOpen && this.#socket.readyState === this.#socket.OPEN) this.#socket.send(message.slice());
   }
 
   protected get hasSentAll(): boolean {
@@ -91,7 +94,7 @@ abstract class Wired extends Socket implements Opening {
   }
 
   get isOpen(): boolean {
-    return this.#socket.onclose !== null;
+    return !this.#isClosed;
   }
 
   connect(): Promise<void> {
@@ -103,10 +106,17 @@ abstract class Wired extends Socket implements Opening {
   }
 
   close(): void {
+    // Its WebSocket may be another's by now.
+    if (this.#isClosed) return;
+    this.#isClosed = true;
     clearInterval(this.#ticks);
     line.leave(this);
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
-    this.#socket.close();
+    this.hangUp(this.#socket);
+  }
+
+  protected hangUp(socket: WebSocket): void {
+    socket.close();
   }
 }
 
@@ -114,6 +124,7 @@ abstract class Wired extends Socket implements Opening {
 interface Notaries {
   readonly open: Set<Socket>;
   last: Heard;
+  readonly dials: Dials;
 }
 
 class ToNotary extends Wired {
@@ -123,7 +134,11 @@ class ToNotary extends Wired {
     address: string,
     readonly notaries: Notaries,
   ) {
-    super(/^wss?:\/\//.test(address) ? address : `ws://${address}/`);
+    super(/^wss?:\/\//.test(address) ? address : `ws://${address}/`, (url) => notaries.dials.open(url));
+  }
+
+  protected override hangUp(socket: WebSocket): void {
+    this.notaries.dials.drop(socket);
   }
 
   protected opened(): void {
@@ -212,7 +227,7 @@ function settlement() {
 
 /** Reaches notaries over WebSocket, and servers through `relays`. */
 export function webSockets(relays: string[], ticket: string): Transport {
-  const notaries: Notaries = { open: new Set(), last: { bytes: 0, atMs: 0 } };
+  const notaries: Notaries = { open: new Set(), last: { bytes: 0, atMs: 0 }, dials: new Dials() };
   const spares = new Spares((relay, server) => new Relayed(relay, server, ticket));
   return {
     relays,
