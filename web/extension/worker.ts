@@ -6,11 +6,21 @@ import { lead } from "./threads.js";
 
 const loaded = init(new URL("blindnotary.wasm", location.href));
 let flow: Promise<Flow> | undefined;
+let shown: number | undefined;
+
+/** The tab draws a screen's blocks only once, and they may hold megabytes of documents. */
+function pass(action: FlowAction): void {
+  if (action.type === "show") {
+    if (action.screen.id === shown) action.screen.blocks = [];
+    shown = action.screen.id;
+  }
+  postMessage(action);
+}
 
 /** The first message is the flow's start, and each later one an event. */
 async function hear(message: FlowStart | FlowEvent): Promise<void> {
   if (flow) return (await flow).send(message as FlowEvent);
-  flow = loaded.then(() => startFlow(message as FlowStart, (action: FlowAction) => postMessage(action)));
+  flow = loaded.then(() => startFlow(message as FlowStart, pass));
   await flow;
 }
 

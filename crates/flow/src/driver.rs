@@ -10,6 +10,7 @@ use std::{
 use blindnotary_client::{
     Budget, Choices, Client, Error, Login, LoginSignal, Party, Platform, TemplateOptions,
 };
+use blindnotary_template::Template;
 use futures::{
     StreamExt,
     channel::{mpsc, oneshot},
@@ -117,6 +118,11 @@ impl Flow {
     pub async fn next_job(&self) -> Option<Job> {
         let work = self.0.tasks.lock().await.next().await?;
         Some(Job { flow: self.clone(), work })
+    }
+
+    /// The ask's template, unless it was refused. Whoever builds its [readers](Template::compiled) spares the proof that.
+    pub fn template(&self) -> Option<Template> {
+        self.state().machine.template().cloned()
     }
 
     pub(crate) fn gate(&self) -> Gate {

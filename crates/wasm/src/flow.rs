@@ -1,10 +1,13 @@
 //! A borrower's flow, for `web/package/src/flow.ts`.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use blindnotary_client::{Error, Party};
-use blindnotary_flow::{Action, Runtime};
-use js_sys::Promise;
+use blindnotary_flow::{Action, Block, Runtime};
+use js_sys::{Array, Promise};
 use send_wrapper::SendWrapper;
 use serde_json::json;
 use wasm_bindgen::prelude::*;
@@ -18,7 +21,7 @@ extern "C" {
     /// What a flow needs of JavaScript.
     pub type Surroundings;
     #[wasm_bindgen(method, js_name = act)]
-    fn pass(this: &Surroundings, action: &str);
+    fn pass(this: &Surroundings, action: &str, files: Option<Array>);
     #[wasm_bindgen(method, js_name = setTimer)]
     fn start_timer(this: &Surroundings, id: u32, milliseconds: f64);
     #[wasm_bindgen(method, js_name = dialAhead)]
@@ -26,27 +29,43 @@ extern "C" {
 }
 
 /// Where threads share the module, a JavaScript value belongs to one of them. Only arithmetic leaves the flow's.
-struct OnThisThread(SendWrapper<Surroundings>);
+struct OnThisThread {
+    surroundings: SendWrapper<Surroundings>,
+    /// The id of the screen whose files JavaScript has.
+    screen: AtomicU32,
+}
 
 impl Runtime for OnThisThread {
     fn now_ms(&self) -> u64 {
         now_ms()
     }
 
-    fn act(&self, action: Action) {
-        self.0.pass(&in_ascii(&action));
+    /// A screen's files cross once, and outside its JSON, since JavaScript frees each copy late.
+    fn act(&self, mut action: Action) {
+        let mut files = None;
+        if let Action::Show { screen } = &mut action {
+            let taken = screen.blocks.iter_mut().filter_map(|block| match block {
+                Block::File { base64, .. } => Some(Zeroizing::new(std::mem::take(base64))),
+                _ => None,
+            });
+            let taken = Vec::from_iter(taken);
+            if self.screen.swap(screen.id, Relaxed) != screen.id {
+                files = Some(taken.iter().map(|file| JsValue::from_str(file)).collect());
+            }
+        }
+        self.surroundings.pass(&in_ascii(&action), files);
     }
 
     fn set_timer(&self, id: u32, after: Duration) {
-        self.0.start_timer(id, after.as_millis() as f64);
+        self.surroundings.start_timer(id, after.as_millis() as f64);
     }
 
     fn dial_ahead(&self) {
-        self.0.renew_spares();
+        self.surroundings.renew_spares();
     }
 }
 
-/// The JSON of an action, which may hold a document. JavaScript takes two bytes for each character of any other text.
+/// The JSON of an action, which may hold a page. JavaScript takes two bytes for each character of any other text.
 fn in_ascii(action: &Action) -> Zeroizing<String> {
     let json = Zeroizing::new(serde_json::to_string(action).expect("an action is plain data"));
     let escapes = json.chars().filter(|it| !it.is_ascii()).count();
@@ -69,7 +88,14 @@ impl Flow {
     /// Begins a flow from the JSON of its start.
     #[wasm_bindgen(constructor)]
     pub fn new(start: &str, surroundings: Surroundings) -> Result<Self, Failure> {
-        Ok(Self(blindnotary_flow::Flow::new(parse(start)?, OnThisThread(SendWrapper::new(surroundings)))?))
+        let runtime =
+            OnThisThread { surroundings: SendWrapper::new(surroundings), screen: AtomicU32::new(0) };
+        let flow = blindnotary_flow::Flow::new(parse(start)?, runtime)?;
+        #[cfg(any(target_feature = "atomics", not(target_family = "wasm")))]
+        if let Some(template) = flow.template() {
+            crate::threads::TEMPLATE.get_or_init(|| template);
+        }
+        Ok(Self(flow))
     }
 
     /// Takes the JSON of an event.

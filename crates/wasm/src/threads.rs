@@ -1,7 +1,9 @@
 //! Makes a pool of the workers that share this module's memory, for `web/extension/threads.ts`.
 
-use std::sync::{LazyLock, Mutex, mpsc};
+use std::sync::{LazyLock, Mutex, OnceLock, mpsc};
 
+use blindnotary_session::{Plan, borrower::Proposal};
+use blindnotary_template::Template;
 use rayon::{ThreadBuilder, ThreadPoolBuilder};
 use wasm_bindgen::prelude::*;
 
@@ -16,6 +18,9 @@ static PLACES: LazyLock<(mpsc::Sender<ThreadBuilder>, Mutex<mpsc::Receiver<Threa
         let (sender, receiver) = mpsc::channel();
         (sender, Mutex::new(receiver))
     });
+
+/// The template of the tab's one flow, which begins before the pool does.
+pub static TEMPLATE: OnceLock<Template> = OnceLock::new();
 
 /// The size of stack to instantiate the module with, in a worker that will [`serve`].
 #[wasm_bindgen]
@@ -47,9 +52,19 @@ pub fn wipe_stacks() {
     }
 }
 
-/// Has a worker of the pool [warm the module up](crate::helper::warm_up), and build what all threads share.
+/// Has the pool [warm the module up](crate::helper::warm_up), and build what all threads share, while the borrower reads
+/// the consent. Nothing leaves the device.
 #[wasm_bindgen]
 pub fn warm_up_pool() {
+    rayon::spawn(|| {
+        let Some(template) = TEMPLATE.get() else { return };
+        // The proof reports a mistake.
+        _ = template.compiled();
+        for request in template.requests() {
+            let plan = Plan::new(request.tls_mode().unwrap_or_default(), 1);
+            _ = plan.map(|plan| (plan.cost(), Proposal::new(plan)));
+        }
+    });
     rayon::spawn(|| {
         crate::helper::warm_up();
         blindnotary_proof::build_readers_of_heads();

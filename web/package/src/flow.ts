@@ -21,10 +21,15 @@ export function startFlow(start: FlowStart, act: (action: FlowAction) => void): 
     const timers = new Set<ReturnType<typeof setTimeout>>();
     const send = (event: FlowEvent) => call(() => flow.send(encode(event)));
     const fail = (error: unknown) => void send({ type: "failed", message: String(error) });
+    /** Those of the latest screen, which the module passes only once. */
+    let files: string[] = [];
     const surroundings = {
       // It is called in the midst of the work, so that a worker's review leaves before the slow part of the proof begins.
-      act(json: string) {
+      act(json: string, newFiles?: string[]) {
         const action = JSON.parse(json) as FlowAction;
+        files = newFiles ?? files;
+        const blocks = action.type === "show" ? action.screen.blocks : [];
+        blocks.filter((block) => block.type === "file").forEach((block, index) => (block.base64 = files[index]!));
         if (action.type === "close") timers.forEach(clearTimeout);
         try {
           act(action);

@@ -333,6 +333,7 @@ impl<'a> Reader<'a> {
             open_heads.iter().for_each(|heads| view.show_head(&heads[position]));
             view.fetch = Fetch { request: group[position], session: index, position };
             view.copy = fetch;
+            view.is_document = self.shape.document(request.origin()).is_some();
             view.may_go_on = may_go_on && position + 1 == group.len();
             self.views.push(view);
             fetched.pages.insert(group[position], (page, response.stated.headers.clone()));

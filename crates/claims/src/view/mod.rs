@@ -62,6 +62,8 @@ pub struct View {
     pub origin: usize,
     /// Under a shape, which of the template's whole sets of pages it belongs to.
     pub(crate) copy: usize,
+    /// Whether its body is a file, which a report has apart.
+    pub(crate) is_document: bool,
     bind: Option<String>,
     fields: Fields,
     layout: Request,
@@ -152,6 +154,7 @@ impl View {
             fetch: Fetch::default(),
             origin: 0,
             copy: 0,
+            is_document: false,
             has_lone_login: false,
             may_go_on: false,
             peer: None,

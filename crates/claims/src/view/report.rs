@@ -254,7 +254,8 @@ impl View {
     }
 
     pub(crate) fn session_report(&self) -> SessionReport {
-        let body = self.body.text.pieces(0..self.body.text.bytes.len(), self.body_encoding);
+        let len = if self.is_document && self.body().is_some() { 0 } else { self.body.text.bytes.len() };
+        let body = self.body.text.pieces(0..len, self.body_encoding);
         SessionReport {
             server: self.server(),
             time: self.time(),

@@ -195,6 +195,10 @@ impl Machine {
         self.accepted.as_ref().ok_or("the flow is over")?.check_dial(&self.start.settings, url)
     }
 
+    pub fn template(&self) -> Option<&blindnotary_template::Template> {
+        self.accepted.as_ref().map(|accepted| &accepted.template)
+    }
+
     fn begin(&mut self, accepted: Arc<Accepted>) {
         accepted.bank().clone_into(&mut self.names.bank);
         self.accepted = Some(accepted.clone());

@@ -109,7 +109,7 @@ impl Machine {
 
     /// Sees that a proof is under way, and says whether one is. The ask is checked anew, since it expires.
     fn prepare(&mut self) -> bool {
-        let accepted = match Accepted::new(&self.start, self.now_ms) {
+        let mut accepted = match Accepted::new(&self.start, self.now_ms) {
             Ok(accepted) => accepted,
             Err(error) => {
                 self.stop(&Failure::from(error).diagnose(None, true));
@@ -120,6 +120,9 @@ impl Machine {
         if !std::mem::replace(&mut self.attempts.is_under_way, true) {
             self.attempts.was_disturbed = !self.is_in_front;
             self.attempts.was_held_long = false;
+            if let Some(known) = self.template() {
+                accepted.template = accepted.template.sharing_readers_of(known);
+            }
             let unclaimed = self.start.counts.unclaimed(&accepted.template);
             self.order(Order::Prepare {
                 accepted: accepted.into(),

@@ -35,8 +35,11 @@ pub(crate) struct Disclosure {
 
 impl Disclosure {
     pub fn of(template: &Template, mut report: Report) -> Self {
+        let documents = documents::blocks(&report);
+        // A file's hash does as well for the digest, and spares three copies of it.
+        report.documents.iter_mut().for_each(|it| it.base64 = hash(&it.base64));
         let mut whole = json!(report);
-        // The review has each as a file, and every copy of a screen would hold it twice.
+        // The review has each as a file.
         whole.as_object_mut().map(|it| it.remove("documents"));
         // A finished proof adds only what vouches for it.
         report.genuine = false;
@@ -65,7 +68,7 @@ impl Disclosure {
             constants: constants::in_words(template),
             layout,
             digest,
-            documents: documents::blocks(&report),
+            documents,
             accounts: Vec::new(),
             needs_consent: report.needs_consent,
             report: whole,
