@@ -193,14 +193,15 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Simulating the fleet, and checking that on machines](fleet-simulation.md) | Replaced in part, by [backlogs.md](backlogs.md) |
 | [The runs on 200 notaries](fleet-runs.md) | Current |
 | [A real queue](queue.md) | Replaced in part, by [many-tenants.md](many-tenants.md) |
-| [Telling a full link from slow borrowers](link-window.md) | Replaced, by [link-default.md](link-default.md) |
+| [Telling a full link from slow borrowers](link-window.md) | Current |
 | [An online registrar for notaries and relays](registrar.md) | Current |
 | [The Helm chart](helm-chart.md) | Current |
 | [The queue in three regions, on separate machines](regions-on-machines.md) | Current |
 | [The floors under the queue's missed targets](queue-floors.md) | Current |
 | [A flood by many tenants](many-tenants.md) | Current |
-| [A default for the link's rate, in place of discovering it](link-default.md) | Current |
+| [A default for the link's rate, in place of discovering it](link-default.md) | Replaced, by [link-discovery-restored.md](link-discovery-restored.md) |
 | [A flood on a link that is slower than its setting](slow-link-guard.md) | Tried, and taken out |
+| [Discovering a link's rate again](link-discovery-restored.md) | Current |
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
 | [The fleet at full size](fleet-at-full-size.md) | Current |

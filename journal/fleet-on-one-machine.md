@@ -46,4 +46,6 @@ These are medians of seeds 1 to 3, with `--slow-start 1 --tls13 --towers --own-t
 
 The bold cells miss our goal of 20%. We haven't traced them. `bench` counts no refusals for a borrower who fails, which may explain much of the last row. It also means that the real counts above are too low, for both builds.
 
+The simulation of 0.6.0, with the same options and seeds and a capacity of 6.7, gives 3.10 s at 80%, 6.89 without c and 6.50 without a. In floods of 4 and 24 tenants it makes 13.1 and 12.5 proofs a second, with 2.7 and 4.2 s within the share. After a freeze it gives 2.8 s, and 4.7 in one seed. The real runs weren't repeated, so these differences include those of the builds.
+
 [The fleet at full size](fleet-at-full-size.md) answers what one machine can't.

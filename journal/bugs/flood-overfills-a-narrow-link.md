@@ -1,6 +1,6 @@
 # A flood's first sessions overfill a narrow link (partly open)
 
-A notary [no longer discovers its link's rate](../link-default.md). What is open is a link that is slower than its setting.
+The latest figures are [here](../link-discovery-restored.md).
 
 **Found by** the simulation of a notary's link.
 

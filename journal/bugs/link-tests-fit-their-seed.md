@@ -1,6 +1,6 @@
 # The link's window worked only on its tests' seed
 
-The window [is gone](../link-default.md), and these faults with it.
+The window was deleted, and [is back](../link-discovery-restored.md) with these faults.
 
 **Found by** a model that reran the link's tests on other seeds. [link-window.md](../link-window.md) lists the symptoms.
 

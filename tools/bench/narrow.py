@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `bench` against notaries whose own links are capped, with an optional burst, and prints how it went over time.
 
-The kernel caps what each notary sends to borrowers, and only `--stated` tells them. Everything runs in a new network
+The kernel caps what each notary sends to borrowers, and only `--stated` tells them a rate. Everything runs in a new network
 namespace. It needs root, and touches no other network. Arguments that it doesn't know go to `bench`.
 """
 
@@ -11,6 +11,7 @@ import ctypes
 import json
 import math
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -21,8 +22,6 @@ from pathlib import Path
 from typing import Any
 
 CLONE_NEWNET = 0x40000000
-# What a notary assumes unless it is told. `cluster up` would tell it far more.
-DEFAULT_MBIT = 1000
 QUEUE_SECONDS = 0.05
 SPAN_SECONDS = 5
 
@@ -54,6 +53,26 @@ def serving(*command: Path | str) -> Iterator[subprocess.Popen[bytes]]:
             yield server
         finally:
             server.terminate()
+
+
+def wait_for_nodes(
+    cluster: subprocess.Popen[bytes], folder: Path
+) -> list[dict[str, Any]]:
+    while not (folder / "nodes.json").exists():
+        if cluster.poll() is not None:
+            raise SystemExit("the fleet didn't start")
+        time.sleep(0.1)
+    nodes: list[dict[str, Any]] = json.loads((folder / "nodes.json").read_text())
+    return nodes
+
+
+def found_without_rate(fleet: list[Path | str], folder: Path) -> None:
+    """Makes the fleet's folder, and takes out the rate that `cluster up` gives a new notary."""
+    with serving(*fleet) as cluster:
+        wait_for_nodes(cluster, folder)
+    (folder / "nodes.json").unlink(missing_ok=True)
+    for path in folder.glob("nodes/*/node.toml"):
+        path.write_text(re.sub(r"(?m)^bandwidth_mbit.*\n", "", path.read_text()))
 
 
 def retransmission_timeouts() -> int:
@@ -103,7 +122,7 @@ def main() -> None:
     parser.add_argument("--notaries", type=int, default=3)
     parser.add_argument("--threads", type=int, default=1, help="of each notary")
     parser.add_argument("--mbit", type=float, default=250, help="each notary's link")
-    parser.add_argument("--stated", action="store_true", help="set bandwidth_mbit")
+    parser.add_argument("--stated", type=int, help="their bandwidth_mbit")
     parser.add_argument("--only", help="all that the bank supports, such as tls13")
     parser.add_argument("--mtu", type=int, default=65536, help="the largest packet")
     parser.add_argument("--rate", type=float, default=11, help="borrowers a second")
@@ -127,11 +146,14 @@ def main() -> None:
 
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        fleet = ["cluster", "up", f"--dir={folder}", f"--notaries={options.notaries}"]
+        fleet = [options.programs / "blindnotary", "cluster", "up", f"--dir={folder}"]
+        fleet.append(f"--notaries={options.notaries}")
         fleet.append(f"--notary-setting=threads={options.threads}")
-        told = round(options.mbit) if options.stated else DEFAULT_MBIT
-        fleet.append(f"--notary-setting=bandwidth_mbit={told}")
-        cluster = stack.enter_context(serving(options.programs / "blindnotary", *fleet))
+        if options.stated:
+            fleet.append(f"--notary-setting=bandwidth_mbit={options.stated}")
+        else:
+            found_without_rate(fleet, folder)
+        cluster = stack.enter_context(serving(*fleet))
         stack.enter_context(
             serving(
                 options.programs / "harbor",
@@ -140,11 +162,7 @@ def main() -> None:
                 *([f"--only={options.only}"] if options.only else []),
             )
         )
-        while not (folder / "nodes.json").exists():
-            if cluster.poll() is not None:
-                raise SystemExit("the fleet didn't start")
-            time.sleep(0.1)
-        nodes = json.loads((folder / "nodes.json").read_text())
+        nodes = wait_for_nodes(cluster, folder)
         cap(
             [
                 int(node["addr"].split(":")[1])

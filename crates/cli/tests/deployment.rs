@@ -137,7 +137,7 @@ fn a_notary_is_enrolled_with_its_links_rate() {
     refuse(dir, "enroll --dir fleet --role operator --name bo --bandwidth-mbit 100", 2, "only a notary");
     succeed(dir, "enroll --dir fleet --role notary --name n --addr n.test:1 --bandwidth-mbit 100");
     let config = blindnotary_notary::NotaryConfig::load(&dir.join("fleet/nodes/n/node.toml")).unwrap();
-    assert_eq!(config.capacity().bandwidth, 12_500_000);
+    assert_eq!(config.capacity().bandwidth, Some(12_500_000));
 }
 
 #[test]

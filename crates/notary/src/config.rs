@@ -15,8 +15,6 @@ const MIN_MEMORY_MIB: u32 = 128;
 /// A thread finishes about twenty sessions a second, and each holds its memory for a few seconds.
 const MEMORY_PER_THREAD: u64 = 2 << 30;
 const DEFAULT_SESSIONS: usize = 8192;
-/// About what one core can fill.
-const DEFAULT_MBIT: u32 = 1000;
 const DEFAULT_ROTATION: Duration = Duration::from_secs(3600);
 
 /// The contents of a notary's settings file. It names no data folder, since a notary writes no file.
@@ -45,7 +43,8 @@ pub struct NotaryConfig {
     pub memory_mib: Option<NonZeroU32>,
     /// The most sessions at once, counting hellos that wait. By default 8,192, or fewer if the limit on open files is low.
     pub max_sessions: Option<NonZeroU32>,
-    /// The Mbit/s that the node's link can send. By default 1,000.
+    /// The Mbit/s that the node's link can send. Without it, the node finds its link full only by overfilling it, and
+    /// sessions in a flood are slower. See journal/link-window.md.
     pub bandwidth_mbit: Option<NonZeroU32>,
     /// How often the signing key is replaced. By default, hourly.
     pub rotate_every_s: Option<NonZeroU32>,
@@ -63,8 +62,8 @@ pub struct Capacity {
     pub memory: u64,
     /// Sessions at once.
     pub sessions: usize,
-    /// Bytes sent a second.
-    pub bandwidth: u64,
+    /// Bytes sent a second, if the operator has stated it.
+    pub bandwidth: Option<u64>,
 }
 
 impl NotaryConfig {
@@ -125,7 +124,7 @@ impl NotaryConfig {
             threads,
             memory,
             sessions: self.max_sessions.map_or(DEFAULT_SESSIONS, |sessions| sessions.get() as usize),
-            bandwidth: u64::from(self.bandwidth_mbit.map_or(DEFAULT_MBIT, NonZeroU32::get)) * 125_000,
+            bandwidth: self.bandwidth_mbit.map(|mbit| u64::from(mbit.get()) * 125_000),
         }
     }
 

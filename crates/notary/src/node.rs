@@ -89,7 +89,7 @@ impl Notary {
             threads = capacity.threads,
             memory_mib = capacity.memory >> 20,
             max_sessions = capacity.sessions,
-            bandwidth_mbit = capacity.bandwidth / 125_000,
+            bandwidth_mbit = config.bandwidth_mbit,
             "starting"
         );
         let epochs = EpochMemory::open(credentials.root(), EpochMemory::places_of_node(&config.credentials));

@@ -117,7 +117,7 @@ impl Notary {
             threads: 1,
             memory: 2 << 30,
             sessions: 8192,
-            bandwidth: link_rate as u64,
+            bandwidth: (!scenario.unstated).then_some(link_rate as u64),
         });
         // A capacity is measured with about three greetings for each proof.
         let capacity = scenario.capacity[id % scenario.capacity.len()];

@@ -34,6 +34,9 @@ pub struct Scenario {
     /// What each notary's link can send, which its `bandwidth_mbit` says
     #[arg(long, default_value_t = 10_000.0, value_parser = positive, help_heading = "Fleet")]
     pub link_mbit: f64,
+    /// Leave `bandwidth_mbit` out, so that notaries must find their links full
+    #[arg(long, help_heading = "Fleet")]
+    pub unstated: bool,
     /// The processor time of a TLS handshake and a greeting
     #[arg(long, value_parser = parse_duration, default_value = "1900us", help_heading = "Fleet")]
     pub greeting: Duration,

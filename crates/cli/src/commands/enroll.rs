@@ -39,7 +39,7 @@ pub struct Args {
     /// Where the node is, such as eu-west. Borrowers prefer notaries and relays of the nearest region
     #[arg(long, value_name = "NAME", value_parser = region)]
     region: Option<String>,
-    /// The Mbit/s that a notary's link can send. A terminal is asked for it [default: 1000]
+    /// The Mbit/s that a notary's link can send. A terminal is asked for it. Without it, sessions on a full link are slow
     #[arg(long, value_name = "MBIT")]
     bandwidth_mbit: Option<NonZeroU32>,
     /// Where the node listens [default: that port, on every interface]
@@ -157,7 +157,9 @@ fn ask_for_bandwidth(output: &Output) -> Option<NonZeroU32> {
         return None;
     }
     loop {
-        output.note("How many Mbit/s can this notary's link send? Type a whole number, or nothing for 1000.");
+        output.note(
+            "How many Mbit/s can this notary's link send? Type a whole number, or nothing if you don't know.",
+        );
         let answer = io::stdin().lines().next()?.ok().filter(|line| !line.trim().is_empty())?;
         if let Ok(mbit) = answer.trim().parse() {
             return Some(mbit);

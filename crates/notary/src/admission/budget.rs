@@ -26,7 +26,7 @@ pub(super) struct Budget {
     threads: f64,
     /// The seconds of a thread that sessions have lately taken for each byte that they sent.
     work_per_byte: f64,
-    /// The seconds of the link for each byte.
+    /// The seconds of the link for each byte, or zero if its rate isn't stated.
     link_per_byte: f64,
     /// The bytes of the session that started last.
     last_bytes: u64,
@@ -41,7 +41,7 @@ impl Budget {
         Self {
             threads: capacity.threads as f64,
             work_per_byte: FIRST_WORK,
-            link_per_byte: 1.0 / (PAYLOAD * capacity.bandwidth as f64),
+            link_per_byte: capacity.bandwidth.map_or(0.0, |rate| 1.0 / (PAYLOAD * rate as f64)),
             last_bytes: 0,
             work: 0.0,
             link: 0.0,
@@ -62,7 +62,7 @@ impl Budget {
         self.work.max(seen) + self.work_for(more)
     }
 
-    /// The seconds that such a session would wait for the link.
+    /// The seconds that such a session would wait for a link whose rate is stated.
     pub fn link_backlog(&self, more: u64) -> f64 {
         self.link + more as f64 * self.link_per_byte
     }

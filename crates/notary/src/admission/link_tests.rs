@@ -24,11 +24,28 @@ struct World {
     poor: f64,
     /// The bytes a second that the others reach.
     usual: f64,
+    /// By what part the link's rate may differ from `link_mbit`, anew each second.
+    jitter: f64,
+    /// Whether the notary is told the link's rate of the first second.
+    is_stated: bool,
+    /// The most acknowledgements that come at once, as they do when a lost packet has been sent again.
+    bunch: u64,
     /// By what factor a borrower's own rate may differ from its kind's. It also sways by a third, anew each second.
     spread: Option<f64>,
+    seed: u64,
 }
 
-const CALM: World = World { link_mbit: 250.0, arrivals: 0.0, poor: 0.0, usual: HOME, spread: None };
+const CALM: World = World {
+    link_mbit: 250.0,
+    arrivals: 0.0,
+    poor: 0.0,
+    usual: HOME,
+    jitter: 0.0,
+    is_stated: false,
+    bunch: 1,
+    spread: None,
+    seed: 1,
+};
 
 /// What became of the sessions that arrived or ended in one second.
 #[derive(Clone, Default)]
@@ -58,17 +75,22 @@ impl Session {
     }
 }
 
-/// The link is shared equally among the sessions that may send and can use it. The notary is told its first rate.
+/// The link is shared equally among the sessions that may send and can use it.
 fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
-    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    let bandwidth = (world(0).link_mbit * 125e3) as u64;
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(world(0).seed);
+    let bandwidth = world(0).is_stated.then(|| (world(0).link_mbit * 125e3) as u64);
     let mut ledger = Admission::new(Capacity { threads: 8, bandwidth, ..ROOMY });
     let mut sessions: BTreeMap<Slot, Session> = BTreeMap::new();
     let mut hellos = BTreeMap::new();
     let mut history = vec![Second::default(); seconds];
     let cost = cost(2048);
+    let mut luck = 0.0;
     for tick in 0..seconds as u32 * 100 {
-        let World { link_mbit, arrivals, poor, usual, spread } = world(tick as usize / 100);
+        let World { link_mbit, arrivals, poor, usual, jitter, bunch, spread, .. } =
+            world(tick as usize / 100);
+        if tick % 100 == 0 {
+            luck = rng.random_range(-1.0..1.0);
+        }
         let second = &mut history[tick as usize / 100];
         ledger.advance(tick * TICK, Runnable::default());
         if rng.random_bool(arrivals / 100.0) {
@@ -92,7 +114,7 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
             session.luck[1] = rng.random_range(0.67..1.33);
         }
         running.sort_by(|a, b| a.rate().total_cmp(&b.rate()));
-        let mut left = link_mbit * 125e3;
+        let mut left = link_mbit * 125e3 * (1.0 + jitter * luck);
         for (others, session) in (1..=running.len()).rev().zip(running) {
             let rate = session.rate().min(left / others as f64);
             left -= rate;
@@ -101,7 +123,8 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
         sessions.retain(|&slot, session| {
             let transferring = session.delivered < cost.traffic as f64;
             if (tick - session.began) % 25 == 0 || !transferring {
-                let delivered = session.delivered as u64 / ACK_STEP * ACK_STEP;
+                let step = ACK_STEP * (1 + u64::from(session.began) % bunch);
+                let delivered = session.delivered as u64 / step * step;
                 ledger
                     .progress(slot, Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring });
             }
@@ -135,6 +158,60 @@ fn longest_wait(seconds: &[Second]) -> f64 {
 fn goodput(seconds: &[Second]) -> f64 {
     let proofs: usize = seconds.iter().map(|second| second.waits.len()).sum();
     (proofs * cost(2048).traffic) as f64 / 125e3 / seconds.len() as f64
+}
+
+fn assert_a_flood_waits_under_five_seconds(unstated_mbit: &[f64]) {
+    for &link_mbit in unstated_mbit {
+        let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, ..CALM });
+        let steady = &history[40..];
+        assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
+        assert!(longest_wait(steady) < 5.0, "waited too long: {} s at {link_mbit}", longest_wait(steady));
+        assert!(steady.iter().all(|second| second.shed == 0), "{link_mbit}");
+    }
+}
+
+#[test]
+fn a_flood_on_an_unstated_link_waits_under_five_seconds() {
+    assert_a_flood_waits_under_five_seconds(&[250.0, 1000.0, 2000.0]);
+}
+
+#[test]
+#[should_panic(expected = "waited too long")]
+fn known_issue_a_flood_on_an_unstated_link_of_100_mbit_waits_over_five_seconds() {
+    assert_a_flood_waits_under_five_seconds(&[100.0]);
+}
+
+#[test]
+fn waits_on_an_unstated_link_are_usual_again_soon_after_a_burst() {
+    let arrivals = |second| if (20..35).contains(&second) { 30.0 } else { 2.5 };
+    let history = simulate(70, |second| World { arrivals: arrivals(second), ..CALM });
+    assert!(longest_wait(&history[42..]) < 2.0, "waited too long: {} s", longest_wait(&history[42..]));
+    assert!(history[42..].iter().all(|second| second.refused == 0.0));
+}
+
+#[test]
+fn a_link_that_degrades_and_recovers_is_followed() {
+    let link_mbit = |second| if (20..70).contains(&second) { 200.0 } else { 1000.0 };
+    let history = simulate(100, |second| World { link_mbit: link_mbit(second), arrivals: 12.0, ..CALM });
+    assert!(goodput(&history[45..70]) > 180.0 && longest_session(&history[45..70]) < 25.0);
+    assert!(history[80..].iter().all(|second| second.refused == 0.0 && second.most_held == 0));
+}
+
+#[test]
+fn waits_on_a_link_that_degrades_stay_under_five_seconds() {
+    let link_mbit = |second| if (20..70).contains(&second) { 200.0 } else { 1000.0 };
+    let history = simulate(100, |second| World { link_mbit: link_mbit(second), arrivals: 12.0, ..CALM });
+    assert!(goodput(&history[45..70]) > 180.0);
+    assert!(longest_wait(&history[45..70]) < 5.0, "waited too long");
+    assert!(history[80..].iter().all(|second| second.refused == 0.0 && second.most_held == 0));
+}
+
+#[test]
+fn a_flood_does_not_overfill_a_link_that_is_slower_than_its_setting() {
+    let link_mbit = |second| if second < 20 { 1000.0 } else { 200.0 };
+    let world = World { arrivals: 12.0, is_stated: true, ..CALM };
+    let history = simulate(100, |second| World { link_mbit: link_mbit(second), ..world });
+    assert!(longest_session(&history) * (1.0 - SET_UP) < 25.0, "admitted more than it can serve in time");
 }
 
 #[test]
@@ -173,18 +250,17 @@ fn borrowers_who_are_all_slow_lose_no_session() {
 }
 
 /// A weak link takes 50 s, so there are 12 to 200 of them at once.
-#[test]
-fn hundreds_of_borrowers_on_weak_links_close_an_idle_notary_to_nobody() {
-    for weak_arrivals in [0.25, 1.0, 4.0] {
+fn assert_weak_links_keep_nobody_out(cases: &[(f64, bool)]) {
+    for &(weak_arrivals, is_stated) in cases {
         for (usual_arrivals, usual) in [(0.33, HOME), (0.33, 4.0 * HOME), (1.0, HOME / 4.0), (3.0, HOME)] {
             let arrivals = weak_arrivals + usual_arrivals;
-            let world =
-                World { link_mbit: 10_000.0, arrivals, poor: weak_arrivals / arrivals, usual, ..CALM };
+            let poor = weak_arrivals / arrivals;
+            let world = World { link_mbit: 10_000.0, arrivals, poor, usual, is_stated, ..CALM };
             let history = simulate(300, |_| world);
             let case = format!("{weak_arrivals} weak a second, and {usual_arrivals} at {usual}");
             assert!(
                 history.iter().all(|second| second.refused == 0.0 && second.shed == 0),
-                "refused with {case}"
+                "an idle link refused with {case}"
             );
             let delay = longest_wait(&history) - cost(2048).traffic as f64 / usual;
             assert!(delay < 5.0, "{delay} s with {case}");
@@ -193,11 +269,116 @@ fn hundreds_of_borrowers_on_weak_links_close_an_idle_notary_to_nobody() {
 }
 
 #[test]
+fn borrowers_on_weak_links_close_an_idle_notary_to_nobody_if_they_are_few_or_its_rate_is_stated() {
+    assert_weak_links_keep_nobody_out(&[(0.25, false), (1.0, true), (4.0, true)]);
+}
+
+#[test]
+fn hundreds_of_borrowers_on_weak_links_close_an_unstated_link_to_nobody() {
+    assert_weak_links_keep_nobody_out(&[(1.0, false), (4.0, false)]);
+}
+
+#[test]
+fn weak_links_that_acknowledge_in_bunches_are_not_taken_for_a_full_link() {
+    for weak_arrivals in [1.0, 4.0] {
+        let arrivals = weak_arrivals + 0.33;
+        let poor = weak_arrivals / arrivals;
+        let world = World { link_mbit: 10_000.0, arrivals, poor, bunch: 4, ..CALM };
+        let refused: f64 = simulate(300, |_| world).iter().map(|second| second.refused).sum();
+        assert!(refused == 0.0, "an idle link refused {refused} with {weak_arrivals} weak a second");
+    }
+}
+
+#[test]
+fn a_noisy_link_that_slows_under_load_is_soon_seen_to_be_full() {
+    for (before, after, arrivals) in
+        [(1000.0, 50.0, 6.0), (300.0, 60.0, 4.0), (60.0, 60.0, 4.0), (1000.0, 200.0, 12.0)]
+    {
+        let link_mbit = |second| if second < 20 { before } else { after };
+        let history =
+            simulate(120, |second| World { link_mbit: link_mbit(second), arrivals, jitter: 0.35, ..CALM });
+        assert!(
+            history[20..30].iter().any(|second| second.refused > 0.0),
+            "refused nobody at {before} to {after}"
+        );
+        assert!(
+            goodput(&history[60..]) > 0.9 * after && longest_wait(&history[60..]) < 15.0,
+            "{before} to {after}"
+        );
+    }
+}
+
+#[test]
+fn acknowledgements_that_come_in_bunches_do_not_hide_a_link_that_has_slowed() {
+    for (before, after, arrivals) in [(1000.0, 50.0, 6.0), (300.0, 60.0, 4.0)] {
+        let link_mbit = |second| if second < 20 { before } else { after };
+        let world = World { arrivals, jitter: 0.1, bunch: 4, ..CALM };
+        let history = simulate(90, |second| World { link_mbit: link_mbit(second), ..world });
+        assert!(history[20..40].iter().any(|second| second.refused > 0.0), "{before} to {after}");
+        assert!(goodput(&history[50..]) > 0.9 * after, "{} of {after}", goodput(&history[50..]));
+    }
+}
+
+#[test]
+fn a_link_that_slows_to_20_mbit_keeps_its_goodput() {
+    for (before, after, arrivals) in [(1000.0, 50.0, 6.0), (300.0, 60.0, 4.0), (1000.0, 20.0, 6.0)] {
+        let link_mbit = |second| if second < 20 { before } else { after };
+        let world = World { arrivals, jitter: 0.1, bunch: 4, ..CALM };
+        let history = simulate(90, |second| World { link_mbit: link_mbit(second), ..world });
+        assert!(history[20..40].iter().any(|second| second.refused > 0.0), "{before} to {after}");
+        assert!(
+            goodput(&history[50..]) > 0.9 * after,
+            "too few proofs: {} of {after}",
+            goodput(&history[50..])
+        );
+    }
+}
+
+/// A sudden flood on each of several narrow links, with the link's rate.
+fn floods(world: World, from_mbit: f64) -> impl Iterator<Item = (f64, Vec<Second>)> {
+    let flood = move |link_mbit| simulate(100, |_| World { link_mbit, arrivals: 95.0, ..world });
+    let links = [20.0, 40.0, 60.0, 100.0, 250.0].into_iter().filter(move |&mbit| mbit >= from_mbit);
+    links.map(move |link_mbit| (link_mbit, flood(link_mbit)))
+}
+
+/// On a real notary the handshake's deadline would end later ones, and their borrowers would have to start again.
+fn assert_first_sessions_are_in_time(from_mbit: f64) {
+    for (link_mbit, history) in floods(CALM, from_mbit) {
+        let longest = longest_wait(&history);
+        assert!(longest < 25.0, "admitted more than it can serve in time: {longest} s at {link_mbit}");
+    }
+}
+
+#[test]
+fn a_flood_does_not_stall_a_narrow_link_that_is_unsteady() {
+    for (link_mbit, history) in floods(World { jitter: 0.35, ..CALM }, 0.0) {
+        let goodput = goodput(&history);
+        assert!(goodput > 0.8 * link_mbit, "the link stalled at {goodput} of {link_mbit}");
+    }
+}
+
+#[test]
+fn a_floods_first_sessions_do_not_overfill_a_link_of_100_mbit() {
+    assert_first_sessions_are_in_time(100.0);
+}
+
+#[test]
 #[should_panic(expected = "admitted more than it can serve in time")]
-fn known_issue_a_flood_overfills_a_link_that_is_slower_than_its_setting() {
-    let link_mbit = |second| if second < 20 { 1000.0 } else { 200.0 };
-    let history = simulate(100, |second| World { link_mbit: link_mbit(second), arrivals: 12.0, ..CALM });
-    assert!(longest_session(&history) * (1.0 - SET_UP) < 25.0, "admitted more than it can serve in time");
+fn known_issue_a_floods_first_sessions_overfill_a_narrow_link() {
+    assert_first_sessions_are_in_time(0.0);
+}
+
+#[test]
+#[should_panic(expected = "no session met the handshake's deadline")]
+fn known_issue_a_flood_on_an_unstated_link_of_five_mbit_loses_every_session() {
+    let has_timely_session = |is_stated| {
+        let history = simulate(200, |_| World { link_mbit: 5.0, arrivals: 30.0, is_stated, ..CALM });
+        history
+            .iter()
+            .any(|second| !second.waits.is_empty() && second.longest_session * (1.0 - SET_UP) < 25.0)
+    };
+    assert!(has_timely_session(true));
+    assert!(has_timely_session(false), "no session met the handshake's deadline");
 }
 
 #[test]
@@ -224,25 +405,83 @@ fn two_slow_borrowers_are_no_sick_link() {
     }
 }
 
+#[test]
+fn an_unsteady_link_is_kept_full_and_its_waits_short() {
+    for (link_mbit, usual) in [(250.0, HOME), (250.0, HOME / 4.0), (1000.0, HOME), (1000.0, HOME / 4.0)] {
+        let history = simulate(300, |_| World { link_mbit, usual, arrivals: 60.0, jitter: 0.15, ..CALM });
+        let steady = &history[40..];
+        let alone = cost(2048).traffic as f64 / usual;
+        assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
+        assert!(
+            longest_wait(steady) < 3.0 * alone + 4.0,
+            "waited too long: {} s at {link_mbit}",
+            longest_wait(steady)
+        );
+    }
+}
+
+#[test]
+fn a_growing_crowd_of_middling_borrowers_is_not_taken_for_a_full_link() {
+    let history = simulate(120, |_| World { link_mbit: 10_000.0, arrivals: 8.0, usual: HOME / 4.0, ..CALM });
+    assert!(history.iter().all(|second| second.refused == 0.0 && second.most_held == 0));
+}
+
 fn longest_session(seconds: &[Second]) -> f64 {
     seconds.iter().map(|second| second.longest_session).fold(0.0, f64::max)
 }
 
 #[test]
-fn a_flood_keeps_a_link_of_any_rate_full_and_its_sessions_short() {
+fn a_flood_keeps_a_stated_link_of_any_rate_full_and_its_sessions_short() {
     for link_mbit in [20.0, 40.0, 100.0, 250.0, 1000.0, 2000.0] {
-        let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, ..CALM });
+        let history = simulate(120, |_| World { link_mbit, is_stated: true, arrivals: 95.0, ..CALM });
         assert!(goodput(&history[40..]) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(&history[40..]));
         assert!(longest_session(&history) < 5.0, "{} s at {link_mbit}", longest_session(&history));
     }
 }
 
+fn assert_a_flood_keeps_the_link_full_and_its_sessions_in_time(unstated_mbit: &[f64]) {
+    for &link_mbit in unstated_mbit {
+        for (jitter, usual) in [(0.0, HOME), (0.35, HOME), (0.15, HOME / 4.0)] {
+            let history = simulate(200, |_| World { link_mbit, jitter, usual, arrivals: 30.0, ..CALM });
+            assert!(goodput(&history[40..]) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(&history[40..]));
+            assert!(
+                longest_session(&history) < 25.0,
+                "too late: {} s at {link_mbit}",
+                longest_session(&history)
+            );
+        }
+    }
+}
+
 #[test]
-fn sessions_are_usual_again_soon_after_a_burst() {
+fn a_flood_keeps_an_unstated_link_full_and_its_sessions_within_the_handshakes_deadline() {
+    assert_a_flood_keeps_the_link_full_and_its_sessions_in_time(&[60.0, 100.0, 250.0, 1000.0]);
+}
+
+#[test]
+#[should_panic(expected = "too late")]
+fn known_issue_a_flood_on_an_unstated_link_of_40_mbit_passes_the_handshakes_deadline() {
+    assert_a_flood_keeps_the_link_full_and_its_sessions_in_time(&[40.0]);
+}
+
+#[test]
+fn sessions_are_usual_again_soon_after_a_burst_on_a_stated_link() {
     let arrivals = |second| if (20..35).contains(&second) { 30.0 } else { 2.5 };
-    let history = simulate(70, |second| World { arrivals: arrivals(second), ..CALM });
+    let history = simulate(70, |second| World { arrivals: arrivals(second), is_stated: true, ..CALM });
     assert!(longest_session(&history[42..]) < 2.0, "{}", longest_session(&history[42..]));
     assert!(history[42..].iter().all(|second| second.refused == 0.0));
+}
+
+#[test]
+fn borrowers_of_all_speeds_are_seldom_taken_for_a_full_link() {
+    // A dozen slow downloads can all be slower than the last few by chance, and the link then drains once.
+    for (arrivals, usual, tolerated) in
+        [(1.0, HOME / 8.0, 0.1), (3.0, HOME / 2.0, 0.03), (10.0, HOME / 2.0, 0.03), (10.0, HOME, 0.03)]
+    {
+        let world = World { link_mbit: 10_000.0, arrivals, usual, spread: Some(4.0), ..CALM };
+        let refused: f64 = simulate(300, |_| world).iter().map(|second| second.refused).sum();
+        assert!(refused <= tolerated * 300.0 * arrivals, "{refused} of {arrivals} a second at {usual}");
+    }
 }
 
 #[test]
@@ -254,21 +493,144 @@ fn borrowers_of_all_speeds_keep_a_full_link_full() {
     }
 }
 
+/// Twenty downloads stall beside a fast one, and `given_up` of them are. Returns whether a newcomer then starts at once.
+fn has_room_beside_stalls(given_up: usize) -> bool {
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let slots = [(); 21].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+    for quarter in 1..=8 {
+        ledger.advance(Duration::from_millis(250 * quarter), Runnable::default());
+        for (n, &slot) in slots.iter().enumerate() {
+            let delivered = ACK_STEP * if n == 0 { 5 * quarter } else { 1 };
+            ledger.progress(
+                slot,
+                Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring: true },
+            );
+        }
+        if quarter == 7 {
+            slots[1..=given_up].iter().for_each(|&slot| ledger.leave(slot));
+        }
+    }
+    ledger.admit(owner("a", 1), cost(2048), USUAL).is_ok()
+}
+
 #[test]
-fn a_dozen_slow_borrowers_do_not_pass_for_a_full_link() {
+fn many_downloads_that_stall_and_are_given_up_show_a_full_link_and_two_do_not() {
+    assert!(has_room_beside_stalls(2) && !has_room_beside_stalls(5));
+}
+
+/// On a link with room for all, a `tenant` sends two borrowers a second who give up their slow downloads after so many
+/// ticks. Tenant "b" sends three who stay, at 10 Mbit/s. Returns how many of those are refused once the others have begun.
+fn refused_beside_quitters(tenant: &str, patience: u32) -> usize {
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let (mut quits, mut began, mut refused) = (BTreeMap::new(), BTreeMap::new(), 0);
+    for tick in 0..21_000 {
+        ledger.advance(tick * TICK, Runnable::default());
+        for (is_quitter, is_due) in [(true, tick >= 3000 && tick % 50 == 0), (false, tick * 3 % 100 < 3)] {
+            if is_due {
+                let owner = owner(if is_quitter { tenant } else { "b" }, tick);
+                quits.insert(ledger.ask(request(owner, 0)), is_quitter);
+            }
+        }
+        ledger.serve();
+        for (slot, order) in ledger.take_orders() {
+            match order {
+                Order::Start => _ = began.insert(slot, tick),
+                _ => refused += usize::from(!quits[&slot] && tick >= 3000),
+            }
+        }
+        began.retain(|&slot, began| {
+            let (age, is_quitter) = (tick - *began, quits[&slot]);
+            let bytes = (age * TICK).as_secs_f64() * if is_quitter { POOR } else { HOME / 4.0 };
+            let transferring = bytes < cost(2048).traffic as f64;
+            if age % 25 == 0 || !transferring {
+                let delivered = bytes as u64 / ACK_STEP * ACK_STEP;
+                ledger
+                    .progress(slot, Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring });
+            }
+            let stays = transferring && !(is_quitter && age >= patience);
+            if !stays {
+                ledger.leave(slot);
+            }
+            stays
+        });
+    }
+    refused
+}
+
+#[test]
+fn a_tenant_that_gives_up_slow_downloads_keeps_no_other_out() {
+    assert_eq!([50, 200, 600, 2000, u32::MAX].map(|ticks| refused_beside_quitters("a", ticks)), [0; 5]);
+}
+
+#[test]
+#[should_panic(expected = "an idle link refused")]
+fn known_issue_borrowers_who_give_up_slow_downloads_keep_their_own_tenant_out() {
+    assert_eq!(refused_beside_quitters("b", 200), 0, "an idle link refused");
+}
+
+fn refuses_among_a_dozen_slow_borrowers(is_stated: bool, seed: u64) -> bool {
     let world = World { link_mbit: 10_000.0, arrivals: 1.0, usual: HOME / 8.0, spread: Some(4.0), ..CALM };
-    assert!(simulate(300, |_| world).iter().all(|second| second.refused == 0.0));
+    simulate(300, |_| World { is_stated, seed, ..world }).iter().any(|second| second.refused > 0.0)
+}
+
+#[test]
+fn a_dozen_slow_borrowers_do_not_pass_for_a_full_link_whose_rate_is_stated() {
+    assert!(!(1..=6).any(|seed| refuses_among_a_dozen_slow_borrowers(true, seed)));
+}
+
+#[test]
+#[should_panic(expected = "an idle link refused")]
+fn known_issue_a_dozen_slow_borrowers_can_pass_for_a_full_link() {
+    assert!(!(1..=12).any(|seed| refuses_among_a_dozen_slow_borrowers(false, seed)), "an idle link refused");
 }
 
 #[test]
 fn seven_borrowers_who_download_nothing_leave_room_for_others() {
-    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: 1 << 30, ..ROOMY });
-    let slots = [(); 7].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
-    for quarter in 1..=8 {
-        ledger.advance(Duration::from_millis(250 * quarter), Runnable::default());
+    let has_room = |bandwidth| {
+        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth, ..ROOMY });
+        let slots = [(); 7].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+        for quarter in 1..=8 {
+            ledger.advance(Duration::from_millis(250 * quarter), Runnable::default());
+            for slot in slots {
+                ledger.progress(slot, Progress { produced: 4 * ACK_STEP, delivered: 0, transferring: true });
+            }
+        }
+        ledger.admit(owner("a", 2), cost(2048), USUAL).is_ok()
+    };
+    assert!(has_room(Some(1 << 30)));
+    assert!(has_room(None), "an idle link has room");
+}
+
+/// Ten downloads acknowledge nothing for so many quarters of a second, beside one that gets `pace` bytes a second.
+/// Returns whether a newcomer then starts at once.
+fn has_room_beside_silence(quarters: u32, pace: f64) -> bool {
+    let mut ledger = Admission::new(Capacity { threads: 8, ..ROOMY });
+    let slots = [(); 11].map(|()| ledger.admit(owner("a", 1), cost(2048), USUAL).unwrap());
+    for quarter in 1..=quarters {
+        let now = quarter * Duration::from_millis(250);
+        ledger.advance(now, Runnable::default());
         for slot in slots {
-            ledger.progress(slot, Progress { produced: 4 * ACK_STEP, delivered: 0, transferring: true });
+            let bytes = if slot == slots[0] { pace * now.as_secs_f64() } else { 0.0 };
+            let delivered = bytes as u64 / ACK_STEP * ACK_STEP;
+            ledger.progress(
+                slot,
+                Progress { produced: delivered + 4 * ACK_STEP, delivered, transferring: true },
+            );
         }
     }
-    assert!(ledger.admit(owner("a", 2), cost(2048), USUAL).is_ok());
+    ledger.admit(owner("b", 2), cost(2048), USUAL).is_ok()
+}
+
+#[test]
+fn silent_downloads_hold_others_back_at_first_and_then_only_beside_a_slow_one() {
+    let paces = [0.0, POOR, HOME / 4.0];
+    assert_eq!(paces.map(|pace| has_room_beside_silence(4, pace)), [false; 3]);
+    assert_eq!(paces.map(|pace| has_room_beside_silence(5, pace)), [true, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "an idle link has room")]
+fn known_issue_borrowers_who_download_nothing_beside_a_slow_one_hold_up_others() {
+    assert!(has_room_beside_silence(32, POOR));
+    assert!(has_room_beside_silence(16, POOR), "an idle link has room");
 }

@@ -14,6 +14,7 @@
 //! | `budget` | The work that the threads and the link have been given |
 //! | `seats` | Connections and memory |
 //! | `downloads`, `health` | What the link really delivers |
+//! | `window` | How many downloads a link that is found full may carry |
 //!
 //! [`Admission`] reads no clock and does no I/O, so a simulation can drive it as a node does:
 //!
@@ -43,6 +44,7 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 mod usage;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -160,7 +162,7 @@ impl Admission {
             heavy: Heavy::default(),
             budget: Budget::new(capacity),
             seats: Seats::new(capacity),
-            downloads: Downloads::default(),
+            downloads: Downloads::new(capacity.bandwidth),
             hellos: 0,
             was_last_low: false,
             orders: Vec::new(),
@@ -172,7 +174,7 @@ impl Admission {
     pub fn advance(&mut self, now: Duration, runnable: Runnable) {
         self.budget.advance(now.saturating_sub(self.now), runnable);
         self.now = self.now.max(now);
-        self.downloads.advance(self.now);
+        self.downloads.advance(self.now, runnable.count);
         self.tenants.advance(self.now);
         self.heavy.advance(self.now);
         self.queue.advance(self.now);
@@ -233,13 +235,15 @@ impl Admission {
     /// Starts the hellos whose turn has come, and refuses those for which the queue is too long.
     pub fn serve(&mut self) {
         while self.heads().into_iter().any(|rank| self.start(rank, false)) {}
-        while self.budget.backlog(self.queue.bytes()) > (BURST + BOUND).as_secs_f64()
+        while self.is_queue_too_long()
             && let Some(((since_ms, slot), waiter)) = self.queue.last(&self.tenants, &self.heavy)
         {
             let tenant = waiter.owner.tenant.clone();
             let bytes_ahead =
                 self.tenants.turn_away(&tenant, since_ms, waiter.is_new.then_some(waiter.bytes));
-            let forecast = Duration::from_secs_f64(self.budget.seconds(bytes_ahead));
+            let forecast = Duration::from_secs_f64(
+                self.budget.seconds(bytes_ahead).max(self.downloads.seconds(bytes_ahead)),
+            );
             // The forecast may be too long, and mustn't use up the borrower's patience.
             let most = PATIENCE.saturating_sub(self.age(since_ms)) * 3 / 4;
             let hint = (RETRY_SLACK + forecast.min(most)).min(RETRY.1);
@@ -289,16 +293,18 @@ impl Admission {
         let crowd = self.tenants.crowded_for().as_secs_f64();
         let held = self.seats.memory_use(0).max(self.seats.seat_use()) / OPEN;
         // These delay nobody until they run out.
-        let seconds = crowd + if held >= 1.0 { wait + full } else { wait };
+        let is_out = held >= 1.0 || !self.downloads.has_room_for_all();
+        let seconds = crowd + if is_out { wait + full } else { wait };
         let load = Load(((1e3 * seconds) as u16).min(Load::CLOSED.0 - 1));
         if self.is_link_sick() { load.max(LAST_RESORT) } else { load }
     }
 
     /// The use of each kind of room.
     pub fn usage(&self) -> Usage {
+        let window = if self.downloads.has_room_for_all() { 0.0 } else { OPEN };
         Usage {
             processor: backlog_use(self.budget.processor_backlog(self.queue.bytes())),
-            bandwidth: backlog_use(self.budget.link_backlog(self.queue.bytes())),
+            bandwidth: backlog_use(self.budget.link_backlog(self.queue.bytes())).max(window),
             memory: self.seats.memory_use(0),
             sessions: self.seats.seat_use(),
         }
@@ -323,7 +329,7 @@ impl Admission {
     pub fn progress(&mut self, slot: Slot, progress: Progress) {
         let Some((seat, before)) = self.seats.note(slot, progress) else { return };
         let new_bytes = progress.delivered.saturating_sub(before.delivered);
-        self.downloads.note(slot, seat.owner.origin, progress, new_bytes);
+        self.downloads.note(slot, &seat.owner, seat.cost.traffic as u64, progress, new_bytes);
     }
 
     /// Says whether a session may be evicted to make room.
@@ -357,7 +363,7 @@ impl Admission {
     /// The session has done its heavy work in `spent` and now holds next to nothing.
     pub fn shrink(&mut self, slot: Slot, spent: Duration) {
         self.seats.change(slot, |seat| {
-            self.downloads.end(slot, seat.owner.origin);
+            self.downloads.end(slot, &seat.owner, false);
             self.budget.learn(seat.cost.traffic as u64, seat.charged, spent);
             seat.progress = None;
             seat.memory = WAITING_MEMORY;
@@ -369,7 +375,8 @@ impl Admission {
         let Some(seat) = self.seats.vacate(slot) else { return };
         self.queue.remove(&seat.owner.tenant, seat.rank);
         if let Some(progress) = seat.progress {
-            self.downloads.end(slot, seat.owner.origin);
+            // A spare is usually dropped, whatever the link does.
+            self.downloads.end(slot, &seat.owner, !seat.priority.is_low);
             self.budget.refund((seat.cost.traffic as u64).saturating_sub(progress.produced));
         }
     }
@@ -382,7 +389,23 @@ impl Admission {
         }
         let long_ago_ms = self.now.as_millis() as i64 - LONGEST_HOLD.as_millis() as i64;
         let may_start = |(since_ms, slot): Rank| !self.seats.is_kept_out(slot, since_ms.min(long_ago_ms));
-        self.queue.heads(&self.tenants, &self.heavy, &self.downloads.origins, may_start)
+        let has_room = |tenant: &Arc<str>| self.has_link_room(tenant);
+        self.queue.heads(&self.tenants, &self.heavy, &self.downloads.origins, has_room, may_start)
+    }
+
+    /// A small tenant may be one past the link's window, so it needn't wait for another's download to end.
+    fn has_link_room(&self, tenant: &Arc<str>) -> bool {
+        self.downloads.has_room(tenant, self.seats.unfinished.is_small(tenant))
+    }
+
+    /// A rate that is only measured may not last, so it promises less than the budgets do. But hints count on
+    /// a whole line: a short one runs empty while those who were refused are away.
+    fn is_queue_too_long(&self) -> bool {
+        let bytes = self.queue.bytes();
+        let on_full_link = self.downloads.seconds(bytes);
+        self.budget.backlog(bytes) > (BURST + BOUND).as_secs_f64()
+            || on_full_link > BOUND.as_secs_f64()
+            || on_full_link > BURST.as_secs_f64() && !self.queue.has_places()
     }
 
     /// The time since a millisecond that has passed, which may be before this notary's start.
@@ -393,10 +416,11 @@ impl Admission {
     /// Whether a hello of low priority may start. At a full node a small tenant's still may, but those who wait get at
     /// least every other turn.
     fn has_spare_room(&self, tenant: &Arc<str>) -> bool {
-        match self.seats.unfinished.is_small(tenant) && !self.was_last_low {
+        let has_work_room = match self.seats.unfinished.is_small(tenant) && !self.was_last_low {
             true => self.budget.backlog(0) < BURST.as_secs_f64() + SPARE,
             false => self.queue.is_empty() && self.budget.backlog(0) < SPARE,
-        }
+        };
+        has_work_room && self.has_link_room(tenant)
     }
 
     /// Admits a hello that waits, unless there is no memory for it.

@@ -92,6 +92,11 @@ impl Queue {
         self.lines.get(tenant)?.keys().next().map(|(since_ms, _)| *since_ms)
     }
 
+    /// Whether anyone who waits has come with a place.
+    pub fn has_places(&self) -> bool {
+        self.lines.values().flat_map(Line::values).any(|waiter| !waiter.is_new)
+    }
+
     /// The bytes that all who wait will be sent.
     pub fn bytes(&self) -> u64 {
         self.bytes
@@ -116,12 +121,14 @@ impl Queue {
 
     /// The next hello of each tenant, in the order of their turns. It is the oldest from the sources that have the fewest
     /// sessions, so a flood by one address or ticket doesn't hold up the rest of its tenant. A session counts until its
-    /// work has drained, and against its address for as long as it is `running`. Only hellos that `may_start` count.
+    /// work has drained, and against its address for as long as it is `running`. Only hellos that `may_start` count,
+    /// and only if the link `has_room` for their tenant.
     pub fn heads(
         &self,
         tenants: &Tenants,
         heavy: &Heavy,
         running: &Shares<Origin>,
+        has_room: impl Fn(&Arc<str>) -> bool,
         may_start: impl Fn(Rank) -> bool,
     ) -> Vec<Rank> {
         let sessions = |it: &Waiter| {
@@ -137,7 +144,8 @@ impl Queue {
             let (_, rank) = ready.map(|(rank, waiter)| (sessions(waiter), *rank)).min()?;
             Some((line[&rank].turn(tenants, heavy, rank), rank))
         };
-        let mut heads = Vec::from_iter(self.lines.values().filter_map(head));
+        let lines = self.lines.iter().filter(|(tenant, _)| has_room(tenant));
+        let mut heads = Vec::from_iter(lines.filter_map(|(_, line)| head(line)));
         heads.sort_unstable();
         heads.into_iter().map(|(_, rank)| rank).collect()
     }

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
-pub const ROOMY: Capacity = Capacity { threads: 1, memory: 64 << 30, sessions: 100_000, bandwidth: 1 << 40 };
+pub const ROOMY: Capacity = Capacity { threads: 1, memory: 64 << 30, sessions: 100_000, bandwidth: None };
 pub const USUAL: Priority = Priority { is_low: false, waited_ms: 0 };
 const LOW: Priority = Priority { is_low: true, waited_ms: 2000 };
 const SECONDS: u32 = 120;
@@ -106,16 +106,18 @@ fn a_flood_is_cut_to_what_the_machine_really_does() {
 
 #[test]
 fn a_flood_is_cut_to_the_bandwidth() {
-    let capacity = Capacity { bandwidth: 5 * cost(2048).traffic as u64, ..ROOMY };
+    let capacity = Capacity { bandwidth: Some(5 * cost(2048).traffic as u64), ..ROOMY };
     let (rate, _) = simulate(capacity, 0.02, &[("a", 0, 1000, 50.0)])[0];
     assert!((4.5..5.0).contains(&rate), "{rate}");
 }
 
-#[test]
-fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
+fn assert_a_new_notary_starts_a_second_of_work_at_once(is_stated: bool) {
     for threads in [1, 8, 64] {
-        let mut ledger =
-            Admission::new(Capacity { threads, bandwidth: threads as u64 * 125_000_000, ..ROOMY });
+        let mut ledger = Admission::new(Capacity {
+            threads,
+            bandwidth: is_stated.then_some(threads as u64 * 125_000_000),
+            ..ROOMY
+        });
         let mut running = VecDeque::new();
         // Six borrowers for each thread come at once, and each is followed by another.
         for tenth in 0..50 {
@@ -130,6 +132,16 @@ fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
             }
         }
     }
+}
+
+#[test]
+fn a_new_notary_refuses_nobody_while_its_threads_have_under_a_second_of_work() {
+    assert_a_new_notary_starts_a_second_of_work_at_once(true);
+}
+
+#[test]
+fn a_new_notary_on_an_unstated_link_starts_its_first_crowd_at_once() {
+    assert_a_new_notary_starts_a_second_of_work_at_once(false);
 }
 
 #[test]
@@ -467,7 +479,7 @@ fn a_small_tenant_that_prepares_ahead_leaves_every_other_turn_to_those_who_wait(
 
 #[test]
 fn a_flood_that_has_waited_long_crowds_out_no_small_tenant_at_its_address() {
-    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: 6_250_000, ..ROOMY });
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
     let mut small = None;
     for step in 0..3000 {
         ledger.advance(step * TICK, Runnable::default());
@@ -487,7 +499,7 @@ fn a_flood_that_has_waited_long_crowds_out_no_small_tenant_at_its_address() {
 /// Whether each of ten newcomers gets a session, beside a flood whose `n`th hello is `flood(n)` with a place of 69 s.
 /// Downloads end at once, as they do where `bandwidth_mbit` is less than the link can carry.
 fn newcomers_beside_saved_places(bandwidth: u64, flood: fn(u32) -> Request, tenant: &str) -> Vec<bool> {
-    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth, ..ROOMY });
+    let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(bandwidth), ..ROOMY });
     let mut newcomer = None;
     let mut admitted = Vec::new();
     for step in 0..5500 {
@@ -552,7 +564,7 @@ fn known_issue_saved_places_at_many_addresses_keep_their_own_tenant_out() {
 #[test]
 fn a_flood_of_sessions_that_end_before_their_backlog_has_drained_leaves_turns_to_others() {
     for finishes in [true, false] {
-        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: 6_250_000, ..ROOMY });
+        let mut ledger = Admission::new(Capacity { threads: 8, bandwidth: Some(6_250_000), ..ROOMY });
         let mut small = None;
         for step in 0..3200 {
             ledger.advance(step * TICK, Runnable::default());

@@ -91,6 +91,31 @@ fn full_links_stay_full_in_a_burst_spare_small_tenants_and_recover() {
 }
 
 #[test]
+fn full_links_whose_rate_is_unstated_fail_nobody() {
+    let report = run(&format!("{FULL_LINKS} --unstated --duration 70s"));
+    assert!(report.of(|_| true).failed == 0.0 && report.goodput(30..70) > 0.9 * 44.4, "{report}");
+}
+
+#[test]
+fn waits_on_unstated_links_are_usual_once_a_burst_has_been_served() {
+    let report = run(&format!("{FULL_LINKS} --unstated --duration 150s"));
+    assert!(report.of(|visit| visit.came_in(125..150)).p99 < 2.2, "{report}");
+}
+
+#[test]
+fn unstated_links_stay_full_in_a_burst() {
+    let report = run(&format!("{FULL_LINKS} --unstated --duration 70s"));
+    assert!(report.goodput(20..35) > 0.9 * 44.4, "too few proofs\n{report}");
+}
+
+#[test]
+fn a_burst_on_unstated_links_spares_small_tenants() {
+    let report = run(&format!("{FULL_LINKS} --unstated --duration 70s"));
+    let small = report.of(|visit| (1..4).contains(&visit.tenant));
+    assert!(small.failed == 0.0 && small.p50 < 2.2 && small.p99 < 15.0, "small tenants waited\n{report}");
+}
+
+#[test]
 fn a_frozen_notary_keeps_its_region_waiting_but_sends_hardly_anyone_away() {
     let report = run(&format!("{THREE_REGIONS} --rate 52 --freeze 2 --silent-for 4s --duration 40s"));
     let all = report.of(|_| true);

@@ -126,11 +126,16 @@ fn nobody_fails_in_a_burst_of_eighty_behind_100_mbit() {
 
 #[test]
 fn slow_borrowers_finish_and_close_no_notary() {
-    for (report, _) in runs(0.5, ONE_SITE, "--slow 100") {
-        assert!(report.of(|_| true).failed <= 1.0, "{report}");
-    }
-    for (report, _) in runs(0.6, ONE_SITE, "--slow 50") {
-        assert!(report.of(|_| true).failed == 0.0 && report.of(|visit| !visit.is_slow).p99 < 4.0, "{report}");
+    for link in ["", "--unstated"] {
+        for (report, _) in runs(0.5, ONE_SITE, &format!("--slow 100 {link}")) {
+            assert!(report.of(|_| true).failed <= 1.0, "{report}");
+        }
+        for (report, _) in runs(0.6, ONE_SITE, &format!("--slow 50 {link}")) {
+            assert!(
+                report.of(|_| true).failed == 0.0 && report.of(|visit| !visit.is_slow).p99 < 4.0,
+                "{report}"
+            );
+        }
     }
 }
 
