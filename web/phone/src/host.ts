@@ -151,6 +151,8 @@ export class Host {
       case "read_cookies": {
         if (this.state.bank?.reports.hasArrived) this.#expectErrands(action.queries).catch(this.#fail);
         const headers = await Promise.all(action.queries.map(({ url }) => cookieHeader(url)));
+        // The flow may need no rehearsal once it knows of the requests that the page has made meanwhile.
+        await this.state.bank?.reports.told;
         return this.tell({ type: "cookies", id: action.id, headers });
       }
       case "fetch": {

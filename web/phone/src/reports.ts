@@ -14,7 +14,8 @@ export class Reports {
   readonly #open = new Map<string, BankRequest>();
   /** Whether the window has set out for another site since the bank's last page. */
   #hasStrayed = false;
-  #told: Promise<void> = Promise.resolve();
+  /** Resolves once the flow has been told of all reports so far. */
+  told: Promise<void> = Promise.resolve();
   /** Whether a page of the bank's has come. */
   hasArrived = false;
 
@@ -40,7 +41,7 @@ export class Reports {
   #tellInTurn(event: FlowEvent | Promise<FlowEvent>): void {
     const failed = (error: unknown): FlowEvent => ({ type: "failed", message: String(error) });
     const settled = Promise.resolve(event).catch(failed);
-    this.#told = this.#told.then(async () => this.tell(await settled)).catch((error) => this.tell(failed(error)));
+    this.told = this.told.then(async () => this.tell(await settled)).catch((error) => this.tell(failed(error)));
   }
 
   #take(report: Report, origin: string): void {

@@ -124,6 +124,12 @@ impl Machine {
     /// Looks at the login anew, as soon as the last look has ended.
     pub(super) fn look(&mut self, accepted: &Accepted) {
         let Phase::LoggingIn(watch) = &mut self.phase else { return };
+        // A rehearsal can say no more than the bank's own answer to its script.
+        if matches!(watch.awaited, Awaited::Rehearsal { .. })
+            && Login::new(accepted, &self.bank.sightings(self.now_ms), &[]).is_served
+        {
+            (watch.awaited, watch.rehearsed) = (Awaited::News, None);
+        }
         watch.has_news = !(matches!(watch.awaited, Awaited::News) && self.is_in_front);
         if !watch.has_news {
             let id = self.read_cookies(accepted);

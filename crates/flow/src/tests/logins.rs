@@ -63,6 +63,15 @@ fn nor_is_it_asked_if_that_script_began_while_the_cookies_were_read() {
 }
 
 #[test]
+fn a_rehearsal_isnt_waited_for_once_that_script_has_been_served() {
+    let mut sim = Sim::agreed(&template(json!({})));
+    sim.is_slow = |action| matches!(action, Action::Fetch { .. });
+    sim.log_in(TOKEN).visit(script("/news")).visit(script("/me").answered(Some(401))).is_at(LoggingIn);
+    sim.visit(script("/me")).is_at(Proving).catch_up().wait(60_000).is_at(Proving);
+    assert_eq!((sim.fetches().len(), sim.logins().len()), (1, 1));
+}
+
+#[test]
 fn a_bank_that_doesnt_answer_this_device_is_waited_for_ten_seconds() {
     let mut sim = Sim::agreed(&template(json!({})));
     sim.is_slow = |action| matches!(action, Action::Fetch { .. });
