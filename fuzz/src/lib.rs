@@ -1,21 +1,27 @@
 //! What the targets share with the `seed` example, which writes `corpus/`.
 
+pub mod agreement;
+pub mod cases;
+
 use std::{
+    collections::BTreeMap,
     fs,
     hint::black_box,
-    io,
+    io::{self, Write},
     path::PathBuf,
     pin::Pin,
     sync::LazyLock,
     task::{Context, Poll},
 };
 
-use blindnotary_proof::{Capture, Contents, Disclosure, Recording, Roots, Selector, Trust};
+use blindnotary_proof::{
+    Binding, Capture, Contents, Disclosure, Recording, Roots, Selector, Template, Trust, Values,
+};
 use blindnotary_tls::{
-    Keys, ServerName,
+    HelloStyle, Keys, Mode, ServerName, Terms,
     record::{ContentType, MAX_PLAINTEXT},
 };
-use blindnotary_trust::canonical;
+use blindnotary_trust::{Checkpoint, canonical};
 use futures::{AsyncRead, AsyncWrite};
 
 /// The server in every seed.
@@ -24,6 +30,45 @@ pub const HOST: &str = "harbor.test";
 pub const CLIENT_RANDOMNESS: [u8; 32] = [7; 32];
 /// Parts the selectors, the request and the response in an input of `pages`.
 pub const SEPARATOR: u8 = 0x1e;
+/// The time at which pages are read and drafted: 10 January 2027.
+pub const NOW_MS: u64 = 1_799_539_200_000;
+/// The ways in which a document may be compressed.
+pub const CODINGS: [&str; 4] = ["gzip", "deflate", "br", "zstd"];
+/// The one checkpoint that the witnesses of `notes` have signed.
+pub const WITNESSED: Checkpoint = Checkpoint { size: 9, root: [7; 32] };
+/// A stored archive of two pieces.
+pub const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/cli/tests/fixtures/v7-archive");
+
+/// The name and the bytes of each piece of [`ARCHIVE`], in order.
+pub fn archived_pieces() -> BTreeMap<String, Vec<u8>> {
+    let files = fs::read_dir(format!("{ARCHIVE}/tails/founded")).unwrap().map(Result::unwrap);
+    files.map(|file| (file.file_name().into_string().unwrap(), fs::read(file.path()).unwrap())).collect()
+}
+
+/// The one of `all` that the input's first byte picks, and the rest of the input.
+pub fn choose<'a, 'i, T>(all: &'a [T], input: &'i [u8]) -> Option<(&'a T, &'i [u8])> {
+    input.split_first().map(|(&first, rest)| (&all[usize::from(first) % all.len()], rest))
+}
+
+/// The mode and the style of hello with this number.
+pub fn terms(number: u8) -> Terms {
+    let styles = [HelloStyle::Plain, HelloStyle::Browser, HelloStyle::BrowserOneSuite];
+    let mut terms = Terms::from(Mode::ALL[usize::from(number) % Mode::ALL.len()]);
+    terms.style = styles[usize::from(number) / Mode::ALL.len() % styles.len()];
+    terms
+}
+
+/// `text` in one of the [`CODINGS`].
+pub fn compress(coding: &str, text: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    match coding {
+        "gzip" => flate2::write::GzEncoder::new(&mut bytes, Default::default()).write_all(text).unwrap(),
+        "deflate" => flate2::write::ZlibEncoder::new(&mut bytes, Default::default()).write_all(text).unwrap(),
+        "br" => brotli::CompressorWriter::new(&mut bytes, 4096, 5, 16).write_all(text).unwrap(),
+        _ => ruzstd::encoding::compress(text, &mut bytes, ruzstd::encoding::CompressionLevel::Fastest),
+    }
+    bytes
+}
 
 /// A path under `corpus/`.
 pub fn corpus(path: &str) -> PathBuf {
@@ -52,6 +97,15 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
 });
 
 impl Fixture {
+    /// The fixture's session, as if it had carried the first request of one of the [`cases`], and this response.
+    pub fn answering(&self, template: &Template, response: &[u8]) -> Recording {
+        let mut values = Values::default();
+        values.set("token", cases::TOKEN);
+        let mut recording = self.carrying(&template.fill(0, &values).unwrap(), response);
+        recording.binding = Binding::for_template("loan", template.hash());
+        recording
+    }
+
     /// The fixture's session, as if it had carried these bytes.
     pub fn carrying(&self, request: &[u8], response: &[u8]) -> Recording {
         let mut recording = self.recording.clone();

@@ -1,4 +1,4 @@
-//! What a lying borrower states in a proof of format 5: any heads, framing, shown values and ignored names.
+//! What a lying borrower states in a proof of format 7: any heads, framing, shown values, edits and documents.
 #![no_main]
 
 use blindnotary_fuzz::inspect;

@@ -1,19 +1,28 @@
-//! A byte for the mode, and all that a server sends. Where the network cuts it must not matter, and the
+//! A byte for the mode and the style of hello, and all that a server sends. Where the network cuts it must not matter, and the
 //! verifier must accept whatever handshake the client does.
 #![no_main]
 
-use blindnotary_fuzz::{CLIENT_RANDOMNESS, FIXTURE};
-use blindnotary_tls::{Alone, Error, Mode, Survey, verify_transcript};
+use blindnotary_fuzz::{CLIENT_RANDOMNESS, FIXTURE, terms};
+use blindnotary_tls::{Alone, Error, HelloStyle, Survey, Terms, verify_transcript};
 
-fn fetch(mode: Mode, wire: &[u8], step: usize) -> Result<Vec<u8>, Error> {
+/// Where a session id of 32 bytes lies in either hello's record, after its length.
+const SESSION_ID: std::ops::Range<usize> = 44..76;
+
+fn fetch(terms: Terms, wire: &[u8], step: usize) -> Result<Vec<u8>, Error> {
     let mut alone = Alone::new(
         &FIXTURE.name,
-        mode.into(),
+        terms,
         &FIXTURE.roots,
         FIXTURE.time_ms,
         CLIENT_RANDOMNESS,
         CLIENT_RANDOMNESS,
     );
+    // A browser's hello has fresh secrets. A recorded server can echo its session id, but gets no further in TLS 1.3
+    // than its first encrypted record.
+    let (hello, mut wire) = (alone.outgoing(), wire.to_vec());
+    if terms.style != HelloStyle::Plain && hello[SESSION_ID.start - 1] == 32 && wire.len() >= SESSION_ID.end {
+        wire[SESSION_ID].copy_from_slice(&hello[SESSION_ID]);
+    }
     let mut pieces = wire.chunks(step);
     let (mut collector, keys) = loop {
         if let Some(outcome) = alone.read(pieces.next().ok_or_else(|| alone.closed())?)? {
@@ -21,7 +30,7 @@ fn fetch(mode: Mode, wire: &[u8], step: usize) -> Result<Vec<u8>, Error> {
         }
     };
     let handshake = verify_transcript(
-        mode.suite.version(),
+        terms.mode.suite.version(),
         collector.transcript(),
         &FIXTURE.name,
         &FIXTURE.roots,
@@ -46,7 +55,11 @@ fn survey(wire: &[u8]) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&mode, wire)) = input.split_first() else { return };
-    let mode = Mode::ALL[usize::from(mode) % Mode::ALL.len()];
-    assert_eq!(fetch(mode, wire, 1 + wire.len() % 61), fetch(mode, wire, usize::MAX));
+    let terms = terms(mode);
+    let [cut, whole] = [1 + wire.len() % 61, usize::MAX].map(|step| fetch(terms, wire, step));
+    assert!(
+        cut == whole || terms.style != HelloStyle::Plain && cut.is_err() && whole.is_err(),
+        "{cut:?}, {whole:?}"
+    );
     survey(wire);
 });

@@ -85,7 +85,8 @@ impl Witnesses {
         }
     }
 
-    fn verify(&self, note: &str, cluster: &Cluster, origin: Origin) -> Result<Witnessed, String> {
+    /// The checkpoint of the tree `origin` in a signed `note`, if enough of the witnesses have signed it.
+    pub fn verify(&self, note: &str, cluster: &Cluster, origin: Origin) -> Result<Witnessed, String> {
         let malformed = || "the monitor's answer is no checkpoint".to_owned();
         let (text, lines) = note.split_at(note.find("\n\n").ok_or_else(malformed)? + 1);
         let read = tlog_tiles::Checkpoint::from_bytes(text.as_bytes()).map_err(|_| malformed())?;

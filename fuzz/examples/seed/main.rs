@@ -1,6 +1,8 @@
 //! Writes a fresh `corpus/` of valid inputs, recorded from the test bank.
 
-#[path = "../../crates/proof/tests/fixture/recording.rs"]
+mod closed;
+mod copies;
+#[path = "../../../crates/proof/tests/fixture/recording.rs"]
 mod recording;
 
 use std::{
@@ -12,9 +14,9 @@ use std::{
 };
 
 use blindnotary_client::Config;
-use blindnotary_fuzz::{CLIENT_RANDOMNESS, HOST, SEPARATOR, corpus, disclosure};
+use blindnotary_fuzz::{CLIENT_RANDOMNESS, HOST, SEPARATOR, corpus, disclosure, terms};
 use blindnotary_proof::{Binding, Capture, Recording, Roots, fuzzing};
-use blindnotary_tls::{Alone, Collector, Keys, Mode};
+use blindnotary_tls::{Alone, Collector, Keys, Mode, Terms};
 use blindnotary_trust::{Entry, LostEntry, Ticket, canonical, testing::Fleet};
 use blindnotary_wire::{self as wire, Frame, Message};
 use harbor::{Bank, Options};
@@ -115,7 +117,7 @@ fn main() -> Result {
             Bank::start(Options { dir: Some(corpus("fixture")), ..format!("--key p256 {flags}").parse()? })?;
         let suite = ["aes256", "tls13"].iter().position(|only| flags.contains(only)).map_or(0, |at| at + 1);
         let mode = 2 * suite + usize::from(flags.contains("x25519"));
-        let (heard, ..) = fetch(&bank, Mode::ALL[mode], CLIENT_RANDOMNESS, path)?;
+        let (heard, ..) = fetch(&bank, Mode::ALL[mode].into(), CLIENT_RANDOMNESS, path)?;
         seed("tls_client", [&[mode as u8], &heard[..]].concat())?;
         let recording = record(&bank, Mode::ALL[mode], &fleet, path, wishes)?;
         let digest = recording.statement.digest(&recording.statement_salt);
@@ -143,24 +145,27 @@ fn main() -> Result {
         seed("control", [&(message.len() as u32).to_be_bytes(), message.as_bytes()].concat())?;
     }
     seed_templates()?;
-    seed_shaped_claims()?;
+    seed_handshakes()?;
+    closed::write()?;
+    copies::write(&fleet)?;
     seed_fleet(&fleet, &captures[0])
 }
 
-fn seed_shaped_claims() -> Result {
-    const TEMPLATE: &str = r#"{"version":3,"requests":[{"url":"harbor.test/","content_type":"text/json",
-        "json":{"n":"{name}"}}],"fields":{"name":{"type":"name","show":true}}}"#;
-    let template = blindnotary_proof::Template::parse(TEMPLATE)?;
-    let request = template.fill(0, &Default::default())?;
-    for rest in [
-        "Age: 1\r\nContent-Length: 15\r\n\r\n{\"n\":\"A\",\"x\":1}",
-        "Transfer-Encoding: chunked\r\n\r\n9;a\r\n{\"n\":\"A\"}\r\n0\r\nT: 1\r\n\r\n",
-    ] {
-        let response = format!("HTTP/1.1 200 OK\r\nContent-Type: text/json\r\n{rest}");
-        let mut recording = blindnotary_fuzz::FIXTURE.carrying(&request, response.as_bytes());
-        recording.binding = blindnotary_proof::Binding::for_template("loan", template.hash());
-        seed("shaped_claim", fuzzing::plan_shaped(&template, &[&recording], &[vec![0]])?)?;
-        seed("template", [TEMPLATE, "1", "", &response].map(str::as_bytes).join(&SEPARATOR))?;
+/// Handshakes in each mode that the bank chooses under these flags, after each style of hello.
+fn seed_handshakes() -> Result {
+    for only in ["aes256", "x25519", "p384", "tls13,x25519", "tls13,aes256,p384", "tls13,aes256,hybrid"] {
+        let bank = Bank::start(Options {
+            dir: Some(corpus("fixture")),
+            ..format!("--key p256 --only {only}").parse()?
+        })?;
+        for number in 0..3 * Mode::ALL.len() as u8 {
+            let Ok((heard, collector, ..)) = fetch(&bank, terms(number), CLIENT_RANDOMNESS, "/redirect")
+            else {
+                continue;
+            };
+            seed("tls_client", [&[number], &heard[..]].concat())?;
+            seed("tls_transcript", collector.transcript())?;
+        }
     }
     Ok(())
 }
@@ -174,7 +179,7 @@ fn seed_templates() -> Result {
     let form =
         POST.replace("json", "x-www-form-urlencoded").replace(r#""body":"{"#, r#""body":"n={{a}}&m={"#);
     let form = form.replace(r#"{{a}},\"s\":[\"{{b}}\"]"#, "1");
-    let guide = include_str!("../../docs/spec/old-templates.md")
+    let guide = include_str!("../../../docs/spec/old-templates.md")
         .split("```")
         .nth(1)
         .ok_or("the guide has no example")?;
@@ -210,14 +215,14 @@ fn seed_templates() -> Result {
 /// Fetches a page with whole keys. Returns all that the server sent, and the request last.
 fn fetch(
     bank: &Bank,
-    mode: Mode,
+    terms: Terms,
     random: [u8; 32],
     path: &str,
 ) -> Result<(Vec<u8>, Collector, Keys, String)> {
     let mut socket = TcpStream::connect(bank.addr())?;
     let roots = Roots::from_pem(bank.ca_pem().as_bytes())?;
     let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let mut alone = Alone::new(&HOST.parse()?, mode.into(), &roots, now_ms, random, CLIENT_RANDOMNESS);
+    let mut alone = Alone::new(&HOST.parse()?, terms, &roots, now_ms, random, CLIENT_RANDOMNESS);
     socket.write_all(&alone.outgoing())?;
     let mut heard = Vec::new();
     let (mut collector, keys) = loop {
@@ -242,7 +247,7 @@ fn fetch(
 fn record(bank: &Bank, mode: Mode, fleet: &Fleet, path: &str, wishes: &str) -> Result<Recording> {
     let session = fleet.session(UNIX_EPOCH.elapsed()?.as_millis() as u64);
     let random = blindnotary_proof::client_random(&session, &recording::RANDOM_SALT);
-    let (_, collector, keys, request) = fetch(bank, mode, random, path)?;
+    let (_, collector, keys, request) = fetch(bank, mode.into(), random, path)?;
     seed("pages", [wishes.as_bytes(), request.as_bytes(), &collector.open(&keys)?.data].join(&SEPARATOR))?;
     Ok(recording::record(session, Binding::new(Some("loan 1".into())), &collector, &keys, request.as_bytes()))
 }
