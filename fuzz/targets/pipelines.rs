@@ -2,21 +2,23 @@
 //! they find the same responses in it, and no choice of hidden bytes makes a verifier find others.
 #![no_main]
 
+#[path = "../../crates/page/tests/reading/verifier.rs"]
+#[expect(dead_code, reason = "the rest is for selectors")]
+mod verifier;
+
 use std::ops::Range;
 
-use blindnotary_http::{
-    Pipeline, Response,
-    tape::{Rule, SHOWN, Tape},
-};
+use blindnotary_error::Result;
+use blindnotary_http::{Pipeline, Response, tape::Tape};
 use httparse::Status::Complete;
 
 /// Each response's status, and where its body's pieces lie.
 type Layout = Vec<(u16, Vec<Range<usize>>)>;
 
-fn ours(pipeline: &Pipeline, tape: &mut Tape) -> Option<Layout> {
-    let responses = pipeline.walk(tape, true).ok()?;
+fn ours(pipeline: &Pipeline, tape: &mut Tape) -> Result<Layout> {
+    let responses = pipeline.walk(tape, true)?;
     let layout = |response: Response| (response.head.status, response.body);
-    Some(responses.pages.into_iter().chain(responses.marker).map(layout).collect())
+    Ok(responses.pages.into_iter().chain(responses.marker).map(layout).collect())
 }
 
 /// The response that starts `at`, by RFC 9112, section 6.3. Afterwards `at` is its end.
@@ -69,7 +71,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         methods[usize::from(shape & 3)] = "HEAD".to_owned();
     }
     let pipeline = Pipeline { methods, has_marker: shape & 4 != 0 };
-    let whole = ours(&pipeline, &mut Tape::open(stream));
+    let whole = ours(&pipeline, &mut Tape::open(stream)).ok();
 
     let mut at = 0;
     for (index, response) in whole.iter().flatten().enumerate() {
@@ -79,20 +81,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
 
     let mut planning = Tape::planning(stream);
-    assert_eq!(ours(&pipeline, &mut planning), whole);
+    assert_eq!(ours(&pipeline, &mut planning).ok(), whole);
     let lying = lies.chunks(2).map(|lie| usize::from(lie[0])..usize::from(lie[0]) + usize::from(lie[1]));
     let lying = lying.filter(|run| run.end <= stream.len()).collect();
     for (hidden, is_honest) in [(planning.hidden(), true), (lying, false)] {
-        let mut redacted = stream.to_vec();
-        hidden.iter().for_each(|run| redacted[run.clone()].fill(0));
-        let mut tape = Tape::hiding(&redacted, &hidden);
-        let read = ours(&pipeline, &mut tape);
-        let mut marks =
-            (0..stream.len()).map(|at| (tape.mark(at), stream[at])).filter(|(mark, _)| *mark != SHOWN);
-        let is_provable =
-            marks.all(|(mark, byte)| matches!(tape.rule(mark), Rule::Without(set) if !set.contains(byte)));
-        if (is_honest && whole.is_some()) || (read.is_some() && is_provable) {
-            assert!(is_provable && read == whole);
-        }
+        let read = verifier::concluded(stream, &hidden, |tape| ours(&pipeline, tape));
+        assert!(read == whole || read.is_none() && !is_honest, "{read:?}, and not {whole:?}");
     }
 });
