@@ -48,9 +48,11 @@ fn place(input: &Input) -> String {
     format!("{{{{{}}}}}", input.name)
 }
 
-/// The URL and the body in `own`, or else those of `request`.
+/// The URL and the body in `own`, or else those of `request`. A fragment is never sent.
 fn sent(own: &Value, request: &Value) -> String {
-    ["url", "body"].map(|key| own[key].as_str().or(request[key].as_str()).unwrap_or_default()).join("\n")
+    let [url, body] =
+        ["url", "body"].map(|key| own[key].as_str().or(request[key].as_str()).unwrap_or_default());
+    format!("{}\n{body}", url.split('#').next().unwrap_or_default())
 }
 
 /// The parts of `text` that have digits and separators where `like` has them.
@@ -97,6 +99,7 @@ mod tests {
             (BOTH, ["{{since}}", DAYS[1]], "table.from"),
             ("from=10/01/2026&to=12/30/2026", ["2026-01-10", DAYS[1]], "table.from"),
             ("days=90", DAYS, "table.to"),
+            ("days=7#2026-10-01,2026-12-30", DAYS, "table.to"),
         ] {
             let found = mistakes(query, [from, to], None);
             assert!(found.contains(key) && found.contains("must ask for this day"), "{query}: {found}");
