@@ -1,6 +1,6 @@
 //! Reading a draft's file, and writing one that a person can read.
 
-use blindnotary_shape::Document;
+use blindnotary_shape::{Document, MAX_PAGES};
 use blindnotary_template::Template;
 use serde::{Deserialize, de};
 use serde_json::Value;
@@ -59,6 +59,33 @@ pub fn with_document(text: &str, label: &str, each: Option<(&str, usize)>) -> Re
     if let Some((id, most)) = each {
         file["requests"][0]["pages"] = serde_json::json!({"most": most, "each": id});
     }
+    Ok(write(&file))
+}
+
+/// The draft `text` of a list's first page, with up to `most` pages. The later ones add their cursor to the query, as
+/// this `parameter`. `is_stable` is the author's word that a cursor can be sent twice.
+pub fn with_cursor(text: &str, parameter: &str, most: usize, is_stable: bool) -> Result<String> {
+    let mut file = in_order(parse(text)?, text);
+    let first = file["requests"][0]["url"].as_str().unwrap_or_default();
+    let (path, query) = first.split_once('?').unwrap_or((first, ""));
+    let start = format!("{parameter}=");
+    let mut parts = Vec::from_iter(query.split('&').filter(|it| !it.is_empty() && *it != start));
+    if parameter.is_empty() || !parameter.bytes().all(|it| it.is_ascii_graphic() && !b"&=#{}".contains(&it)) {
+        return Err(Error("--cursor takes a name in the query of later pages, such as `after`".to_owned()));
+    }
+    if !(2..=MAX_PAGES).contains(&most) {
+        return Err(Error(format!("with --cursor, --pages takes a number from 2 to {MAX_PAGES}")));
+    }
+    if parts.iter().any(|it| it.starts_with(&start)) {
+        return Err(Error(format!(
+            "with --cursor, give the first page's request, which has no value for {parameter}"
+        )));
+    }
+    let cursor = start + "{{next}}";
+    parts.push(&cursor);
+    let url = format!("{path}?{}", parts.join("&"));
+    file["requests"][0]["pages"] =
+        serde_json::json!({"most": most, "cursor": "next", "stable": is_stable, "url": url});
     Ok(write(&file))
 }
 

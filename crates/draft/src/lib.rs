@@ -54,7 +54,9 @@ mod upgrade;
 pub use self::{
     amend::{check_amendment, fold_change},
     draft::{Draft, Reading, Sample, Shaped, Step},
-    file::{add_requests, is_unfinished, linked_by_login, rewrite, with_document, without_bounds},
+    file::{
+        add_requests, is_unfinished, linked_by_login, rewrite, with_cursor, with_document, without_bounds,
+    },
     interview::{Answers, Beside, Question, REST},
     outline::{Answer, Difference, Scope, Variant},
     pointer::{Kind, Pointer},

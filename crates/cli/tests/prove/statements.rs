@@ -55,12 +55,6 @@ impl Desk {
         all.split(' ').map(|answer| format!(" --set table.{answer}")).collect()
     }
 
-    fn edit(&self, file: &str, change: impl FnOnce(&mut Value)) {
-        let mut template = std::fs::read_to_string(self.stage.cluster.path(file)).unwrap().parse().unwrap();
-        change(&mut template);
-        self.stage.write(file, &template.to_string());
-    }
-
     fn prove(&self, path: &str, user: &str, flags: &str) -> Ran {
         let line =
             format!("prove --template t.json --allow reads --will-review --bind loan -o p.proof {flags}");
@@ -139,11 +133,16 @@ fn no_count_is_drafted_from_customers_with_one_page() {
 fn pages_by_cursor_are_drafted_and_proved_whole() {
     let desk = Desk::new();
     let path = &desk.path("/api/transactions?");
-    desk.add(path, "--document Transactions");
-    for (stable, count) in [(false, 3), (true, 2)] {
-        let url = desk.stage.bank.url(&format!("{path}&after={{{{next}}}}"));
-        let pages = json!({"most": 5, "cursor": "next", "stable": stable, "url": url});
-        desk.edit("r.json", |it| it["requests"][0]["pages"] = pages);
+    for (flags, words) in [
+        ("--pages 5 --cursor from", "the first page's request"),
+        ("--pages 5 --cursor a=b", "a name in the query"),
+        ("--pages 1 --cursor after", "from 2 to"),
+    ] {
+        let line = format!("template new -o r.json --constant path,query-string --hole session {flags}");
+        desk.run(&line, path, &["ann"]).refused(1, words);
+    }
+    for (stable, count) in [("", 3), ("--stable-cursor", 2)] {
+        desk.add(path, &format!("--document Transactions --pages 5 --cursor after {stable}"));
         let answers = desk.answers(&format!("{COLUMNS} count=none cursor=next")) + " --free rest";
         desk.draft(path, &answers, &["bob", "carla"]).ok();
         assert_eq!(sessions(&desk.assert_whole(path, "eve", 300)), count);

@@ -3,7 +3,7 @@
 use std::{ffi::OsString, path::PathBuf};
 
 use blindnotary_client::{DraftOptions, Drafted, Error, Request, Target, TokenOptions, draft_template};
-use blindnotary_draft::{add_requests, with_document};
+use blindnotary_draft::{add_requests, with_cursor, with_document};
 use blindnotary_tls::Details;
 use clap::Parser;
 use serde_json::{Map, json};
@@ -40,12 +40,18 @@ pub struct Args {
     /// Leave out this cookie or header
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     omit: Vec<String>,
-    /// Read up to so many pages of a list. Say where the page's number is with --hole NAME=page
+    /// Read up to so many pages of a list. Say where the page's number is with --hole NAME=page, or give --cursor
     #[arg(long, value_name = "N")]
     pages: Option<usize>,
     /// How much that number grows from page to page, if it is an offset
     #[arg(long, value_name = "N", requires = "pages")]
     page_step: Option<usize>,
+    /// Page by cursor: later pages add it to this request's query, under this name
+    #[arg(long, value_name = "NAME", requires = "pages", conflicts_with_all = ["page_step", "each"])]
+    cursor: Option<String>,
+    /// Your word that a cursor gives the same page if it is sent twice. Pages can then share a session
+    #[arg(long, requires = "cursor")]
+    stable_cursor: bool,
     /// Show the response whole, under this label: a PDF or a picture, or transactions in JSON or CSV
     #[arg(long, value_name = "LABEL")]
     document: Option<String>,
@@ -115,7 +121,7 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let mut options = DraftOptions {
         no_uploads: args.no_uploads,
         refuses_others: args.refuses_others,
-        pages: args.pages.filter(|_| args.each.is_none()),
+        pages: args.pages.filter(|_| args.each.is_none() && args.cursor.is_none()),
         page_step: args.page_step,
         title: args.title.clone(),
         constants: args.constant.clone(),
@@ -157,6 +163,10 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let text = args.document.as_ref().map_or(Ok(text.clone()), |label| {
         with_document(&text, label, args.each.as_deref().zip(args.pages))
     })?;
+    let text = match args.cursor.as_deref().zip(args.pages) {
+        Some((parameter, most)) => with_cursor(&text, parameter, most, args.stable_cursor)?,
+        None => text,
+    };
     let text =
         if args.add { files::parse(&args.template, "template", |it| add_requests(it, &text))? } else { text };
     files::write(&args.template, text.as_bytes())?;
