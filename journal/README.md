@@ -171,7 +171,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A half-close ends a POST](a-half-close-ends-a-post.md) | Current |
 | [What the flow and the packages leave as it is](limits-of-the-flow.md) | Current |
 | [How a borrower learns that a notary is revoked](revoked-notaries.md) | Current |
-| [Running 300 banks](many-banks.md) | Current. Its id for a failed borrower isn't built |
+| [Running 300 banks](many-banks.md) | Current |
 
 ## Notaries
 

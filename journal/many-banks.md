@@ -1,6 +1,6 @@
 # Running 300 banks
 
-A model that tried the product as a marketplace found that nobody could tell which bank was broken. A wildcard certificate's new key failed every borrower, `probe` took no template, usage by tenant was only in log lines, and no id joined a failed ask to a node's log. [The reference](../docs/spec/many-banks.md) has what was built. The id was designed and not built.
+A model that tried the product as a marketplace found that nobody could tell which bank was broken. A wildcard certificate's new key failed every borrower, `probe` took no template, usage by tenant was only in log lines, and no id joined a failed ask to a node's log. [The reference](../docs/spec/many-banks.md) has what was built.
 
 ## Probing a folder
 
@@ -39,9 +39,9 @@ Three kinds at 300 banks are 21,600 tests a day for the hours alone, which is wh
 
 We added a fourth kind, `silent`. A report is the borrower's choice, so a bank can break with no report at all.
 
-## An id for a failed borrower: designed, not built
+## An id for a failed borrower
 
-Today a notary logs a session's id, which no report has, and a relay logs no connection.
+A notary logged a session's id, which no report had, and a relay logged no connection.
 
 The plain design has the marketplace put a random id in the ask, and both nodes log it. It breaks three things:
 
@@ -49,14 +49,14 @@ The plain design has the marketplace put a random id in the ask, and both nodes 
 - A relay sees the id beside the bank's name, and a notary's line has it beside the session's id, which leads to the log. Whoever runs a relay and reads notaries' lines could name each logged session's bank. Today that takes matching times, or the ticket in both nodes' memory.
 - One id on several lines keeps the number of a list's pages, which [a notary holds only in memory](../docs/spec/personal-data.md).
 
-The design that keeps the promises:
+So the borrower draws the id, no node gets it, and each connection carries a tag that only the id can recognise. The id leaves in a report that the borrower chooses to send. A report then tells the operator the bank of that attempt's sessions, and of no others.
 
-1. The borrower's flow draws a 16-byte *attempt id*. It doesn't depend on the ticket or the ask.
-2. No node gets it. Connection number `n` of the attempt carries the *tag* HMAC(id, `n`), cut to 16 bytes, in a notary's hello or a relay's first message. Without the id, no two tags can be linked.
-3. A notary adds the tag to the line that ends a session, and logs refusals under a limit on their rate. A relay logs one line for a connection: the tag and the `End` label, with no host, address or sizes. Tags are parsed as bytes, and no metric has them.
-4. The id leaves the browser only in a report that the borrower chooses to send, with the number of connections. No report depends on a bound. The screen says that the id lets the fleet's operator find this attempt.
-5. `blindnotary trace ID` prints the tags, for a search of the logs.
+| Choice | Taken | Left, and why |
+|---|---|---|
+| The tag | 8 random bytes, and 8 of their hash under the id. `trace` reads the logs | We first designed HMAC(id, `n`) for connection number `n`, so that `trace` could print tags for any search tool. But Rust dials notaries and JavaScript dials relays, so they would share a counter, and the report would need the count, which tells the number of a list's pages even to a marketplace that reads no logs |
+| An id's life | One call, or in a flow one proof | One for a client would join all the borrowers of a long-lived prover. One for a flow would let a report give away an earlier fetch that missed its bound |
+| After a fetch that may depend on a bound | The flow moves on to an id that no connection has had | Sending no id would itself tell of the bound. Drawing one only at the next proof isn't enough: an app in the background begins none, and can still report that no login was seen |
+| Refusals | Logged with their tag, 100 a second at most | They cost no ticket, so a stranger could fill the disk. Leaving them out would lose the commonest report, `service_unavailable` |
+| A relay's line | The tag and the end | A tenant can be one applicant's, and is in the notary's line too |
 
-A report then tells the operator the bank of that attempt's sessions, and of no others. The flow must draw a new id at each retry, so that a report doesn't also give away an earlier fetch that missed its bound.
-
-It changes the hello, the relay's first message, the client, the flow, each host that dials a relay and the report's type, and must be tested through the extension. None of that is written.
+It adds 16 bytes to a hello, and 41 to a relay's first message. We didn't time the relay's line, which goes through the same queue as a notary's.

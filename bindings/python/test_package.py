@@ -223,6 +223,7 @@ class Package(unittest.TestCase):
         self.assertEqual(
             json.loads(caught.exception.mismatch() or "")["kind"], "missing"
         )
+        self.assertRegex(caught.exception.attempt() or "", "^[0-9a-f]{32}$")
 
     def test_an_amendment_makes_a_changed_proof_valid(self) -> None:
         old, values = read("old.json"), {"token": read("ann")}

@@ -1,8 +1,10 @@
 // The example's pages show only their own application, lose no shared proof, and leave nobody waiting without end.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { generateKeyPairSync } from "node:crypto";
-import { mkdirSync, writeFileSync } from "node:fs";
+import { mkdirSync, readdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, test, type TestContext } from "node:test";
 
 import type { Page } from "puppeteer-core";
@@ -10,7 +12,7 @@ import type { Page } from "puppeteer-core";
 import { Browser, close, control, logIn, look, press, see, textOf, type } from "./browser.js";
 import { Customer, Ledgerlight } from "./customer.js";
 import { BANK, decide, FLOW, Market } from "./market.js";
-import { type Demo, startDemo, stopAll, until } from "./stage.js";
+import { binaries, type Demo, startDemo, stopAll, until } from "./stage.js";
 
 let demo: Demo;
 let market: Market;
@@ -265,6 +267,31 @@ test("an applicant whose proof waits for an amendment can start again", async (t
   await see(page, "Confirm with my bank");
   await page.reload();
   assert.doesNotMatch(await see(page, "Confirm with my bank"), /We have your details/);
+});
+
+test("the id in a borrower's report finds their lines at a relay and a notary, which never got it", async (t) => {
+  const renamed = demo.read("harbor-app.json").replace('"name": "{holder}"', '"fullName": "{holder}"');
+  writeFileSync(demo.file("renamed.json"), renamed);
+  demo.run("template", "sign", "renamed.json", "--key", "template.key");
+  const { site, browser, review, office } = await scene(t, { templates: ["renamed.json"] });
+  const page = await browser.open(site.origin);
+  await review(page);
+  const flow = await browser.tab(FLOW);
+  await see(flow, "A random id goes with that");
+  await press(flow, "Tell Ledgerlight");
+  await see(page, "Thank you for telling us.");
+  const attempt = /blindnotary trace ([0-9a-f]{32})/.exec(await office())![1]!;
+
+  for (const [role, outcome] of [
+    ["relay", /"end":"done"/],
+    ["notary", /"session":/],
+  ] as const) {
+    const names = readdirSync(demo.file("logs")).filter((name) => name.startsWith(role));
+    const logs = () => names.map((name) => demo.read(`logs/${name}`)).join("");
+    const trace = () => execFileSync(join(binaries, "blindnotary"), ["trace", attempt], { input: logs() });
+    await until(`a ${role}'s line`, () => outcome.test(String(trace())));
+    assert.doesNotMatch(logs(), new RegExp(`${attempt}|harbor`));
+  }
 });
 
 /** Signs a template from before the classic site changed, and returns its file's name. */

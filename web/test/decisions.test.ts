@@ -173,7 +173,7 @@ test("one press decides each proof whose changes are then all accepted, however 
 
 test("reports show which template has broken and where, until a proof of it comes", async () => {
   const mismatch = { place: "/requests/0/json/<b>", kind: "missing", text: "private" };
-  const report = { template: site.site.banks[0]!.hash, failure: "page_changed", mismatch };
+  const report = { template: site.site.banks[0]!.hash, failure: "page_changed", mismatch, attempt: "; echo private" };
   for (const customer of [new Customer(site), new Customer(site)]) {
     const reference = await customer.open("Ann Archer");
     for (let sent = 0; sent < 2; sent++) await customer.call(`/applications/${reference}/report`, report);

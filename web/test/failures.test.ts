@@ -138,15 +138,14 @@ for (const brand of BRANDS) {
       const template = market.sign(JSON.parse(renamed) as object);
       const mismatch = { place: "/requests/0/json/fullName", kind: "missing" };
       const report = { template: (await readTemplate(template)).hash, failure: "page_changed", mismatch };
-      for (const [button, told] of [
-        ["Back to Ledgerlight", {}],
-        ["Tell Ledgerlight", { report }],
-      ] as const) {
+      for (const isTold of [false, true]) {
         const { flow, answer } = await apply("ann", {}, template);
         const text = await fails(flow, "On Ledgerlight's side", "The details couldn't be read from harbor.test");
         assert.match(text, /with no text of your page/);
-        await press(flow, button);
-        assert.deepEqual(await answer(), { status: "not_shared", ...told });
+        await press(flow, isTold ? "Tell Ledgerlight" : "Back to Ledgerlight");
+        const answered = await answer();
+        const attempt = answered.report?.attempt ?? "";
+        assert.deepEqual(answered, { status: "not_shared", ...(isTold && { report: { ...report, attempt } }) });
         await browser.reset();
       }
     });

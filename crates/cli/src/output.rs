@@ -9,7 +9,7 @@ use std::{
 pub use blindnotary_proof::escape;
 use serde::Serialize;
 
-use crate::failure::Failure;
+use crate::failure::{Failure, Party};
 
 /// Where a command prints, and in which form.
 pub struct Output {
@@ -54,6 +54,12 @@ impl Output {
             let _ = self.json_line(&failure.to_json());
         }
         self.note(format_args!("error: {}", escape(&failure.message)));
+        // The nodes' lines say nothing of the borrower's own mistakes.
+        if let Some(id) = failure.beside.get("attempt").and_then(|id| id.as_str())
+            && (failure.party != Party::Local || failure.kind == "timeout")
+        {
+            self.note(format_args!("If you like, give the fleet's operator this attempt's id: {id}"));
+        }
         if let Some(wait) = failure.retry_after_ms {
             self.note(format_args!("Try again in {:.1} s.", wait as f64 / 1000.0));
         }

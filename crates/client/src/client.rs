@@ -21,6 +21,7 @@ use blindnotary_transport::{
     request::{MAX_REQUEST, Request},
     server::survey::Surveys,
 };
+use blindnotary_wire::AttemptId;
 
 use crate::{
     config::Config,
@@ -47,6 +48,7 @@ pub struct Client<P> {
     fleets: Vec<Arc<Access>>,
     /// The only addresses to dial, if the caller named them.
     fixed: Option<Vec<String>>,
+    attempt: Option<AttemptId>,
 }
 
 #[cfg(feature = "tokio")]
@@ -78,7 +80,7 @@ impl<P: Platform> Client<P> {
             date_lag: Default::default(),
             unrepeatable_left: Default::default(),
         };
-        Ok(Self { context, fleets: vec![Access::new(config)?.into()], fixed: None })
+        Ok(Self { context, fleets: vec![Access::new(config)?.into()], fixed: None, attempt: None })
     }
 
     /// What it reaches the network through.
@@ -113,6 +115,12 @@ impl<P: Platform> Client<P> {
     /// Dials only these addresses, in this order. They may be TCP proxies.
     pub fn only_notaries(self, addresses: Vec<String>) -> Self {
         Self { fixed: Some(addresses), ..self }
+    }
+
+    /// Gives all its calls this id, for a client that makes one try at one proof. Otherwise each call draws its own,
+    /// which is in [its error](Error::attempt).
+    pub fn in_attempt(self, attempt: AttemptId) -> Self {
+        Self { attempt: Some(attempt), ..self }
     }
 
     /// How long to wait for room in a fleet that refuses. The default is 60 seconds.
@@ -151,7 +159,7 @@ impl<P: Platform> Client<P> {
             let sought = Sought::of(&session.recording);
             for (index, access) in self.fleets.iter().enumerate() {
                 if session.attestation.is_none() {
-                    let fleet = Fleet::new(access.clone(), Turns::default());
+                    let fleet = Fleet::new(access.clone(), Turns::new(self.attempt()));
                     session.attestation =
                         Box::pin(fleet.search_log(&self.context, self.addresses(index)?, sought)).await?;
                 }
@@ -201,8 +209,10 @@ impl<P: Platform> Client<P> {
     /// A failed notary is replaced by another, unless a request that isn't [repeatable](Request::repeatable) has left.
     /// After a failure, do as [`Error::advice`] says.
     pub async fn prove(&self, request: &Request, options: &Options) -> Result<Proved, Error> {
-        let fleet = self.fleet(0, None, Turns::default())?;
-        self.ahead_of(Box::pin(page::prove(Fetch::new(&self.context, fleet), request, options))).await
+        let attempt = self.attempt();
+        let fleet = self.fleet(0, None, Turns::new(attempt))?;
+        self.ahead_of(attempt, Box::pin(page::prove(Fetch::new(&self.context, fleet), request, options)))
+            .await
     }
 
     /// Does the heavy part of a session ahead of time, for a request of up to `request_bytes` bytes.
@@ -232,12 +242,14 @@ impl<P: Platform> Client<P> {
     }
 
     async fn prepare_in(&self, mode: Mode, request_bytes: usize) -> Result<Prepared<P>, Error> {
-        let fleet = self.fleet(0, None, Turns::default())?;
+        let attempt = self.attempt();
+        let fleet = self.fleet(0, None, Turns::new(attempt))?;
         let capacity = request_bytes.clamp(1, MAX_REQUEST);
         // The request may turn out to be a POST.
         let plan = Plan::new(mode, capacity).map_err(Error::usage)?.holding_back();
         let patience = PREPARING_PATIENCE.min(self.context.retry_for);
-        Box::pin(Fetch::new(&self.context, fleet).prepare(plan, patience)).await
+        let prepared = Box::pin(Fetch::new(&self.context, fleet).prepare(plan, patience)).await;
+        prepared.map_err(|error| error.of_attempt(attempt))
     }
 
     /// Like [`prove`](Self::prove), starting with a prepared session. If that has lapsed, or doesn't
@@ -249,7 +261,7 @@ impl<P: Platform> Client<P> {
         options: &Options,
     ) -> Result<Proved, Error> {
         let fetch = Fetch::resume(&self.context, prepared);
-        self.ahead_of(Box::pin(page::prove(fetch, request, options))).await
+        self.ahead_of(fetch.fleet.turns.attempt, Box::pin(page::prove(fetch, request, options))).await
     }
 
     /// Like [`prove`](Self::prove), for a `request` that is pending until the borrower has logged in.
@@ -264,13 +276,15 @@ impl<P: Platform> Client<P> {
         request: impl Future<Output = Result<Request, Error>>,
         options: &Options,
     ) -> Result<Proved, Error> {
-        let fleet = self.fleet(0, None, Turns::default())?;
+        let attempt = self.attempt();
+        let fleet = self.fleet(0, None, Turns::new(attempt))?;
         let name = expected.host().parse()?;
         let target = self.context.target(&name, expected.port(), expected.is_only_tls13());
         let capacity = request_bytes.min(MAX_REQUEST);
         let expected = Expected { target, capacity, repeatable: expected.is_repeatable() };
         let fetch = Fetch::new(&self.context, fleet);
-        self.ahead_of(Box::pin(page::prove_after_login(fetch, expected, signal, request, options))).await
+        self.ahead_of(attempt, Box::pin(page::prove_after_login(fetch, expected, signal, request, options)))
+            .await
     }
 
     /// Sends a template's requests, and proves that their answers satisfy it. Drop the future to cancel.
@@ -296,7 +310,8 @@ impl<P: Platform> Client<P> {
         }
         let sizes = (0..wanted).map(|index| self.addresses(index).map(<[_]>::len));
         let fleet_of = template::fleet_of_each(template.fetches(), sizes.collect::<Result<_, _>>()?);
-        let turns: Vec<_> = (0..wanted).map(|_| Turns::default()).collect();
+        let attempt = self.attempt();
+        let turns: Vec<_> = (0..wanted).map(|_| Turns::new(attempt)).collect();
         let claims: Vec<_> = (0..wanted).map(|_| Claims::default()).collect();
         let for_share = |Share { fetch, shunned, .. }: &Share| {
             let index = fleet_of[*fetch];
@@ -310,7 +325,7 @@ impl<P: Platform> Client<P> {
         };
         let trust = self.fleets[..wanted].iter().map(|access| access.trust.clone()).collect();
         let proof = template::prove(&self.context, Fleets { for_share, trust }, template, login, options);
-        self.ahead_of(Box::pin(proof)).await
+        self.ahead_of(attempt, Box::pin(proof)).await
     }
 
     /// The count of the sessions that this request's login has lost.
@@ -325,8 +340,17 @@ impl<P: Platform> Client<P> {
         LoginSignal::following(self.context.budgets.of(Some(key)))
     }
 
-    async fn ahead_of<T>(&self, proof: impl Future<Output = T> + Unpin) -> T {
-        self.context.idle_work.along(&*self.context.platform, proof).await
+    fn attempt(&self) -> AttemptId {
+        self.attempt.unwrap_or_else(AttemptId::random)
+    }
+
+    async fn ahead_of<T>(
+        &self,
+        attempt: AttemptId,
+        proof: impl Future<Output = Result<T, Error>> + Unpin,
+    ) -> Result<T, Error> {
+        let outcome = self.context.idle_work.along(&*self.context.platform, proof).await;
+        outcome.map_err(|error| error.of_attempt(attempt))
     }
 
     fn addresses(&self, fleet: usize) -> Result<&[String], Error> {

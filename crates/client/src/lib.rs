@@ -56,6 +56,7 @@ pub use blindnotary_transport::{
     request::{MAX_REQUEST, Request, cookies::CookieJar, error::RequestError},
     server::Target,
 };
+pub use blindnotary_wire::AttemptId;
 pub use client::Client;
 pub use config::{Config, ConfigError};
 pub use fetch::Prepared;

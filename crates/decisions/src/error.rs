@@ -4,6 +4,7 @@ use std::{fmt, io, sync::Arc, time::Duration};
 
 use blindnotary_proof::{Capture, Kept, Mismatch, TemplateCapture};
 use blindnotary_tls as tls;
+use blindnotary_wire::AttemptId;
 use serde::Serialize;
 
 /// The wait suggested after a fault that came with no hint.
@@ -160,8 +161,10 @@ pub struct Error {
     refusal: bool,
     kept: Option<Sessions>,
     reason: Option<&'static str>,
-    field: Option<Box<str>>,
+    /// This and the rest are thin pointers, since every result has room for an error.
+    field: Option<Arc<String>>,
     mismatch: Option<Box<Mismatch>>,
+    attempt: Option<Box<AttemptId>>,
 }
 
 #[derive(Clone)]
@@ -187,6 +190,7 @@ impl Error {
             reason: None,
             field: None,
             mismatch: None,
+            attempt: None,
         }
     }
 
@@ -213,7 +217,7 @@ impl Error {
 
     /// The name of the template's field that it is about, if any.
     pub fn field(&self) -> Option<&str> {
-        self.field.as_deref()
+        self.field.as_deref().map(String::as_str)
     }
 
     /// Where and how a page departs from its template, with no text of the page. Pass it on to the template's author
@@ -225,6 +229,17 @@ impl Error {
     /// Adds where a page departs from its template.
     pub fn reporting(self, mismatch: Option<Box<Mismatch>>) -> Self {
         Self { mismatch, ..self }
+    }
+
+    /// The id by which a fleet's operator can find the failed call in the nodes' log lines. Pass it on only if the
+    /// borrower agrees.
+    pub fn attempt(&self) -> Option<AttemptId> {
+        self.attempt.as_deref().copied()
+    }
+
+    /// Adds the [`attempt`](Self::attempt).
+    pub fn of_attempt(self, attempt: AttemptId) -> Self {
+        Self { attempt: Some(attempt.into()), ..self }
     }
 
     /// Whose doing it was.
@@ -317,7 +332,7 @@ impl From<blindnotary_proof::Error> for Error {
             blindnotary_proof::Kind::Usage => Self::usage(error),
             _ => Self {
                 reason: error.reason,
-                field: error.field.as_deref().map(Box::from),
+                field: error.field.as_deref().map(|name| Arc::new(name.to_owned())),
                 mismatch: error.mismatch.clone(),
                 ..Self::new(error.kind(), Party::Local, error)
             },

@@ -21,6 +21,7 @@ struct Parts {
     retry_after_ms: Option<u64>,
     message: String,
     mismatch: Option<Mismatch>,
+    attempt: Option<String>,
     #[serde(default)]
     changes: Vec<Change>,
     #[serde(skip)]
@@ -54,6 +55,12 @@ impl Failure {
     /// agrees.
     pub fn mismatch(&self) -> Option<String> {
         self.0.mismatch.as_ref().map(|mismatch| serde_json::json!(mismatch).to_string())
+    }
+
+    /// The id by which a fleet's operator can find the failed call in the nodes' log lines. Pass it on only if the
+    /// borrower agrees.
+    pub fn attempt(&self) -> Option<String> {
+        self.0.attempt.clone()
     }
 
     /// With the reason `changed`, each of the proof's changes, as a list in JSON.
@@ -105,6 +112,7 @@ impl From<Error> for Failure {
             retry_after_ms: error.retry_after().map(|wait| wait.as_millis() as u64),
             message: error.to_string(),
             mismatch: error.mismatch().cloned(),
+            attempt: error.attempt().map(|id| id.to_string()),
             changes: Vec::new(),
             source: Some(error),
         }))

@@ -8,7 +8,7 @@ use std::{
 };
 
 use blindnotary_client::{
-    Budget, Choices, Client, Error, Login, LoginSignal, Party, Platform, TemplateOptions,
+    AttemptId, Budget, Choices, Client, Error, Login, LoginSignal, Party, Platform, TemplateOptions,
 };
 use blindnotary_template::Template;
 use futures::{
@@ -69,6 +69,7 @@ struct State {
 /// A proof to make, which is too slow to do while the flow is locked.
 struct Work {
     accepted: Arc<Accepted>,
+    attempt: AttemptId,
     pick: Option<(String, usize)>,
     signal: LoginSignal,
     login: oneshot::Receiver<Login>,
@@ -157,13 +158,14 @@ impl Flow {
 
     fn obey(&self, state: &mut State, order: Order) {
         match order {
-            Order::Prepare { accepted, unclaimed, pick } => {
+            Order::Prepare { accepted, attempt, unclaimed, pick } => {
                 let counting = || LoginSignal::counting_in(self.budget(unclaimed, News::UnclaimedLost));
                 let signal = state.signal.get_or_insert_with(counting).clone();
                 let (login, leash) = (oneshot::channel(), oneshot::channel());
                 (state.login, state.leash) = (Some(login.0), Some(leash.0));
                 _ = state.tasks.unbounded_send(Work {
                     accepted,
+                    attempt,
                     pick,
                     signal,
                     login: login.1,
@@ -213,6 +215,11 @@ impl Job {
         &self.work.accepted.ask
     }
 
+    /// The id that a report of this proof would have. Give it to [`Client::in_attempt`], and tag relays' connections by it.
+    pub fn attempt(&self) -> AttemptId {
+        self.work.attempt
+    }
+
     /// The host and the port of each request, as often as it is fetched.
     pub fn servers(&self) -> Vec<(&str, u16)> {
         let template = &self.work.accepted.template;
@@ -224,7 +231,7 @@ impl Job {
         if !client.platform().obey(&self.flow) {
             return self.fail(Error::new("internal", Party::Local, "this client is another flow's"));
         }
-        let Self { flow, work: Work { accepted, pick, signal, login, leash } } = self;
+        let Self { flow, work: Work { accepted, pick, signal, login, leash, .. } } = self;
         let template = &accepted.template;
         let previewing = (flow.clone(), accepted.clone());
         let options = TemplateOptions {

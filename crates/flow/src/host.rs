@@ -249,6 +249,8 @@ pub struct FailureReport {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "typescript", ts(optional))]
     pub mismatch: Option<Departure>,
+    /// The id of the try that failed, for `blindnotary trace`.
+    pub attempt: String,
 }
 
 /// Where and how a page departs from its template's shape. It has no text of the page.

@@ -130,13 +130,17 @@ impl Failure {
         matches!(self.advice, Advice::Retry(_)) && self.party != Party::Local && !self.is_banks_answer()
     }
 
+    /// Which field's failure comes first after the fetching depends on the bounds, so its kind could tell of one. A
+    /// mismatch can't, since it is found with the bounds left out.
+    pub fn may_tell_of_bound(&self) -> bool {
+        self.is_after_fetching && self.mismatch.is_none()
+    }
+
     pub fn diagnose(self, template: Option<&Template>, is_online: bool) -> Diagnosis {
         let cause = self.trouble(is_online);
         // Whatever else went wrong, this login may not be tried again.
         let is_spent = matches!(self.advice, Advice::LogInAgain | Advice::CheckOutcome);
-        // Which field's failure comes first after the fetching depends on the bounds, so its kind could tell of one. A
-        // mismatch can't, since it is found with the bounds left out.
-        let may_tell_of_bound = self.is_after_fetching && self.mismatch.is_none();
+        let may_tell_of_bound = self.may_tell_of_bound();
         Diagnosis {
             trouble: if is_spent && cause.remedies().contains(&Choice::Retry) {
                 Trouble::LoginSpent

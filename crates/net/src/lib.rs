@@ -27,6 +27,8 @@ pub mod lease;
 #[cfg(feature = "node")]
 mod lobby;
 #[cfg(feature = "node")]
+mod ration;
+#[cfg(feature = "node")]
 mod socket;
 pub mod tls;
 #[cfg(feature = "dial")]
@@ -42,6 +44,7 @@ pub use {
     fleet_dir::FleetDir,
     frame::{read_frame, write_frame},
     lobby::{Lobby, Place},
+    ration::Ration,
     socket::{
         Acceptor, ClientStream, Connector, ListenError, ServerStream, accept, listen, open_file_limit,
         raise_open_file_limit,

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use blindnotary_log_client::ID_LIFETIME;
 use blindnotary_net::control::{Call, read_call};
-use blindnotary_net::{Lobby, Origin, Place};
+use blindnotary_net::{Lobby, Origin, Place, Ration};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{self as trust, Certificate, SessionId, Ticket};
-use blindnotary_wire::{Fault, FrameError, Greeting, HEARTBEAT, Hello, Lookup, Message, Reason, Refusal};
+use blindnotary_wire::{
+    Fault, FrameError, Greeting, HEARTBEAT, Hello, Lookup, Message, Reason, Refusal, Tag,
+};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, timeout};
@@ -73,6 +75,7 @@ pub(crate) struct Door {
     /// The sessions that a drain waits for.
     pub running: TaskTracker,
     pub controls: Controls,
+    pub refusal_lines: Ration,
 }
 
 impl Door {
@@ -123,7 +126,9 @@ impl Door {
                 return Box::pin(read_call(*stream, is_revoked)).await.map(Next::Command);
             }
         };
-        let answer = match link.recv_message().await {
+        let first = link.recv_message().await;
+        let tag = if let Ok(Message::Hello(hello)) = &first { Some(hello.tag) } else { None };
+        let answer = match first {
             Ok(Message::Hello(hello)) => match self.check(&link, hello, place.origin()) {
                 Ok(applicant) => return Some(Next::Queue(Box::new(applicant))),
                 // A notary that is out of service may be wrong about a ticket.
@@ -135,7 +140,7 @@ impl Door {
             // It came for the greeting, or chose another notary.
             Err(_) => return None,
         };
-        link.send_message(answer.unwrap_or_else(|denial| self.refuse(denial, None)));
+        link.send_message(answer.unwrap_or_else(|denial| self.refuse(denial, tag, None)));
         farewell(&link).await;
         None
     }
@@ -170,12 +175,14 @@ impl Door {
                 let front = self.services.room.lock().front(&owner.tenant);
                 let front_ms = admitted.id.time_ms().saturating_sub(front.as_millis() as u64);
                 let place = self.places.admit(standing, &owner.tenant, front_ms);
-                return Session::new(self.services.clone(), link, admitted).run(offer, place).await;
+                return Session::new(self.services.clone(), link, admitted)
+                    .run(offer, hello.tag, place)
+                    .await;
             }
             Err(Some(denial)) => denial,
             Err(None) => return,
         };
-        link.send_message(self.refuse(denial, self.places.refuse(standing, &owner.tenant)));
+        link.send_message(self.refuse(denial, Some(hello.tag), self.places.refuse(standing, &owner.tenant)));
         // It has no slot any more, so the lobby bounds such connections.
         let (_place, lost) = self.lobby.enter(owner.origin);
         tokio::select! {
@@ -256,9 +263,17 @@ impl Door {
         Ok(found.map_or(Message::NotLogged, |attestation| Message::Attestation(Box::new(attestation))))
     }
 
-    fn refuse(&self, Denial(reason, retry_after): Denial, place: Option<Box<trust::Place>>) -> Message {
+    fn refuse(
+        &self,
+        Denial(reason, retry_after): Denial,
+        tag: Option<Tag>,
+        place: Option<Box<trust::Place>>,
+    ) -> Message {
         self.services.metrics.refused(reason);
-        tracing::debug!(reason = reason.label(), "refused");
+        match tag.filter(|_| self.refusal_lines.allows(Instant::now().into_std())) {
+            Some(tag) => tracing::info!(%tag, reason = reason.label(), "refused"),
+            None => tracing::debug!(reason = reason.label(), "refused"),
+        }
         let retry_after_ms = reason.is_temporary().then_some(retry_after.as_millis() as u32);
         // The others speak the same version, so they would refuse that borrower too.
         let others = if reason == Reason::Version { Vec::new() } else { self.others.sample() };

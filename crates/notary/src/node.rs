@@ -113,6 +113,7 @@ impl Notary {
             others: Arc::new(Others::new(config.region.clone())),
             seen: Arc::default(),
             lookups: Lookups::default(),
+            refusal_lines: Default::default(),
             places: Places::new(credentials.clone()),
             running: TaskTracker::new(),
             controls: Controls {

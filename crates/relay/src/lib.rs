@@ -13,6 +13,8 @@
 //! first bytes on, it repeats that whenever it has sent nothing for 250 ms.
 //!
 //! So a browser opens its WebSocket during a session's set-up, and pays no round trip for it later.
+//!
+//! A `"tag"` of 32 hexadecimal digits in the first message is logged with the connection's end. Any other is ignored.
 
 mod config;
 mod end;

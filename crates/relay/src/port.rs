@@ -3,23 +3,26 @@
 use std::{net::IpAddr, sync::Arc};
 
 use blindnotary_net::{
-    Lobby, Place,
+    Lobby, Place, Ration,
     control::{self, Call},
     web::{Carrier, Front, WebSocket},
 };
 use blindnotary_trust::Trust;
+use blindnotary_wire::Tag;
 use futures::StreamExt;
+use serde::Deserialize;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
     task::JoinSet,
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_tungstenite::{WebSocketStream, tungstenite::Message};
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
+    end::End,
     limits::Limits,
     servers::Servers,
     tickets::Tickets,
@@ -39,6 +42,7 @@ pub struct Relay {
     pub(crate) running: TaskTracker,
     /// How an enrolled relay hears operators, and where it passes their commands.
     pub(crate) operators: Option<(TlsAcceptor, mpsc::Sender<Call>)>,
+    pub(crate) refusal_lines: Ration,
 }
 
 impl Relay {
@@ -53,6 +57,7 @@ impl Relay {
             front: Front::default(),
             running: TaskTracker::new(),
             operators: None,
+            refusal_lines: Ration::default(),
         }
     }
 
@@ -71,9 +76,10 @@ impl Relay {
                     received = timeout(relay.tunnels.limits.step, relay.receive(socket, peer.ip(), place)) => received,
                     () = lost => return,
                 };
-                if let Ok(Some((mut browser, admitted, _running, place))) = received {
+                if let Ok(Some((mut browser, admitted, tag, _running, place))) = received {
                     drop(place);
                     let end = relay.tunnels.run(&mut browser, &admitted.0).await;
+ log(tag, end);
                     relay.tunnels.close(browser, end).await;
                 }
             });
@@ -86,7 +92,7 @@ impl Relay {
         socket: TcpStream,
         peer: IpAddr,
         mut place: Place,
-    ) -> Option<(Browser, Admitted, TaskTrackerToken, Place)> {
+    ) -> Option<(Browser, Admitted, Option<Tag>, TaskTrackerToken, Place)> {
         socket.set_nodelay(true).ok()?;
         let mut first = [0];
         socket.peek(&mut first).await.ok()?;
@@ -108,14 +114,32 @@ impl Relay {
         }
         // Taken first, so that a drain either waits for this tunnel or is seen by it.
         let running = self.running.token();
+        let tag = tag_of(&first);
         match self.tunnels.admit(&first, origin) {
-            Ok(admitted) => Some((browser, admitted, running, place)),
+            Ok(admitted) => Some((browser, admitted, tag, running, place)),
             Err(end) => {
                 drop(running);
+                log(tag.filter(|_| self.refusal_lines.allows(Instant::now().into_std())), end);
                 self.tunnels.close(browser, end).await;
                 None
             }
         }
+    }
+}
+
+/// The tag in a browser's first message, whatever is wrong with the rest.
+fn tag_of(first: &Message) -> Option<Tag> {
+    #[derive(Deserialize)]
+    struct Tagged {
+        tag: String,
+    }
+    serde_json::from_str::<Tagged>(first.to_text().ok()?).ok()?.tag.parse().ok()
+}
+
+/// The line has no host, address or size, and no tenant, which may be one borrower's and is in a notary's lines too.
+fn log(tag: Option<Tag>, end: End) {
+    if let Some(tag) = tag {
+        tracing::info!(%tag, end = end.describe().0, "a connection ended");
     }
 }
 

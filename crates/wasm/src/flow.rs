@@ -137,6 +137,11 @@ impl Job {
         json!(self.0.as_ref().map(blindnotary_flow::Job::ask)).to_string()
     }
 
+    /// The id that a report of it would have.
+    pub fn attempt(&self) -> Option<String> {
+        self.0.as_ref().map(|job| job.attempt().to_string())
+    }
+
     /// The servers to dial ahead, as JSON.
     pub fn servers(&self) -> String {
         let servers = self.0.iter().flat_map(|job| job.servers());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use blindnotary_client::{
-    Advice, Budgets, Client, Config, Error, Kept, Party, Unfinished,
+    Advice, AttemptId, Budgets, Client, Config, Error, Kept, Party, Unfinished,
     choice::{Memory, PATIENCE},
 };
 use blindnotary_flow::Guarded;
@@ -34,6 +34,7 @@ thread_local! {
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct Settings {
     configs: Vec<String>,
+    attempt: String,
     notaries: Option<Vec<String>>,
     retry_seconds: Option<f64>,
     cacert: Option<String>,
@@ -74,6 +75,7 @@ impl Link {
             .on_unfinished(move |it| {
                 *kept.lock().expect("there is one thread") = it.and_then(Unfinished::attested)
             })
+            .in_attempt(settings.attempt.parse().map_err(usage)?)
             .retry_for(patience)
             .memory(MEMORY.with(Memory::clone))
             .roots(settings::roots(settings.cacert.as_deref())?)
@@ -89,6 +91,18 @@ impl Link {
         let client = configs.try_fold(client, |client, config| client.add_fleet(&config?))?;
         Ok(Self { client, cancelled, irreplaceable })
     }
+}
+
+/// An id for one try at a proof.
+#[wasm_bindgen]
+pub fn new_attempt() -> String {
+    AttemptId::random().to_string()
+}
+
+/// A new tag, for one of that try's connections to a relay.
+#[wasm_bindgen]
+pub fn new_tag(attempt: &str) -> Result<String, Failure> {
+    Ok(attempt.parse::<AttemptId>().map_err(usage)?.tag().to_string())
 }
 
 impl Link {

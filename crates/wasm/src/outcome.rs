@@ -111,6 +111,7 @@ pub fn facts_of(error: &Error) -> FailureFacts<'_> {
         field: error.field(),
         mismatch: error.mismatch().map(Into::into),
         tells: error.mismatch().map(|it| it.tells.as_str()),
+        attempt: error.attempt().map(|id| id.to_string()),
         changes: None,
         mistakes: None,
         sessions_lost: None,

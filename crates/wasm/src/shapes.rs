@@ -198,6 +198,9 @@ pub struct FailureFacts<'a> {
     /// What `mismatch` could confirm, in English. Show it to the borrower before they agree.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tells: Option<&'a str>,
+    /// The id by which a fleet's operator can find this call in the nodes' log lines. Pass it on only if the borrower agrees.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<String>,
     /// With the reason `changed`, each of the proof's changes, accepted or not.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changes: Option<Vec<blindnotary_proof::Change>>,

@@ -12,11 +12,13 @@
 //! [`Message`] and [`Frame`] are the format. [`Connection`] carries them over any byte stream and is
 //! the session's [`Link`]. Nothing here opens a socket, reads a clock or needs a runtime.
 
+mod attempt;
 mod connection;
 mod error;
 mod frame;
 mod message;
 
+pub use attempt::{AttemptId, NotAnId, Tag};
 pub use blindnotary_mpc::{Link, LinkError, MAX_FRAME};
 pub use connection::{ACK_STEP, Connection, Fault, MAX_READ_AHEAD, Pump, Side, Traffic};
 pub use error::{FrameError, VERSION};

@@ -7,6 +7,7 @@ use blindnotary_trust::{Attestation, MAX_TICKET_LEN, Place, PlaceClaim, SessionI
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::attempt::Tag;
 use crate::error::{FrameError, VERSION};
 
 /// The longest offer, in bytes.
@@ -91,6 +92,8 @@ pub struct Hello {
     pub offer: Vec<u8>,
     /// Whether it asks only for spare room.
     pub priority: Priority,
+    /// What the notary logs with the outcome.
+    pub tag: Tag,
     /// The borrower's place in line, or the key for one. If there is one, it follows the message.
     #[serde(skip)]
     pub claim: Option<Box<PlaceClaim>>,
@@ -414,11 +417,12 @@ mod tests {
     #[test]
     fn a_hello_and_a_refusal_without_a_place_have_one_encoding() {
         let priority = Priority { is_low: true, waited_ms: 5 };
-        let hello = Message::Hello(Hello { ticket: "t".into(), offer: vec![8], priority, claim: None });
+        let tag = Tag([7; 16]);
+        let hello = Message::Hello(Hello { ticket: "t".into(), offer: vec![8], priority, tag, claim: None });
         let refusal =
             Refusal { reason: Reason::Version, retry_after_ms: None, others: Vec::new(), place: None };
         let samples: [(Message, &[u8]); 2] = [
-            (hello, &[VERSION, 1, 1, b't', 1, 8, 1, 5]),
+            (hello, &[&[VERSION, 1, 1, b't', 1, 8, 1, 5][..], &tag.0].concat()),
             (Message::Refused(refusal), &[VERSION, 3, 6, 0, 0]),
         ];
         for (message, bytes) in samples {

@@ -19,7 +19,7 @@ import { officerPage } from "./office.js";
 import { applyPage, installPage } from "./pages.js";
 import { filled } from "./period.js";
 import { retakeProofs, takeProof } from "./proofs.js";
-import { customerOf, fieldsOf, large, mismatchOf, openApplication, settles, small } from "./requests.js";
+import { attemptOf, customerOf, fieldsOf, large, mismatchOf, openApplication, settles, small } from "./requests.js";
 import type { Site } from "./settings.js";
 import { statementsPage } from "./statements.js";
 import { BY_OFFICER, Store } from "./store.js";
@@ -61,7 +61,7 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     const isOffered = banks.some(({ template }) => template === application.template);
     if (!failure || !isOffered || hash !== report.template)
       return c.text("That is no report on this application.", 400);
-    store.report(application, { failure, mismatch: mismatchOf(report.mismatch) });
+    store.report(application, { failure, mismatch: mismatchOf(report.mismatch), attempt: attemptOf(report.attempt) });
     return c.json({});
   });
 

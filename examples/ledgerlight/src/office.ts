@@ -87,7 +87,7 @@ function healthCard({ title, file, state, outcomes, failures, mismatches, waitin
 }
 
 function applicationCard(application: Application, store: Store, mayAccept: boolean): Html {
-  const { reference, applicant, opened, decision } = application;
+  const { reference, applicant, opened, decision, report } = application;
   // The other loan may have come after this application was referred.
   const hasLaterLoan =
     decision?.outcome === "referred" &&
@@ -106,6 +106,8 @@ function applicationCard(application: Application, store: Store, mayAccept: bool
         <p>${decision.reason}.</p>
         ${decision.referral && html`<p>Why it was referred: ${decision.referral}.</p>`}`
     }
+    ${report && html`<p>Reported by the applicant: ${FAILURES[report.failure]}.</p>`}
+    ${report?.attempt && html`<p>To find it in our nodes' logs: <code>blindnotary trace ${report.attempt}</code></p>`}
     ${store.hasStatements(application) && html`<p><a href="/officer/${reference}/statements">Read the statements</a></p>`}
     ${store.awaitsAmendment(application) && changesOf(application, store, mayAccept)}
     ${hasLaterLoan && html`<p>${OTHER_LOAN}.</p>`}

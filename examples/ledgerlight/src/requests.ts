@@ -43,6 +43,11 @@ export function mismatchOf(sent: unknown): FailureReport["mismatch"] {
   return typeof place === "string" && typeof kind === "string" ? { place, kind } : undefined;
 }
 
+/** An officer will paste it into a shell, so nothing but an id is kept. */
+export function attemptOf(sent: unknown): FailureReport["attempt"] {
+  return typeof sent === "string" && /^[0-9a-f]{32}$/.test(sent) ? sent : undefined;
+}
+
 /** Saves the form. A real marketplace takes the name from its own check of who the applicant is, never from a form. */
 export async function openApplication(c: Context, site: Site, store: Store): Promise<Application> {
   const { applicant, bank } = await fieldsOf(c);

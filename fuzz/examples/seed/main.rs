@@ -294,6 +294,7 @@ fn seed_fleet(fleet: &Fleet, Capture { attestation, .. }: &Capture) -> Result {
             ticket: ticket.clone(),
             offer: vec![1; 40],
             priority: Default::default(),
+            tag: Default::default(),
             claim: None,
         }),
         Message::Lookup(wire::Lookup { ticket: ticket.clone(), session }),

@@ -18,13 +18,15 @@ interface Way {
   /** Ends the call with this error. No further byte reaches a notary. */
   halt: (error: unknown) => void;
   counting: Counting;
+  attempt: string;
 }
 
-/** Runs `work` on the way to the fleet. It is given the options that aren't the fleet's. */
+/** Runs `work` on the way to the fleet, in a `begun` attempt or a new one. It gets the options that aren't the fleet's. */
 export function withFleet<Options extends FleetOptions, T>(
   options: Options,
   work: (way: Way, others: Omit<Options, keyof FleetOptions>) => Promise<T>,
   counting = new Counting(),
+  begun?: string,
 ): Promise<T> {
   return call(async () => {
     const {
@@ -40,7 +42,8 @@ export function withFleet<Options extends FleetOptions, T>(
     } = plain(options);
     signal?.throwIfAborted();
     const configs = [config].flat().map((one) => text(one, "the option `config`"));
-    const sockets = transportFor(configs[0] ?? "", relay, resolve);
+    const attempt = begun ?? rust.new_attempt();
+    const sockets = transportFor(configs[0] ?? "", relay, resolve, attempt);
     // Deferred, so that a listener may call back into the module. One that throws doesn't cost the session.
     const listener = (step: never, message: string) =>
       Promise.resolve({ step, message })
@@ -79,9 +82,10 @@ export function withFleet<Options extends FleetOptions, T>(
         beforeArithmetic: () => turn.beforeArithmetic(),
         closeSpares: () => sockets.spares?.close(),
       };
-      const link = new rust.Link(encode({ configs, notaries, retrySeconds, cacert }), transport, listener, ending);
+      const settings = encode({ configs, attempt, notaries, retrySeconds, cacert });
+      const link = new rust.Link(settings, transport, listener, ending);
       const beforeFetching = () => Promise.race([cancelled, turn.beforeFetching()]);
-      return await work({ link, transport, beforeFetching, halt, counting }, others);
+      return await work({ link, transport, beforeFetching, halt, counting, attempt }, others);
     } finally {
       turn.end();
       sockets.spares?.close();
@@ -92,10 +96,10 @@ export function withFleet<Options extends FleetOptions, T>(
   });
 }
 
-function transportFor(config: string, relay: FleetOptions["relay"], resolve: Record<string, string>) {
+function transportFor(config: string, relay: FleetOptions["relay"], resolve: Record<string, string>, attempt: string) {
   const listed = JSON.parse(rust.relays(config)) as { ticket: string; relays: string[] };
   const relays = relay === undefined ? listed.relays : [relay].flat();
-  const overWebSocket = webSockets(relays, listed.ticket);
+  const overWebSocket = webSockets(relays, listed.ticket, () => rust.new_tag(attempt));
   if (relay === undefined && environment.direct) return environment.direct(resolve, overWebSocket);
   if (relays.length === 0) throw usage("a browser can't open TCP connections, so it needs a relay");
   if (!relays.every((url) => /^([\w.-]+=)?wss?:\/\/./.test(url)))
@@ -103,18 +107,22 @@ function transportFor(config: string, relay: FleetOptions["relay"], resolve: Rec
   return overWebSocket;
 }
 
-const sessions = new WeakMap<Prepared, rust.Sessions>();
+const sessions = new WeakMap<Prepared, { made: rust.Sessions; attempt: string }>();
 
-export function keep(made: rust.Sessions): Prepared {
+export function keep(made: rust.Sessions, attempt: string): Prepared {
   const prepared: Prepared = { close: () => take(prepared)?.free() };
-  sessions.set(prepared, made);
+  sessions.set(prepared, { made, attempt });
   return prepared;
 }
 
 export function take(prepared: Prepared | undefined): rust.Sessions | undefined {
   const taken = prepared && sessions.get(prepared);
   if (prepared) sessions.delete(prepared);
-  return taken;
+  return taken?.made;
+}
+
+export function attemptOf(prepared: Prepared | undefined): string | undefined {
+  return prepared && sessions.get(prepared)?.attempt;
 }
 
 export function pairs(headers: PageRequest["headers"] = []): (readonly [string, string])[] {

@@ -49,11 +49,17 @@ export function startFlow(start: FlowStart, act: (action: FlowAction) => void): 
       const { config, relay } = JSON.parse(job.ask()) as Ask;
       const servers = JSON.parse(job.servers()) as { host: string; port: number }[];
       const onProgress = ({ message }: { message: string }) => flow.progress(message);
-      await withFleet({ config, relay, cacert: start.settings.testAuthority, onProgress }, ({ link, transport }) => {
-        // Deferred, since a dial asks the flow. If that refuses, so it will when a session dials.
-        surroundings.dialAhead = () => void call(() => transport.spares?.renew(servers)).catch(() => {});
-        return job.run(link).finally(() => (surroundings.dialAhead = () => {}));
-      });
+      const options = { config, relay, cacert: start.settings.testAuthority, onProgress };
+      await withFleet(
+        options,
+        ({ link, transport }) => {
+          // Deferred, since a dial asks the flow. If that refuses, so it will when a session dials.
+          surroundings.dialAhead = () => void call(() => transport.spares?.renew(servers)).catch(() => {});
+          return job.run(link).finally(() => (surroundings.dialAhead = () => {}));
+        },
+        undefined,
+        job.attempt(),
+      );
     }
 
     async function work(): Promise<void> {

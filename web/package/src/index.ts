@@ -1,7 +1,7 @@
 // Proving and verifying.
 
 import { checkEngine } from "./engine.js";
-import { keep, split, take, withFleet } from "./fleet.js";
+import { attemptOf, keep, split, take, withFleet } from "./fleet.js";
 import { bytes, call, encode, encodeDemands, rust, text, unpack } from "./module.js";
 import { inTurn } from "./turns.js";
 import type {
@@ -99,7 +99,9 @@ export function disclose(capture: Uint8Array, options: Disclosure | Choices): Pr
  * spare, it resolves after about a second all the same, and the proof starts from cold.
  */
 export function prepare(options: PrepareOptions): Promise<Prepared> {
-  return withFleet(options, async ({ link }, others) => keep(await rust.prepare(link, encode(others))));
+  return withFleet(options, async ({ link, attempt }, others) =>
+    keep(await rust.prepare(link, encode(others)), attempt),
+  );
 }
 
 /** Fetches a page through a notary, and returns a proof that has passed the verifier. */
@@ -113,5 +115,7 @@ export function prove(request: PageRequest, options: ProveOptions): Promise<Prov
       const { fields, ...files } = unpack<Omit<Proved, "proof" | "capture">>(outcome);
       return { ...fields, ...files };
     },
+    undefined,
+    attemptOf(options?.prepared),
   );
 }

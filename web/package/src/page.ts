@@ -39,6 +39,8 @@ export interface FailureReport {
   failure: (typeof FAILURES)[number];
   /** Where the page departs from the template's shape, if that is the failure. */
   mismatch?: Departure;
+  /** The id of the try that failed, for `blindnotary trace`. Extensions before 0.6.0 send none. */
+  attempt?: string;
 }
 
 /** Without the borrower's `report`, `not_shared` doesn't say why: the page could find a balance by trying bounds. */

@@ -155,6 +155,7 @@ export class BlindnotaryError extends Error implements FailureFacts {
   declare readonly field?: string;
   declare readonly mismatch?: FailureFacts["mismatch"];
   declare readonly tells?: string;
+  declare readonly attempt?: string;
   declare readonly changes?: FailureFacts["changes"];
   declare readonly mistakes?: FailureFacts["mistakes"];
   declare readonly sessionsLost?: number;

@@ -174,12 +174,13 @@ class Relayed extends Wired {
     readonly relay: string,
     readonly server: Server,
     readonly ticket: string,
+    readonly tag: string,
   ) {
     super(relay);
   }
 
   protected opened(): void {
-    this.send(JSON.stringify({ version: 1, ticket: this.ticket, ...this.server, heartbeat: true }));
+    this.send(JSON.stringify({ version: 1, ticket: this.ticket, tag: this.tag, ...this.server, heartbeat: true }));
   }
 
   protected heard(message: string | Uint8Array): void {
@@ -226,9 +227,9 @@ function settlement() {
 }
 
 /** Reaches notaries over WebSocket, and servers through `relays`. */
-export function webSockets(relays: string[], ticket: string): Transport {
+export function webSockets(relays: string[], ticket: string, newTag: () => string): Transport {
   const notaries: Notaries = { open: new Set(), last: { bytes: 0, atMs: 0 }, dials: new Dials() };
-  const spares = new Spares((relay, server) => new Relayed(relay, server, ticket));
+  const spares = new Spares((relay, server) => new Relayed(relay, server, ticket, newTag()));
   return {
     relays,
     notary: (address) => new ToNotary(address, notaries),

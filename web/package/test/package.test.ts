@@ -225,6 +225,7 @@ test("the relay's refusal names the relay", async () => {
   await assert.rejects(api.prove(unlisted, { ...borrower, relay, reveal: ["body"], revealQuery: [] }), {
     party: "relay",
     message: /allow-list/,
+    attempt: /^[0-9a-f]{32}$/,
   });
 });
 

@@ -28,6 +28,7 @@ mod drain;
 mod keys;
 mod notary;
 mod status;
+mod trace;
 
 // The log
 mod log;
@@ -83,6 +84,7 @@ commands! {
     Status => status,
     Drain => drain,
     Keys => keys,
+    Trace => trace,
 
     // The log
     Replica => replica,

@@ -53,6 +53,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
     if args.servers.allow.is_empty() {
         output.note("The allow-list is empty, so every request will be refused. Add --allow HOST:PORT.");
     }
+    let _logs = service::init_logs()?;
     crate::block_on(async {
         let stop = service::terminated();
         let (listener, address) = service::listen(args.listen)?;

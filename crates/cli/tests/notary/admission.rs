@@ -76,6 +76,7 @@ async fn bad_tickets_offers_and_versions_are_refused_with_the_reason() {
             ticket: ticket.to_owned(),
             offer: offer.to_vec(),
             priority: Default::default(),
+            tag: Default::default(),
             claim: None,
         }))
         .encode()
@@ -143,6 +144,7 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_for_one_proof_of_
             ticket: ticket(&stage, tenant, FAR_FUTURE),
             offer,
             priority,
+            tag: Default::default(),
             claim,
         }));
         match link.recv_message().await.unwrap() {
@@ -187,7 +189,13 @@ async fn an_admission_carries_a_place_that_outlives_its_notary_and_is_never_rene
         let offer = crate::borrower::proposal().offer().to_vec();
         let claim = Some(Box::new(PlaceClaim::new(&key, place.clone(), &greeting.name, &offer)));
         let ticket = stage.config.ticket.clone();
-        link.send_message(Message::Hello(Hello { ticket, offer, priority: Priority::default(), claim }));
+        link.send_message(Message::Hello(Hello {
+            ticket,
+            offer,
+            priority: Priority::default(),
+            tag: Default::default(),
+            claim,
+        }));
         if let Message::Admitted(id, place) = link.recv_message().await.unwrap() {
             break (id, place);
         }

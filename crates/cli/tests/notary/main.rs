@@ -13,4 +13,5 @@ mod rig;
 #[allow(dead_code, reason = "only the way to start a server is used")]
 #[path = "../servers/interop/stock.rs"]
 mod stock;
+mod trace;
 mod web;

@@ -123,8 +123,8 @@ impl Fleet {
         priority: Priority,
     ) -> Result<Admitted<P>, Rebuff> {
         let claim = self.turns.claim(&notary.name, &offer);
-        let ticket = self.access.ticket.clone();
-        let hello = Message::Hello(Hello { ticket, offer, priority, claim: Some(Box::new(claim)) });
+        let (ticket, tag) = (self.access.ticket.clone(), self.turns.attempt.tag());
+        let hello = Message::Hello(Hello { ticket, offer, priority, tag, claim: Some(Box::new(claim)) });
         let asked = context.platform.wall_clock();
         let began = context.platform.now();
         let answer = ask(context, (&notary, turn), hello, Phase::ADMISSION).await;

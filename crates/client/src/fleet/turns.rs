@@ -6,6 +6,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use blindnotary_decisions::machine::Refused;
 use blindnotary_trust::{Place, PlaceClaim, SecretKey};
+use blindnotary_wire::AttemptId;
 use futures::lock;
 use parking_lot::Mutex;
 
@@ -15,6 +16,8 @@ pub type Turn = lock::OwnedMutexGuard<Option<Refused>>;
 /// Clones share the turns and the place, and all the sessions of a proof have one.
 #[derive(Clone)]
 pub struct Turns {
+    /// What tags the proof's hellos.
+    pub attempt: AttemptId,
     /// By the notary's name.
     queues: Arc<Mutex<HashMap<String, Queue>>>,
     /// The key to which notaries give the place.
@@ -24,13 +27,11 @@ pub struct Turns {
 
 type Queue = Arc<lock::Mutex<Option<Refused>>>;
 
-impl Default for Turns {
-    fn default() -> Self {
-        Self { queues: Arc::default(), key: SecretKey::generate().into(), place: Arc::default() }
-    }
-}
-
 impl Turns {
+    pub fn new(attempt: AttemptId) -> Self {
+        Self { attempt, queues: Arc::default(), key: SecretKey::generate().into(), place: Arc::default() }
+    }
+
     pub fn take(&self, notary: &str) -> impl Future<Output = Turn> {
         let mut queues = self.queues.lock();
         queues.entry(notary.to_owned()).or_default().clone().lock_owned()
@@ -58,7 +59,7 @@ mod tests {
         const NOW_MS: u64 = 1_800_000_000_000;
         let fleet = Fleet::new();
         let notary = fleet.root.enroll("first", Role::Notary, None).unwrap();
-        let refused = Turns::default();
+        let refused = Turns::new(AttemptId::random());
         let sibling = refused.clone();
         refused.keep(Place::issue(&notary, "acme", &refused.claim("first", b"one").holder, NOW_MS));
         let claim = sibling.claim("first", b"other");

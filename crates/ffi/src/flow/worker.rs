@@ -159,6 +159,7 @@ async fn run_jobs(flow: &Flow, platform: &Tokio, roots: &Roots, calls: &Unbounde
             Ok(client) => {
                 let calls = calls.clone();
                 let client = client.on_progress(move |step| _ = calls.send(Call::Progress(step.to_string())));
+                let client = client.in_attempt(job.attempt());
                 job.run(&client.roots(roots.clone()).memory(memory.clone())).await;
             }
             Err(error) => job.fail(Error::new("ask", Party::Local, error)),

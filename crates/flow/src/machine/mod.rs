@@ -19,6 +19,7 @@ mod watching;
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_client::AttemptId;
 use blindnotary_template::Values;
 
 use self::{delivery::Delivering, proving::Attempts, reviewing::Review, watching::Watch};
@@ -51,7 +52,7 @@ pub(crate) enum Output {
 pub(crate) enum Order {
     /// Begin a proof, and keep its sessions ready until it has a login. `unclaimed` is the stored count of the
     /// handshakes that failed before any login, and `pick` the account that the borrower has chosen.
-    Prepare { accepted: Arc<Accepted>, unclaimed: u32, pick: Option<(String, usize)> },
+    Prepare { accepted: Arc<Accepted>, attempt: AttemptId, unclaimed: u32, pick: Option<(String, usize)> },
     /// The login may end soon, so dial the relays.
     DialAhead,
     /// A login has been submitted, so do the handshakes.
@@ -132,7 +133,7 @@ pub(crate) struct Machine {
     unstored: Option<u32>,
     /// Whether the counts that the host last gave or was given have a row. Storing none over none would only cost time.
     host_has_rows: bool,
-    /// Random, for the names of rows.
+    /// Random, for the names of rows and the ids of attempts.
     seed: [u8; 16],
     last_id: u32,
     now_ms: u64,
@@ -309,8 +310,9 @@ impl Machine {
         }
         self.attempts.restarts = 0;
         let (template, mismatch) = (hex::encode(accepted.template.hash()), diagnosis.mismatch.clone());
-        self.phase =
-            Phase::Troubled(diagnosis.report.map(|failure| FailureReport { template, failure, mismatch }));
+        let attempt = self.attempt().to_string();
+        let report = diagnosis.report.map(|failure| FailureReport { template, failure, mismatch, attempt });
+        self.phase = Phase::Troubled(report);
         self.act(Action::Raise);
         self.show(self.names.trouble(&diagnosis, Some(&accepted.template), diagnosis.trouble.remedies()));
     }

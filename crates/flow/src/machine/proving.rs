@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use blindnotary_client::{Advice, Party};
+use blindnotary_client::{Advice, AttemptId, Party};
+use sha2::{Digest, Sha256};
 
 use super::{Finished, Machine, News, Order, Output, Phase, resting::Rest};
 use crate::{
@@ -23,6 +24,8 @@ const LONG_HOLD_MS: u64 = 5000;
 /// What is known of this flow's proofs.
 #[derive(Default)]
 pub(super) struct Attempts {
+    /// What the latest one's id is derived from.
+    number: u32,
     /// Whether the prover has a proof in hand.
     is_under_way: bool,
     /// Whether the device has slept or changed its network during it.
@@ -123,14 +126,22 @@ impl Machine {
             if let Some(known) = self.template() {
                 accepted.template = accepted.template.sharing_readers_of(known);
             }
+            self.attempts.number += 1;
             let unclaimed = self.start.counts.unclaimed(&accepted.template);
             self.order(Order::Prepare {
                 accepted: accepted.into(),
+                attempt: self.attempt(),
                 unclaimed,
                 pick: self.attempts.pick.clone(),
             });
         }
         true
+    }
+
+    /// The id that a report would have now. Without the seed, it tells nothing of the flow's others.
+    pub(super) fn attempt(&self) -> AttemptId {
+        let hash = Sha256::digest([b"attempt", &self.seed[..], &self.attempts.number.to_le_bytes()].concat());
+        AttemptId(std::array::from_fn(|at| hash[at]))
     }
 
     pub(super) fn prove(&mut self, accepted: &Accepted, login: Login) {
@@ -206,6 +217,8 @@ impl Machine {
 
     fn ended(&mut self, accepted: &Arc<Accepted>, ended: Result<Finished, Failure>) {
         self.attempts.is_under_way = false;
+        // Pages that were fetched and not shared hint at a bound, so no later report may lead to their sessions.
+        self.attempts.number += u32::from(ended.as_ref().err().is_none_or(Failure::may_tell_of_bound));
         let had_login = match self.phase {
             Phase::Proving | Phase::Reviewing(_) => true,
             Phase::LoggingIn(_) | Phase::Approving(_) => false,

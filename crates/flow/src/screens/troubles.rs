@@ -24,8 +24,10 @@ impl Names {
                 .as_ref()
                 .map_or("", |_| ", and where the check expected something else, with no text of your page. “Details” says what that can confirm");
             blocks.push(Block::quiet(format!(
-                "“{tell}” ends this check, and sends only which bank's check failed and the kind of failure: {}{place}.",
-                json!(kind).as_str().unwrap_or_default().replace('_', " ")
+                "“{tell}” ends this check, and sends only which bank's check failed and the kind of failure: {}{place}. \
+                 A random id goes with that, by which {} can find this try in its service's records.",
+                json!(kind).as_str().unwrap_or_default().replace('_', " "),
+ self.market
             )));
             buttons.push((Choice::Report, tell));
         }

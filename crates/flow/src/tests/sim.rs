@@ -472,6 +472,14 @@ impl Sim {
         }))
     }
 
+    /// The id of each proof that was begun.
+    pub fn attempts(&self) -> Vec<String> {
+        Vec::from_iter(self.orders.iter().filter_map(|order| match order {
+            Order::Prepare { attempt, .. } => Some(attempt.to_string()),
+            _ => None,
+        }))
+    }
+
     pub fn fetches(&self) -> Vec<String> {
         Vec::from_iter(self.actions.iter().filter_map(|action| match action {
             Action::Fetch { request, .. } => Some(format!("{} {}", request.method, request.url)),

@@ -154,8 +154,13 @@ fn a_list_that_goes_on_isnt_called_too_little_money() {
 fn a_failure_is_reported_only_if_the_borrower_chooses_by_template_and_kind() {
     let hash =
         hex::encode(blindnotary_template::Template::parse(&sign(&template(json!({})))).unwrap().hash());
-    let report =
-        Delivery::Report(FailureReport { template: hash, failure: Reported::PageChanged, mismatch: None });
+    let attempt = Sim::proving().attempts().remove(0);
+    let report = Delivery::Report(FailureReport {
+        template: hash,
+        failure: Reported::PageChanged,
+        mismatch: None,
+        attempt,
+    });
     for (button, told) in [("Back to Ledgerlight", vec![]), ("Tell Ledgerlight", vec![report])] {
         let mut sim = Sim::proving();
         sim.fail(failure("selector", Local, FixInput)).says("the kind of failure: page changed.");
@@ -171,6 +176,20 @@ fn a_mismatch_can_be_reported_though_it_was_found_after_the_fetching() {
     sim.fail(Failure { mismatch: mismatch.clone(), ..after_fetching("changed") });
     sim.says("with no text of your page").press("Tell Ledgerlight");
     assert!(matches!(&sim.deliveries()[..], [Delivery::Report(report)] if report.mismatch == mismatch));
+}
+
+#[test]
+fn a_reports_id_never_leads_to_an_earlier_try_that_missed_its_bound() {
+    for is_in_front in [true, false] {
+        let mut sim = proving_a_total();
+        sim.fail(after_fetching("unmet"));
+        // In the background no new proof is begun.
+        sim.send(if is_in_front { Event::Foreground } else { Event::Background });
+        sim.press("Try another account").jar.clear();
+        sim.wait(1000).press("I've logged in").says("A random id").press("Tell Ledgerlight");
+        let [Delivery::Report(report)] = &sim.deliveries()[..] else { panic!("one report") };
+        assert_eq!(sim.attempts().iter().position(|it| *it == report.attempt), is_in_front.then_some(1));
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::time::Duration;
 use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, Place, SessionId};
-use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Traffic};
+use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Tag, Traffic};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -102,7 +102,7 @@ impl Session {
     }
 
     /// Gives the borrower its admission and any new `place`, runs the session to its end, and says how that went.
-    pub async fn run(mut self, offer: Offer, place: Option<Box<Place>>) {
+    pub async fn run(mut self, offer: Offer, tag: Tag, place: Option<Box<Place>>) {
         self.services.metrics.admitted.inc();
         self.usage.admitted.inc();
         self.link.send_message(Message::Admitted(self.admitted.id, place));
@@ -119,17 +119,17 @@ impl Session {
                 self.services.metrics.attested(self.wait);
                 self.usage.attested.inc();
                 let thread_wait_ms = self.stopwatch.waited().as_millis() as u64;
-                tracing::info!(%session, tenant, log_index, wait_ms, busy_ms, thread_wait_ms, "attested");
+                tracing::info!(%session, %tag, tenant, log_index, wait_ms, busy_ms, thread_wait_ms, "attested");
             }
             Err(End::Aborted(why)) => {
                 self.link.abort(why);
                 self.services.metrics.aborted("notary", why.label(), phase);
-                tracing::info!(%session, tenant, phase, reason = why.label(), "aborted");
+                tracing::info!(%session, %tag, tenant, phase, reason = why.label(), "aborted");
             }
             Err(End::Left(why)) => {
                 let reason = why.map_or(DISCONNECTED, Abort::label);
                 self.services.metrics.aborted("borrower", reason, phase);
-                tracing::info!(%session, tenant, phase, reason, "the borrower left");
+                tracing::info!(%session, %tag, tenant, phase, reason, "the borrower left");
                 return;
             }
         }

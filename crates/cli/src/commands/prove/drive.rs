@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use blindnotary_client::{Budget, Budgets, Client, Effects, Error, Kind, Marks, Progress, Tokio};
+use blindnotary_client::{AttemptId, Budget, Budgets, Client, Effects, Error, Kind, Marks, Progress, Tokio};
 use futures::future::OptionFuture;
 use indicatif::ProgressBar;
 
@@ -49,7 +49,8 @@ impl Args {
         let reached = Arc::new(Reached::default());
         let limit = self.max_time.filter(|limit| !limit.is_zero()).unwrap_or(Duration::MAX);
         let keeper = aside.clone();
-        let client = (self.client()?.cancelled_after(limit))
+        let attempt = AttemptId::random();
+        let client = (self.client()?.in_attempt(attempt).cancelled_after(limit))
             .on_progress(observer(spinner.clone(), self.silent, reached.clone()))
             .on_unfinished(move |sessions| keeper.update(sessions));
         // For a process that must end at once.
@@ -113,6 +114,7 @@ impl Args {
             Ok(Err(error)) => (Failure::from(error.clone()), Some(error)),
             Err(failure) => (failure, None),
         };
+        failure = failure.with("attempt", attempt.to_string());
         let is_spent = error.as_ref().is_some_and(|error| error.cause() == Kind::LoginSpent);
         if is_spent && self.budget.is_none() && !self.new_login {
             failure.message += ". If you have logged in afresh, add --new-login";
