@@ -103,6 +103,21 @@ test("a decision keeps why it was referred, closes the customer's other applicat
   assert.match(await site.officersCard(other), /Closed/);
 });
 
+test("an officer decides where the template tests no funds, or too little", async () => {
+  for (const [rule, expected] of [
+    ['"at_least": "5000.00"', "approved"],
+    ['"at_least": "4999.99"', "referred"],
+    ['"show": true', "referred"],
+  ] as const) {
+    writeFileSync(demo.file("funds.json"), demo.read("harbor-app.json").replace(/"at_least": ?"5000"/, rule));
+    demo.run("template", "sign", "funds.json", "--key", "template.key");
+    site = await Ledgerlight.start(demo, { templates: ["funds.json"] });
+    const { reference, outcome } = await new Customer(site).apply("Ann Archer", "ann");
+    assert.equal(outcome, expected, rule);
+    assert.equal(/test the funds/.test(await site.officersCard(reference)), expected === "referred");
+  }
+});
+
 test("a proof of a changed page gets no loan until the author's amendment, and then needs no new login", async () => {
   const old = demo.read("harbor-app.json").replace('"visit":', '"phone":');
   writeFileSync(demo.file("old.json"), old);

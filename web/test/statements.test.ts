@@ -61,6 +61,7 @@ test("the officer gets 2,000 transactions from 20 pages, proved whole", async ()
   const whole = /2000 transactions from \S+ to \S+\. The list is proved whole/;
   const office = await apply("2", ["ann", "Ann Archer"], /Every transaction from \S+ to \S+, with nothing/, whole);
   await see(office, whole);
+  assert.ok((await textsOf(office, "p.card")).length > 0, "the report's cautions stand above the table");
   const rows = await textsOf(office, "tbody tr");
   assert.equal(rows.length, 2000);
   assert.ok(rows.some((row) => /NSF RETURNED ITEM FEE\s+-35\.00/.test(row)));
@@ -71,6 +72,8 @@ test("the officer gets twelve statements, with a name and a balance from a page 
   const links = await office.$$eval("article a", (all) => all.map(({ href }) => href));
   const files = await Promise.all(links.map(async (link) => (await fetch(link, { headers: asOfficer() })).text()));
   assert.equal(new Set(files).size, 12);
+  const last = await fetch(links[11]!, { headers: asOfficer() });
+  assert.match(last.headers.get("Content-Disposition")!, /-12\.pdf"$/);
   for (const file of files) assert.match(file, /^%PDF-[^]*Carla Núñez, account/);
 });
 

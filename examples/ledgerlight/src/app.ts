@@ -119,7 +119,7 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     // It is saved, and so never runs in this site's origin.
     return c.body(new Uint8Array(Buffer.from(file.base64, "base64")), 200, {
       "Content-Type": "application/octet-stream",
-      "Content-Disposition": `attachment; filename="statement.${file.extension}"`,
+      "Content-Disposition": `attachment; filename="${application.reference}-${Number(index) + 1}.${file.extension}"`,
     });
   });
   app.post("/officer/amended", retake);

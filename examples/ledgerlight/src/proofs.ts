@@ -10,6 +10,10 @@ import type { Site } from "./settings.js";
 import { statementsOf } from "./statements.js";
 import { type Application, type Decision, OTHER_LOAN, type Store, WAS_DECLINED } from "./store.js";
 
+/** The dollars that an applicant must have. */
+const LEAST_FUNDS = 5000;
+
+const NO_FUNDS = "This bank's template doesn't test the funds, so judge them from what the proof shows";
 const OTHER_NAME = "The account is in another name";
 export const NOT_VALID = "The proof isn't valid, and no amendment can make it so. Ask for other evidence";
 
@@ -49,7 +53,10 @@ export async function takeProof(
   const tables = (report.tables ?? []).map(({ label, summary }) => `${label}: ${summary}`);
   const facts = [...findings.map(({ text }) => text), ...tables, ...accepted, ...report.cautions];
   // Waiting would never end, so an officer gets it.
-  const judged = report.valid ? judge(store, application, holder) : { outcome: "referred" as const, reason: NOT_VALID };
+  const hasFunds = Object.values(report.at_least).some((amount) => Number(amount) >= LEAST_FUNDS);
+  const judged = report.valid
+    ? judge(store, application, holder, hasFunds)
+    : { outcome: "referred" as const, reason: NOT_VALID };
   const decision = { ...judged, holder, facts, server: report.server, sessions };
   store.keepStatements(application, statementsOf(report));
   store.decide(application, decision);
@@ -99,11 +106,17 @@ async function check(site: Site, store: Store, asked: Application, proof: Uint8A
   });
 }
 
-/** The proof shows that the holder has the money. That the holder is the applicant is for us to judge. */
-function judge(store: Store, application: Application, holder: string): Pick<Decision, "outcome" | "reason"> {
+/** A proof can show that the holder has the money. That the holder is the applicant is for us to judge. */
+function judge(
+  store: Store,
+  application: Application,
+  holder: string,
+  hasFunds: boolean,
+): Pick<Decision, "outcome" | "reason"> {
   const match = compareNames(application.applicant, holder);
   if (match === "different" && !application.wasHandedOver) return { outcome: "declined", reason: OTHER_NAME };
   const doubts = [
+    !hasFunds && NO_FUNDS,
     match === "different" && OTHER_NAME,
     match === "similar" && "The names differ",
     // Equal names prove nothing here, since a fraudster can type the name of whoever gets the link.

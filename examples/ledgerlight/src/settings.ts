@@ -24,7 +24,10 @@ interface Settings {
   /** Each ask reads this list and the next anew. For a fleet that scales, `blindnotary ticket -o FILE --json` gives both. */
   notaries: string[];
   relays: string[];
-  /** One signed template for each bank. Each shows a field named `holder`. NAME.json has its amendments in NAME/. */
+  /**
+   * One signed template for each bank. Each shows a field named `holder`. NAME.json has its amendments in NAME/.
+   * Unless it tests that an amount is `at_least` 5,000, an officer decides its applications.
+   */
   templates: string[];
   /** For each browser, the https address of the extension in its store, or until it is listed there its zip file. */
   install: Record<keyof typeof BROWSERS, string>;

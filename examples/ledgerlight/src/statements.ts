@@ -8,13 +8,15 @@ import type { Application } from "./store.js";
 
 export interface Statements {
   tables: Table[];
+  /** What qualifies them. */
+  cautions?: string[];
   /** The documents that are no table's pages. */
   files: NonNullable<Verified["documents"]>;
 }
 
-export function statementsOf({ tables = [], documents = [] }: Verified): Statements | undefined {
+export function statementsOf({ tables = [], documents = [], cautions }: Verified): Statements | undefined {
   const files = documents.filter((it) => tables.every(({ request_index }) => request_index !== it.request_index));
-  return documents.length > 0 ? { tables, files } : undefined;
+  return documents.length > 0 ? { tables, files, cautions } : undefined;
 }
 
 function tableCard({ label, summary, whole, account, money_in, money_out, rows }: Table): Html {
@@ -46,7 +48,10 @@ function tableCard({ label, summary, whole, account, money_in, money_out, rows }
   </article>`;
 }
 
-export function statementsPage({ reference, applicant }: Application, { tables, files }: Statements): Html {
+export function statementsPage(
+  { reference, applicant }: Application,
+  { tables, files, cautions = [] }: Statements,
+): Html {
   const link = ({ label, summary }: Statements["files"][number], index: number) =>
     html`<p>
       <a href="/officer/${reference}/statements/${index}"><bdi>${label}</bdi></a> (${summary})
@@ -55,6 +60,7 @@ export function statementsPage({ reference, applicant }: Application, { tables, 
     "Statements",
     html`<h1>Statements of <bdi>${applicant}</bdi></h1>
       <p><a href="/officer">All applications</a></p>
+      ${cautions.map((caution) => html`<p class="card"><bdi>${caution}</bdi></p>`)}
       ${files.length > 0 && html`<article class="card">${files.map(link)}</article>`} ${tables.map(tableCard)}`,
   );
 }
