@@ -52,12 +52,22 @@ pub fn add_requests(text: &str, other: &str) -> Result<String> {
 }
 
 /// The draft `text` of one request, whose response a proof shows whole under this `label`. With `each`, it is sent for
-/// up to so many values of that id.
-pub fn with_document(text: &str, label: &str, each: Option<(&str, usize)>) -> Result<String> {
+/// up to so many values of that id. If the id ends the path, the `extension` follows it.
+pub fn with_document(
+    text: &str,
+    label: &str,
+    each: Option<(&str, usize)>,
+    extension: &str,
+) -> Result<String> {
     let mut file = in_order(parse(text)?, text);
     file["requests"][0]["document"] = label.into();
     if let Some((id, most)) = each {
         file["requests"][0]["pages"] = serde_json::json!({"most": most, "each": id});
+        let url = file["requests"][0]["url"].as_str().unwrap_or_default();
+        let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
+        if path.ends_with(&format!("/{{{{{id}}}}}")) {
+            file["requests"][0]["url"] = format!("{path}{extension}{query}").into();
+        }
     }
     Ok(write(&file))
 }

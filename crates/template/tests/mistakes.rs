@@ -64,6 +64,7 @@ fn a_hole_is_one_whole_value() {
         ("https://bank.example:{{port}}/", "host or port"),
         ("https://bank.example/a{{x}}", "whole path segment"),
         ("https://bank.example/{{x}}{{y}}", "whole path segment"),
+        ("https://bank.example/{{x}}.pdf", "whole path segment"),
         ("https://bank.example/?{{x}}=1", "whole value"),
         ("https://bank.example/?{{x}}", "whole value"),
         ("https://bank.example/?a=1{{x}}", "whole value"),

@@ -39,14 +39,17 @@ pub(crate) fn answer(path: &str, query: &str, login: &Login) -> Option<Page> {
     let (media_type, body) = match path {
         "/api/me" => (JSON, json!({ "name": login.name }).to_string()),
         "/api/statements" => {
+            // His account is too new to have any.
+            let months = if login.name == "Dev Desai" { 0 } else { MONTHS };
             let row = |months_ago| json!({ "id": statement_id(login, months_ago), "kind": "Monthly" });
             (
                 JSON,
-                json!({ "name": login.name, "statements": Vec::from_iter((1..=MONTHS).map(row)) })
+                json!({ "name": login.name, "statements": Vec::from_iter((1..=months).map(row)) })
                     .to_string(),
             )
         }
         _ if let Some(id) = path.strip_prefix("/api/statements/") => {
+            let id = id.strip_suffix(".pdf").unwrap_or(id);
             ("application/pdf", pdf(login, account, (1..=MONTHS).find(|&it| statement_id(login, it) == id)?)?)
         }
         "/api/transactions" => (JSON, page(account, &rows(login, account, period()?), &query)?.to_string()),

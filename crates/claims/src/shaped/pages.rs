@@ -290,7 +290,12 @@ impl<'t> Pages<'t> {
             let is_link = |name: &str| self.template.link() == Some(name);
             for name in request.given_holes().filter(|name| request.page() == 0 || is_link(name)) {
                 if self.template.hole(name).fresh {
-                    for (page, found) in self.listed(name).iter().enumerate() {
+                    let listed = self.listed(name);
+                    if listed.is_empty() {
+                        let error = Kind::Selector.error("your bank lists no document to fetch");
+                        return Err(error.because("unmet").of_field(name));
+                    }
+                    for (page, found) in listed.iter().enumerate() {
                         if found.has_secret {
                             self.check_passing(name, &found.spelling)?;
                         }

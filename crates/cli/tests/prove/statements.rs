@@ -200,18 +200,32 @@ fn the_borrower_chooses_the_account_whose_balance_and_transactions_are_shown() {
 fn the_statements_that_a_page_lists_are_fetched_by_their_ids() {
     let desk = Desk::new();
     let id = harbor::statement_id(&Login::of("bob"), 1);
-    desk.add("/api/statements", "");
-    let flags =
-        "--add --hole segment3=statement --each statement --pages 12 --document Statement --no-uploads";
-    desk.add(&format!("/api/statements/{id}"), flags);
-    let fields =
-        format!("--link-by-login --name holder=Bob~Barnes --id statement={id} --hold statements.kind");
-    desk.draft("/api/statements", &fields, &["bob", "carla"]).ok();
+    for extension in ["", ".pdf"] {
+        desk.add("/api/statements", "");
+        let flags =
+            "--add --hole segment3=statement --each statement --pages 12 --document Statement --no-uploads";
+        desk.add(&format!("/api/statements/{id}{extension}"), flags);
+        let fields =
+            format!("--link-by-login --name holder=Bob~Barnes --id statement={id} --hold statements.kind");
+        desk.draft("/api/statements", &fields, &["bob", "carla"]).ok();
 
-    let report = desk.report("/api/statements", "eve", "");
-    let counts =
-        [&report["documents"], &report["fields"]["statement"]].map(|it| it.as_array().unwrap().len());
-    assert_eq!((counts, sessions(&report)), ([12, 12], 3));
+        let report = desk.report("/api/statements", "eve", "");
+        let counts =
+            [&report["documents"], &report["fields"]["statement"]].map(|it| it.as_array().unwrap().len());
+        assert_eq!((counts, sessions(&report)), ([12, 12], 3));
+        let asked = desk.stage.bank.exchanges().pop().unwrap().request;
+        assert_eq!(String::from_utf8_lossy(&asked).contains(".pdf HTTP/1.1"), !extension.is_empty());
+    }
+    desk.prove("/api/statements", "dev", "").refused(1, "your bank lists no document");
+
+    let text = std::fs::read_to_string(desk.stage.cluster.path("t.json")).unwrap();
+    let mut dotted: Value = text.parse().unwrap();
+    dotted["holes"]["statement"] = json!({"alphabet": "a-z0-9.-", "length": [3, 40]});
+    for text in [dotted.to_string(), text.replace("}}.pdf", "}}.%2e")] {
+        desk.stage.write("bad.json", &text);
+        let checked = desk.stage.run(&["template", "check", "bad.json"]);
+        assert!(checked.code != 0 && checked.stdout.contains("whole path segment"), "{}", checked.stdout);
+    }
 }
 
 #[test]

@@ -181,6 +181,9 @@ impl Names {
 
 /// The sentence that names a field's condition.
 fn unmet((template, name): (&Template, &str)) -> Option<String> {
+    if template.requests().iter().any(|request| request.each() == Some(name)) {
+        return Some("The check needs documents such as statements, and your bank lists none. ".to_owned());
+    }
     let field = declared(template).find(|field| field.name == name)?;
     Some(format!("The condition is that “{}” {}. ", template.label(name), claim(&field)?))
 }

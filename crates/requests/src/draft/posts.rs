@@ -59,6 +59,10 @@ pub(super) fn keys(
     if let Some(url) = options.visit.clone().or(usual) {
         keys["visit"]["url"] = url.into();
         options.hint.iter().for_each(|hint| keys["visit"]["hint"] = hint.as_str().into());
+    } else if options.hint.is_some() {
+        return Err(Error::usage(
+            "--hint needs --visit, since no Referer that both logins have names the page",
+        ));
     }
     Ok(keys.as_object().cloned().unwrap_or_default())
 }

@@ -69,7 +69,34 @@ pub(super) fn read(
         let is_cursor = requests.iter().any(|request| request.cursor().or(request.each()) == Some(name));
         Hole { fresh: hole.fresh || is_cursor, ..hole }
     });
-    holes.collect()
+    let holes = Vec::from_iter(holes);
+    let is_closed = top.get("version") == Some(&Json::Number(4.into()));
+    let may_have_extension = |name: &str| {
+        let has_dot = holes.iter().any(|it| it.name == name && it.alphabet.contains(b'.'));
+        is_closed && !has_dot && requests.iter().any(|it| it.may_give(name))
+    };
+    requests
+        .iter()
+        .filter(|it| it.page <= 1)
+        .for_each(|it| check_extensions(it, may_have_extension, mistakes));
+    holes
+}
+
+/// Only an id from a page may share its segment of the path, and only with an extension at which it can't help ending.
+fn check_extensions(request: &Request, may_have_one: impl Fn(&str) -> bool, mistakes: &mut Mistakes) {
+    for pair in request.target.0.windows(2) {
+        let [Part::Hole(name, Place::Path), Part::Text(next)] = pair else { continue };
+        let Some(extension) = next.strip_prefix('.') else { continue };
+        let is_plain = !extension.is_empty() && extension.bytes().all(|it| it.is_ascii_alphanumeric());
+        mistakes.unless(
+            is_plain && may_have_one(name),
+            &format!("requests[{}].url", request.origin),
+            format_args!(
+                "{{{{{name}}}}} must be a whole path segment. Only an id that a page gives may have an extension such \
+                 as .pdf after it, if its alphabet has no dot"
+            ),
+        );
+    }
 }
 
 /// Checks each hole of version 3 that gets its value from the field of its name.

@@ -109,7 +109,13 @@ pub(super) fn target(url: &Url) -> Result<Pattern> {
         pattern.text("/");
         const WHOLE: &str = "a whole path segment, or a whole value after ;NAME=";
         let mut parts = segment.split(';');
-        value(&mut pattern, parts.next().unwrap_or_default(), Place::Path, WHOLE)?;
+        let name = parts.next().unwrap_or_default();
+        let (stem, extension) = name.split_at(name.rfind("}}.").map_or(name.len(), |at| at + 2));
+        value(&mut pattern, stem, Place::Path, WHOLE)?;
+        // Which hole may have one is checked with the holes.
+        if !extension.is_empty() {
+            fixed(&mut pattern, extension, WHOLE)?;
+        }
         for (name, text) in parts.map(name_and_value) {
             fixed(&mut pattern, &format!(";{name}"), WHOLE)?;
             match name.strip_suffix('=') {

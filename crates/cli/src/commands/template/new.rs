@@ -56,7 +56,7 @@ pub struct Args {
     #[arg(long, value_name = "LABEL")]
     document: Option<String>,
     /// Fetch the document for each row of an earlier page's list, up to --pages. This hole gets the row's id
-    #[arg(long, value_name = "HOLE", requires_all = ["document", "pages"])]
+    #[arg(long, value_name = "HOLE", requires_all = ["document", "pages", "no_uploads"])]
     each: Option<String>,
     /// Your word that no hole can name a file which a customer uploaded
     #[arg(long)]
@@ -71,7 +71,7 @@ pub struct Args {
     #[arg(long, value_name = "URL")]
     visit: Option<String>,
     /// What the borrower must do on that page
-    #[arg(long, value_name = "TEXT", requires = "visit")]
+    #[arg(long, value_name = "TEXT")]
     hint: Option<String>,
     /// Give this value of a POST a new UUID, since the bank refuses one that it has seen
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
@@ -104,6 +104,9 @@ struct Next {
     #[command(flatten)]
     request: RequestArgs,
 }
+
+/// Those of the files that can be documents. Any other ending of a pasted address may be the author's own.
+const EXTENSIONS: [&str; 4] = [".pdf", ".png", ".jpg", ".jpeg"];
 
 const HOW_TO_DECIDE: &str = "Run this again with --constant NAME if every borrower must send your value and it is no \
     secret, --hole NAME if a borrower may send any, or --omit NAME if the bank doesn't need that cookie or header. \
@@ -143,7 +146,7 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     if draft_template(&request, &options)?.text.is_some() && !args.offline {
         options.server = Some(handshake(&request, &args.server)?);
     }
-    let Drafted { text, undecided, shared, browsers, left_out, wider_alphabets } =
+    let Drafted { text, undecided, shared, browsers, left_out, mut wider_alphabets } =
         draft_template(&request, &options)?;
     for (what, values) in [
         ("Left out unless you name them", &left_out),
@@ -160,9 +163,12 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
         let undecided = Map::from_iter(undecided.into_iter().map(|(name, place)| (name, place.into())));
         return Err(Failure::usage(problem).with("undecided", undecided));
     };
+    let path = request.address().target().split('?').next().unwrap_or_default();
+    let extension = EXTENSIONS.into_iter().find(|it| path.ends_with(it)).unwrap_or_default();
     let text = args.document.as_ref().map_or(Ok(text.clone()), |label| {
-        with_document(&text, label, args.each.as_deref().zip(args.pages))
+        with_document(&text, label, args.each.as_deref().zip(args.pages), extension)
     })?;
+    wider_alphabets.retain(|name, _| !text.contains(&format!("{{{{{name}}}}}.")));
     let text = match args.cursor.as_deref().zip(args.pages) {
         Some((parameter, most)) => with_cursor(&text, parameter, most, args.stable_cursor)?,
         None => text,
