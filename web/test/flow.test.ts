@@ -121,7 +121,10 @@ before(async () => {
     socket.send = (data) => {
       // The only text is a relay's opening message. It is part of a dial, so it may leave at any time.
       if (typeof data === "string")
-        assert.match(data, /^{"version":1,"ticket":"[^"]*","host":"[^"]*","port":\d+,"heartbeat":true}$/);
+        assert.match(
+          data,
+          /^{"version":1,"ticket":"[^"]*","tag":"[0-9a-f]{32}","host":"[^"]*","port":\d+,"heartbeat":true}$/,
+        );
       else if (host.unstored?.length) sentTooSoon++;
       send(data);
     };
