@@ -269,6 +269,13 @@ impl<'a> Walk<'a> {
             self.check_quotes(key)
                 .map_err(|fault| Unmet::at(&object.place, fault).near(self.offset(key.raw)))?;
             let name = key.quoted().and_then(unescape).expect("a key is a string");
+            // Half a surrogate pair reads as U+FFFD here, but no reader takes it for that.
+            if self.shape.is_closed
+                && name.contains('\u{fffd}')
+                && serde_json::from_str::<String>(key.raw).is_err()
+            {
+                return Err(Unmet::at(&object.place, Fault::Differs).near(self.offset(key.raw)));
+            }
             let known = expected.binary_search_by(|(key, _)| key.cmp(&name));
             // A header's value, such as `mobile`, may well be one of the page's keys. A PIN isn't.
             if known.is_err() || name.contains(|c: char| c.is_ascii_digit()) {

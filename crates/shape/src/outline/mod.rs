@@ -145,7 +145,7 @@ impl Outline {
                 )
             })?;
         unused.finish()?;
-        csv.map_or(Ok(()), |_| root.check_counted_lines(shape)).map_err(|cause| source.error(cause))?;
+        csv.map_or(Ok(()), |_| root.check_counted_lines(shape, &[])).map_err(|cause| source.error(cause))?;
         let cause = "a request has `json` exactly if its outline has a script whose content is {json}";
         source.require(root.holds.gives.contains(&Given::Json) == json.is_some(), cause)?;
         let (place, request, gap) =

@@ -150,7 +150,10 @@ impl Outline {
     /// What the interpreter needs of `page`. A row's pick is its `<`, and the edits that the page needs are new names.
     pub(crate) fn read(&self, shape: &Shape, page: &[u8]) -> Result<Matched, Unmet> {
         match self.sheet(shape, page)? {
-            Some((sheet, shape)) => sheet.in_file(self.read_markup(&shape, &sheet.markup)),
+            Some((sheet, shape)) => {
+                let matched = sheet.in_file(self.read_markup(&shape, &sheet.markup))?;
+                self.check_first_line(&shape, page, &matched).map(|()| matched)
+            }
             None => self.read_markup(shape, page),
         }
     }

@@ -109,6 +109,17 @@ fn each_change_is_named_and_then_allows_only_itself() {
 }
 
 #[test]
+fn half_a_surrogate_pair_is_no_key_that_a_change_can_name() {
+    let rig = Rig::new(text(json!({"balance": "{funds}"})));
+    let page = |key: &str| format!(r#"{{"balance":9000,"{key}":1}}"#);
+    rig.refuses(&page(r"\ud83c"), JSON, Fault::Differs);
+    for key in [r"\ud83c\udf89", r"\ufffd"] {
+        let Err(Unmet::NewNames(named)) = rig.verdict(&page(key)) else { panic!("{key} is no change") };
+        ignoring(&rig, &named).accepts(&page(key));
+    }
+}
+
+#[test]
 fn a_missing_object_is_a_change_though_it_has_keys_that_must_be_there() {
     let rig =
         Rig::new(text(json!({"balance": "{funds}", "summary": {"loans": []}, "pair": [{"lien": null}]})));

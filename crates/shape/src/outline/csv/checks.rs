@@ -1,11 +1,50 @@
 //! What an outline of CSV needs beyond any other, and whether a file that is cut short can match it.
 
-use crate::Shape;
+use super::is_break;
+use crate::interpret::Matched;
+use crate::outline::Outline;
+use crate::outline::edit::{Applied, Effect};
 use crate::outline::tree::{Form, Node, Piece, Reads, Sequence};
+use crate::{Fault, Shape, Unmet};
+
+impl Outline {
+    /// Fails if `file` starts with a row that a reader must count, and could have started with another line. The reader
+    /// tells those apart by a pick on the line break before the row.
+    pub(in crate::outline) fn check_first_line(
+        &self,
+        shape: &Shape,
+        file: &[u8],
+        matched: &Matched,
+    ) -> Result<(), Unmet> {
+        let root = &self.written.root;
+        let has_only_rows = matches!(&root.nodes[..], [Node { form: Form::Rows { .. }, place, .. }]
+            if self.edits.iter().all(|edit| ![*place, root.end_place].contains(&edit.place)));
+        let counted = matched.rows.first().filter(|row| shape.lists[row.list].most_tallied().is_some());
+        match counted {
+            Some(row) if !has_only_rows && !file[..row.offset].iter().copied().any(is_break) => {
+                Err(Unmet::at(&self.written.place, Fault::Differs).near(row.offset))
+            }
+            _ => Ok(()),
+        }
+    }
+}
 
 impl Sequence {
-    /// Fails unless a reader can count each row that it must.
-    pub(in crate::outline) fn check_counted_lines(&self, shape: &Shape) -> Result<(), &'static str> {
+    /// Fails unless a reader can count each row that it must, whichever of these `edits` it has.
+    pub(in crate::outline) fn check_counted_lines(
+        &self,
+        shape: &Shape,
+        edits: &[Applied],
+    ) -> Result<(), &'static str> {
+        let omitted = |cell: &Node| {
+            let own = edits.iter().filter(|edit| edit.place == cell.place);
+            own.filter_map(|edit| if let Effect::Omit(count) = edit.effect { Some(count) } else { None })
+                .max()
+        };
+        let cells = |kind: &Sequence| {
+            let all = Vec::from_iter(kind.descendants().into_iter().filter(|it| is_named(it, "td")));
+            all.len().saturating_sub(all.into_iter().filter_map(omitted).sum())
+        };
         for node in self.descendants() {
             let Form::Rows { list: Some(list), kinds, .. } = &node.form else { continue };
             if shape.lists[*list].most_tallied().is_none() {
@@ -16,8 +55,6 @@ impl Sequence {
                     "a list of all that other lines follow needs one before it too, such as the titles",
                 );
             }
-            let cells =
-                |kind: &Sequence| kind.descendants().into_iter().filter(|it| is_named(it, "td")).count();
             if kinds.iter().any(|kind| cells(kind) <= kind.holds.gives.len()) {
                 return Err(
                     "a proof counts these rows on a byte that no value needs, so some cell must have no field",

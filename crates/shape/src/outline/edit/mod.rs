@@ -151,7 +151,10 @@ impl Outline {
                 .map_err(|flaw| ShapeError::new(&self.line(spot.offset()), flaw.cause))
         };
         let own = edits.iter().filter(|it| it.request == self.written.request);
-        Ok(Self { edits: own.map(apply).collect::<Result<_, _>>()?, ..self.clone() })
+        let edited = Self { edits: own.map(apply).collect::<Result<_, _>>()?, ..self.clone() };
+        let counted =
+            self.written.csv.map_or(Ok(()), |_| self.written.root.check_counted_lines(shape, &edited.edits));
+        counted.map(|()| edited).map_err(|cause| ShapeError::new(&self.written.place, cause))
     }
 
     fn apply(&self, shape: &mut Shape, spot: &Spot, edit: &Edit) -> Parsed<Applied> {

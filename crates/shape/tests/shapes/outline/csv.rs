@@ -103,6 +103,31 @@ fn a_list_of_all_takes_every_debt_and_counts_every_row() {
 }
 
 #[test]
+fn a_counted_row_starts_a_file_only_if_no_other_line_could() {
+    let (row, rows) = ("$4.00,loan\n", "{rows debts}<tr><td>{debt}</td><td>loan</td></tr>{end}");
+    let rig = |outline: &str| Rig::new(outline, csv(super::all()));
+    rig(rows).accepts(row);
+    rig(rows).mended(&format!("Owed\n{row}"));
+
+    let or_none = rig(&format!("{{either}}{rows}{{or}}<tr><td>None</td></tr>{{end}}"));
+    assert_eq!(or_none.refuses(row), Fault::Differs);
+    or_none.accepts(format!("\n{row}"));
+
+    let file = format!("{row}End of list");
+    let untitled = debts().mended(&format!("\n{file}"));
+    assert_eq!(untitled.refuses(&file), Fault::Differs);
+    assert_eq!(debts().refuses(&file), Fault::Differs);
+}
+
+#[test]
+fn no_edit_omits_the_last_cell_on_which_a_row_is_counted() {
+    let outline = "<tr><td>Owed</td></tr>{rows debts}<tr><td>{debt}</td><td>loan</td><td>USD</td></tr>{end}";
+    let rig = Rig::new(outline, csv(super::all()));
+    rig.mended("Owed\n$4.00,loan\n$5.00,loan\n");
+    assert!(rig.shape.find_edits(&rig.pages(b"Owed\n$4.00\n$5.00\n")).is_err());
+}
+
+#[test]
 fn a_row_that_ends_with_its_value_is_counted_after_any_line_break() {
     let outline =
         "<tr><td>No.</td><td>Owed</td></tr>{rows debts}<tr><td>{digits}</td><td>{debt}</td></tr>{end}
