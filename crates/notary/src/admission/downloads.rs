@@ -265,8 +265,7 @@ impl Downloads {
         let now = self.now;
         let elapsed = now - replace(&mut self.observed_at, now);
         let just_heard = self.running.values().filter(|it| self.now <= it.heard + HEARTBEAT * 5 / 4);
-        let proven = |it: &Download| if it.delivered >= 2_000_000 { it.kept_up } else { it.kept_up.min(1.0) };
-        let best_pace = just_heard.map(proven).fold(0.0, f64::max);
+        let best_pace = just_heard.map(|it| it.kept_up).fold(0.0, f64::max);
         for download in self.running.values_mut() {
             if download.at_most.is_some_and(|pace| pace < best_pace / 2.0) {
                 download.outrun_below = best_pace / 2.0;

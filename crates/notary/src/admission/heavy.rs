@@ -40,11 +40,6 @@ impl Heavy {
         (self.tenants, self.until) = (tenants, now + BELIEVED_FOR);
     }
 
-    /// Whether the log has found other tenants to be over their share, and not this one.
-    pub fn spares(&self, tenant: TenantTag) -> bool {
-        !self.tenants.is_empty() && !self.contains(tenant)
-    }
-
     pub fn contains(&self, tenant: TenantTag) -> bool {
         self.tenants.binary_search(&tenant).is_ok()
     }

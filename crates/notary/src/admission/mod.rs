@@ -238,7 +238,7 @@ impl Admission {
         while self.is_queue_too_long()
             && let Some(((since_ms, slot), waiter)) = self.queue.last(&self.tenants, &self.heavy)
         {
-            let (tenant, tag) = (waiter.owner.tenant.clone(), waiter.tag);
+            let tenant = waiter.owner.tenant.clone();
             let bytes_ahead =
                 self.tenants.turn_away(&tenant, since_ms, waiter.is_new.then_some(waiter.bytes));
             let forecast = Duration::from_secs_f64(
@@ -246,9 +246,7 @@ impl Admission {
             );
             // The forecast may be too long, and mustn't use up the borrower's patience.
             let most = PATIENCE.saturating_sub(self.age(since_ms)) * 3 / 4;
-            static S: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("SHORT").map_or(99.0, |it| it.parse().unwrap()));
-            let longest = if self.heavy.spares(tag) { RETRY.1.min(Duration::from_secs_f64(*S)) } else { RETRY.1 };
-            let hint = (RETRY_SLACK + forecast.min(most)).min(longest);
+            let hint = (RETRY_SLACK + forecast.min(most)).min(RETRY.1);
             self.tenants.expect(tenant, slot, self.now + hint);
             self.refuse(slot, hint);
         }
