@@ -36,6 +36,21 @@ With [200 real notaries](fleet-at-full-size.md#the-second-run-at-36aeae25-on-zen
 
 The p99 among 1,000 tenants is still missed. Eighteen notaries serve each of them about one borrower in ten seconds, which is again too few to judge by. We didn't get a figure for 200 notaries, whose simulation takes over ten minutes.
 
+## Where the wait among 1,000 tenants comes from
+
+These are simulated as above, with a greeting of 0.9 ms and one seed, for tenants within their share.
+
+| Notaries; tenants | A share, in borrowers for each 10 s | p50; p99 | Refusals for each 100 borrowers |
+|---|--:|--:|--:|
+| 18; 24 | 47 | 2.6; 3.6 s | 0 |
+| 18; 100 | 13 | 2.8; 5.9 | 0.4 |
+| 54; 1,000 | 6 | 3.1; 10.8 | 1.2 |
+| 18; 1,000 | 2 | 3.4; 32.0 | 6.5 |
+
+So the p99 is a refused borrower's hint, and refusals follow how few borrowers the leader has to judge a tenant by. At 1,000 proofs a second a share is 18, so we expect about 5 s there, but haven't run that.
+
+We guessed that the refused were light tenants' borrowers, who get hints as long as a heavy one's. Hints of 2 s for any tenant that the leader hasn't named gave 25.6 s with 18 notaries and 11.4 with 54, so we left that out. Our next guess is tenants that chance has made heavy. A higher threshold has no room in a small fleet: in a model of the counts alone, the light tenants already ask for 95% of 18 notaries, and for 107% with a margin of two deviations.
+
 ## A test that passed by luck
 
 `full_links_stay_full_in_a_burst_spare_small_tenants_and_recover` wanted a backlog gone by 125 s. Arrivals come from the run's one generator, so any change of behaviour redraws them. The old code failed that limit with three seeds of four, at the same 42.7 proofs a second as the new. The test now computes when its own arrivals are cleared at that rate, which must be by 140 s, and applies the same limits from 3 s before that. Our first version began at the clearing itself, and the review found it easier than the old one.

@@ -20,6 +20,14 @@ At 200 Mbit/s the shared cores bound before the link did, so those rows say litt
 
 So the discovery is back as 0.5.0 had it. It also runs beside a stated rate, since the guide's commands state 1,000 whatever the link is. There it now takes a crowd of 30 downloads and not 10, because with 10 a dozen slow borrowers closed a notary whose setting was right. `cluster up` still states a rate that no machine fills.
 
+## A rate that is stated too high
+
+With `--stated 1000`, the first row's flood gave 54; 281 for 0.5.0, and 135; 87 now, or 137; 95 with a crowd of 10. We stopped each after 125 s. Our sessions took 94 s at the median, so the link wasn't found full in time. The promise of goodput therefore keeps an exception for that case, which 0.5.0 should have had too.
+
+Two traces of this flood show why the rule on pace may never fire on real TCP. Most downloads were set aside as outrun, so 43 counted as 9. And the recent peak of sessions that wait for a thread then exceeded that count, which excuses any slowdown. The cores were crowded, so the second may be the trial's fault.
+
+We tried letting only a download of 2 MB or more outrun others, in the commit "Try short hints for light tenants, and no outrunning by young downloads". Both simulated cases below then passed, and the test of silent downloads failed. Its two real runs gave 117; 1 without a rate and 148; 12 with 1,000. But they are those traces, in which the cores held the crowd and the window of all tenants stayed open. So we left it out. It is the next thing to measure on an idle machine.
+
 ## Wrong guesses
 
 - **That 0.5.0 lost nothing.** That was true of one burst. In a lasting flood it loses about as many sessions as we now do, and its known issues said that it could.
