@@ -60,3 +60,17 @@ So the borrower draws the id, no node gets it, and each connection carries a tag
 | A relay's line | The tag and the end | A tenant can be one applicant's, and is in the notary's line too |
 
 It adds 16 bytes to a hello, and 41 to a relay's first message. We didn't time the relay's line, which goes through the same queue as a notary's.
+
+## A newcomer's trial
+
+A model that followed the guides at a bank of its own found these.
+
+| Finding | What we did |
+|---|---|
+| The example approved a loan under a template that tested no amount | It refers the application unless the report has a lower bound of 5,000 or more. Refusing the template would rule out a lender that decides by statements |
+| `/statements/ID.pdf` had no template | An extension may follow an id that a page gives. We first allowed it only under `pages.each`, but a draft fetches its sample without that key |
+| An empty list of statements was reported as a changed page, and raised the alarm | It is `unmet`, which can't be reported |
+| `template new --next` can leave out the login cookie | Open. Asking about each cookie that differs would break scripts that rely on its being left out |
+| A series of files is labelled by pages, and totals have no currency | Open |
+
+The check of a table's period searches the request for its two days. A model that reviewed it found that it counted a URL's fragment, which is now left out. We kept the search, since the author declares the period and the search can only refuse. It still passes a day that stands under another name than the bank's filter. We didn't build a period for `days=90`: its ends depend on the bank's time zone, and it includes today, so its pages could shift.
