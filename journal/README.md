@@ -131,7 +131,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Dates after the session](dates-after-the-session.md) | Current |
 | [Closed JSON](closed-json.md) | Current |
 | [Closed CSV](closed-csv.md) | Current |
-| [Banks that read by POST](banks-that-read-by-post.md) | Current, and [model-reviewed](reviews/tables-and-posts.md). [A second review](reviews/paging-holes-and-formats.md) read the approval, and found POSTs that a list could change |
+| [Banks that read by POST](banks-that-read-by-post.md) | Current, and [model-reviewed](reviews/tables-and-posts.md). [A second review](reviews/paging-holes-and-formats.md) read the approval, and found POSTs that a list could change. [A third](reviews/last-changes-0.6.0.md) read the screen for every POST |
 | [Headings and totals that passed](headings-and-totals.md) | Current |
 | [Making `changed` cost a lender seconds](amendments.md) | Current |
 | [Every transaction, twelve statements, and the choice of account](tables.md) | Current, [model-reviewed](reviews/tables-and-posts.md), and [tried by a model from the guides](reviews/statements-trial.md) |
@@ -201,7 +201,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A flood by many tenants](many-tenants.md) | Current |
 | [A default for the link's rate, in place of discovering it](link-default.md) | Replaced, by [link-discovery-restored.md](link-discovery-restored.md) |
 | [A flood on a link that is slower than its setting](slow-link-guard.md) | Tried, and taken out |
-| [Discovering a link's rate again](link-discovery-restored.md) | Current |
+| [Discovering a link's rate again](link-discovery-restored.md) | Current. [A model's review](reviews/last-changes-0.6.0.md) compared its tests with 0.5.0's |
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
 | [The fleet at full size](fleet-at-full-size.md) | Current |
