@@ -81,3 +81,11 @@ No step failed. The guide didn't say what to do with the monitor's folder or its
 ## Not read or tried
 
 The archive's `store`, `layout` and `prefix`; S3; an archive with a full segment; `--archive-only`; the witnesses and the submitter; the audit's mirror and parallel reading; the chart and the units; and a fleet with real 0.5.0 replicas.
+
+## The second that a share was allowed
+
+A share whose commitment the restored log lacked was excused if it left at most 1 s after the disks were lost. That stood in for "its receipt was on its way", so a starved notary could break it, and a share that was never logged could pass it.
+
+The tester now reads the killed replicas' folders before it deletes them. Such a share is excused only if a quorum of them had its commitment, beyond the archive's end, and it left before the restored log started. The other conditions are as they were.
+
+One case fell under the old check alone: a commitment that reached a quorum but got no receipt, whose share leaves later than 1 s and before the restore. A notary can't tell that from a commitment sent just after the loss, and a share for one of those is caught as a release without a quorum.

@@ -50,6 +50,9 @@ pub struct History {
     /// Each time that every replica's disk was destroyed.
     #[serde(default)]
     pub disasters: Vec<Disaster>,
+    /// The sessions whose commitments were found on a quorum of those disks, and were not in the archive.
+    #[serde(default)]
+    pub destroyed: Vec<SessionId>,
     /// Whether those faults include every loss of the quorum, so that the replicas' silence excuses no stall.
     pub halts_declared: bool,
     /// The random of every ClientHello that the bank got.

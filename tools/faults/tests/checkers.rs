@@ -110,9 +110,17 @@ fn a_disaster_excuses_only_what_the_archive_lacked_and_no_proof_has() {
         })],
     );
     assert_caught(&record, check::release, RELEASE_IN_A_DISASTER);
+    // Each attestation that the disaster took has a commitment, which the archive had or the disks were seen to have.
+    let kept = &record.dumps[0][..record.history.disasters[0].kept as usize];
+    for (session, call) in record.sessions() {
+        if call.attested.as_ref().is_some_and(|it| record.is_lost(&it.entry, it.at)) {
+            let is_kept = kept.iter().any(|line| line.session == Some(session));
+            assert_ne!(is_kept, record.history.destroyed.contains(&session), "{session}");
+        }
+    }
 
     let mut excused = record.clone();
-    lose_commitment(&mut excused, |it| (it.at - 1, it.at + 1000));
+    lose_commitment(&mut excused, |it| (it.at - 1, it.restored - 1));
     assert!(check::release(&excused).holds(), "{}", check::release(&excused));
     let mut excused = record.clone();
     lose_last_append(&mut excused, |it| it.restored - 1);
@@ -120,7 +128,8 @@ fn a_disaster_excuses_only_what_the_archive_lacked_and_no_proof_has() {
     assert!(!verdict.violations.iter().any(|it| it.contains("lost the")), "{verdict}");
 }
 
-/// Takes a session from before the disaster out of a log, and sets the times of its commitment and its release.
+/// Moves a session from before the disaster out of a log and onto the destroyed disks, and sets the times of its
+/// commitment and its release.
 fn lose_commitment(record: &mut Record, times: fn(Disaster) -> (Ms, Ms)) {
     let disaster = *disaster(record);
     let mut calls = record.history.jobs.iter_mut().flat_map(|job| &mut job.calls);
@@ -128,6 +137,7 @@ fn lose_commitment(record: &mut Record, times: fn(Disaster) -> (Ms, Ms)) {
     let (session, (committed, released)) = (call.admitted.unwrap().1, times(disaster));
     (call.committed, call.released) = (Some(committed), Some(released));
     record.dumps[0].retain(|line| line.session != Some(session));
+    record.history.destroyed.push(session);
 }
 
 /// Makes the last receipt one that no log bears out, for a session from before the disaster, and sets when it came.
@@ -140,7 +150,12 @@ fn lose_last_append(record: &mut Record, time: fn(Disaster) -> Ms) {
 
 const RELEASE_IN_A_DISASTER: &[Doctoring] = &[
     ("lacks its commitment", |record| lose_commitment(record, |_| (1, 2))),
-    ("lacks its commitment", |record| lose_commitment(record, |it| (it.at - 1, it.at + 1001))),
+    ("lacks its commitment", |record| lose_commitment(record, |it| (it.at - 1, it.restored))),
+    // However early its share left, a commitment that no quorum of disks had is not excused.
+    ("lacks its commitment", |record| {
+        lose_commitment(record, |it| (it.at - 1, it.at));
+        record.history.destroyed.clear();
+    }),
     ("lacks its commitment", |record| lose_commitment(record, |it| (it.at + 1, it.at + 2))),
     ("lacks its commitment", |record| lose_commitment(record, |it| (it.restored, it.restored + 1))),
     ("had no quorum", |record| lose_commitment(record, |it| (it.at, it.at + 1))),

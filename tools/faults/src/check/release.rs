@@ -4,10 +4,7 @@ use blindnotary_trust::SessionId;
 
 use super::lookup::{by_session, is_within};
 use super::verdict::Verdict;
-use crate::record::{Call, Effect, Kind, Line, Ms, Outcome, Record};
-
-/// How long after a disaster a notary may still act on a receipt that was on its way.
-const LAST_RECEIPT_MS: Ms = 1000;
+use crate::record::{Call, Effect, Kind, Line, Outcome, Record};
 
 /// A share leaves a notary only after the commitment is durably logged, and withholding gets a borrower nothing.
 pub fn release(record: &Record) -> Verdict {
@@ -70,16 +67,17 @@ pub fn release(record: &Record) -> Verdict {
     verdict
 }
 
-/// Whether a disaster may have taken the session's commitment. Both that and the share must be from before it. It has
-/// not, if the archive had an entry that was sent only after the share.
+/// Whether a disaster took the session's commitment, which must have been found on a quorum of the destroyed disks. Its
+/// receipt may have been on its way, but the share must be from before the restore, and after all that the archive had.
 fn was_among_the_lost(record: &Record, session: SessionId, call: &Call) -> bool {
     record.history.disasters.iter().any(|disaster| {
         let appends = record.history.appends.iter().filter(|append| append.ended < disaster.restored);
         let kept =
             appends.filter(|append| append.entry().is_some_and(|entry| !disaster.took(&entry, append.ended)));
-        session.time_ms() < disaster.restored
+        record.history.destroyed.contains(&session)
+            && session.time_ms() < disaster.restored
             && call.committed.is_some_and(|at| at <= disaster.at)
-            && call.released.is_some_and(|at| at.saturating_sub(disaster.at) <= LAST_RECEIPT_MS)
+            && call.released.is_some_and(|at| at < disaster.restored)
             && call.released >= kept.map(|append| append.sent).max()
     })
 }

@@ -152,9 +152,11 @@ impl Load {
         self.shared.history.lock().old_proofs.push((session, index));
     }
 
-    /// Records the loss of every replica's disk.
-    pub fn note_disaster(&self, disaster: Disaster) {
-        self.shared.history.lock().disasters.push(disaster);
+    /// Records the loss of every replica's disk, and the sessions whose commitments were `destroyed` with them.
+    pub fn note_disaster(&self, disaster: Disaster, destroyed: impl IntoIterator<Item = SessionId>) {
+        let mut history = self.shared.history.lock();
+        history.disasters.push(disaster);
+        history.destroyed.extend(destroyed);
     }
 
     /// Returns as soon as a notary has given another attestation.

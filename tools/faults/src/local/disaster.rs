@@ -1,8 +1,10 @@
 //! The loss of every replica's disk under load, and the restore from the archive by the steps of docs/log.md.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use blindnotary_trust::{Entry, SessionId};
 use serde_json::Value;
 use testbed::{Archiver, Bucket};
 
@@ -55,9 +57,7 @@ pub(super) fn inflict(saboteur: &mut Saboteur<'_>, archive: &mut Archive) -> Res
     saboteur.fleet.pause(&replicas)?;
     let at = load.now();
     saboteur.fleet.kill(&replicas)?;
-    for name in &replicas {
-        std::fs::remove_dir_all(&saboteur.fleet.cluster.node(name).data_dir)?;
-    }
+    let disks = saboteur.fleet.destroy_disks()?;
     saboteur.linger();
 
     let fleet = &mut *saboteur.fleet;
@@ -76,7 +76,8 @@ pub(super) fn inflict(saboteur: &mut Saboteur<'_>, archive: &mut Archive) -> Res
     replicas.iter().try_for_each(|name| on_replica(fleet, name, "--adopt", epoch).map(drop))?;
     let restored = load.now();
     load.note(&saboteur.what, at, Effect::NoQuorum);
-    load.note_disaster(Disaster { at, kept: kept.context("the copy has no size")?, restored });
+    let kept = kept.context("the copy has no size")?;
+    load.note_disaster(Disaster { at, kept, restored }, logged_beyond(&disks, kept as usize));
     fleet.revive()?;
     archive.follow(fleet)?;
     fleet.await_health_but_for("notary")?;
@@ -92,4 +93,31 @@ pub(super) fn inflict(saboteur: &mut Saboteur<'_>, archive: &mut Archive) -> Res
     // As a lender would, the tester hands in every proof that may be affected, without knowing which are.
     let proofs = load.await_proofs(at.saturating_sub(HANDED_IN_MS)..restored)?;
     run(archive.command(fleet).args(["log", "recover", "--dir", ".", archive.place()]).args(proofs)).map(drop)
+}
+
+/// The sessions whose commitments a quorum of `disks` had in one place, after their first `kept` entries.
+fn logged_beyond(disks: &[Vec<Entry>], kept: usize) -> BTreeSet<SessionId> {
+    let entries = disks.iter().flat_map(|disk| disk.iter().enumerate().skip(kept));
+    let logged = entries.filter_map(|(index, entry)| {
+        let Entry::Commitment { session, .. } = entry else { return None };
+        let holders = disks.iter().filter(|disk| disk.get(index) == Some(entry)).count();
+        (holders > disks.len() / 2).then_some(*session)
+    });
+    logged.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use blindnotary_trust::testing::Fleet;
+
+    use super::*;
+
+    #[test]
+    fn only_what_a_quorum_had_and_the_archive_lacked_was_logged_beyond_it() {
+        let fleet = Fleet::new();
+        let sessions = [0, 1, 2].map(|time_ms| fleet.session(time_ms));
+        let log = sessions.map(|session| Entry::Commitment { session, digest: [1; 32] });
+        let disks = [1, 2, 3].map(|size| log[..size].to_vec());
+        assert_eq!(logged_beyond(&disks, 1), BTreeSet::from([sessions[1]]));
+    }
 }

@@ -13,7 +13,7 @@ use blindnotary_log::ReplicaConfig;
 use blindnotary_log_client::{Reader, State, Survey};
 use blindnotary_net::{ClientStream, Connector, Credentials, FleetDir, tls};
 use blindnotary_notary::NotaryConfig;
-use blindnotary_trust::{Role, RootKey};
+use blindnotary_trust::{Entry, Role, RootKey};
 use testbed::{Cluster, Network, Node, OUTSIDE, Regions};
 use tokio::runtime::Runtime;
 
@@ -126,6 +126,17 @@ impl Testbed {
     pub fn kill(&mut self, names: &[String]) -> Result<()> {
         self.pause(names)?;
         Ok(names.iter().try_for_each(|name| self.cluster.kill(name))?)
+    }
+
+    /// Deletes the folder of each replica, none of which may run. Gives the entries that each had, committed or not.
+    pub fn destroy_disks(&self) -> Result<Vec<Vec<Entry>>> {
+        let destroy = |(seat, name): (u8, &String)| {
+            let folder = &self.cluster.node(name).data_dir;
+            let held = self.runtime.block_on(blindnotary_log_tools::holdings(folder, self.root, seat))?;
+            std::fs::remove_dir_all(folder)?;
+            Ok(held.entries)
+        };
+        (0..).zip(&self.replicas).map(destroy).collect()
     }
 
     /// Those of `names` that have a process.
