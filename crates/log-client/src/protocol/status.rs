@@ -205,51 +205,40 @@ pub(super) mod wire {
 
     use super::*;
 
+    /// `T` is a text, which a writer only borrows.
     #[derive(Serialize, Deserialize)]
-    struct Form {
-        name: String,
+    struct Form<T> {
+        name: T,
         seat: u8,
         /// Never [`State::Lagging`]. Readers take [`More::state`].
         state: State,
         size: u64,
         time_ms: u64,
         term: u64,
-        members: Vec<(String, bool)>,
+        members: Vec<(T, bool)>,
         revocations: Vec<Revocation>,
         /// Always `true`. It means nothing, and keeps the message's bytes.
         spacer: bool,
-        more: More,
+        more: More<T>,
     }
 
     #[derive(Serialize, Deserialize)]
-    struct More {
+    struct More<T> {
         level: u8,
         state: State,
         clock_ms: u64,
-        members: Vec<(Option<State>, Option<String>, Option<u64>)>,
+        members: Vec<(Option<State>, Option<T>, Option<u64>)>,
         taking_over: bool,
     }
 
     pub fn serialize<S: Serializer>(status: &Status, to: S) -> Result<S::Ok, S::Error> {
-        let Status {
-            name,
-            seat,
-            state,
-            size,
-            time_ms,
-            term,
-            members,
-            revocations,
-            clock_ms,
-            level,
-            taking_over,
-        } = status.clone();
-        let (members, details) = members
-            .into_iter()
-            .map(|seat| ((seat.address, seat.alive), (seat.state, seat.version, seat.lag_ms)))
+        let Status { ref name, seat, state, size, time_ms, term, clock_ms, level, taking_over, .. } = *status;
+        let (members, details) = (status.members.iter())
+            .map(|seat| ((&seat.address, seat.alive), (seat.state, seat.version.as_ref(), seat.lag_ms)))
             .unzip();
         let more = More { level, state, clock_ms, members: details, taking_over };
         let state = if state == State::Lagging { State::Stalled } else { state };
+        let revocations = status.revocations.clone();
         Form { name, seat, state, size, time_ms, term, members, revocations, spacer: true, more }
             .serialize(to)
     }

@@ -10,6 +10,7 @@ use blindnotary_log_client::{
 };
 use blindnotary_net::check_region;
 use blindnotary_trust::{Certificate, NodeId, Role};
+use parking_lot::Mutex;
 use rand::seq::index;
 use tokio::time::Instant;
 
@@ -43,10 +44,10 @@ impl Report {
         self.at.elapsed() < LIFETIME
     }
 
-    fn sampled(&self, node: &Certificate) -> Arc<Sampled> {
+    fn sampled(&self, node: &Certificate) -> Sampled {
         let load = Load { address: self.load.address.clone(), detail: Vec::new(), ..self.load };
         let region = self.pool.as_ref().and_then(|pool| pool.region.clone());
-        Arc::new(Sampled { name: node.name().into(), region, load })
+        Sampled { name: node.name().into(), region, load }
     }
 
     /// The pool whose samples it belongs in, if it takes sessions.
@@ -66,18 +67,20 @@ struct Reporter {
     /// The last report of each other process, newest first.
     others: Vec<Report>,
     returns: u8,
-    /// The latest report as a sample has it. Each is in sixteen samples, which share it.
-    sampled: Arc<Sampled>,
+    card: Arc<Card>,
 }
+
+/// When a node last reported, and that report as a sample has it. Each is in sixteen samples, which share it.
+type Card = Mutex<(Instant, Arc<Sampled>)>;
 
 impl Reporter {
     fn new(certificate: &Certificate, latest: Report) -> Self {
-        let sampled = latest.sampled(certificate);
-        Self { certificate: certificate.clone(), latest, others: Vec::new(), returns: 0, sampled }
+        let card = Arc::new(Mutex::new((latest.at, latest.sampled(certificate).into())));
+        Self { certificate: certificate.clone(), latest, others: Vec::new(), returns: 0, card }
     }
 
     fn update(&mut self, report: Report) {
-        self.sampled = report.sampled(&self.certificate);
+        *self.card.lock() = (report.at, report.sampled(&self.certificate).into());
         let last = std::mem::replace(&mut self.latest, report);
         self.others.retain(Report::is_live);
         if self.others.is_empty() {
@@ -108,7 +111,7 @@ impl Reporter {
 pub(super) struct Board {
     reporters: HashMap<NodeId, Reporter>,
     /// The notaries that take sessions, in order of pool. It spares each report a walk over all the others.
-    listed: Vec<(Pool, NodeId)>,
+    listed: Vec<(Pool, Arc<Card>)>,
     /// When that list was made.
     listed_at: Option<Instant>,
     /// The tenants' demand, and when its clock began.
@@ -134,8 +137,8 @@ impl Board {
         pool.region.as_deref().map_or(Ok(()), check_region).map_err(|_| Refusal::TooLarge)?;
         self.note(node, Report { load, sender, pool: Some(pool.clone()), at: Instant::now() })?;
         let now = Instant::now();
-        let live = self.draw(&pool).filter(|notary| now < notary.latest.at + LIFETIME);
-        Ok(live.map(|notary| notary.sampled.clone()).collect())
+        let cards = self.draw(&pool).map(|card| card.lock().clone());
+        Ok(cards.filter(|(at, _)| now < *at + LIFETIME).map(|(_, sampled)| sampled).collect())
     }
 
     /// Notes who has come to a crowded notary, and returns the tenants that are over their share.
@@ -162,8 +165,10 @@ impl Board {
         };
         if self.listed_at.is_none_or(is_due) {
             self.reporters.retain(|_, reporter| now < reporter.latest.at + LIFETIME);
-            let listed =
-                self.reporters.iter().filter_map(|(id, it)| Some((it.latest.listing()?.clone(), *id)));
+            let listed = self
+                .reporters
+                .values()
+                .filter_map(|it| Some((it.latest.listing()?.clone(), it.card.clone())));
             self.listed = listed.collect();
             self.listed.sort_unstable_by(|a, b| a.0.cmp(&b.0));
             (self.listed_at, self.has_changed) = (Some(now), false);
@@ -172,7 +177,7 @@ impl Board {
     }
 
     /// Notaries of the pool's protocol. Those of its region and those of others each fill what the rest leave.
-    fn draw(&self, pool: &Pool) -> impl Iterator<Item = &Reporter> {
+    fn draw(&self, pool: &Pool) -> impl Iterator<Item = &Arc<Card>> {
         let from = self.listed.partition_point(|(other, _)| other.protocol < pool.protocol);
         let to = self.listed.partition_point(|(other, _)| other.protocol <= pool.protocol);
         let matching = &self.listed[from..to];
@@ -185,7 +190,7 @@ impl Board {
         let far = pick(far, far.min(SAMPLE - from_near));
         let far = far.map(move |at| before.get(at).unwrap_or_else(|| &after[at - before.len()]));
         let drawn = pick(near.len(), from_near).map(move |at| &near[at]).chain(far);
-        drawn.filter_map(|(_, id)| self.reporters.get(id))
+        drawn.map(|(_, card)| card)
     }
 
     pub fn all(&self) -> Vec<NotaryLoad> {

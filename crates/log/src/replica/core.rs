@@ -343,28 +343,38 @@ impl Core {
 
     /// Its status, with the revocations left out.
     pub fn status(&self) -> Status {
-        let mut health = self.health();
+        self.status_like(None)
+    }
+
+    /// Its [status](Self::status), but with the seats and the level of an `earlier` one in the same state. Those are
+    /// most of the work, and are only what the other replicas last said.
+    pub fn status_like(&self, earlier: Option<&Status>) -> Status {
         // Raft goes on, so that the others can judge too. But to a client this is no leader.
-        if self.rollback.is_noticed() {
-            health.state = State::Stalled;
-        }
-        let Progress { head, at, .. } = self.progress.borrow().clone();
+        let state = if self.rollback.is_noticed() { State::Stalled } else { self.state() };
+        let (members, level) = match earlier.filter(|earlier| earlier.state == state) {
+            Some(earlier) => (earlier.members.clone(), earlier.level),
+            None => (self.peers.seats(&Health { state, ..self.health() }), self.peers.common_level()),
+        };
+        let (size, logged_ms, at) = {
+            let progress = self.progress.borrow();
+            (progress.head.checkpoint.size, progress.head.time_ms, progress.at)
+        };
         let is_recovering = self.caught_up.get().is_none();
         let clock_ms = if is_recovering { self.clock.now_ms() } else { self.agreed_time(self.clocks()) };
         Status {
             name: self.credentials.certificate().name().into(),
             seat: self.id.seat(),
-            state: health.state,
-            size: head.checkpoint.size,
-            time_ms: match health.state {
-                State::Leader => clock_ms.max(head.time_ms),
-                _ => clock::carried_forward(head.time_ms, at),
+            state,
+            size,
+            time_ms: match state {
+                State::Leader => clock_ms.max(logged_ms),
+                _ => clock::carried_forward(logged_ms, at),
             },
             term: self.inspect(|raft| raft.current_term).unwrap_or(0),
-            members: self.peers.seats(&health),
+            members,
             revocations: Vec::new(),
             clock_ms,
-            level: self.peers.common_level(),
+            level,
             taking_over: self.is_taking_over(),
         }
     }

@@ -12,7 +12,7 @@ use blindnotary_trust::Revocation;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::core::Core;
@@ -33,11 +33,13 @@ pub(super) struct Polls {
     core: Arc<Core>,
     lead: watch::Sender<Option<Lead>>,
     index: Mutex<Index>,
+    /// The latest status that was made from nothing.
+    recent: Mutex<Option<(Instant, Status)>>,
 }
 
 impl Polls {
     pub fn new(core: Arc<Core>) -> Self {
-        Self { core, lead: watch::Sender::default(), index: Mutex::default() }
+        Self { core, lead: watch::Sender::default(), index: Mutex::default(), recent: Mutex::default() }
     }
 
     /// Releases the polls that wait.
@@ -61,13 +63,21 @@ impl Polls {
             let is_news = |lead: &Option<Lead>| lead.is_some_and(|lead| lead != Lead::TakingOver { term });
             timeout(HOLD, self.lead.subscribe().wait_for(is_news)).await.ok();
         }
-        let status = self.core.status();
+        let status = self.status();
         // Read second, so that none under the status's size is missing.
         let all = self.core.progress.borrow().head.revocations.clone();
         if self.index.lock().begins_with(&all, known) {
             Reply::ShortStatus(Status { revocations: all[known.count..].to_vec(), ..status })
         } else {
             Reply::Status(Status { revocations: all.to_vec(), ..status })
+        }
+    }
+
+    /// Polls that come within one [`LOOK`] share what the status says of the other seats.
+    fn status(&self) -> Status {
+        match &mut *self.recent.lock() {
+            Some((at, recent)) if at.elapsed() < LOOK => self.core.status_like(Some(recent)),
+            recent => recent.insert((Instant::now(), self.core.status())).1.clone(),
         }
     }
 }
