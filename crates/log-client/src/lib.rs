@@ -9,6 +9,7 @@
 //! | `epochs` | keeps every caller from a history that a restore has ended |
 //! | `protocol`, `rpc` | the messages, and the connections that carry them |
 
+mod backoff;
 mod client;
 mod clock;
 #[doc(hidden)]

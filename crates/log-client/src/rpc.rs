@@ -6,7 +6,9 @@
 
 use std::{
     collections::HashMap,
+    future::ready,
     io,
+    pin::pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -16,17 +18,18 @@ use std::{
 
 use blindnotary_net::{Connector, read_frame, tls, write_frame};
 use blindnotary_trust::{Certificate, Role, RootKey, canonical};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter},
-    sync::{Semaphore, mpsc, oneshot},
-    task::{AbortHandle, JoinSet, coop::unconstrained},
-    time::{Instant, timeout},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
+    sync::{mpsc, oneshot},
+    task::{AbortHandle, JoinSet, coop::unconstrained, yield_now},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
+    backoff::Backoff,
     epochs::{
         EpochMemory, Greeting, Known,
         rosters::{Rank, rank},
@@ -74,35 +77,18 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<(u64, T)> {
     }
 }
 
-async fn receive<T: DeserializeOwned>(
-    stream: &mut (impl AsyncRead + Unpin),
-    limit: usize,
-) -> io::Result<(u64, T)> {
-    decode(&timeout(IDLE_TIME, read_frame(stream, limit)).await??.ok_or_else(closed)?)
-}
-
-/// `may_follow` says whether other tasks may be about to queue frames too.
-async fn send_all(
-    stream: impl AsyncWrite + Unpin,
-    mut queue: mpsc::Receiver<Vec<u8>>,
-    may_follow: impl Fn() -> bool,
-) -> io::Result<()> {
-    let mut stream = BufWriter::with_capacity(BUFFER, stream);
-    let mut frames = Vec::new();
-    while queue.recv_many(&mut frames, 256).await > 0 {
-        // A checkpoint releases many calls at once. Letting those run first saves a packet for each.
-        if may_follow() {
-            tokio::task::yield_now().await;
+async fn send_all(mut stream: impl AsyncWrite + Unpin, mut queue: mpsc::Receiver<Vec<u8>>) -> io::Result<()> {
+    let mut unsent = Unsent::default();
+    while let Some(frame) = queue.recv().await {
+        unsent.add(&frame);
+        // Other tasks may be about to queue frames too. Letting those run first saves a packet for each.
+        yield_now().await;
+        while unsent.has_room()
+            && let Ok(frame) = queue.try_recv()
+        {
+            unsent.add(&frame);
         }
-        frames.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(256));
-        let write = async {
-            for frame in frames.drain(..) {
-                stream.write_u32(frame.len() as u32).await?;
-                stream.write_all(&frame).await?;
-            }
-            stream.flush().await
-        };
-        timeout(IDLE_TIME, write).await??;
+        unsent.send(&mut stream).await?;
     }
     Ok(())
 }
@@ -118,7 +104,8 @@ pub async fn greet(stream: &mut (impl AsyncWrite + Unpin), greeting: &Greeting) 
 
 /// Answers requests of at most `limit` bytes, `calls` at a time, until the connection fails.
 ///
-/// Each answer runs up to its first wait before the next begins, so Raft gets a leader's appends in order.
+/// Each answer runs up to its first wait before the next begins, so Raft gets a leader's appends in order. One that needs
+/// no wait is written by this task, with no queue between: waking a task costs more than most answers do.
 pub async fn serve<P: Peering, F>(
     stream: impl AsyncRead + AsyncWrite,
     limit: usize,
@@ -128,36 +115,65 @@ pub async fn serve<P: Peering, F>(
 where
     F: Future<Output = Reply<P>> + Send + 'static,
 {
-    let (reader, writer) = tokio::io::split(stream);
-    let (replies, queue) = mpsc::channel(calls.min(256));
-    let room = Arc::new(Semaphore::new(calls));
-    let read = async {
-        let mut reader = BufReader::with_capacity(BUFFER, reader);
-        let mut tasks = JoinSet::new();
-        loop {
-            let (number, request) = receive(&mut reader, limit).await?;
-            let place = room.clone().acquire_owned().await.map_err(io::Error::other)?;
-            let mut reply = Box::pin(answer(request));
-            let ready = unconstrained(&mut reply).now_or_never();
-            // A task would cost more than most answers do.
-            if let Some(reply) = &ready
-                && let Ok(slot) = replies.try_reserve()
-            {
-                slot.send(encode(number, reply));
-                continue;
+    let (reader, mut writer) = tokio::io::split(stream);
+    let mut frames =
+        pin!(stream::unfold(BufReader::with_capacity(BUFFER, reader), |mut reader| async move {
+            Some((read_frame(&mut reader, limit).await, reader))
+        }));
+    let mut idle = pin!(sleep(IDLE_TIME));
+    let mut waiting = JoinSet::<Vec<u8>>::new();
+    let mut unsent = Unsent::default();
+    loop {
+        let takes_more = waiting.len() < calls;
+        let fits = unsent.has_room();
+        tokio::select! {
+            biased;
+            Some(reply) = waiting.join_next(), if fits => reply.iter().for_each(|reply| unsent.add(reply)),
+            Some(frame) = frames.next(), if fits && takes_more => {
+                let (number, request) = decode(&frame?.ok_or_else(closed)?)?;
+                let mut reply = Box::pin(answer(request));
+                match unconstrained(&mut reply).now_or_never() {
+                    Some(reply) => unsent.add(&encode(number, &reply)),
+                    None => drop(waiting.spawn(reply.map(move |reply| encode(number, &reply)))),
+                }
             }
-            let replies = replies.clone();
-            while tasks.try_join_next().is_some() {}
-            tasks.spawn(async move {
-                let reply = if let Some(reply) = ready { reply } else { reply.await };
-                replies.send(encode(number, &reply)).await.ok();
-                drop(place);
-            });
+            () = ready(()), if !unsent.0.is_empty() => {
+                // A checkpoint releases many calls at once. Letting those run first saves a packet for each.
+                if fits && !waiting.is_empty() {
+                    yield_now().await;
+                }
+                while unsent.has_room() && let Some(reply) = waiting.try_join_next() {
+                    reply.iter().for_each(|reply| unsent.add(reply));
+                }
+                unsent.send(&mut writer).await?;
+            }
+            () = &mut idle, if takes_more => return Err(io::ErrorKind::TimedOut.into()),
         }
-    };
-    tokio::select! {
-        result = read => result,
-        result = send_all(writer, queue, || room.available_permits() < calls) => result,
+        idle.as_mut().reset(Instant::now() + IDLE_TIME);
+    }
+}
+
+/// Frames that leave in one write. An idle connection keeps no buffer for them.
+#[derive(Default)]
+struct Unsent(Vec<u8>);
+
+impl Unsent {
+    fn has_room(&self) -> bool {
+        self.0.len() < BUFFER
+    }
+
+    fn add(&mut self, frame: &[u8]) {
+        self.0.reserve(frame.len() + 4);
+        self.0.extend((frame.len() as u32).to_be_bytes());
+        self.0.extend(frame);
+    }
+
+    async fn send(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let write = async {
+            stream.write_all(&std::mem::take(&mut self.0)).await?;
+            stream.flush().await
+        };
+        timeout(IDLE_TIME, write).await?
     }
 }
 
@@ -189,6 +205,7 @@ pub struct Remote<P: Peering = Outside> {
     /// The greeting on the connection that the latest reply came by.
     greeting: Mutex<Option<Arc<Greeting>>>,
     round_trip: Mutex<RoundTrip>,
+    backoff: Option<Arc<Backoff>>,
     /// Whether the last attempt to connect found nothing listening.
     pub refused: AtomicBool,
 }
@@ -236,6 +253,7 @@ impl<P: Peering> Remote<P> {
             opened: AtomicU64::new(0),
             reached,
             round_trip,
+            backoff: None,
             refused,
         }
     }
@@ -243,6 +261,11 @@ impl<P: Peering> Remote<P> {
     /// Narrows down which of the fleet's replicas may answer. `accepts` is asked again before each call.
     pub fn accepting(self, accepts: impl Fn(&Certificate) -> bool + Send + Sync + 'static) -> Self {
         Self { accepts: Arc::new(accepts), ..self }
+    }
+
+    /// Dials less often while handshakes fail, as a caller must that is one of thousands.
+    pub(crate) fn backing_off(self) -> Self {
+        Self { backoff: Some(Arc::default()), ..self }
     }
 
     /// Adds the epochs that the replica knows to `epochs`, and tells it of those that it lacks.
@@ -286,6 +309,7 @@ impl<P: Peering> Remote<P> {
             }
             Err(io::Error::new(io::ErrorKind::TimedOut, "the replica didn't answer in time"))
         })?;
+        self.backoff.iter().for_each(|backoff| backoff.reset());
         *self.greeting.lock() = connection.calls.greeting.get().cloned();
         let Some(epochs) = &self.epochs else { return Ok(reply) };
         connection.tell(epochs, patience).await;
@@ -361,11 +385,12 @@ impl<P: Peering> Remote<P> {
     fn attempt(&self) -> Attempt<P> {
         let turn = self.turn.fetch_add(1, Relaxed);
         let address = self.address(turn);
-        let (connector, accepts, epochs) =
-            (self.connector.clone(), self.accepts.clone(), self.epochs.clone());
+        let (connector, accepts, epochs, backoff) =
+            (self.connector.clone(), self.accepts.clone(), self.epochs.clone(), self.backoff.clone());
         let outcome = async move {
-            let (mut stream, certificate) =
-                connector.secure(platform::dial(&address.ok_or_else(closed)?).await?).await?;
+            let socket = platform::dial(&address.ok_or_else(closed)?).await?;
+            backoff.iter().for_each(|backoff| backoff.begin_handshake());
+            let (mut stream, certificate) = connector.secure(socket).await?;
             if !accepts(&certificate) {
                 // A host that went back to before a change of seats has its retired key again, and may hear of that from nobody else.
                 if let Some(proof) = epochs.as_ref().and_then(|epochs| epochs.rosters().proof())
@@ -379,6 +404,7 @@ impl<P: Peering> Remote<P> {
                     certificate.name()
                 )));
             }
+            backoff.iter().for_each(|backoff| backoff.finish_handshake());
             Ok(Connection::open(stream, certificate, epochs))
         };
         Attempt { turn, begun: Instant::now(), outcome: outcome.boxed() }
@@ -394,6 +420,9 @@ impl<P: Peering> Remote<P> {
                 return Ok(connection);
             }
             dialling.take_if(|attempt| attempt.begun.elapsed() >= HANDSHAKE_TIME);
+            if let (None, Some(backoff)) = (&*dialling, &self.backoff) {
+                backoff.pause().await;
+            }
             let attempt = dialling.get_or_insert_with(|| self.attempt());
             let (turn, outcome) = (attempt.turn, attempt.outcome.as_mut().await);
             *dialling = None;
@@ -429,7 +458,7 @@ impl<P: Peering> Connection<P> {
             let (reader, writer) = tokio::io::split(stream);
             let Err(error) = (tokio::select! {
                 result = shared.deliver(BufReader::with_capacity(BUFFER, reader), epochs) => result,
-                result = send_all(writer, queue, || true) => result,
+                result = send_all(writer, queue) => result,
             }) else {
                 return;
             };
@@ -509,7 +538,8 @@ impl<P: Peering> Calls<P> {
         epochs: Option<EpochMemory>,
     ) -> io::Result<()> {
         loop {
-            let (number, reply) = receive(&mut stream, MAX_FRAME).await?;
+            let frame = timeout(IDLE_TIME, read_frame(&mut stream, MAX_FRAME)).await??;
+            let (number, reply) = decode(&frame.ok_or_else(closed)?)?;
             *self.heard.lock() = Instant::now();
             let Reply::Greeting(greeting) = reply else {
                 self.take(number).map(|caller| caller.send(reply).is_ok());
@@ -530,6 +560,28 @@ mod tests {
     use blindnotary_trust::testing::Fleet;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn ready_answers_pass_those_that_wait_until_every_place_is_taken_and_silence_ends_it() {
+        let (mut caller, replica) = tokio::io::duplex(64);
+        let served = tokio::spawn(serve::<Outside, _>(replica, 64, 2, |request| async move {
+            if let Request::Read(seconds) = request {
+                sleep(Duration::from_secs(seconds)).await;
+            }
+            Reply::Names(vec!["x".repeat(BUFFER / 2)])
+        }));
+        let requests: [Request; 5] =
+            [Request::Read(50), Request::Status, Request::Read(40), Request::Status, Request::Status];
+        for (number, request) in (0..).zip(&requests) {
+            write_frame(&mut caller, &encode(number, request)).await.unwrap();
+        }
+        let (begun, mut replies) = (Instant::now(), Vec::new());
+        while let Some(frame) = read_frame(&mut caller, MAX_FRAME).await.unwrap() {
+            replies.push((decode::<Reply>(&frame).unwrap().0, begun.elapsed().as_secs()));
+        }
+        assert_eq!(replies, [(1, 0), (2, 40), (3, 40), (4, 40), (0, 50)]);
+        assert_eq!(served.await.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
 
     /// The listener reads nothing at first, so the last bytes wait in the sender's kernel, as they do during a cut.
     #[tokio::test]

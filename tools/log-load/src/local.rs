@@ -11,7 +11,7 @@ use clap::ValueEnum;
 use testbed::{Cluster, Node, Options, procfs};
 use tokio::time::{Instant, sleep};
 
-use crate::history::History;
+use crate::{history::History, traffic::Traffic};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Event {
@@ -23,6 +23,8 @@ pub enum Event {
     Kill,
     /// The leader is frozen for 3 s
     Pause,
+    /// Every replica is frozen for 4 s, so all notaries dial again. It lasts until each has heard from the leader
+    Freeze,
     /// The leader gets SIGTERM, and is started again
     Stop,
     /// A follower gets SIGKILL, and is started again
@@ -37,7 +39,7 @@ pub enum Event {
 
 /// What came of an event.
 pub struct Outcome {
-    /// From the start of a replica until it served with a vote again, or while an audit or the wait for a scrub lasted.
+    /// From the start of a replica until it served with a vote again, or while an audit, a scrub or a fleet's return lasted.
     pub during: Range<Instant>,
     /// The most memory that this replica or the audit has used.
     pub peak_mib: f64,
@@ -123,7 +125,7 @@ impl Local {
         }
     }
 
-    pub async fn suffer(&mut self, event: Event) -> Result<Option<Outcome>> {
+    pub async fn suffer(&mut self, event: Event, traffic: &Traffic) -> Result<Option<Outcome>> {
         let replicas = self.replicas();
         let on_follower = matches!(event, Event::Restart | Event::Wipe) && replicas.len() > 1;
         let victim =
@@ -132,6 +134,7 @@ impl Local {
             Event::Steady | Event::Idle => return Ok(None),
             Event::Audit => return self.audit().await.map(Some),
             Event::Scrub => return scrub(&replicas).await.map(Some),
+            Event::Freeze => return self.freeze(traffic).await.map(Some),
             Event::Pause => self.cluster.pause(&victim.name)?,
             Event::Stop => self
                 .cluster
@@ -158,6 +161,20 @@ impl Local {
             peak_mib: peak_mib(self.cluster.node(&victim.name).pid),
             rate,
         }))
+    }
+
+    async fn freeze(&mut self, traffic: &Traffic) -> Result<Outcome> {
+        let replicas = self.replicas();
+        replicas.iter().try_for_each(|node| self.cluster.pause(&node.name))?;
+        sleep(Duration::from_secs(4)).await;
+        replicas.iter().try_for_each(|node| self.cluster.resume(&node.name))?;
+        let begun = Instant::now();
+        while !traffic.all_reach_the_log() {
+            ensure!(begun.elapsed() < Duration::from_secs(1800), "some notaries never came back");
+            sleep(Duration::from_millis(50)).await;
+        }
+        let peak_mib = replicas.iter().map(|node| peak_mib(node.pid)).fold(0.0, f64::max);
+        Ok(Outcome { during: begun..Instant::now(), peak_mib, rate: None })
     }
 
     async fn audit(&self) -> Result<Outcome> {

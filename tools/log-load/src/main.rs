@@ -22,6 +22,10 @@ use tokio::{
 };
 use traffic::{Notary, Traffic, deadline};
 
+/// Thousands of stand-ins share this process, and with glibc's allocator a fifth of its time went there.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Measures the issuance log alone. Every append waits for its receipt and verifies it.
 ///
 /// Without --fleet, the log lives in a temporary folder (TMPDIR), which is removed afterwards.
@@ -130,7 +134,8 @@ async fn main() -> Result<()> {
         let watched = archive.clone().map(|archive| tokio::spawn(archive.watch(length)));
         let fault = async {
             sleep(if event == Event::Idle { length } else { Duration::from_secs(1) }).await;
-            let outcome = if let Some(local) = &mut local { local.suffer(event).await } else { Ok(None) };
+            let outcome =
+                if let Some(local) = &mut local { local.suffer(event, &traffic).await } else { Ok(None) };
             busy.send_replace(false);
             outcome
         };

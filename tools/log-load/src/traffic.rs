@@ -88,6 +88,10 @@ impl Traffic {
         &self.notaries[0].log
     }
 
+    pub fn all_reach_the_log(&self) -> bool {
+        self.notaries.iter().all(|notary| notary.log.is_reachable())
+    }
+
     /// Starts attestations on random notaries, whether or not earlier ones have finished. It goes on for `length`, and then
     /// for as long as `busy` holds.
     pub async fn issue(self: Arc<Self>, length: Duration, busy: watch::Receiver<bool>) -> Result<Vec<Waits>> {

@@ -27,6 +27,7 @@ use tokio::{
 use tracker::Tracker;
 
 use crate::{
+    backoff::jittered,
     epochs::EpochMemory,
     error::LogError,
     protocol::{
@@ -591,11 +592,6 @@ impl LogClient {
             Err(if self.is_reachable() { LogError::Unavailable(why) } else { self.lost() })
         })
     }
-}
-
-/// About `pause`, so that clients which failed together don't return together.
-fn jittered(pause: Duration) -> Duration {
-    pause.mul_f32(0.5 + rand::random::<f32>())
 }
 
 fn notaries(reply: Reply) -> Option<Vec<NotaryLoad>> {

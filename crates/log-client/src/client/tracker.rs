@@ -31,11 +31,11 @@ use tokio::{
 };
 
 use super::{
-    jittered,
     rhythm::{POLL, Rhythm},
     route::{Confirmed, PATIENCE, Route},
 };
 use crate::{
+    backoff::jittered,
     epochs::EpochMemory,
     protocol::status::{State, Status},
     revoked::Revoked,
@@ -88,7 +88,6 @@ impl Polled {
 struct Sighting {
     seat: u8,
     round_trip_ms: Option<u32>,
-    forwards: bool,
     /// Whether it is a follower that answers [`Request::AwaitReceipt`].
     gives_receipts: bool,
     remote: Arc<Remote>,
@@ -186,6 +185,7 @@ impl Tracker {
                 // The tracker holds its remotes.
                 let tracker = Arc::downgrade(&self);
                 let remote = Remote::new(connector.clone(), vec![address.clone()])
+                    .backing_off()
                     .following(self.epochs.clone())
                     .accepting(move |replica| tracker.upgrade().is_some_and(|it| !it.is_revoked(replica)));
                 let remote = Arc::new(remote);
@@ -254,11 +254,16 @@ impl Tracker {
         let ways = Route::both(remote, &self.confirmed);
         self.ways.lock().insert(address.clone(), ways.clone());
         async move {
-            tokio::join!(self.poll_directly(&address, &ways), self.poll_through(&address, ways[1].clone()));
+            let forwards = watch::Sender::new(false);
+            tokio::join!(
+                self.poll_directly(&address, &ways, &forwards),
+                self.poll_through(ways[1].clone(), &forwards)
+            );
         }
     }
 
-    async fn poll_directly(&self, address: &str, ways: &[Arc<Route>; 2]) {
+    /// `forwards` is told whether the replica would pass requests on.
+    async fn poll_directly(&self, address: &str, ways: &[Arc<Route>; 2], forwards: &watch::Sender<bool>) {
         let route = ways[0].clone();
         let mut first = true;
         loop {
@@ -273,11 +278,9 @@ impl Tracker {
             }
             match &polled {
                 Ok(Polled { status, .. }) => {
-                    let forwards = status.state.is_current() && status.state != State::Leader;
                     let seen = Sighting {
                         seat: status.seat,
                         round_trip_ms: route.remote.round_trip_ms(),
-                        forwards,
                         gives_receipts: status.state == State::Follower,
                         remote: route.remote.clone(),
                     };
@@ -285,6 +288,8 @@ impl Tracker {
                 }
                 Err(_) => self.sightings.lock().remove(address),
             };
+            let state = polled.as_ref().map(|polled| polled.status.state);
+            forwards.send_replace(state.is_ok_and(|state| state.is_current() && state != State::Leader));
             let polled = self.vetted(&route, polled).await;
             let has_failed = polled.is_err();
             let outcome = self.note_status(&route, polled);
@@ -314,7 +319,7 @@ impl Tracker {
         }
     }
 
-    async fn poll_through(&self, address: &str, route: Arc<Route>) {
+    async fn poll_through(&self, route: Arc<Route>, forwards: &watch::Sender<bool>) {
         loop {
             self.pause(if self.leads(&route) { POLL } else { KEEP_WARM }).await;
             let ask = async {
@@ -325,10 +330,8 @@ impl Tracker {
                 ask.await;
                 continue;
             }
-            let is_wanted = || {
-                let forwards = self.sightings.lock().get(address).is_some_and(|seen| seen.forwards);
-                forwards && !*self.leader_known.borrow()
-            };
+            forwards.subscribe().wait_for(|forwards| *forwards).await.ok();
+            let is_wanted = || *forwards.borrow() && self.is_in_doubt();
             let turn = self.detour_turn.lock().await;
             if is_wanted() {
                 // The direct way gets a head start, and a longer one if the leader's process seems to be gone.
@@ -515,6 +518,20 @@ mod tests {
         let dials = dials.load(Relaxed);
         let allowed = 3.0 + begun.elapsed().div_duration_f64(POLL);
         assert!(f64::from(dials) <= allowed, "{dials} dials in {:?}", begun.elapsed());
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_turns_out_every_handshake_is_dialled_ever_less_often() {
+        let root = Fleet::new().root.key();
+        let listener = blindnotary_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let begun = Instant::now();
+        tokio::spawn(Arc::new(Tracker::new(root)).run(rpc::anonymous(root), vec![address]));
+        for _ in 0..6 {
+            timeout(Duration::from_secs(90), listener.accept()).await.unwrap().unwrap();
+        }
+        // The least that five pauses add up to. A slow machine only makes them longer.
+        assert!(begun.elapsed() >= Duration::from_millis(125 + 250 + 3 * 500));
     }
 
     #[test]
