@@ -1,6 +1,6 @@
 # The last changes before 0.6.0: a model's review
 
-By a model that wrote none of the code. It read the product's changes from e556fa50 to aac47a3a, and the log's for idle notaries and lost disks. It compiled nothing, and ran only `template check`. It didn't read the new fuzz targets. The findings describe those commits.
+By a model that wrote none of the code. It read the product's changes from e556fa50 to dbc36d4a. It compiled nothing, and ran only `template check`. It didn't read the new fuzz targets. The findings describe those commits.
 
 **No POST leaves before the tick, no guess goes uncounted, and the changes to the cryptography keep its bytes.**
 
@@ -26,6 +26,8 @@ By a model that wrote none of the code. It read the product's changes from e556f
 | `.ci/timing` | The same sessions and kernels, with one accepted place fewer | Not compared |
 
 Promise 5 has an exception that 0.5.0's lacked, for a `bandwidth_mbit` that is too high. [In a trial](../link-discovery-restored.md#a-rate-that-is-stated-too-high) 0.5.0 missed it too.
+
+The phone's benchmark now starts its cold wait when the consent's button works, up to 0.5 s later than it did. Earlier cold figures can't be compared with its new ones.
 
 ## Read, with nothing found
 
