@@ -23,7 +23,7 @@ On the portable kernels the session with SHA-384 never finished, so the script n
 | A longer limit, in a build for the check | The check would no longer run the released program, and the borrower has limits too |
 | **Preload a clock that runs at a tenth of its speed, into every process** | No change to the product. Those three sessions took 128 to 163 s at a load of 300, and showed no new place |
 
-Each session now has its own fleet, so they run side by side.
+Each session now has its own fleet, so they run side by side. With the arithmetic of b0d291d9, all twelve passed in 279 s on 32 busy cores, after the two builds.
 
 ## An iterator that branched on the stack's leftovers
 

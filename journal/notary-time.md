@@ -85,3 +85,55 @@ What we would try next, with estimates:
 | Small blocks from mimalloc on any busy notary | 1 to 2% |
 | Tune the encoder on 256-bit registers | Unknown |
 | Fewer OTs. An S-box takes 30 of the borrower's, and each costs about 20 ns | The only way that we see to 0.5 |
+
+## After the mask's barrier
+
+66a45b78 put a barrier into `Gf128::mask`, so that it [can't become a jump](bugs/mask-became-a-jump.md). We timed that, profiled again, and **found no large gain that is safe.** All of this ran on a virtual Zen 5 without performance counters, at a load of 90 to 350. The live notaries had six cores to themselves, but shared the last-level cache and memory with everything else.
+
+Most of a notary's masks are in a holder's trees. These are the best times of `primitives 'silent OT, MACs'` in 15 alternating runs, from builds that differ in nothing else:
+
+| ns an OT | Least | Median |
+|---|--:|--:|
+| The mask without its barrier | 5.61 | 5.83 |
+| With it | 5.68 | 5.91 |
+| With it, and one tree's repair by a countdown in registers (ab2bd54a) | 5.58 | 5.85 |
+
+So the barrier cost about 0.01 ms a batch, in a proof of 100 ms, and the countdown won that back. The difference is smaller than the runs' spread. We didn't time the barrier on the portable kernels, where every `Lanes::bit_masks` passes through it.
+
+| Change | Its own gain | Kept |
+|---|---|---|
+| AES's last stage shares the wiring (b0d291d9) | Copying and freeing it went from 0.25% of a profile to 0.06% | Yes |
+| Whole outputs aren't sliced and joined (the same commit) | Copying and wiping wires went from 1.05% to 0.84% | Yes |
+| Two rows of trees in flight on 512-bit registers | In a model of the loop, 0.654 ns a node became 0.629 at the usual length. The loop is 7% of a proof | No |
+| The S-boxes' tags skip their padding as they are made | Not built. The move that it spares is under 1% | |
+
+Those profiles had about 20,000 samples each. The largest entries are now the encoder's running sums (9%), the trees' AES (7%), `memmove` (5%, from dozens of callers), `memset` (4%) and the kernel (13%). We first took 4% in the kernel's clearing of pages for a gain. It was the heap's first growth, which a short run counts and a long one doesn't.
+
+`notary_cpu.py`, in three alternating rounds, with the sum over 2, 4, 6 and 8 KB:
+
+| | Sum, ms | Of 0.5.0's | Proofs a second, with `--saturate 15` | ms each |
+|---|--:|--:|--:|--:|
+| 0.5.0 | 627, 617, 636 | | 7.20, 6.92, 6.66 | 137, 139, 153 |
+| 69caaeb5, before these changes | 460, 504, 450 | 0.73, 0.82, 0.71 | | |
+| With them | 467, 479, 454 | 0.74, 0.78, 0.71 | 7.79, 9.27, 9.75 | 118, 106, 106 |
+
+**The goal of 0.7 is still missed, and 9 proofs a second was reached in two runs of three.** That is on another processor than the earlier 8.5, and not the changes' doing, which are far below this noise. Two earlier runs of 69caaeb5, with `--link none`, gave 9.25 and 7.57.
+
+## What a refusal costs
+
+One notary of 69caaeb5 had one core, and its threads' times are the scheduler's counts.
+
+| | Span | Proofs | Refusals | The socket thread |
+|---|--:|--:|--:|--:|
+| `max_sessions = 1`, and 60 arrivals a second | 10 s | 11 | 5,101 | 2.78 s, or **0.55 ms a refusal** |
+| 27 arrivals a second, which is 300% | 31 s | 287 | 1,727, or **6.0 a proof** | 3.44 s, or 11% of the notary's time |
+
+At capacity that thread has 7%, so refusals take 3 to 4% of a flooded core. Each is one run. A borrower in a larger fleet also collects greetings from notaries that it doesn't ask, which this leaves out.
+
+By `perf`, Ed25519 is about a third of a refusal, the kernel a sixth, and the handshake's curves a sixth. **We found no small change that halves it, and halving would give two points of goodput.**
+
+| Idea | Why not |
+|---|---|
+| Resume TLS | It spares one signature and keeps the key exchange. In a fleet, a retry mostly goes to a notary that the borrower hasn't met |
+| Keep the connection for the retry | The same, and it changes what follows a refusal on the wire |
+| Remember tickets and places that have passed | The same, and they would push certificates out of that cache |
