@@ -168,6 +168,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Proving a document by its server's key](documents-by-their-key.md) | Current |
 | [The last of the browser's wait, and of the app's module](browser-finish.md) | Its sizes and memory are [out of date](browser-last-pass.md) |
 | [Smaller modules, an earlier start and fewer copies of a document](browser-last-pass.md) | Current |
+| [Where a slow phone's wait goes](phone-timeline.md) | Current |
 | [A half-close ends a POST](a-half-close-ends-a-post.md) | Current |
 | [What the flow and the packages leave as it is](limits-of-the-flow.md) | Current |
 | [How a borrower learns that a notary is revoked](revoked-notaries.md) | Current |
