@@ -36,7 +36,7 @@ A session can now fail before the bank's page has opened. That page would then h
 | Of that, after the bank's first answer | 3.65, 6.02 | 2.59, 2.95 | |
 | In a WebView, from the login's end | 17.4 | Not timed | 1.0: **missed** |
 
-The cold wait has halved. The first row shows no gain: the load decides it. The timelines above had six cores, where the wait went from 2.15 to 1.17 s, in one run each. Two later runs on four cores, at a load of about 80, took 2.02 and 1.35 s. **Nothing was timed on a quiet machine.**
+The cold wait has halved. The first row shows no gain: the load decides it. The timelines above had six cores, where the wait went from 2.15 to 1.17 s, in one run each. Two later runs on four cores, at a load of about 80, took 2.02 and 1.35 s, and one of the earlier build then took 1.58. **Nothing was timed on a quiet machine.**
 
 One cold timeline still had a rehearsal, since the cookies overtook the headers of the script's request. Its page then took 2.3 s to start. So the host now tells of earlier reports first, and the flow stops waiting for a rehearsal once the bank has served its own script. That is e2cbc24e, which wasn't timed.
 
