@@ -10,7 +10,7 @@
 
 | Bytes of gzip | Before | Now | Target |
 |---|--:|--:|---|
-| The app's, with Zopfli | 2,752,432 | 2,489,188 | 2.5 MB: met, by 11 KB |
+| The app's, with Zopfli | 2,752,432 | 2,491,427 | 2.5 MB: met, by 9 KB |
 | The npm package's, with zlib | 4,659,695 | 4,489,617 | |
 
 | Change | KB less in the app's |
@@ -18,10 +18,11 @@
 | The standard library is built with the module. A panic traps at once, without its message and its file's name, and sorts take their small form | 221 |
 | More passes of `wasm-opt`, which inline nothing | 20 |
 | Functions are ordered by all their runs of six bytes, and not a quarter of those of eight | 13 |
+| The last call of `wasm-opt` no longer spills values from the stack to locals | 5 |
 | Five rounds of Zopfli for one | 4 |
 | The search for secrets names the one automaton that it uses, so the others aren't linked | About 5, by what remains |
 
-The first needs unstable options, as threads do, and `BLINDNOTARY_STABLE=1` still builds without any. No module ever printed a panic. The small sorts are slower, so only the module for apps and Firefox has them. Sorting was 1% of a cold proof's trace, and we didn't time it again. Each module now compiles the standard library, and its first build takes that much longer.
+Other work added 7 KB meanwhile. The first needs unstable options, as threads do, and `BLINDNOTARY_STABLE=1` still builds without any. No module ever printed a panic. The small sorts are slower, so only the module for apps and Firefox has them. Sorting was 1% of a cold proof's trace, and we didn't time it again. Each module now compiles the standard library, and its first build takes that much longer.
 
 We had guessed that decoders and ML-KEM had made the package grow. We didn't build 0.5.0's module again, but they explain little of it: brotli has about 70 KB with its dictionary, zstd 12 and ML-KEM 2. By the functions' names, its largest parts are `claims` 266 KB, `shape` 239, the frozen `page` 232, `zk` 221, `client` 179, sorts 162 and the frozen `markup` and `old` 208. So it carries today's readers beside all the earlier ones, which stored proofs need, and most are optimised for speed.
 
@@ -44,6 +45,8 @@ We had guessed that decoders and ML-KEM had made the package grow. We didn't bui
 | The review and the lender's proof | 1,100 | 950 | Nothing |
 
 So we expect about 5% in the extension and 3% in the package, which leaves **the package's 0.75 missed,** and the extension's two targets in doubt.
+
+Since then the flow prepares at the consent. In one of two cold runs after that, the extension seems to have used its prepared session, which downloads about 12.8 MB for 11.4.
 
 **Dialling while the module loads is still not built.** The module's first dial is dropped about 200 ms later, once the template's readers are built and the login is checked, and a socket that had opened by then would be lost with it. The real cure is to hand a search for a notary from the wait for a login to the fetch. That changes the client's state machine, which was too much just before a release.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Format 6's readers beside format 5's, and the wider guards on logins, took it from 2.40 to 2.82 MB of gzip. Nobody has measured each one's share.
 
-**Fixed** by [building it with a smaller standard library](../browser-last-pass.md#the-modules). It takes 2,489,188 bytes, and the test fails above 2.5 MB.
+**Fixed** by [building it with a smaller standard library](../browser-last-pass.md#the-modules). It takes 2,491,427 bytes, and the test fails above 2.5 MB.
 
 **Until then** the test expected that failure, and also failed from 2.8 MB. We raised that ceiling when the readers for leads and safe defaults passed it. We raised it again at 2.93 MB, after charsets, public suffixes, closed JSON and outlines came in together; their shares are unmeasured too.
 

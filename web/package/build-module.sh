@@ -37,7 +37,8 @@ flow)
         --remove-unused-brs --remove-unused-names --merge-blocks --rse --coalesce-locals --reorder-locals --vacuum \
         --duplicate-function-elimination --reorder-functions-by-name "$file" --output "$file"
     tsx ../name-functions.ts "$file"
-    wasm-opt --reorder-functions-by-name "$file" --output "$file"
+    # With these levels it also keeps values on the stack as it writes the file.
+    wasm-opt -s 2 -ol 2 --reorder-functions-by-name "$file" --output "$file"
     # An app carries it with gzip, and Zopfli's is a twentieth smaller than zlib's.
     node -e 'require("@gfx/zopfli").gzipAsync(fs.readFileSync(0), { numiterations: 5 }).then((it) => process.stdout.write(it))' \
         <"$file" >"$file.gz"
