@@ -14,7 +14,7 @@ By a model that wrote none of the code. It read the product's changes from e556f
 | Low | After handshakes that fail, a notary waits up to 1.5 s before it dials that replica again, or 6 s if it was turned out. Open connections are unaffected |
 | Low | The example takes any field's `at_least` of 5,000 for funds |
 
-[The page on POSTs](../../docs/spec/posts.md#why-a-read-cant-become-a-payment) now lists the first two as open.
+The first is mended: the screen has the body as it is compared, decoded and without padding. [The page on POSTs](../../docs/spec/posts.md#why-a-read-cant-become-a-payment) lists the second as open.
 
 ## Are the tests as strict?
 

@@ -44,6 +44,7 @@ mod request;
 mod response;
 mod rules;
 mod signature;
+mod spelling;
 mod tables;
 mod template;
 mod url;

@@ -188,18 +188,6 @@ impl Request {
         self.body.as_ref().map_or("", |body| &body.text)
     }
 
-    /// Its method and URL on one line and its body on the next, with the text that `value_of` gives for each hole.
-    pub fn spelled<'v>(&self, value_of: impl Fn(&str) -> &'v str) -> String {
-        let spell = |pattern: &Pattern| {
-            String::from_iter(pattern.0.iter().map(|part| match part {
-                Part::Text(text) => text.as_str(),
-                Part::Hole(name, _) => value_of(name),
-            }))
-        };
-        let body = self.body.as_ref().map(|body| spell(&body.pattern)).unwrap_or_default();
-        format!("{} https://{}{}\n{body}", self.method, self.url.authority(), spell(&self.target))
-    }
-
     /// The keys at which its body may differ from the one that the bank's page posts. Those of JSON are joined by dots.
     pub fn own_keys(&self) -> &[String] {
         &self.own_keys

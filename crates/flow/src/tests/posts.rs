@@ -122,6 +122,29 @@ fn no_form_of_request_but_a_get_goes_unasked() {
 }
 
 #[test]
+fn a_template_cant_hide_a_payment_behind_spaces_or_escapes() {
+    let (form, json) = ("application/x-www-form-urlencoded", "application/json");
+    let padding = " ".repeat(2000);
+    for (kind, own, pages) in [
+        (form, format!("op=%70ay{}to={{{{to}}}}", "&".repeat(2000)), "op=pay&to=mallory"),
+        (
+            json,
+            format!(r#"{{{padding}"\u006fp":"pay","to":"{{{{to}}}}"}}"#),
+            r#"{"op":"pay","to":"mallory"}"#,
+        ),
+        (json, format!(r#"{{"a":"[{padding}\"{{{{to}}}}\"]"}}"#), r#"{"a":"[\"mallory\"]"}"#),
+    ] {
+        let mut request = with(post("/rent"), json!({ "body": own }));
+        request["headers"]["Content-Type"] = kind.into();
+        let mut payment = script("/rent").posting(pages);
+        payment.headers[0].1 = kind.into();
+        let mut sim = Sim::agreed(&template(request));
+        let shown = Value::from(format!("POST https://bank.test/rent\n{pages}")).to_string();
+        assert!(sim.visit(payment).wait(5000).says(&shown).logins().is_empty());
+    }
+}
+
+#[test]
 fn one_screen_has_all_of_a_templates_posts() {
     let mut sim = Sim::agreed(&linked([post("/read"), json!({}), post("/more")]));
     sim.log_in(TOKEN).visit(script("/read").posting("a=1")).wait(5000).is_at(LoggingIn);
