@@ -11,3 +11,12 @@
 **Test.** `a_borrower_whose_date_is_set_back_blames_no_notary`.
 
 **Cost.** None.
+
+**Why that test took 120 s on a busy machine.** It waits for 12 s of the simulated clock, which moves 20 ms only when a look finds no thread running or waiting for a core. The test copied that clock to its client every 5 ms, and so was itself often waiting for one. It now does so every 500 ms. Its bank's delay, its assertion and its limit are unchanged.
+
+| Beside 25 busy loops a core, one run each | Looks that found the test's threads busy | Any thread | The test took |
+|---|--:|--:|--:|
+| Every 5 ms | 25% | 75% | 90 s |
+| Every 500 ms | 4% | 48% | 60 s |
+
+Beside 12 loops on one core the two took 39 and 36 s. What is left is mostly the replicas' own timers, so a machine that is starved enough can still reach the limit, which is in real time.

@@ -192,7 +192,8 @@ async fn a_borrower_whose_date_is_set_back_blames_no_notary() {
     let began = testbed::clock::now();
     let following = async {
         loop {
-            tokio::time::sleep(Duration::from_millis(5)).await;
+            // The clock stands still while any thread waits for a core, so one that wakes often would stop it.
+            testbed::clock::sleep(Duration::from_millis(500)).await;
             puppet.change(|world| world.now = testbed::clock::now() - began);
         }
     };
