@@ -254,6 +254,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Measuring the wait](benchmark.md) | Current |
 | [The fault tester](fault-tester.md) | Current |
 | [No guard without a test](mutation-testing.md) | Current |
+| [Fuzzing the parsers of 0.6.0](fuzzing-0.6.0.md) | Current |
 | [A CI that can be trusted](ci.md) | Current |
 | [Counting sessions in tests of real processes](test-clock.md) | Current |
 | [The promises, checked for each release](promises-checked.md) | Current |

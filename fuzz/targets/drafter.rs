@@ -46,7 +46,7 @@ fn draft(said: &str, samples: &[Sample], coins: &[u8]) -> Option<String> {
             None => _ = answers.set.insert(name, text),
         }
     }
-    let file = if pointers.is_empty() { with_document(FILE, "Rows", None).unwrap() } else { FILE.into() };
+    let file = if pointers.is_empty() { with_document(FILE, "Rows", None, "").unwrap() } else { FILE.into() };
     let mut draft = Draft::new(&file, pointers, None, NOW_MS).ok()?;
     let mut coins = coins.iter().map(|&coin| usize::from(coin)).cycle();
     let mut rounds = 0..MAX_ROUNDS;

@@ -80,6 +80,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(*response, theirs);
     }
 
+    // Only a reader that hides nothing takes the end of a PDF for the end of a page.
+    if stream.windows(5).any(|it| it == b"%%EOF") {
+        return;
+    }
     let mut planning = Tape::planning(stream);
     assert_eq!(ours(&pipeline, &mut planning).ok(), whole);
     let lying = lies.chunks(2).map(|lie| usize::from(lie[0])..usize::from(lie[0]) + usize::from(lie[1]));

@@ -34,7 +34,10 @@ fn damage(dir: &Path, &[file, how, high, low, value]: &Damage) -> io::Result<()>
 /// The entries in the sample after these damages, unless it can't be opened.
 fn replay(damages: &[Damage]) -> Option<Vec<Entry>> {
     let dir = tempfile::tempdir().unwrap();
-    testbed::copy_folder(SAMPLE.as_ref(), dir.path()).unwrap();
+    // The fuzzer's timer can interrupt a copy.
+    while let Err(error) = testbed::copy_folder(SAMPLE.as_ref(), dir.path()) {
+        assert_eq!(error.kind(), io::ErrorKind::Interrupted);
+    }
     damages.iter().take(4).for_each(|one| damage(dir.path(), one).unwrap());
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     runtime.block_on(blindnotary_log::fuzzing::replay(dir.path(), ROOT.parse().unwrap())).ok()

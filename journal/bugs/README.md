@@ -108,6 +108,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 
 | Symptom | Remedy | Journal |
 |---|---|---|
+| `bytes:` shows a range of a UTF-16 page as UTF-8 if only a hidden byte order mark names the encoding. No test | Show the whole body | [More](../fuzzing-0.6.0.md) |
 | `template new` can't write pages by a cursor in a body, and with `--new-id` can write a request that `draft` refuses for lack of `no_uploads`. No test | Write `pages` by hand, and add `--no-uploads` | [More](../reviews/statements-trial.md#findings) |
 | `template new --next` leaves out a login cookie that you don't name, if another hole differs between the two requests, and `draft` then says that the login has expired. No test | Name the cookie with `--hole` | [More](../many-banks.md#a-newcomers-trial) |
 | A request such as `days=90` states no period for its table. Each file of a series is labelled as a page, and a table's totals name no currency. No test | Ask by two dates if the bank can, and put the currency in the table's label | [More](../many-banks.md#a-newcomers-trial) |
