@@ -11,6 +11,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | Symptom | Remedy | Journal |
 |---|---|---|
 | If a picked row's id fills a later request, a row that isn't on its list's first page gives no proof | Give its id with `--var` | |
+| A POST takes 60 s at [a few kinds of server](../../docs/spec/prove.md#the-end-of-a-response) that keep the connection open, such as one whose page pauses behind HAProxy in TCP mode | Mark it `repeatable` if it only reads, or set `ends_after_silence_ms` or `--max-time` | |
+| A link of 6 Mbit/s needs [20 to 40 s](../../docs/performance.md#one-proof). If it pauses for over a second, a borrower with only one notary, or a template that needs several, starts again | Prepare the session during the login, and list two notaries or more | |
+| A long list gives no proof if its pages exceed the bank's rate limit, take over a minute, or have over 2 MiB together. If [a cookie or an unusual header](../../docs/spec/shaped-proofs.md#documents-by-their-key) comes with a document, it may have just under 4 MiB, and 3 MB take 13 s in Chromium's extension, and longer elsewhere | Put the bank's filter or a larger page size in the template. For a document, use `prove --reveal body` | |
 | In npm, a large page's proof delays other calls, and can cost a waiting session. No test | Use another process | [More](npm-large-page-kills-others.md) |
 | At a bank that keeps its connection open, a POST's proof is lost if its page pauses at a misleading place and the server gives up at a half-close, or if the bank takes no marker and a GET beside it takes over 15 s | Declare it `repeatable` if it only reads | [More](two-bytes-passed-for-close-notify.md) |
 | A POST fails if its page holds a whole HTTP status line and the bank closes unannounced | Declare it `repeatable` if it only reads | [More](post-lost-to-marker.md) |
@@ -28,6 +31,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | Symptom | Remedy | Journal |
 |---|---|---|
 | If most replicas' disks take over 100 ms to sync, losing the leader can pause the log for more than 2 s, and at 400 ms for 4 to 12 s. At 2 s, proofs fail | Give replicas faster disks | [More](slow-syncs-halt-the-log.md) |
+| The log stops sooner than risk a loss. A new log needs all its replicas. After a power cut with a dead host, an empty disk or a damaged folder, it waits for that replica | Bring the replica back, or [declare it gone](../../docs/log.md#when-the-log-waits-for-a-seat) | |
+| After three handshakes that a replica's address accepts and doesn't answer, a notary waits up to 1.5 s before it dials again, or 6 s if it was turned out. That delays it only if this replica becomes its one way to the leader. No test | None | [More](../reviews/last-changes-0.6.0.md#found) |
 | If syncs take 1 s, a crash in a new log's first seconds can cost over 30 s. After a refused candidate, slow replicas can wait out an election that is already lost | Give replicas faster disks | [More](untraced-seeds.md) |
 | Replicas' signed promises to adopt a restore that was later given up can be joined into a proof that halts the log | Restore the log | [More](../limits-of-epochs-and-stolen-keys.md) |
 | Rehearsing a restore with the real root key ends the live log once anyone who saw it calls. So can an unused record with the number of a restore that began | Test a backup with `replica --compare`, which signs nothing | [More](../limits-of-epochs-and-stolen-keys.md) |
@@ -44,6 +49,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | While an archiver catches up on more than 4,096 entries, one slow replica can hold it to about 500 entries a second. No test | Stop that replica. The monitor reports the stall | [More](../reviews/shares-archive-and-monitor.md) |
 | An archive's store can choose which of one epoch's histories a restore takes, and can change the time that `--describe` prints. No test | Compare the count of entries with the monitor's | [More](../reviews/shares-archive-and-monitor.md) |
 | A running monitor reads each object of the archive once, so it misses a segment that is lost later, or a piece that is changed later. No test | Keep an archiver running, which checks every five minutes, and heed `ArchiveWasDamaged` | [More](../reviews/shares-archive-and-monitor.md#what-was-mended) |
+| If two fleets start their archives in one empty place at once, one can overwrite the other's `archive.toml`. No test | Give each fleet its own place | [More](../reviews/paging-holes-and-formats.md#read-without-a-finding) |
+| After a fork, `log check --witnesses` only says to try again, for every new proof. No test | Ask the operator for the monitor's findings | [More](../../docs/spec/log-monitor.md#requiring-them) |
 
 ### Load
 
@@ -57,6 +64,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | On real machines, a flood of three times the capacity failed small tenants' borrowers too, and at 80% load 4 to 5% went to another region. From cold, a notary that dies just before its challenge costs the login a session | Add notaries | [More](left-open-in-admission-and-failover.md) |
 | Tenants take turns, so the largest bears an overload, and waits up to 40% longer than in one line | Add notaries | [More](burst-delays-later-borrowers.md) |
 | In an upgrade that changes the protocol, old and new notaries can't take each other's overflow | Leave spare room in both pools | [More](old-pool-cannot-overflow.md) |
+| A stranger with no ticket can make a notary or a relay log 100 refusals a second, about 1 GB a day, and `trace` then misses honest borrowers' refusals. A relay's lines for admitted connections have no limit. No test | Limit the size of the nodes' logs | [More](../reviews/last-changes-0.6.0.md#found) |
 
 ### Honest borrowers who are refused
 
@@ -87,7 +95,10 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | After a failover, a template that shows a random code, such as a UUID, is refused | Try again, or add `--show-credential renewed` | [More](../one-class-of-secrets.md) |
 | A held or read character is refused if it has three or four bytes in GB18030 or EUC-JP, or is of Big5's Hong Kong set. So is a class, an ancestor or a script's JSON beyond ASCII, in a page that isn't UTF-8. Only GB18030 has a test | Hold other text | [More](../charsets.md) |
 | A harmless setting is taken for a secret if it fills a hole in one of the bank's own headers, or shares a cookie with a random code, as in `checking-UUID`. A page that repeats it where the template reads then gives no proof | Add the `--show-credential` that the error names | [More](setting-taken-for-a-login.md) |
-| A page with more than 32 changes gives no proof. An amount with a no-break space between its groups is refused if the samples had a plain space. No test | Draft again, with that page | [More](closed-json-that-was-not.md) |
+| An amount with a no-break space between its groups is refused if the samples had a plain space. No test | Draft again, with that page | [More](closed-json-that-was-not.md) |
+| A bank that compresses its page, though asked not to, gives no proof that hides a part of it | Show it whole, as [a document](../../docs/spec/tables.md), or with `prove --reveal body` | |
+| Under an outline, a page gives no proof if the only row that would do has a value that its slot doesn't take, or if new markup leaves an element open. A list of `all` must be on one page, and `fewer_than` counts the rows of all its tables together | Draft again, with that page | [More](../outlines.md) |
+| A document in zstd is refused as damaged if it has a skippable frame. No test | None | [More](../reviews/paging-holes-and-formats.md#low) |
 
 ### Misleading messages
 
@@ -103,6 +114,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A report says only `turned_away` if a needed cookie was left out. No test | Run `template try` | |
 | A row whose amount or date spells a declared PIN can't be taken, so its borrower may be told that they fall short | Add `--show-credential` | |
 | Given a template whose inputs aren't filled, `verify` and the packages say that the proof was made from another template. Only the lender's page and the service name the cause | Run `template fill` | |
+| For a table of several pages that names no account, `template draft` says that it needs `link_by_login` only after the last question, and names the key and not the flag. No test | Add `--link-by-login` | |
+| The consent gives a token's page in the template's own terms, as in `the code after: name="csrf" content="`. The review of twelve statements has twelve raw ids above its Share button. No test | None | |
 
 ### Lax parsers and missing parts
 
@@ -112,6 +125,12 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | `template new` can't write pages by a cursor in a body, and with `--new-id` can write a request that `draft` refuses for lack of `no_uploads`. No test | Write `pages` by hand, and add `--no-uploads` | [More](../reviews/statements-trial.md#findings) |
 | `template new --next` leaves out a login cookie that you don't name, if another hole differs between the two requests, and `draft` then says that the login has expired. No test | Name the cookie with `--hole` | [More](../many-banks.md#a-newcomers-trial) |
 | A request such as `days=90` states no period for its table. Each file of a series is labelled as a page, and a table's totals name no currency. No test | Ask by two dates if the bank can, and put the currency in the table's label | [More](../many-banks.md#a-newcomers-trial) |
+| The check of a table's period passes a day that the request has under any name, even one that the bank ignores. No test | Read the request | [More](../many-banks.md#a-newcomers-trial) |
+| The example takes any field's lower bound of 5,000 for funds, as [the manual](../../docs/known-issues.md#wrong-answers) says. No test | Test the field by its name | [More](../reviews/last-changes-0.6.0.md#found) |
+| A zstd frame's checksum and stated size go unchecked, and up to 4 KB may follow a brotli stream. TLS authenticates those bytes. No test | None | [More](../reviews/paging-holes-and-formats.md#low) |
+| A verifier accepts a cut in the head of a request of any length, though an honest prover cuts only one of over 16,384 bytes. No server is known to [misread such a cut](../../docs/spec/argument.md#what-doesnt-go-through) | None | [More](../reviews/paging-holes-and-formats.md#low) |
+| A witness's signature is read only in Ed25519, and C2SP recommends ML-DSA-44 | Choose witnesses that sign in Ed25519 | [More](../reviews/paging-holes-and-formats.md#low) |
+| The dashboard has never been opened in Grafana. A model ran its queries against Prometheus | None | |
 | A JSONPath filter reads `@.days late` as one name, and should refuse it | Write `@['days late']` | |
 | The Helm chart needs IPv4, and gives relays no region | Edit its `_settings.tpl` | [More](../helm-chart.md) |
 | A TLS 1.3 server may put any offered extension in EncryptedExtensions, even one that belongs in its hello | None | |
