@@ -99,6 +99,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A bank that compresses its page, though asked not to, gives no proof that hides a part of it | Show it whole, as [a document](../../docs/spec/tables.md), or with `prove --reveal body` | |
 | Under an outline, a page gives no proof if the only row that would do has a value that its slot doesn't take, or if new markup leaves an element open. A list of `all` must be on one page, and `fewer_than` counts the rows of all its tables together | Draft again, with that page | [More](../outlines.md) |
 | A document in zstd is refused as damaged if it has a skippable frame. No test | None | [More](../reviews/paging-holes-and-formats.md#low) |
+| CSV gives no proof if a row of a list of `all` is its first line, or if it lacks a counted row's only cell without a field. Nor does JSON with a new key that has half a surrogate pair | None | [More](../fuzzing-0.6.0.md#findings) |
 
 ### Misleading messages
 
