@@ -127,7 +127,6 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | `template new --next` leaves out a login cookie that you don't name, if another hole differs between the two requests, and `draft` then says that the login has expired. No test | Name the cookie with `--hole` | [More](../many-banks.md#a-newcomers-trial) |
 | A request such as `days=90` states no period for its table. Each file of a series is labelled as a page, and a table's totals name no currency. No test | Ask by two dates if the bank can, and put the currency in the table's label | [More](../many-banks.md#a-newcomers-trial) |
 | The check of a table's period passes a day that the request has under any name, even one that the bank ignores. No test | Read the request | [More](../many-banks.md#a-newcomers-trial) |
-| The example takes any field's lower bound of 5,000 for funds, as [the manual](../../docs/known-issues.md#wrong-answers) says. No test | Test the field by its name | [More](../reviews/last-changes-0.6.0.md#found) |
 | A zstd frame's checksum and stated size go unchecked, and up to 4 KB may follow a brotli stream. TLS authenticates those bytes. No test | None | [More](../reviews/paging-holes-and-formats.md#low) |
 | A verifier accepts a cut in the head of a request of any length, though an honest prover cuts only one of over 16,384 bytes. No server is known to [misread such a cut](../../docs/spec/argument.md#what-doesnt-go-through) | None | [More](../reviews/paging-holes-and-formats.md#low) |
 | A witness's signature is read only in Ed25519, and C2SP recommends ML-DSA-44 | Choose witnesses that sign in Ed25519 | [More](../reviews/paging-holes-and-formats.md#low) |

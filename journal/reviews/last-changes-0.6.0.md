@@ -12,7 +12,7 @@ By a model that wrote none of the code. It read the product's changes from e556f
 | Low | A GET that names an action, such as `?_method=POST`, is sent again with no approval if the page has made it |
 | Low | A stranger with no ticket can make a notary or a relay write 100 lines a second, and so use up the ration for honest borrowers' refusals. A relay's lines for admitted connections have no ration |
 | Low | After handshakes that fail, a notary waits up to 1.5 s before it dials that replica again, or 6 s if it was turned out. Open connections are unaffected |
-| Low | The example takes any field's `at_least` of 5,000 for funds |
+| Low | The example takes any field's `at_least` of 5,000 for funds. It has since been made to read only `balance` |
 
 The first is mended: the screen has the body as it is compared, decoded and without padding. [The page on POSTs](../../docs/spec/posts.md#why-a-read-cant-become-a-payment) lists the second as open.
 

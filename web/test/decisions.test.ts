@@ -104,12 +104,15 @@ test("a decision keeps why it was referred, closes the customer's other applicat
 });
 
 test("an officer decides where the template tests no funds, or too little", async () => {
-  for (const [rule, expected] of [
-    ['"at_least": "5000.00"', "approved"],
-    ['"at_least": "4999.99"', "referred"],
-    ['"show": true', "referred"],
+  for (const [field, rule, expected] of [
+    ["balance", '"at_least": "5000.00"', "approved"],
+    ["balance", '"at_least": "4999.99"', "referred"],
+    ["balance", '"show": true', "referred"],
+    ["limit", '"at_least": "5000.00"', "referred"],
   ] as const) {
-    writeFileSync(demo.file("funds.json"), demo.read("harbor-app.json").replace(/"at_least": ?"5000"/, rule));
+    const named = demo.read("harbor-app.json").replace("{balance}", `{${field}}`);
+    const tested = named.replace(/"balance": ?\{/, `"${field}": {`).replace(/"at_least": ?"5000"/, rule);
+    writeFileSync(demo.file("funds.json"), tested);
     demo.run("template", "sign", "funds.json", "--key", "template.key");
     site = await Ledgerlight.start(demo, { templates: ["funds.json"] });
     const { reference, outcome } = await new Customer(site).apply("Ann Archer", "ann");

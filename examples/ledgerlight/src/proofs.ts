@@ -52,8 +52,8 @@ export async function takeProof(
   const accepted = changes.filter((it) => it.standing === "accepted").map((it) => `Accepted: ${it.sentence}`);
   const tables = (report.tables ?? []).map(({ label, summary }) => `${label}: ${summary}`);
   const facts = [...findings.map(({ text }) => text), ...tables, ...accepted, ...report.cautions];
+  const hasFunds = Number(report.at_least.balance) >= LEAST_FUNDS;
   // Waiting would never end, so an officer gets it.
-  const hasFunds = Object.values(report.at_least).some((amount) => Number(amount) >= LEAST_FUNDS);
   const judged = report.valid
     ? judge(store, application, holder, hasFunds)
     : { outcome: "referred" as const, reason: NOT_VALID };

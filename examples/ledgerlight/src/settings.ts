@@ -26,7 +26,7 @@ interface Settings {
   relays: string[];
   /**
    * One signed template for each bank. Each shows a field named `holder`. NAME.json has its amendments in NAME/.
-   * Unless it tests that an amount is `at_least` 5,000, an officer decides its applications.
+   * Unless it tests that the field `balance`, in dollars, is `at_least` 5,000, an officer decides its applications.
    */
   templates: string[];
   /** For each browser, the https address of the extension in its store, or until it is listed there its zip file. */
