@@ -70,6 +70,9 @@ pub struct Job {
     pub id: usize,
     /// How the borrower behaves.
     pub kind: Kind,
+    /// The number of the tenant whose ticket it shows.
+    #[serde(default)]
+    pub tenant: usize,
     /// What its bank speaks.
     pub tls: Tls,
     /// Whether it proves a template, and not a request of its own.

@@ -35,7 +35,8 @@ fn each_checker_passes_a_real_record_and_fails_a_doctored_one() {
         previous: None,
         s3: false,
     };
-    let workload = Workload { seed: 1, rate: 1, link: testbed::link::Shape::OPEN, slow: false, mixed: true };
+    let workload =
+        Workload { seed: 1, rate: 1, link: testbed::link::Shape::OPEN, slow: false, mixed: true, tenants: 1 };
     local::run(&testbed::binary().unwrap(), &scenario, &workload, dir.path()).unwrap();
     let record = Record::load(dir.path()).unwrap();
     for verdict in check::promises(&record).unwrap() {
@@ -95,7 +96,14 @@ fn a_disaster_excuses_only_what_the_archive_lacked_and_no_proof_has() {
         previous: None,
         s3: false,
     };
-    let workload = Workload { seed: 1, rate: 2, link: testbed::link::Shape::OPEN, slow: false, mixed: false };
+    let workload = Workload {
+        seed: 1,
+        rate: 2,
+        link: testbed::link::Shape::OPEN,
+        slow: false,
+        mixed: false,
+        tenants: 1,
+    };
     local::run(&testbed::binary().unwrap(), &scenario, &workload, dir.path()).unwrap();
     let record = Record::load(dir.path()).unwrap();
     for verdict in check::promises(&record).unwrap() {

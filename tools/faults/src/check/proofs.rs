@@ -87,6 +87,7 @@ pub fn proofs(record: &Record, verify: impl Fn(&[u8]) -> Result<Shown> + Sync) -
     let proved = || record.history.jobs.iter().filter(|job| matches!(job.outcome, Outcome::Proved { .. }));
     verdict.saw(proved().filter(|job| job.template).count(), "of them of a template");
     verdict.saw(proved().filter(|job| job.tls == Tls::Tls13).count(), "of them over TLS 1.3");
+    verdict.saw(proved().map(|job| job.tenant).collect::<HashSet<_>>().len(), "tenants with a proof");
     if record.has_ready_load() {
         let sessions =
             |job: &Job| job.calls.iter().filter(|call| call.served() && call.attested.is_some()).count();

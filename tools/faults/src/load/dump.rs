@@ -20,7 +20,7 @@ pub(super) async fn collect(shared: &Shared) -> Result<Vec<String>> {
         troubles.push(format!("the replicas didn't come to one length in {RECOVERY:?}"));
     }
     let config = tempfile::NamedTempFile::new()?;
-    fs::write(&config, shared.config.to_toml())?;
+    fs::write(&config, shared.configs[0].to_toml())?;
     let state = tempfile::tempdir()?;
     let state_path = state.path().to_string_lossy();
     let log = async |arguments: Vec<&str>, output: Stdio| {

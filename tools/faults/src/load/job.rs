@@ -12,13 +12,15 @@ use blindnotary_trust::SessionId;
 use futures::FutureExt;
 use harbor::Login;
 use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use testbed::link::{Link, Shape};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::platform::Tapped;
-use super::shared::Shared;
+use super::shared::{Shared, Workload};
 use super::trip::{Trap, Trip};
 use crate::record::{self, BankRequest, Call, Job, Kind, Outcome, Tls};
 
@@ -57,6 +59,7 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
     let job = Job {
         id,
         kind,
+        tenant: if kind == Kind::Crowd { 0 } else { tenant(&shared.workload, id) },
         tls,
         template,
         balance,
@@ -91,6 +94,13 @@ pub(super) fn send(shared: &Arc<Shared>, kind: Kind, trap: Option<Trap>) -> Join
         trip.end(outcome)
     };
     shared.running.spawn_on(run, &shared.work)
+}
+
+/// Draws a job's tenant. The nth has about 1/n of the first's borrowers.
+fn tenant(workload: &Workload, job: usize) -> usize {
+    let mut rng = ChaCha8Rng::seed_from_u64(workload.seed.rotate_left(16) ^ job as u64);
+    let tenants = usize::from(workload.tenants);
+    (((tenants + 1) as f64).powf(rng.random()) as usize).clamp(1, tenants) - 1
 }
 
 /// The job behind a request that the bank got.
@@ -128,7 +138,7 @@ impl Trip {
         let options = Options { disclosure, ..Options::default() };
 
         let trip = self.clone();
-        let mut client = Client::on(Tapped(self.clone()), &shared.config)?
+        let mut client = Client::on(Tapped(self.clone()), self.config())?
             .roots(shared.roots.clone())
             .on_progress_by_session(move |session, progress| trip.follow(session, progress));
         if self.kind == Kind::Crowd {

@@ -70,13 +70,13 @@ impl Load {
         fs::write(out.join(record::AUTHORITY), &authorities)?;
 
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?;
-        let ticket = Ticket::mint(fleet.issuer()?.identity(), "faults", since_1970.as_secs() + 7 * 86_400)?;
-        let config = Config::new(
-            fleet.root.to_string(),
-            fleet.listed(&fleet.notaries),
-            fleet.replicas.clone(),
-            ticket,
-        );
+        let (issuer, expires_s) = (fleet.issuer()?, since_1970.as_secs() + 7 * 86_400);
+        let config = |tenant| {
+            let ticket = Ticket::mint(issuer.identity(), &format!("faults-{tenant}"), expires_s)?;
+            let notaries = fleet.listed(&fleet.notaries);
+            anyhow::Ok(Config::new(fleet.root.to_string(), notaries, fleet.replicas.clone(), ticket))
+        };
+        let configs = (0..workload.tenants).map(config).collect::<Result<_>>()?;
         let work = Runtime::new()?;
         let io = Builder::new_multi_thread().enable_all().build()?;
         let history = History {
@@ -91,7 +91,7 @@ impl Load {
             enrolled,
             out: out.to_owned(),
             workload: workload.clone(),
-            config,
+            configs,
             notaries,
             roots: Roots::from_pem(authorities.as_bytes())?,
             banks,

@@ -36,7 +36,7 @@ async fn through(trip: Arc<Trip>, url: String) -> Result<(Carrier, Arc<Relayed>)
     let (mut messages, _) = client_async(&url, trip.link.connect(address).await?).await?;
     let opening = serde_json::json!({
         "version": 1,
-        "ticket": trip.shared.config.ticket,
+        "ticket": trip.config().ticket,
         "host": harbor::HOST,
         "port": trip.bank().addr().port(),
         "heartbeat": true,

@@ -42,6 +42,9 @@ pub struct Workload {
     /// links, and relays if the fleet has any
     #[arg(long)]
     pub mixed: bool,
+    /// Deal borrowers to this many tenants, of which the first few are far busier. A crowd is all the first's
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub tenants: u16,
 }
 
 /// Where a fleet is.
@@ -65,7 +68,8 @@ pub(super) struct Shared {
     pub enrolled: Enrolled,
     pub out: PathBuf,
     pub workload: Workload,
-    pub config: Config,
+    /// One for each tenant. They differ only in their tickets.
+    pub configs: Vec<Config>,
     pub notaries: HashMap<String, Credentials>,
     pub banks: Banks,
     pub roots: Roots,

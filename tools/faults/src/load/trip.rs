@@ -46,6 +46,10 @@ pub(super) struct Trip {
 }
 
 impl Trip {
+    pub fn config(&self) -> &blindnotary_client::Config {
+        &self.shared.configs[self.job.lock().tenant]
+    }
+
     pub fn bank(&self) -> &harbor::Bank {
         let job = self.job.lock();
         let stays_open = self.kind == Kind::OpenPost || (self.kind == Kind::Pair && job.id.is_multiple_of(3));
