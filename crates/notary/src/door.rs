@@ -140,6 +140,7 @@ impl Door {
             // It came for the greeting, or chose another notary.
             Err(_) => return None,
         };
+        let tag = tag.filter(|_| self.refusal_lines.allows(Instant::now().into_std(), false));
         link.send_message(answer.unwrap_or_else(|denial| self.refuse(denial, tag, None)));
         farewell(&link).await;
         None
@@ -182,7 +183,8 @@ impl Door {
             Err(Some(denial)) => denial,
             Err(None) => return,
         };
-        link.send_message(self.refuse(denial, Some(hello.tag), self.places.refuse(standing, &owner.tenant)));
+        let tag = self.refusal_lines.allows(Instant::now().into_std(), true).then_some(hello.tag);
+        link.send_message(self.refuse(denial, tag, self.places.refuse(standing, &owner.tenant)));
         // It has no slot any more, so the lobby bounds such connections.
         let (_place, lost) = self.lobby.enter(owner.origin);
         tokio::select! {
@@ -270,7 +272,7 @@ impl Door {
         place: Option<Box<trust::Place>>,
     ) -> Message {
         self.services.metrics.refused(reason);
-        match tag.filter(|_| self.refusal_lines.allows(Instant::now().into_std())) {
+        match tag {
             Some(tag) => tracing::info!(%tag, reason = reason.label(), "refused"),
             None => tracing::debug!(reason = reason.label(), "refused"),
         }

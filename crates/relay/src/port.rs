@@ -119,7 +119,9 @@ impl Relay {
             Ok(admitted) => Some((browser, admitted, tag, running, place)),
             Err(end) => {
                 drop(running);
-                log(tag.filter(|_| self.refusal_lines.allows(Instant::now().into_std())), end);
+                // Every other refusal comes before a ticket is accepted.
+                let has_ticket = end == End::Busy;
+                log(tag.filter(|_| self.refusal_lines.allows(Instant::now().into_std(), has_ticket)), end);
                 self.tunnels.close(browser, end).await;
                 None
             }
