@@ -134,9 +134,9 @@ impl Window {
                 // A few borrowers who are far slower than those measured would otherwise keep the window shut.
                 let is_outdated =
                     (1.0..CROWD).contains(&size) && pace.max(crowd.best_pace) < DRAINED.0 * *unloaded;
-                if now >= *opens_at || is_outdated {
+                if now >= *opens_at || rate > 2.0 * *least_rate || is_outdated {
                     *self = Self::Open { standard: crowd };
-                } else if now >= *began + BELIEVED && size >= CROWD / 2.0 || is_stalling {
+                } else if now >= *began + BELIEVED && size >= CROWD || is_stalling {
                     *self = drain(DRAINED.1, *least_rate);
                 }
             }
