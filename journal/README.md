@@ -203,6 +203,7 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [A default for the link's rate, in place of discovering it](link-default.md) | Replaced, by [link-discovery-restored.md](link-discovery-restored.md) |
 | [A flood on a link that is slower than its setting](slow-link-guard.md) | Tried, and taken out |
 | [Discovering a link's rate again](link-discovery-restored.md) | Current. [A model's review](reviews/last-changes-0.6.0.md) compared its tests with 0.5.0's |
+| [A window that opened on a link that was still full](link-window-reopens.md) | Current |
 | [Borrowers whose notary or region is lost](displaced.md) | Current |
 | [The fleet's targets, on one machine](fleet-on-one-machine.md) | Current |
 | [The fleet at full size](fleet-at-full-size.md) | Current |

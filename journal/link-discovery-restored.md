@@ -22,7 +22,7 @@ So the discovery is back as 0.5.0 had it. It also runs beside a stated rate, sin
 
 ## A rate that is stated too high
 
-With `--stated 1000`, the first row's flood gave 54; 281 for 0.5.0, and 135; 87 now, or 137; 95 with a crowd of 10. We stopped each after 125 s. Our sessions took 94 s at the median, so the link wasn't found full in time. The promise of goodput therefore keeps an exception for that case, which 0.5.0 should have had too.
+With `--stated 1000`, the first row's flood gave 54; 281 for 0.5.0, and 135; 87 now, or 137; 95 with a crowd of 10. We stopped each after 125 s. Our sessions took 94 s at the median, so the link wasn't found full in time. So that case misses the promise of goodput, as it did in 0.5.0, and is a known issue.
 
 Two traces of this flood show why the rule on pace may never fire on real TCP. Most downloads were set aside as outrun, so 43 counted as 9. And the recent peak of sessions that wait for a thread then exceeded that count, which excuses any slowdown. The cores were crowded, so the second may be the trial's fault.
 
@@ -35,4 +35,4 @@ We tried letting only a download of 2 MB or more outrun others, in the commit "T
 
 ## The tests
 
-All that were deleted are back. `fleet-sim`'s pass as they were. In `link_tests.rs`, whose limits [fit their seed](bugs/link-tests-fit-their-seed.md), two cases now fail, and are kept as known issues with the same limits: a wait of 5.21 s against 5 on 100 Mbit/s, and a session of 33.7 s against 25 on 40. We didn't trace which change moved them.
+All that were deleted are back. `fleet-sim`'s pass as they were. In `link_tests.rs`, whose limits [fit their seed](bugs/link-tests-fit-their-seed.md), two cases failed: a wait of 5.21 s against 5 on 100 Mbit/s, and a session of 33.7 s against 25 on 40. Both have since been [traced and mended](link-window-reopens.md).

@@ -160,25 +160,15 @@ fn goodput(seconds: &[Second]) -> f64 {
     (proofs * cost(2048).traffic) as f64 / 125e3 / seconds.len() as f64
 }
 
-fn assert_a_flood_waits_under_five_seconds(unstated_mbit: &[f64]) {
-    for &link_mbit in unstated_mbit {
+#[test]
+fn a_flood_on_an_unstated_link_waits_under_five_seconds() {
+    for link_mbit in [100.0, 250.0, 1000.0, 2000.0] {
         let history = simulate(120, |_| World { link_mbit, arrivals: 95.0, ..CALM });
         let steady = &history[40..];
         assert!(goodput(steady) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(steady));
         assert!(longest_wait(steady) < 5.0, "waited too long: {} s at {link_mbit}", longest_wait(steady));
         assert!(steady.iter().all(|second| second.shed == 0), "{link_mbit}");
     }
-}
-
-#[test]
-fn a_flood_on_an_unstated_link_waits_under_five_seconds() {
-    assert_a_flood_waits_under_five_seconds(&[250.0, 1000.0, 2000.0]);
-}
-
-#[test]
-#[should_panic(expected = "waited too long")]
-fn known_issue_a_flood_on_an_unstated_link_of_100_mbit_waits_over_five_seconds() {
-    assert_a_flood_waits_under_five_seconds(&[100.0]);
 }
 
 #[test]
@@ -439,29 +429,15 @@ fn a_flood_keeps_a_stated_link_of_any_rate_full_and_its_sessions_short() {
     }
 }
 
-fn assert_a_flood_keeps_the_link_full_and_its_sessions_in_time(unstated_mbit: &[f64]) {
-    for &link_mbit in unstated_mbit {
+#[test]
+fn a_flood_keeps_an_unstated_link_full_and_its_sessions_within_the_handshakes_deadline() {
+    for link_mbit in [40.0, 60.0, 100.0, 250.0, 1000.0] {
         for (jitter, usual) in [(0.0, HOME), (0.35, HOME), (0.15, HOME / 4.0)] {
             let history = simulate(200, |_| World { link_mbit, jitter, usual, arrivals: 30.0, ..CALM });
             assert!(goodput(&history[40..]) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(&history[40..]));
-            assert!(
-                longest_session(&history) < 25.0,
-                "too late: {} s at {link_mbit}",
-                longest_session(&history)
-            );
+            assert!(longest_session(&history) < 25.0, "{} s at {link_mbit}", longest_session(&history));
         }
     }
-}
-
-#[test]
-fn a_flood_keeps_an_unstated_link_full_and_its_sessions_within_the_handshakes_deadline() {
-    assert_a_flood_keeps_the_link_full_and_its_sessions_in_time(&[60.0, 100.0, 250.0, 1000.0]);
-}
-
-#[test]
-#[should_panic(expected = "too late")]
-fn known_issue_a_flood_on_an_unstated_link_of_40_mbit_passes_the_handshakes_deadline() {
-    assert_a_flood_keeps_the_link_full_and_its_sessions_in_time(&[40.0]);
 }
 
 #[test]

@@ -58,12 +58,13 @@ impl Crowd {
     }
 }
 
-/// A `least_rate` is the lowest that the link has had since it was found full.
+/// A `least_rate` is the lowest that the link has kept to since the first drain ended. When that drain begins, a flood may
+/// be younger than one sample of the rate.
 pub(super) enum Window {
     /// Nothing shows that the link is full. The standard is the crowd when it was last at its smallest or its fastest.
     Open { standard: Crowd },
     /// The crowd shrinks `to` a size. There, one download has got so many `bytes` in a `time`.
-    Draining { least_rate: f64, to: f64, began: Duration, bytes: f64, time: Duration },
+    Draining { least_rate: Option<f64>, to: f64, began: Duration, bytes: f64, time: Duration },
     /// Downloads have the `unloaded` pace while the link has room.
     Full { least_rate: f64, unloaded: f64, began: Duration, opens_at: Duration },
 }
@@ -88,7 +89,7 @@ impl Window {
     pub fn observe(&mut self, now: Duration, elapsed: Duration, crowd: Crowd, rate: f64) {
         let Crowd { size, pace, .. } = crowd;
         let is_stalling = crowd.is_lossy && size > CROWD / 2.0 && crowd.best_pace < FAST / 2.0;
-        let drain = |part: f64, least_rate: f64| Self::Draining {
+        let drain = |part: f64, least_rate: Option<f64>| Self::Draining {
             least_rate,
             to: least(crowd.total).max(part * size).ceil(),
             began: now,
@@ -97,12 +98,12 @@ impl Window {
         };
         match self {
             Self::Open { .. } if is_stalling => {
-                *self = drain(DRAINED.0, rate);
+                *self = drain(DRAINED.0, None);
             }
             Self::Open { standard } if size > CROWD / 2.0 && crowd.is_slower_than(*standard) => {
                 let fewest = if crowd.is_stated { CROWD_IF_STATED } else { CROWD };
                 if size >= fewest.max(SLOWDOWN.0 * standard.size) && crowd.best_pace > 0.0 {
-                    *self = drain(DRAINED.0, rate);
+                    *self = drain(DRAINED.0, None);
                 }
             }
             Self::Open { standard } => {
@@ -119,7 +120,7 @@ impl Window {
                 if *time >= if crowd.was_lossy { 3 * MEASURING } else { MEASURING } {
                     let unloaded = *bytes / time.as_secs_f64();
                     *self = Self::Full {
-                        least_rate: *least_rate,
+                        least_rate: least_rate.unwrap_or(rate),
                         unloaded,
                         began: now,
                         opens_at: now + UNNEEDED,
@@ -127,7 +128,9 @@ impl Window {
                 }
             }
             Self::Full { least_rate, unloaded, began, opens_at } => {
-                *least_rate = least_rate.min(rate);
+                // It falls slowly, or the end of a brief dip would pass for a link that has doubled its rate.
+                let floor = *least_rate * (-elapsed.div_duration_f64(BELIEVED)).exp();
+                *least_rate = least_rate.min(rate).max(floor);
                 if crowd.fills_window || crowd.was_lossy {
                     *opens_at = (*opens_at + 2 * elapsed).min(now + UNNEEDED);
                 }
@@ -137,7 +140,7 @@ impl Window {
                 if now >= *opens_at || rate > 2.0 * *least_rate || is_outdated {
                     *self = Self::Open { standard: crowd };
                 } else if now >= *began + BELIEVED && size >= CROWD || is_stalling {
-                    *self = drain(DRAINED.1, *least_rate);
+                    *self = drain(DRAINED.1, Some(*least_rate));
                 }
             }
         }
