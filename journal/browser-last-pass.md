@@ -10,7 +10,7 @@
 
 | Bytes of gzip | Before | Now | Target |
 |---|--:|--:|---|
-| The app's, with Zopfli | 2,752,432 | 2,491,427 | 2.5 MB: met, by 9 KB |
+| The app's, with Zopfli | 2,752,432 | 2,491,427 | 2.5 MB: met by 9 KB with Rust 1.96, and [missed by 5 with 1.95](bugs/module-outgrew-its-target.md) |
 | The npm package's, with zlib | 4,659,695 | 4,489,617 | |
 
 | Change | KB less in the app's |

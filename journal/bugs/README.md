@@ -22,6 +22,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A login far above its `usual_length`, or with none above 4 KB a session, needs a second download | Raise `usual_length` | |
 | Pages by a cursor that isn't `stable`, or with shown rows, take a session each, so a long list can miss its minute | Ask the bank for longer pages | [More](long-list-by-cursor-gave-no-proof.md) |
 | A 10 KB request on a fast, distant link [takes 5% longer](../targets-0.5.0.md). No test | None | |
+| With Rust 1.95, an app's module is 0.2% over its target of 2.5 MB | Build it with 1.96 | [More](module-outgrew-its-target.md) |
 | Some borrowers with under 1 Mbit/s fail | Use a faster link | |
 | A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [More](sick-relay-over-five-seconds.md) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |

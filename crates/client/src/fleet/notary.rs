@@ -128,7 +128,9 @@ impl<P: Platform> Notary<P> {
             failure(
                 Kind::Version,
                 false,
-                &format_args!("{cause}; update this program, or list notaries of its release"),
+                &format_args!(
+                    "{cause}; list notaries of this program's release, or update whichever is older"
+                ),
             )
         };
         let (started, _dialling) = (platform.now(), dials.begin());

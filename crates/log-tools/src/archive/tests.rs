@@ -233,3 +233,13 @@ async fn a_stored_archive_of_version_1_opens() {
     assert_eq!((&*hex::encode(saved.head.checkpoint.root), shelf.any_harm), (tree, None));
     assert_eq!((saved.head.revocations.len(), saved.members.voter_ids().count()), (1, 3));
 }
+
+#[tokio::test]
+async fn an_earlier_releases_backup_isnt_called_a_damaged_archive() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = "a278103eb9b04bd695b8c03a0ae211423dffa59c617c259fa5836ec62ce8e253".parse().unwrap();
+    assert!(matches!(Shelf::open(dir.path(), root).await, Err(ArchiveError::Damaged(_))));
+    testbed::copy_sample("v5-fleet/backup", dir.path()).unwrap();
+    let refusal = Shelf::open(dir.path(), root).await.err().unwrap().to_string();
+    assert!(refusal.ends_with("leave out --fetch"), "{refusal}");
+}

@@ -11,7 +11,7 @@ use blindnotary_log::{
     store::{
         files,
         folder::{self, Folder, MARK, NO_SEAT},
-        label::Label,
+        label::{self, Label},
         leaves::Leaves,
         ledger::{Head, Ledger},
         machine::{Applied, Saved},
@@ -53,6 +53,13 @@ impl Shelf {
         let harm = histories.last().into_iter().chain(unranked).find_map(|history| history.harm.clone());
         histories.retain(|history| history.point.is_some());
         if histories.is_empty() {
+            if harm.is_none() && place.join(label::LABEL).exists() {
+                return Err(ArchiveError::Place(
+                    "it is a replica's data folder, or a backup by a release up to 0.5.0; copy its contents into the data \
+                     folder, and leave out --fetch"
+                        .into(),
+                ));
+            }
             return Err(ArchiveError::Damaged(harm.unwrap_or_else(|| "it holds no log".into())));
         }
         Ok(Self { archive, histories, harm, any_harm })
