@@ -32,7 +32,7 @@ No browser, extension, phone or systemd unit took part, and no old borrower used
 
 ## Findings
 
-1. **A new lender refuses every proof by an old borrower under a template with a hidden date and a `from`.** That is the income template of 0.5.0's guide. The reason is `future`, even with `--allow-open-template`. The refusal advises a new proof, which fails alike, or `"future": true`, which 0.5.0 can't read. `template check` doesn't warn of it. The remedy is to give the old file a `to` that is an input, and to fill that with the day of the application. Proofs by 0.5.0 were then `valid`.
-2. **`replica --fetch` calls a sound backup of 0.5.0 "damaged: it holds no log",** just after `--compare` has chosen it. Such a backup is a data folder, so it is copied and not fetched. [The reference](../../docs/spec/log-archive.md#backups-of-earlier-releases) now says so.
+1. **A new lender refuses every proof by an old borrower under a template with a hidden date and a `from`.** That is the income template of 0.5.0's guide. The reason is `future`, even with `--allow-open-template`. The refusal advises a new proof, which fails alike, or `"future": true`, which 0.5.0 can't read. `template check` doesn't warn of it. The remedy is to give the old file a `to` that is an input, and to fill that with the day of the application. Proofs by 0.5.0 were then `valid`, and the changelog now has this step.
+2. **`replica --fetch` calls a sound backup of 0.5.0 "damaged: it holds no log",** just after `--compare` has chosen it. Such a backup is a data folder, so it is copied and not fetched. The guide and [the reference](../../docs/spec/log-archive.md#backups-of-earlier-releases) now say so.
 3. **The npm README's first example failed** with the kind `credential`, since it gave neither `willReview` nor `agree`. The second lacked them too. Both now give `willReview`, and both were run.
 4. **Smaller things.** The Kotlin jar states no version. The npm package and the wheel name their licence, but lack its text. A new borrower at an old notary is told to "update this program, or list notaries of its release", though it is the newer of the two.
