@@ -132,6 +132,9 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | A verifier accepts a cut in the head of a request of any length, though an honest prover cuts only one of over 16,384 bytes. No server is known to [misread such a cut](../../docs/spec/argument.md#what-doesnt-go-through) | None | [More](../reviews/paging-holes-and-formats.md#low) |
 | A witness's signature is read only in Ed25519, and C2SP recommends ML-DSA-44 | Choose witnesses that sign in Ed25519 | [More](../reviews/paging-holes-and-formats.md#low) |
 | The dashboard has never been opened in Grafana. A model ran its queries against Prometheus | None | |
+| The npm package and the wheel name their licence but lack its text, and the Kotlin jar states no version. No test | Copy the licence from the repository | [More](../reviews/upgrade-0.6.0.md) |
+| `template check` doesn't say that lenders will refuse an older template's hidden date with only a `from`. No test | Follow [the changelog's first step](../../CHANGELOG.md#upgrade-in-this-order) | [More](../reviews/upgrade-0.6.0.md) |
+| `trace` may find no line for an attempt whose bank refused the connection. No test | Read the borrower's own error | [More](../reviews/upgrade-0.6.0.md) |
 | A JSONPath filter reads `@.days late` as one name, and should refuse it | Write `@['days late']` | |
 | The Helm chart needs IPv4, and gives relays no region | Edit its `_settings.tpl` | [More](../helm-chart.md) |
 | A TLS 1.3 server may put any offered extension in EncryptedExtensions, even one that belongs in its hello | None | |
