@@ -258,7 +258,8 @@ A decision is *current* if the product follows it, *replaced* if a later one too
 | [Fuzzing the parsers of 0.6.0](fuzzing-0.6.0.md) | Current |
 | [A CI that can be trusted](ci.md) | Current |
 | [Counting sessions in tests of real processes](test-clock.md) | Current |
-| [The promises, checked for each release](promises-checked.md) | Current |
+| [The promises, checked for 0.6.0](promises-checked-0.6.0.md) | Current |
+| [The promises, checked for earlier releases](promises-checked.md) | Current |
 | [The targets of 0.5.0, and which were missed](targets-0.5.0.md) | Current |
 | [The faults of 0.4.0, tried again](finds-0.5.0.md) | Current |
 | [Stored data and packaging at 0.5.0](stored-data-0.5.0.md) | Current. [A model's trial](reviews/upgrade-0.6.0.md) upgraded a fleet to 0.6.0 under load |

@@ -25,6 +25,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | With Rust 1.95, an app's module is 0.2% over its target of 2.5 MB | Build it with 1.96 | [More](module-outgrew-its-target.md) |
 | Some borrowers with under 1 Mbit/s fail | Use a faster link | |
 | A notary or relay that freezes at the end of a TLS 1.3 session costs a second download, which takes a long request's wait past 5 s | None | [More](sick-relay-over-five-seconds.md) |
+| If all notaries drain at once, as after a restore, one slow borrower can keep its notary away for 40 s. The backlog then costs newcomers up to 9 s. No test | Start each notary as soon as it has exited | [More](../promises-checked-0.6.0.md#the-failures) |
+| A notary whose `bandwidth_mbit` is far too high admits a whole burst, so others wait up to 32 s and a bank up to 28 s. The fault `full-links` has that setting, and can end in `BROKEN` | Set it to what the link really sends | [More](../promises-checked-0.6.0.md#the-failures) |
 | Sessions with a guessable secret run in turn, so two pages of over 30 s each don't lie within their minute | If it is no secret, add `--secrets random` | |
 
 ### The log
@@ -32,6 +34,8 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | Symptom | Remedy | Journal |
 |---|---|---|
 | If most replicas' disks take over 100 ms to sync, losing the leader can pause the log for more than 2 s, and at 400 ms for 4 to 12 s. At 2 s, proofs fail | Give replicas faster disks | [More](slow-syncs-halt-the-log.md) |
+| While a quorum needs a replica whose syncs take 200 ms, a needless election can take a borrower's wait just past 5 s. No test | Give replicas faster disks | [More](../promises-checked-0.6.0.md#the-failures) |
+| `log recover` takes proofs one at a time, about six a second across regions. No test | Give it only the proofs from around the loss | [More](../promises-checked-0.6.0.md#also-seen) |
 | The log stops sooner than risk a loss. A new log needs all its replicas. After a power cut with a dead host, an empty disk or a damaged folder, it waits for that replica | Bring the replica back, or [declare it gone](../../docs/log.md#when-the-log-waits-for-a-seat) | |
 | After three handshakes that a replica's address accepts and doesn't answer, a notary waits up to 1.5 s before it dials again, or 6 s if it was turned out. That delays it only if this replica becomes its one way to the leader. No test | None | [More](../reviews/last-changes-0.6.0.md#found) |
 | If syncs take 1 s, a crash in a new log's first seconds can cost over 30 s. After a refused candidate, slow replicas can wait out an election that is already lost | Give replicas faster disks | [More](untraced-seeds.md) |
