@@ -2,7 +2,7 @@
 
 A model that wrote none of the product broke fleets under load at `2cd95ff0`, and held the records against [the promises](../docs/spec/promises.md). [Earlier releases' checks](promises-checked.md) have their own page.
 
-**All five promises held in the five records, with 10,145 proofs, and 10,000 new seeds of the log's simulation passed. Two of the five runs still exited with 1,** because 15 borrowers waited 5.0 to 9.0 s where the limit is 5. **An earlier trial also failed a check of promise 5:** a burst met no refusal. [Each failure](#the-failures) is traced below. No limit, seed or workload was changed after a run, and every run that was started is listed.
+**All five promises held in the five records, with 10,145 proofs, and 10,000 new seeds of the log's simulation passed. Two of the five runs still exited with 1,** because 15 borrowers waited 5.0 to 9.0 s where the limit is 5. **An earlier trial also failed a check of promise 5:** a burst met no refusal. [A sixth record](#on-the-last-code), of later code on a busy machine, kept the five promises and missed the limit on waits 237 times. [Each failure](#the-failures) is traced below. No limit, seed or workload was changed after a run, and every run that was started is listed.
 
 ## What is promised, and what looked
 
@@ -81,6 +81,13 @@ Three controls ran that fault alone at `2cd95ff0`, side by side on four cores ea
 | 107, the truth | 11 | 141 | 7.3 | 3.0, 10.3 |
 
 The 28.03 s of the longest run came from the same fault, so that promise has little to spare when the setting is wrong.
+
+## On the last code
+
+`ef3d049a` then changed two errors' messages, one of them in the archive's reader. So one more record was made at `27118f60`, with `--seed 7100006 --short --mixed --s3 --tenants 36` on 16 cores: 22 faults, 2,528 borrowers, 1,630 proofs and 290 POSTs.
+Both checkers found all five promises kept. **It exited with 1, for 237 waits of up to 15 s.**
+
+We started it beside a build that filled all 32 cores for its first 150 s, at load averages of 46 to 81. That was our mistake, since the limits apply only while cores are idle. Every long wait began in that time. Of the 434 timed borrowers who came afterwards, none waited over 3.2 s. We didn't run it again.
 
 ## Also seen
 
