@@ -1,6 +1,6 @@
 # What idle notaries cost the leader
 
-**The problem.** 5,000 idle notaries should take at most 0.3 of the leader's core. That is missed so far: they take 0.6 to 0.8 on a busy machine.
+**The problem.** 5,000 idle notaries should take at most 0.3 of the leader's core. That is missed so far: they take 0.6 to 0.8 on a busy machine, and [0.8 to 1.0 on a quiet one](timing-0.6.0.md#the-log).
 
 `log-load`'s stand-ins send what real notaries do: a report into a pool, which is answered with a sample of 16, and two questions about their keys. With three replicas, a development build and six shared cores, three rounds took 1.31, 1.06 and 0.88 cores:
 

@@ -42,7 +42,7 @@ Each file says how a bug showed, what caused it and what was done. Before you ch
 | Replicas' signed promises to adopt a restore that was later given up can be joined into a proof that halts the log | Restore the log | [More](../limits-of-epochs-and-stolen-keys.md) |
 | Rehearsing a restore with the real root key ends the live log once anyone who saw it calls. So can an unused record with the number of a restore that began | Test a backup with `replica --compare`, which signs nothing | [More](../limits-of-epochs-and-stolen-keys.md) |
 | `restore` counts only keys whose certificates are in the fleet's folder or beside the root key | Keep that folder whole | [More](restore-into-more-seats-forked-the-log.md) |
-| If thousands of notaries lose their connections at once, they may be slow to return: 5,000 stand-ins that shared two cores took 16 to 24 s. They now back off, but that was not timed on idle machines | Give the replicas cores of their own | [More](../idle-notaries.md#a-fleet-that-reconnects-all-at-once) |
+| If thousands of notaries lose their connections at once, they may be slow to return: 5,000 stand-ins that shared two cores took 16 to 24 s. They now back off, and [on 24 idle cores](../timing-0.6.0.md#the-log) took 1.3 s | Give the replicas cores of their own | [More](../idle-notaries.md#a-fleet-that-reconnects-all-at-once) |
 | Of three replicas, one dead and one restarting are enough to halt the log | Run five | |
 | Shrinking away from two dead seats of five halts the log at each restart. So a log of three pauses if a replica was replaced during the change | Replace the dead seats first | |
 | After an outage, one slow clock holds log time back if the log has two seats | Mend the clock | [More](slow-clock-held-two-seats-back.md) |
