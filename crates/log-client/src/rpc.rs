@@ -45,6 +45,8 @@ use crate::{
 const VERSION: u8 = 1;
 /// The largest reply, and the largest request between replicas.
 pub const MAX_FRAME: usize = 16 << 20;
+/// The largest request from anyone but a replica. A replica hangs up at a larger one, so no caller sends it.
+pub const MAX_REQUEST: usize = 4096;
 /// The most calls in progress on one connection.
 pub const MAX_CALLS: usize = 4096;
 /// From this round trip on, it pays to have several exchanges under way.
@@ -64,6 +66,17 @@ fn closed() -> io::Error {
 
 pub fn encode(number: u64, message: &impl Serialize) -> Vec<u8> {
     canonical::encode(&(VERSION, number, message))
+}
+
+/// A request's frame, if a replica would read it. One that is too large costs its own call, and not the connection.
+fn request_frame<P: Peering>(number: u64, request: &Request<P>) -> io::Result<Vec<u8>> {
+    let frame = encode(number, request);
+    if frame.len() > P::MAX_REQUEST {
+        let why =
+            format!("the request has {} bytes, and the log reads at most {}", frame.len(), P::MAX_REQUEST);
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, why));
+    }
+    Ok(frame)
 }
 
 pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<(u64, T)> {
@@ -326,7 +339,7 @@ impl<P: Peering> Remote<P> {
     /// Sends `request` ahead of every later call, and waits for no reply.
     pub async fn send(&self, request: &Request<P>) -> io::Result<()> {
         let connection = self.connect().await?;
-        let frame = encode(connection.next.fetch_add(1, Relaxed), request);
+        let frame = request_frame(connection.next.fetch_add(1, Relaxed), request)?;
         connection.requests.send(frame).await.map_err(|_| closed())
     }
 
@@ -487,7 +500,7 @@ impl<P: Peering> Connection<P> {
         let (sender, reply) = oneshot::channel();
         self.calls.waiting.lock().as_mut().ok_or_else(closed)?.insert(number, sender);
         let _if_cancelled = Forget(&self.calls, number);
-        self.requests.send(encode(number, request)).await.map_err(|_| closed())?;
+        self.requests.send(request_frame(number, request)?).await.map_err(|_| closed())?;
         reply.await.map_err(|_| closed())
     }
 
@@ -509,8 +522,8 @@ impl<P: Peering> Connection<P> {
     fn show_roster(&self, epochs: &EpochMemory) {
         let Some(proof) = epochs.rosters().proof() else { return };
         let (latest, mut shown) = (rank(&proof.cosignatures), self.shown.lock());
-        let frame = || encode(self.next.fetch_add(1, Relaxed), &Request::<P>::Roster(proof));
-        if *shown < latest && self.requests.try_send(frame()).is_ok() {
+        let frame = || request_frame(self.next.fetch_add(1, Relaxed), &Request::<P>::Roster(proof));
+        if *shown < latest && frame().is_ok_and(|frame| self.requests.try_send(frame).is_ok()) {
             *shown = latest;
         }
     }

@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::Share;
 use crate::idle::{Activities, Watched};
 
 /// How often a full server looks for an idle connection to close.
@@ -33,7 +34,7 @@ const MAX_HEAD: usize = 16 * 1024;
 /// The limits on a server's connections.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The most that are served at once. Another takes the place of the longest idle, or else waits.
+    /// The most that are served at once, if the limit on open files allows. Another takes the place of the longest idle, or else waits.
     pub connections: usize,
     /// How long one may take over a request's head, or sit idle between requests.
     pub head_time: Duration,
@@ -95,7 +96,8 @@ fn classic(open: &str) -> String {
 
 /// Serves `routes` until the future is dropped. No page can run a script, unless it has a policy of its own.
 pub async fn serve(listener: TcpListener, routes: Router) {
-    serve_until(listener, routes, FOR_NODES, std::future::pending()).await;
+    let limits = Limits { connections: Share::Probes.cap(FOR_NODES.connections), ..FOR_NODES };
+    serve_until(listener, routes, limits, std::future::pending()).await;
 }
 
 /// Serves `routes` until `stop` returns, and then finishes the requests that have begun.
@@ -108,6 +110,7 @@ pub async fn serve_until(
     let service = TowerToHyperService::new(routes.layer(axum::middleware::map_response(forbid_scripts)));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(limits.head_time).max_buf_size(MAX_HEAD);
+    let most = Share::Served.cap(limits.connections);
     let mut connections = JoinSet::new();
     let running = watch::Sender::new(());
     let accept = async {
@@ -115,7 +118,7 @@ pub async fn serve_until(
         loop {
             let (socket, _) = crate::accept(&listener).await;
             while connections.try_join_next().is_some() {}
-            while connections.len() >= limits.connections {
+            while connections.len() >= most {
                 activities.dismiss_one();
                 let _ = timeout(ROOM_CHECK, connections.join_next()).await;
             }

@@ -10,6 +10,8 @@ pub mod congestion;
 pub mod control;
 #[cfg(feature = "node")]
 mod credentials;
+#[cfg(feature = "node")]
+mod descriptors;
 #[cfg(feature = "dial")]
 mod dial;
 #[cfg(feature = "node")]
@@ -40,15 +42,13 @@ pub use dial::connect_to_any;
 #[cfg(feature = "node")]
 pub use {
     credentials::Credentials,
+    descriptors::{Share, open_file_limit, raise_open_file_limit},
     disk::FileError,
     fleet_dir::FleetDir,
     frame::{read_frame, write_frame},
     lobby::{Lobby, Place},
     ration::Ration,
-    socket::{
-        Acceptor, ClientStream, Connector, ListenError, ServerStream, accept, listen, open_file_limit,
-        raise_open_file_limit,
-    },
+    socket::{Acceptor, ClientStream, Connector, ListenError, ServerStream, accept, listen},
 };
 
 /// The release that this program is.

@@ -34,26 +34,6 @@ impl From<ListenError> for io::Error {
     }
 }
 
-/// Lets this process open as many files and sockets as the system allows. A shell often starts it with only 1,024.
-/// If that fails, the limit stays as it was.
-pub fn raise_open_file_limit() {
-    #[cfg(unix)]
-    {
-        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum });
-    }
-}
-
-/// How many files and sockets this process may have open.
-pub fn open_file_limit() -> usize {
-    #[cfg(unix)]
-    if let Some(limit) = rustix::process::getrlimit(rustix::process::Resource::Nofile).current {
-        return usize::try_from(limit).unwrap_or(usize::MAX);
-    }
-    usize::MAX
-}
-
 /// Listens on `addr`, even if a process that just died left connections on it.
 pub fn listen(addr: SocketAddr) -> Result<TcpListener, ListenError> {
     bind(addr).map_err(|error| ListenError { addr, error })

@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindnotary_log_client::{EpochMemory, LogClient, LogError};
 use blindnotary_net::lease::Lessee;
 use blindnotary_net::web::Front;
-use blindnotary_net::{Credentials, FileError, ListenError, Lobby, http, listen};
+use blindnotary_net::{Credentials, FileError, ListenError, Lobby, Share, http, listen};
 use blindnotary_trust::Role;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -79,10 +79,8 @@ impl Notary {
         let listener = listen(config.listen)?;
         let http = config.http.map(listen).transpose()?;
 
-        // Sessions get half of the descriptors and the lobby a quarter, so that neither can starve the log.
-        let files = blindnotary_net::open_file_limit();
         let mut capacity = config.capacity();
-        capacity.sessions = capacity.sessions.min(files / 2);
+        capacity.sessions = Share::Served.cap(capacity.sessions);
         tracing::info!(
             name = credentials.certificate().name(),
             listen = %config.listen,
@@ -101,7 +99,7 @@ impl Notary {
         let draining = CancellationToken::new();
         let door = Door {
             certificate: credentials.certificate().clone(),
-            lobby: Lobby::new(LOBBY.min(files / 4)),
+            lobby: Lobby::new(Share::Lobby.cap(LOBBY)),
             transport: Transport::new(&credentials, Front::new(&config.web)?),
             readiness: Readiness {
                 log: log.clone(),

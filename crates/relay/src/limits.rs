@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use blindnotary_net::Share;
+
 /// A relay's limits.
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -22,12 +24,24 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// The defaults, for this many connections. One tenant may hold half.
-    pub fn for_connections(connections: usize) -> Self {
+    /// How many connections a relay takes unless it is told otherwise.
+    pub const CONNECTIONS: usize = 4096;
+
+    /// The defaults, for this many connections or as many as the limit on open files allows. One tenant may hold half.
+    pub fn for_connections(wanted: usize) -> Self {
+        // Each has one socket to its browser, and one to its server.
+        let connections = Share::Served.cap(wanted.saturating_mul(2)) / 2;
+        if connections < wanted {
+            tracing::warn!(
+                wanted,
+                connections,
+                "taking fewer connections; raise `ulimit -n` to four times as many"
+            );
+        }
         Self {
             connections,
             per_tenant: connections.div_ceil(2),
-            anonymous: 1024,
+            anonymous: Share::Lobby.cap(1024),
             bytes_up: 64 << 10,
             bytes_down: 64 << 20,
             step: Duration::from_secs(10),
@@ -51,6 +65,6 @@ impl Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self::for_connections(4096)
+        Self::for_connections(Self::CONNECTIONS)
     }
 }

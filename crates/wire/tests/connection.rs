@@ -225,3 +225,35 @@ async fn each_end_may_pad_once_and_no_reader_sees_that() {
     borrower.pad();
     assert!(notary.watch().await.to_string().contains("more padding"));
 }
+
+#[tokio::test]
+async fn the_largest_message_of_each_kind_arrives() {
+    use blindnotary_trust::{MAX_TICKET_LEN, Place, PlaceClaim, Role, SecretKey, testing::Fleet};
+
+    let (fleet, key) = (Fleet::new(), SecretKey::generate());
+    let name = (1..).map(|len| "n".repeat(len)).take_while(|name| is_plain(name)).last().unwrap();
+    let (region, load) = (Some(name.clone()), Load::CLOSED);
+    let others =
+        vec![Peer { name: name.clone(), addr: name.clone(), region: region.clone(), load }; MAX_PEERS];
+    let registrar = fleet.root.enroll(&name[..63], Role::Registrar, None).unwrap();
+    let place = Place::issue(&fleet.leased_notary(&registrar, 1 << 60), "tenant", &key.public(), u64::MAX);
+    let (ticket, offer) = ("t".repeat(MAX_TICKET_LEN), vec![0; MAX_OFFER]);
+    let claim = Some(PlaceClaim::new(&key, Some(place.clone()), &name, &offer).into());
+    let priority = Priority { is_low: true, waited_ms: u16::MAX };
+    let refusal = Refusal {
+        reason: Reason::Busy,
+        retry_after_ms: Some(u32::MAX),
+        others: others.clone(),
+        place: Some(place.into()),
+    };
+    let (mut borrower, notary) = pair().await;
+    for message in [
+        Message::Greeting(Greeting { protocol: u8::MAX, name, region, load, others }),
+        Message::Refused(refusal),
+        Message::Hello(Hello { ticket: ticket.clone(), offer, priority, tag: Tag([0; 16]), claim }),
+        Message::Lookup(Lookup { ticket, session: fleet.session(0) }),
+    ] {
+        notary.send_message(message.clone());
+        assert_eq!(format!("{:?}", borrower.recv_message().await.unwrap()), format!("{message:?}"));
+    }
+}

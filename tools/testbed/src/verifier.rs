@@ -24,7 +24,15 @@ impl Verifier {
         dir: &Path,
         flags: impl IntoIterator<Item: AsRef<OsStr>>,
     ) -> io::Result<Self> {
-        let mut command = Command::new(binary.as_ref());
+        Self::start_by(Command::new(binary.as_ref()), dir, flags)
+    }
+
+    /// Like [`start`](Self::start), with a `command` that runs the binary in its own way.
+    pub fn start_by(
+        mut command: Command,
+        dir: &Path,
+        flags: impl IntoIterator<Item: AsRef<OsStr>>,
+    ) -> io::Result<Self> {
         command.arg("verify").args(flags).arg("--serve").current_dir(dir).env("BLINDNOTARY_TETHERED", "1");
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let mut url = String::new();

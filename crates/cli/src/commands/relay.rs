@@ -35,7 +35,7 @@ pub struct Args {
     #[command(flatten)]
     servers: AllowArgs,
     /// Connections at once. One tenant may hold half of them
-    #[arg(long, value_name = "N", default_value_t = Limits::default().connections as u32)]
+    #[arg(long, value_name = "N", default_value_t = Limits::CONNECTIONS as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     max_connections: u32,
 }
@@ -49,11 +49,11 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
             servers.allow(&server.host, server.port, addresses)
         });
     let trust = load_trust(trust)?;
+    let _logs = service::init_logs()?;
     let relay = Relay::new(trust, servers, Limits::for_connections(args.max_connections as usize));
     if args.servers.allow.is_empty() {
         output.note("The allow-list is empty, so every request will be refused. Add --allow HOST:PORT.");
     }
-    let _logs = service::init_logs()?;
     crate::block_on(async {
         let stop = service::terminated();
         let (listener, address) = service::listen(args.listen)?;

@@ -16,7 +16,11 @@ use blindnotary_trust::{
     Attestation, Certificate, Checkpoint, Cosignatures, Digest, Entry, KeyCertificate, KeyId,
     LoggedCommitment, Receipt, ReceiptVerifier, Revocation, Role, SessionId,
 };
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use parking_lot::Mutex;
 use route::Route;
 use tokio::{
@@ -31,7 +35,7 @@ use crate::{
     epochs::EpochMemory,
     error::LogError,
     protocol::{
-        demand::{Demand, TenantTag},
+        demand::{Demand, TENANTS_PER_REQUEST, TenantTag},
         level,
         load::{Load, NotaryLoad, Pool, Sampled, Sender},
         message::{Obstacle, Reply, Request},
@@ -327,7 +331,11 @@ impl LogClient {
             return Ok(Arc::default());
         }
         let heavy = |reply| if let Reply::Heavy(tenants) = reply { Some(tenants) } else { None };
-        self.ask(Request::Demand(report), deadline, heavy).await
+        // An empty report is a request too, for the sake of its answer.
+        let mut parts = report.chunks(TENANTS_PER_REQUEST);
+        let last = parts.next_back().unwrap_or_default();
+        let asked = parts.chain([last]).map(|part| self.ask(Request::Demand(part.to_vec()), deadline, heavy));
+        Ok(try_join_all(asked).await?.pop().unwrap_or_default())
     }
 
     /// Whether every replica is known to speak this level of the protocol.
@@ -576,6 +584,9 @@ impl LogClient {
                         Some(value) => return Ok(value),
                         None => "the last reply was no leader's valid answer".into(),
                     },
+                    Err(error) if error.kind() == io::ErrorKind::FileTooLarge => {
+                        return Err(LogError::Unavailable(error.to_string()));
+                    }
                     Err(error) => error.to_string(),
                 };
                 trouble = Some(why);

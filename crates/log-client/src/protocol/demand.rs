@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most tenants in a report, and in its answer.
 pub const MAX_TENANTS: usize = 1024;
+/// The most tenants in one request of a report. Each takes up to 16 bytes, and the request's head up to 32.
+pub const TENANTS_PER_REQUEST: usize = (crate::rpc::MAX_REQUEST - 32) / 16;
 /// The most tenants that the leader counts at once.
 const MAX_COUNTED: usize = 1 << 16;
 /// The time in which a count fades to about a third.

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     epochs::{Greeting, Known},
+    rpc,
     rules::Refusal,
 };
 
@@ -33,6 +34,9 @@ impl<T: Debug + Serialize + DeserializeOwned + Send + Sync + 'static> Payload fo
 
 /// The payloads that hold Raft's types. A client leaves them out, and so needn't link Raft.
 pub trait Peering: Clone + Debug + Send + Sync + 'static {
+    /// The largest request that a replica reads from such a caller, in bytes.
+    const MAX_REQUEST: usize = rpc::MAX_FRAME;
+
     /// What one replica asks of another.
     type Request: Payload + Clone;
     /// Such a request, after its sender's lineage and the claims that it knows.
@@ -50,6 +54,8 @@ pub trait Peering: Clone + Debug + Send + Sync + 'static {
 pub enum Outside {}
 
 impl Peering for Outside {
+    const MAX_REQUEST: usize = rpc::MAX_REQUEST;
+
     type Request = Self;
     type Introduced = Self;
     type Reseated = Self;

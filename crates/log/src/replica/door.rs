@@ -13,7 +13,7 @@ use blindnotary_log_client::{
     platform::{Listener, Socket},
     rpc,
 };
-use blindnotary_net::{Acceptor, Credentials, Lobby, Origin, open_file_limit, tls::Clients};
+use blindnotary_net::{Acceptor, Credentials, Lobby, Origin, Share, open_file_limit, tls::Clients};
 use blindnotary_trust::{Certificate, NodeId, Role};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -26,8 +26,6 @@ use tokio::{
 use super::requests::Desk;
 use crate::error::ReplicaError;
 
-/// The largest request from anyone but a replica.
-const MAX_REQUEST: usize = 4096;
 /// Connections that have not finished their handshake. A whole fleet of notaries may come at once.
 const UNFINISHED: usize = 1024;
 /// Connections under one certificate, and likewise all those without any.
@@ -74,7 +72,7 @@ pub(super) async fn accept(
     desk: Arc<Desk>,
 ) {
     let acceptor = credentials.acceptor(Clients::Anyone);
-    let sockets = MOST_SOCKETS.min(open_file_limit() / 2);
+    let sockets = Share::Served.cap(MOST_SOCKETS);
     let unfinished = UNFINISHED.min(sockets / 4);
     let [unfinished, finished] = [unfinished, sockets - unfinished - LEAVING].map(Lobby::new);
     let door = Arc::new(Door { acceptor, greeting, desk, unfinished, finished, callers: Mutex::default() });
@@ -116,8 +114,8 @@ impl Door {
         drop(place);
         let (limit, calls) = match caller.as_ref().map(Certificate::role) {
             Some(Role::Replica) => (rpc::MAX_FRAME, rpc::MAX_CALLS),
-            Some(_) => (MAX_REQUEST, rpc::MAX_CALLS),
-            None => (MAX_REQUEST, ANONYMOUS_CALLS),
+            Some(_) => (rpc::MAX_REQUEST, rpc::MAX_CALLS),
+            None => (rpc::MAX_REQUEST, ANONYMOUS_CALLS),
         };
         let is_node = caller.as_ref().is_some_and(|it| matches!(it.role(), Role::Notary | Role::Relay));
         let reenter = if is_node { NODES_REENTER } else { REENTER };

@@ -25,6 +25,7 @@ mod remembered;
 mod repair;
 mod restore;
 mod rollbacks;
+mod sizes;
 mod thieves;
 mod unsigned;
 mod witnesses;

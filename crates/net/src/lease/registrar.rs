@@ -14,7 +14,7 @@ use tokio::{task::JoinSet, time::timeout};
 
 use super::{Answer, Application, EXCHANGE_TIME, own_clock_ms};
 use crate::frame::{read_json, write_json};
-use crate::{Acceptor, Credentials, FileError, Lobby, disk, http, open_file_limit, tls::Clients};
+use crate::{Acceptor, Credentials, FileError, Lobby, Share, disk, http, tls::Clients};
 
 const VERSION: u32 = 1;
 const DEFAULT_LEASE: Duration = Duration::from_secs(86_400);
@@ -121,7 +121,7 @@ impl<R: Revocations> Registrar<R> {
 
     /// Serves until the future is dropped.
     pub async fn serve(self, listener: TcpListener) {
-        let lobby = Lobby::new(LOBBY.min(open_file_limit() / 2));
+        let lobby = Lobby::new(Share::Served.cap(LOBBY));
         let registrar = Arc::new(self);
         let mut connections = JoinSet::new();
         loop {
