@@ -18,7 +18,9 @@ use crate::hello::{Caching, Extensions, extension};
 use crate::intermediate::Intermediate;
 use crate::issuers::{SIGNS_CERTIFICATES, SIGNS_HANDSHAKES, allows};
 use crate::mode::{Signer, Version};
-use crate::revocation::{NO_LIST_FOR_ISSUER, RevocationList, check_revocation, is_signed_by_another};
+use crate::revocation::{
+    NO_LIST_FOR_ISSUER, RevocationList, check_revocation, is_signed_by_another, still_needed,
+};
 
 const MAX_CERTIFICATES: usize = 64;
 /// The path builder has no error for an issuer's key usage, so the nearest one stands for it.
@@ -116,13 +118,12 @@ impl Roots {
         Ok(())
     }
 
-    /// Adds each revocation list of `earlier` that none of its own replaces, and returns whether there was one. A list
-    /// replaces those of the same issuer, key and distribution point that are no newer.
+    /// Keeps each revocation list of `earlier` until the signature of one that replaces it has held, and returns whether any
+    /// is newer than its own. A list replaces those of the same issuer, key and distribution point that are no newer.
     pub fn keep_revocation_lists(&mut self, earlier: &Self) -> bool {
         let seen = earlier.revocation_lists.iter().chain(&earlier.kept_lists);
-        let is_replaced = |list: &RevocationList| self.revocation_lists.iter().any(|it| it.replaces(list));
-        self.kept_lists = seen.filter(|list| !is_replaced(list)).cloned().collect();
-        !self.kept_lists.is_empty()
+        self.kept_lists = still_needed(&self.revocation_lists, seen);
+        self.kept_lists.iter().any(|list| !self.revocation_lists.iter().any(|it| it.replaces(list)))
     }
 
     /// These roots, reading each chain as if the server had also sent `intermediates`.

@@ -1,10 +1,13 @@
 //! Certificate revocation lists (RFC 5280): what one vouches for, and which others it replaces.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use der::asn1::{AnyRef, GeneralizedTime, UintRef, UtcTime};
 use der::{DateTime, Decode, Tag, Tagged};
 use rustls_pki_types::CertificateDer;
+use sha2::{Digest, Sha256};
 use webpki::{
     CertRevocationList, EndEntityCert, OwnedCertRevocationList, RevocationOptions, RevocationOptionsBuilder,
     UnknownStatusPolicy,
@@ -22,9 +25,16 @@ const DISTRIBUTION_POINTS: &[u8] = &[0x55, 0x1d, 0x1f];
 /// The object identifier 2.5.29.60, `expiredCertsOnCRL`.
 const KEEPS_EXPIRED: &[u8] = &[0x55, 0x1d, 0x3c];
 
+/// The most editions of one list that are kept though no chain has tested their signatures.
+const MOST_UNTESTED: usize = 8;
+
 pub(crate) struct RevocationList {
     parsed: CertRevocationList<'static>,
     edition: Edition,
+    /// The SHA-256 of its DER.
+    digest: [u8; 32],
+    /// Whether its signature has held. Only a chain of its issuer's has the key to test that.
+    has_held: AtomicBool,
 }
 
 struct Edition {
@@ -40,9 +50,31 @@ struct Edition {
     number: (usize, Vec<u8>),
 }
 
+/// The lists among those `seen` earlier that must still count beside the `given` ones, from the newest on. A list gives way
+/// only to one whose signature has held.
+pub(crate) fn still_needed<'a>(
+    given: &[Arc<RevocationList>],
+    seen: impl Iterator<Item = &'a Arc<RevocationList>>,
+) -> Vec<Arc<RevocationList>> {
+    let mut seen = Vec::from_iter(seen);
+    seen.sort_by_key(|list| Reverse((list.edition.issued, &list.edition.number)));
+    let mut kept = Vec::new();
+    for list in seen {
+        if let Some(same) = given.iter().chain(&kept).find(|it| it.digest == list.digest) {
+            same.has_held.fetch_or(list.has_held(), Relaxed);
+            continue;
+        }
+        let newer = Vec::from_iter(given.iter().chain(&kept).filter(|it| it.replaces(list)));
+        if !newer.iter().any(|it| it.has_held()) && (list.has_held() || newer.len() <= MOST_UNTESTED) {
+            kept.push(list.clone());
+        }
+    }
+    kept
+}
+
 /// Fails if a list revokes a certificate of `path`, which starts with the server's own, or if one is vouched for by none.
-/// An intermediate needs that only if a list of its issuer's is `given`. A `kept` list counts only if its signature holds.
-/// `validate` checks the path under one list.
+/// An intermediate needs that only if a list of its issuer's is `given`. A `kept` list counts only if its signature holds,
+/// and no newer one's does. `validate` checks the path under one list.
 pub(crate) fn check_revocation(
     path: &[&CertificateDer<'_>],
     (given, kept): (&[Arc<RevocationList>], &[Arc<RevocationList>]),
@@ -52,12 +84,27 @@ pub(crate) fn check_revocation(
     let mut genuine = Vec::new();
     // A validation reads only an issuer's first list. Each gets a turn, so that an old one hides no newer one.
     for (index, list) in given.iter().chain(kept).enumerate() {
-        let may_be_anothers = index >= given.len() || path.iter().all(|it| list.is_foreign_to(it));
+        let is_kept = index >= given.len();
+        let is_replaced =
+            |newer: &[Arc<RevocationList>]| newer.iter().any(|it| it.has_held() && it.replaces(list));
+        // A given list is tested here in its own turn.
+        if is_kept && (given.iter().any(|it| it.replaces(list)) || is_replaced(&kept[..index - given.len()]))
+        {
+            continue;
+        }
+        let may_be_anothers = is_kept || path.iter().all(|it| list.is_foreign_to(it));
         let alone = [&list.parsed];
         let options = RevocationOptionsBuilder::new(&alone).expect("there is a list");
         match validate(options.with_status_policy(UnknownStatusPolicy::Allow).build()) {
             Err(error) if may_be_anothers && is_signed_by_another(&error) => {}
-            outcome => genuine.push(outcome.map(|()| list)?),
+            outcome => {
+                let vouches = |(depth, it): (usize, &&CertificateDer)| {
+                    list.vouches_for(it, depth > 0, time_ms) == Ok(true)
+                };
+                let was_tested = outcome.is_ok() && path.iter().enumerate().any(vouches);
+                list.has_held.fetch_or(was_tested || outcome == Err(webpki::Error::CertRevoked), Relaxed);
+                genuine.push(outcome.map(|()| list)?);
+            }
         }
     }
     let mut covered = Ok(());
@@ -66,13 +113,14 @@ pub(crate) fn check_revocation(
         else {
             return Err(webpki::Error::BadDer);
         };
-        let own = Vec::from_iter(given.iter().filter(|list| !list.is_foreign_to(certificate)));
+        let has_own = given.iter().any(|list| !list.is_foreign_to(certificate));
         // A validation passes over a list whose scope lacks the certificate, even if that list names it.
-        if own.iter().any(|list| matches!(list.parsed.find_serial(serial.value()), Ok(Some(_)))) {
+        let mut naming = genuine.iter().filter(|list| !list.is_foreign_to(certificate));
+        if naming.any(|list| matches!(list.parsed.find_serial(serial.value()), Ok(Some(_)))) {
             return Err(webpki::Error::CertRevoked);
         }
         // A server may send its root too, which no list is for.
-        let is_needed = depth == 0 || !own.is_empty() && issuer != subject;
+        let is_needed = depth == 0 || has_own && issuer != subject;
         if is_needed
             && !genuine.iter().any(|list| list.vouches_for(certificate, depth > 0, time_ms) == Ok(true))
         {
@@ -120,7 +168,17 @@ impl RevocationList {
             };
             Error::BadRevocationList(format!("{kind}, and can't be used. Give the issuer's complete list"))
         })?;
-        Ok(Self { parsed: parsed.into(), edition: Edition::of(list).map_err(|error| bad(&error))? })
+        let edition = Edition::of(list).map_err(|error| bad(&error))?;
+        Ok(Self {
+            parsed: parsed.into(),
+            edition,
+            digest: Sha256::digest(list).into(),
+            has_held: false.into(),
+        })
+    }
+
+    fn has_held(&self) -> bool {
+        self.has_held.load(Relaxed)
     }
 
     /// Whether the list, if genuine, would name this certificate had it been revoked (RFC 5280, 3.3 and 6.3.3). A

@@ -197,3 +197,59 @@ fn a_list_that_is_incomplete_by_design_is_refused_in_words() {
         assert!(error.contains(words), "{error}");
     }
 }
+
+#[test]
+fn a_list_gives_way_only_to_one_whose_signature_holds() {
+    let Chain { root, issuer, leaf } = Chain::new(&[]);
+    let impostor = Chain::new(&[]).issuer;
+    let chain = [leaf, issuer.der().clone()];
+    let edition = |year, revoked: &[u64]| list(&issuer, year, revoked, &[]).unwrap();
+    let damaged = |year| RevocationList {
+        edition: edition(year, &[]).edition,
+        ..list(&impostor, year, &[], &[]).unwrap()
+    };
+    let loaded = |earlier: &Roots, list| {
+        let mut roots = Roots::from_pem(root.pem().as_bytes()).unwrap();
+        roots.revocation_lists.push(Arc::new(list));
+        roots.keep_revocation_lists(earlier);
+        roots
+    };
+    let verdict = |roots: &Roots| roots.check(&chain, &"bank.test".parse().unwrap(), SESSION_MS).err();
+    let is_revoked = |roots: &Roots| matches!(verdict(roots), Some(Error::Certificate(Revoked)));
+
+    // A list that no chain has met outlasts fewer damaged ones.
+    for (is_met, damages) in [(false, 1), (false, MOST_UNTESTED), (true, 3 * MOST_UNTESTED)] {
+        let mut roots = loaded(&Roots::default(), edition(2027, &[LEAF]));
+        assert!(!is_met || is_revoked(&roots));
+        for _ in 0..damages {
+            roots = loaded(&roots, damaged(2027));
+        }
+        assert!(matches!(verdict(&roots), Some(Error::BadRevocationList(_))));
+        assert!(is_revoked(&loaded(&roots, edition(2026, &[]))), "{damages}");
+    }
+    let held = loaded(&Roots::default(), edition(2026, &[LEAF]));
+    assert!(is_revoked(&held));
+    let lifted = loaded(&held, edition(2027, &[]));
+    assert!(verdict(&lifted).is_none() && verdict(&loaded(&lifted, edition(2026, &[LEAF]))).is_some());
+}
+
+#[test]
+fn a_kept_part_still_revokes_a_certificate_that_names_another() {
+    let Chain { root, issuer, leaf } = Chain::new(&["http://crl.test/7"]);
+    let mut roots = Roots::default();
+    for (year, revoked, is_refused) in
+        [(2026, &[][..], false), (2027, &[LEAF], true), (2026, &[], true), (2028, &[], false)]
+    {
+        let earlier = std::mem::replace(&mut roots, Roots::from_pem(root.pem().as_bytes()).unwrap());
+        let lists =
+            [list(&issuer, 2026, &[], &[]), list(&issuer, year, revoked, &scope("http://crl.test/8", &[]))];
+        roots.revocation_lists.extend(lists.map(|list| Arc::new(list.unwrap())));
+        roots.keep_revocation_lists(&earlier);
+        let chain = [leaf.clone(), issuer.der().clone()];
+        assert_eq!(
+            roots.check(&chain, &"bank.test".parse().unwrap(), SESSION_MS).is_err(),
+            is_refused,
+            "{year}"
+        );
+    }
+}
