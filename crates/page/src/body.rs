@@ -90,7 +90,7 @@ impl Page {
     pub(crate) fn file_shows_own_end(&self, body: &[u8]) -> bool {
         let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
         (is_json_container(text) && !self.may_lack_lines(body))
-            // A PDF that was updated has that end several times, but no server counts its length in characters.
+            // A memo can spell that end too, which `may_lack_trailer` allows for.
             || (self.has_exact_length() && is_whole_pdf(body))
             || (!self.has_surplus && self.may_be_xml(body) && is_whole_xml(body))
     }
@@ -179,7 +179,7 @@ pub(crate) fn is_json_container(body: &[u8]) -> bool {
     matches!(body.trim_ascii_start(), [b'{' | b'[', ..]) && serde_json::from_slice::<IgnoredAny>(body).is_ok()
 }
 
-fn is_whole_pdf(body: &[u8]) -> bool {
+pub(crate) fn is_whole_pdf(body: &[u8]) -> bool {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii();
     body.starts_with(b"%PDF-") && body.ends_with(b"%%EOF")
 }

@@ -8,10 +8,12 @@ use blindnotary_zk::relation::{Automaton, Shape};
 use encoding_rs::UTF_8;
 use quick_xml::{Reader, events::Event};
 
-use crate::body::Page;
+use crate::body::{Page, is_whole_pdf};
 
 /// The least that a further record of JSON Lines takes.
 const SHORTEST_RECORD: usize = r#"{"a":1}"#.len();
+/// The least with which a PDF ends.
+const SHORTEST_TRAILER: usize = "startxref 0 %%EOF".len();
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Seen {
@@ -46,12 +48,24 @@ impl Page {
 
     /// Whether all of a `body` may be the start of a longer text, whose length was counted in characters.
     pub fn may_go_on(&self, body: &[u8]) -> bool {
-        self.may_have_wide_characters(body) && !self.shows_own_end(body)
+        self.may_have_wide_characters(body) && (!self.shows_own_end(body) || self.may_lack_trailer(body))
     }
 
     /// [`Page::may_go_on`] for a document, which is never HTML. It links no parser of that.
     pub fn file_may_go_on(&self, body: &[u8]) -> bool {
-        self.may_have_wide_characters(body) && (self.is_html() || !self.file_shows_own_end(body))
+        self.may_have_wide_characters(body)
+            && (self.is_html() || !self.file_shows_own_end(body) || self.may_lack_trailer(body))
+    }
+
+    /// Whether a `body` that ends as a PDF does may end with a memo's text, while the file's own end went uncounted.
+    fn may_lack_trailer(&self, body: &[u8]) -> bool {
+        is_whole_pdf(body) && self.uncounted(body) >= SHORTEST_TRAILER
+    }
+
+    /// The most characters that can follow `body`, if its length was counted in characters.
+    fn uncounted(&self, body: &[u8]) -> usize {
+        let has_wide_charset = self.has_wide_charset();
+        body.iter().filter(|it| matches!(it, 0x80..=0xbf) || (has_wide_charset && !it.is_ascii())).count()
     }
 
     fn may_have_wide_characters(&self, body: &[u8]) -> bool {
@@ -62,10 +76,8 @@ impl Page {
     /// Whether a `body` of one JSON value may be the first of several lines, of which the others were cut off.
     pub(crate) fn may_lack_lines(&self, body: &[u8]) -> bool {
         let line = body.trim_ascii();
-        let is_uncounted =
-            |byte: &&u8| matches!(**byte, 0x80..=0xbf) || (self.has_wide_charset() && !byte.is_ascii());
         let shortest = if line.ends_with(b"}") { SHORTEST_RECORD } else { "[1]".len() };
-        let has_room = !self.has_exact_length() || body.iter().filter(is_uncounted).count() >= shortest;
+        let has_room = !self.has_exact_length() || self.uncounted(body) >= shortest;
         // A type that names a sequence may also have records of several lines.
         let is_sequence = self.media_type.contains("json");
         !self.promises_one_value() && (is_sequence || (has_room && !line.contains(&b'\n')))

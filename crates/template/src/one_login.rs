@@ -15,6 +15,16 @@ impl Template {
         self.version >= 4 && self.link_by_login
     }
 
+    /// Whether a value that its requests send is what makes its pages one customer's. A session with a client's
+    /// certificate would then have had two logins.
+    pub fn is_tied_by_credential(&self) -> bool {
+        let answers_link = |request: &Request| self.link().is_some_and(|link| request.answers(link));
+        match self.version {
+            ..3 => self.requests.len() > 1 && !self.requests.iter().all(answers_link),
+            _ => self.is_linked_by_login() && self.all_requests().nth(1).is_some(),
+        }
+    }
+
     pub(crate) fn check_one_login(&self, mistakes: &mut Mistakes) {
         let Some(first) = self.requests.first().filter(|_| self.is_linked_by_login()) else { return };
         let is_login = |&(name, _): &(&str, &Place)| {

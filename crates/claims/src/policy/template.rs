@@ -47,6 +47,10 @@ pub(crate) fn check_sessions(template: &Template, proof: &Verified, rules: Hands
                     .map_err(|error| error.because("certificate"))?,
                 None => check_certificate(view, request.certificate())?,
             }
+            let problem = "the server asked for a certificate, which may have been another person's than the login. \
+                           At such a server, the template must link its pages by a field of each";
+            let has_second_login = view.checked_peer()?.may_know_client && template.is_tied_by_credential();
+            expect("certificate", !has_second_login, problem)?;
             template
                 .check_wildcard(request, &view.checked_peer()?.names)
                 .map_err(|it| unmet("certificate", it))?;

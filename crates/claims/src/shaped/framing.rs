@@ -107,7 +107,7 @@ pub struct Layout {
     pub has_marker_answer: bool,
 }
 
-/// What shows that nothing of the last page which matters lies beyond its framing.
+/// What shows that nothing of a last, hidden page which matters lies beyond its framing.
 #[derive(Clone, Default)]
 pub enum Stop {
     /// Its own text, its last chunk, or a length that is known to count bytes.
@@ -115,17 +115,18 @@ pub enum Stop {
     Proved,
     /// Its length, if the body in this run has this shape.
     If(Shape, Range<usize>),
-    Unproved,
 }
 
 impl Asked<'_> {
-    /// The [`Stop`] of a `body` in `stream` that only a Content-Length ends.
-    fn stop(&self, stream: &[u8], body: Range<usize>) -> Stop {
-        let page = Page::new(self.request.page_type().unwrap_or_default());
+    fn page(&self) -> Page {
+        Page::new(self.request.page_type().unwrap_or_default())
+    }
+
+    /// The [`Stop`] of a `body` that only a Content-Length ends.
+    fn stop(&self, body: Range<usize>) -> Stop {
+        let page = self.page();
         match self.cut {
-            _ if self.request.length_counts_bytes() => Stop::Proved,
-            _ if self.document.is_some() && page.file_may_go_on(&stream[body.clone()]) => Stop::Unproved,
-            _ if self.document.is_some() => Stop::Proved,
+            _ if self.request.length_counts_bytes() || self.document.is_some() => Stop::Proved,
             Cut::Shows => Stop::Proved,
             Cut::IsHarmlessAfter(boundary) => Stop::If(page.sure_of_length(Some(boundary)), body),
             Cut::Misleads => Stop::If(page.sure_of_length(None), body),
@@ -142,6 +143,8 @@ pub struct Response {
     pub document: Option<Vec<u8>>,
     /// The lines after the last chunk, without the empty one.
     pub trailers: Range<usize>,
+    /// Whether it is a document that may be longer than its Content-Length. What follows may then be its memo.
+    pub may_go_on: bool,
 }
 
 /// What says where a body ends.
@@ -305,6 +308,10 @@ impl Stream<'_> {
                 walker.layout.disclosed[first_piece..].sort_by_key(|run| run.start);
                 document = Some(bytes);
             }
+            let rests_on_length = !is_end_sure && framing != Framing::Close;
+            let may_go_on = rests_on_length
+                && !own.request.length_counts_bytes()
+                && document.as_ref().is_some_and(|bytes| own.page().file_may_go_on(bytes));
             walker.stray();
             if is_last {
                 // The marker's answer may fill up a page that was cut short, and a memo may pass for that answer.
@@ -312,14 +319,14 @@ impl Stream<'_> {
                     [] => (without_status_line(self.is_closed), head.end..self.data.len()),
                     _ => (LONE_HEAD.clone(), walker.at..self.data.len()),
                 });
-                if !is_end_sure && framing != Framing::Close {
-                    walker.layout.stop = own.stop(self.data, body[0].clone());
+                if rests_on_length {
+                    walker.layout.stop = own.stop(body[0].clone());
                 }
                 let may_lack_answer = is_end_sure || *shows_end || self.is_closed || stated.announces_close();
                 walker.end(self.has_marker, may_lack_answer)?;
             }
             body.retain(|_| document.is_none());
-            walker.layout.responses.push(Response { stated, head, body, document, trailers });
+            walker.layout.responses.push(Response { stated, head, body, document, trailers, may_go_on });
         }
         Ok(walker.layout)
     }
@@ -341,12 +348,15 @@ impl Layout {
         }
     }
 
-    /// Checks [`Layout::stop`] in a stream of which nothing is hidden.
+    /// Checks [`Layout::stop`] and each document's end, in a stream of which nothing is hidden.
     pub fn check_stop(&self, stream: &[u8]) -> Result<()> {
-        match &self.stop {
-            Stop::Proved => Ok(()),
-            Stop::If(shape, body) if shape.admits(&stream[body.clone()]) => Ok(()),
-            _ => Err(Kind::Response.error(MAY_GO_ON).because("end")),
+        let stops = match &self.stop {
+            Stop::Proved => true,
+            Stop::If(shape, body) => shape.admits(&stream[body.clone()]),
+        };
+        match stops && self.responses.iter().all(|it| !it.may_go_on) {
+            true => Ok(()),
+            false => Err(Kind::Response.error(MAY_GO_ON).because("end")),
         }
     }
 

@@ -269,16 +269,12 @@ impl<'a> Reader<'a> {
             fetched.relation.require(zk::Shape::Without(ByteSet::of(b"\r\n")), lines);
         }
         let mut shaped_runs = Vec::from_iter(layout.last_end.clone());
-        let may_go_on = match layout.stop.clone() {
-            Stop::Proved => false,
-            Stop::If(shape, body) if self.shape.edition() > Edition::V5 => {
-                shaped_runs.push((shape, body));
-                false
-            }
-            // Format 5 is valid only for picked rows of markup, which no cut can change.
-            Stop::If(..) => false,
-            Stop::Unproved => true,
-        };
+        // Format 5 is valid only for picked rows of markup, which no cut can change.
+        if let Stop::If(shape, body) = layout.stop.clone()
+            && self.shape.edition() > Edition::V5
+        {
+            shaped_runs.push((shape, body));
+        }
         for (response, asked) in layout.responses.iter().zip(&asked) {
             let Some(misses) = response.misses(&texts.received, self.shape, asked.request) else { continue };
             fetched.reports.push((misses.reader.clone(), misses.lines));
@@ -334,7 +330,7 @@ impl<'a> Reader<'a> {
             view.fetch = Fetch { request: group[position], session: index, position };
             view.copy = fetch;
             view.is_document = self.shape.document(request.origin()).is_some();
-            view.may_go_on = may_go_on && position + 1 == group.len();
+            view.may_go_on = response.may_go_on;
             self.views.push(view);
             fetched.pages.insert(group[position], (page, response.stated.headers.clone()));
         }

@@ -21,18 +21,9 @@ pub fn check(template: &Template, proof: &Verified) -> Result<()> {
         let mut shown = proof.findings.iter().flat_map(|findings| findings.shown_by(field));
         shown.try_for_each(|text| form.check(text)).map_err(|error| unmet("link", error))?;
     }
-    // Any session may then have handed out a credential, and with a certificate it would have had two logins.
-    let answers_link = |request: &Request| template.link().is_some_and(|link| request.answers(link));
-    let is_tied_by_credential = template.version() < 3
-        && template.requests().len() > 1
-        && !template.requests().iter().all(answers_link);
     for views in proof.views().chunk_by(|one, other| one.fetch.request == other.fetch.request) {
         for view in views {
             check_response_kind(template.request(view.fetch.request), view)?;
-            let may_know_client = view.peer.as_ref().is_none_or(|peer| peer.may_know_client);
-            let problem = "the server asked for a certificate, which may have been another person's than the link. \
-                 At such a server, the template must link its pages by a field of each";
-            expect("certificate", !(is_tied_by_credential && may_know_client), problem)?;
         }
         let witnesses = Vec::from_iter(views.iter().map(|view| proof.witness(view)));
         let notaries = witnesses.iter().map(|it| it.attested.party).collect::<HashSet<_>>().len();

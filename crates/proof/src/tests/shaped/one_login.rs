@@ -1,5 +1,7 @@
 //! Pages with no id in common, which one login ties to one customer.
 
+use blindnotary_tls::{Group, Mode, Suite};
+
 use super::*;
 
 const ME: &str = r#"{"name":"Ann Archer"}"#;
@@ -136,4 +138,48 @@ fn a_series_that_stops_early_has_a_caution() {
     loan.fetch(&[0], &statement(1));
     assert!(has_caution(loan.submit(&loan.plan()).unwrap()));
     assert!(!has_caution(loan.fetch(&[1], &statement(2)).prove().unwrap()));
+}
+
+#[test]
+fn a_login_ties_nothing_where_a_certificate_may_have_gone_along() {
+    let mode = Mode { suite: Suite::Tls13Aes128, group: Group::P256 };
+    let asking = |template: &Value| Loan {
+        world: World::in_mode(mode, "--only tls13 --client-certificate optional"),
+        ..Loan::new(template)
+    };
+    let mut loan = asking(&name_and_funds());
+    refused(
+        loan.fetch(&[0], &page(ME)).fetch(&[1], &page(FUNDS)).prove(),
+        Kind::Policy,
+        "asked for a certificate",
+    );
+    let mut loan = asking(&statements(2));
+    assert_eq!(reason(loan.fetch(&[0, 1], &(statement(1) + &statement(2))).prove()), "certificate");
+    asking(&statements(1)).only(&statement(1)).assert_valid();
+}
+
+#[test]
+fn a_memo_that_spells_the_end_of_a_pdf_ends_no_statement() {
+    let file = |text: &str| {
+        let body = format!("%PDF-1.4\n({text})\n%%EOF\n");
+        String::from_utf8(ok("Content-Type: application/pdf\r\nCache-Control: no-store\r\n", body.as_bytes()))
+            .unwrap()
+    };
+    // A bank that counts characters sends these very bytes if the rest is a part of the memo.
+    let accents = file(&"é".repeat(200));
+    for (group, responses) in [(&[0, 1][..], accents.clone() + &statement(2)), (&[0], accents)] {
+        let mut template = statements(group.len());
+        let mut loan = Loan::new(&template);
+        assert_eq!(reason(loan.fetch(group, &responses).proof()), "end");
+        template["requests"][0]["length_counts_bytes"] = true.into();
+        let mut vouched = Loan::new(&template);
+        vouched.fetch(group, &responses).assert_valid();
+
+        // A changed prover overlooks the doubt, as it would under the other template.
+        let strict = std::mem::replace(&mut loan.template, vouched.template);
+        let mut plan = loan.blind_plan();
+        (plan.claim.template, loan.template) = (strict.to_json(), strict);
+        assert_eq!(reason(loan.submit(&plan)), "end");
+    }
+    Loan::new(&statements(2)).fetch(&[0, 1], &(file("Zoë Müller") + &statement(2))).assert_valid();
 }
