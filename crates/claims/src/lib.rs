@@ -53,7 +53,7 @@ pub use selection::disclosure::{DiscloseOptions, Disclosure};
 #[doc(inline)]
 pub use shaped::{
     Account, DocumentReport, IgnoredName, Pages, RowReport, TableReport, Trial, amend,
-    build_readers_of_heads, describe_change,
+    build_readers_of_heads, describe_amended, describe_change,
 };
 pub use shell::shell_word;
 pub use unattested::{Checked, Draft};

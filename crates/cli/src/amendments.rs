@@ -1,12 +1,13 @@
 //! A folder of a template's amendments, to which an officer adds one change at a time.
 
 use std::{
-    fs, io,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
 };
 
 use blindnotary_proof::{
-    Amendment, Change, Standing, Template, amend, describe_change,
+    Amendment, Change, Standing, Template, amend, describe_amended,
     template::{amendment::id_of, shape::NewName},
 };
 use blindnotary_trust::SecretKey;
@@ -32,6 +33,7 @@ impl<'a> Folder<'a> {
     /// Stores the `amendment` of this one change. Each has a file of its own, so two officers can't undo each other.
     pub fn add(&self, name: &NewName, amendment: &Amendment) -> Result<(), Failure> {
         fs::create_dir_all(&self.path).map_err(|error| files::failure("create", &self.path, error))?;
+        let _lock = lock(&self.path, File::lock);
         files::write(&self.path.join(format!("{}.json", id_of(name))), amendment.to_json().as_bytes())
     }
 
@@ -45,27 +47,33 @@ impl<'a> Folder<'a> {
 
     /// Those that the template's own key has signed for it. Only they can add a server's key.
     pub fn by_author(&self) -> Result<Vec<Amendment>, Failure> {
+        let _lock = lock(&self.path, File::lock_shared);
         let amendments = self.amendments()?.into_iter().map(|it| it.1);
         Ok(amendments.filter(|it| it.check(self.template, &[]).is_ok()).collect())
     }
 
-    /// Every change that its files list.
+    /// Every change that its files list, but for those whose signatures don't hold for this template.
     pub fn accepted(&self) -> Result<Vec<Change>, Failure> {
-        describe_all(self.template, self.amendments()?.iter().map(|it| &it.1))
+        let _lock = lock(&self.path, File::lock_shared);
+        let amendments = self.amendments()?;
+        let amendments = amendments.iter().map(|it| &it.1);
+        describe_all(self.template, amendments.filter(|it| it.check(self.template, &[it.key()]).is_ok()))
     }
 
-    /// Withdraws the change with this `id`. Each file that had it gets the ending `.withdrawn`, and `key` signs that
-    /// file's other changes anew.
-    pub fn withdraw(&self, id: &str, key: &SecretKey) -> Result<(), Failure> {
+    /// Withdraws the change with this `id`, and signs nothing. A file with other changes notes that, and any other that
+    /// had it gets the ending `.withdrawn`.
+    pub fn withdraw(&self, id: &str) -> Result<(), Failure> {
+        let _lock = lock(&self.path, File::lock);
         let mut listing = self.amendments()?;
-        listing.retain(|(_, it)| it.names().iter().any(|name| id_of(name) == id));
+        listing.retain_mut(|(_, it)| it.withdraw(id));
         if listing.is_empty() {
             return Err(Failure::local("not_found", format!("no amendment has the change {id:?}")));
         }
         for (path, amendment) in listing {
-            // A crash before the rename leaves the change accepted, and loses no other.
-            let mut others = amendment.names().iter().filter(|name| id_of(name) != id);
-            others.try_for_each(|name| self.accept(name, key))?;
+            if !amendment.names().is_empty() {
+                files::write(&path, amendment.to_json().as_bytes())?;
+                continue;
+            }
             let renamed = fs::rename(&path, path.with_extension("withdrawn"));
             renamed
                 .and_then(|()| sync(&self.path))
@@ -73,6 +81,16 @@ impl<'a> Folder<'a> {
         }
         Ok(())
     }
+}
+
+/// Holds a `folder` in this way until the result is dropped. A missing folder needs no lock, and Windows has none for it.
+fn lock(folder: &Path, take: fn(&File) -> io::Result<()>) -> Option<File> {
+    File::open(folder).ok().filter(|it| take(it).is_ok())
+}
+
+/// Keeps each folder among `paths` from changing until the result is dropped, so that its files can be listed and read.
+pub fn hold_still(paths: &[PathBuf]) -> Vec<File> {
+    paths.iter().filter(|path| path.is_dir()).filter_map(|path| lock(path, File::lock_shared)).collect()
 }
 
 /// Windows can't sync a folder.
@@ -86,8 +104,8 @@ pub fn describe_all<'a>(
     amendments: impl Iterator<Item = &'a Amendment>,
 ) -> Result<Vec<Change>, Failure> {
     let names = std::collections::BTreeSet::from_iter(amendments.flat_map(Amendment::names));
-    let describe = |name| describe_change(template, name).map_err(|error| Failure::local("template", error));
-    names.into_iter().map(|name| Ok(Change { standing: Standing::Accepted, ..describe(name)? })).collect()
+    let describe = |name| describe_amended(template, name).map_err(|error| Failure::local("template", error));
+    names.into_iter().map(describe).collect()
 }
 
 /// A change in its place, for a terminal.

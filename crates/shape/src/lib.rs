@@ -48,6 +48,7 @@ mod head;
 pub mod json;
 mod layout;
 pub mod outline;
+mod standing;
 pub mod table;
 
 // These are public only for the frozen readers of `blindnotary-markup`, and may change in any release.
@@ -94,6 +95,7 @@ pub use self::layout::Confirmed;
 #[doc(inline)]
 pub use self::like::{IdPattern, tells_letters_apart};
 #[doc(inline)]
+pub use self::standing::Reach;
 pub use self::veil::{Secrets, Veiled};
 
 /// The most bytes of a shape's own text.

@@ -26,11 +26,18 @@ pub struct Veiled {
 pub trait Secrets: Send + Sync {
     /// Where a head or a body has them. The parts are in order, and don't overlap.
     fn locate(&self, text: &[u8], is_head: bool) -> Vec<Veiled>;
+
+    /// Where a text has codes, in the order of their starts. A page's own token is one, though no request sent it.
+    fn codes(&self, _text: &str) -> Vec<Range<usize>> {
+        Vec::new()
+    }
 }
 
 #[derive(Clone, Default)]
 pub struct Veil {
     secrets: Option<Arc<dyn Secrets>>,
+    /// Whether `parts` are those of the text that is being read.
+    is_located: bool,
     /// Those of the text that is being read.
     parts: Vec<Veiled>,
 }
@@ -45,14 +52,15 @@ impl Shape {
     /// The shape as a prover reads it. What it finds, picks and refuses depends on where the pages have `secrets`
     /// and on their form, but not on their letters and digits.
     pub fn veiling(&self, secrets: Arc<dyn Secrets>) -> Self {
-        Self { veil: Veil { secrets: Some(secrets), parts: Vec::new() }, ..self.clone() }
+        Self { veil: Veil { secrets: Some(secrets), ..Veil::default() }, ..self.clone() }
     }
 
     /// The shape with which to read one head or body.
     pub(crate) fn for_text(&self, text: &[u8], is_head: bool) -> Cow<'_, Self> {
-        let parts = self.veil.secrets.as_ref().map(|secrets| secrets.locate(text, is_head));
+        let secrets = self.veil.secrets.as_ref().filter(|_| !self.veil.is_located);
+        let parts = secrets.map(|secrets| secrets.locate(text, is_head));
         match parts.filter(|parts| !parts.is_empty()) {
-            Some(parts) => Cow::Owned(Self { veil: Veil { secrets: None, parts }, ..self.clone() }),
+            Some(parts) => Cow::Owned(Self { veil: self.veil.with(parts), ..self.clone() }),
             None => Cow::Borrowed(self),
         }
     }
@@ -62,7 +70,16 @@ impl Veil {
     /// The veil of another text, which has each secret at the range that `moved` gives.
     pub fn moved(&self, moved: impl Fn(Range<usize>) -> Range<usize>) -> Self {
         let parts = self.parts.iter().map(|part| Veiled { range: moved(part.range.clone()), ..*part });
-        Self { secrets: None, parts: parts.collect() }
+        self.with(parts.collect())
+    }
+
+    fn with(&self, parts: Vec<Veiled>) -> Self {
+        Self { secrets: self.secrets.clone(), is_located: true, parts }
+    }
+
+    /// Where `text` has codes, which no edit may show.
+    pub(crate) fn codes(&self, text: &str) -> Vec<Range<usize>> {
+        self.secrets.as_ref().map(|secrets| secrets.codes(text)).unwrap_or_default()
     }
 
     /// The first secret that has a byte in `range`.

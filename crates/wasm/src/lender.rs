@@ -1,6 +1,6 @@
 //! Verifying proofs.
 
-use blindnotary_proof::{Amendment, Change, Policy, Standing, describe_change, template::shape::NewName};
+use blindnotary_proof::{Amendment, Policy, describe_amended, template::shape::NewName};
 use blindnotary_trust::{SecretKey, Trust};
 use serde_json::json;
 use wasm_bindgen::prelude::*;
@@ -35,9 +35,11 @@ pub fn read_amendment(template: &str, amendment: &str, amend_keys: Vec<String>) 
     let (template, amendment) = (templates::parse(template)?, Amendment::parse(amendment).map_err(usage)?);
     let keys = amend_keys.iter().map(|key| key.parse().map_err(usage)).collect::<Result<Vec<_>, _>>()?;
     amendment.check(&template, &keys).map_err(usage)?;
-    let accepted =
-        |name| describe_change(&template, name).map(|it| Change { standing: Standing::Accepted, ..it });
-    let changes = amendment.names().iter().map(accepted).collect::<Result<Vec<_>, _>>();
+    let changes = amendment
+        .names()
+        .into_iter()
+        .map(|name| describe_amended(&template, name))
+        .collect::<Result<Vec<_>, _>>();
     Ok(json!(changes.map_err(usage)?).to_string())
 }
 

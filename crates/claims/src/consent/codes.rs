@@ -124,7 +124,7 @@ fn in_plain_texts(text: &str) -> Vec<String> {
 /// A *piece* is a run of letters and digits. Pieces count together if only joiners part them, or if they are
 /// groups of one length with one byte between them, as in `k7Qx 9Lm2 ZpVw 4Rt8`. Mostly unexplained ones also
 /// count together across any other single mark, as in `q7Hx2LmZ9|vKp4RtW8`.
-fn in_text(text: &str) -> Vec<Range<usize>> {
+pub(super) fn in_text(text: &str) -> Vec<Range<usize>> {
     if text.len() < CODE_LEN {
         return Vec::new();
     }

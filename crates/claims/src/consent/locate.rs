@@ -88,6 +88,10 @@ impl Secrets for Locator {
         searched.push((text.to_vec().into(), is_head, parts.clone()));
         parts
     }
+
+    fn codes(&self, text: &str) -> Vec<Range<usize>> {
+        super::codes::in_text(text)
+    }
 }
 
 /// Whether `text` has all of `value`, in any spelling that would be veiled.

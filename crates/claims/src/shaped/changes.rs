@@ -4,7 +4,7 @@ use blindnotary_error::{Change, Standing};
 use blindnotary_template::{
     Amendment, Template, amendment,
     shape::{
-        NewName, Shape,
+        NewName, Reach, Shape,
         outline::{self, Placed},
     },
 };
@@ -18,6 +18,9 @@ use crate::{
 /// The most characters of an outline's own text that a sentence quotes at once.
 const MOST_QUOTED: usize = 80;
 
+const NEEDS_TEMPLATE: &str = "It could change which value a field has or which rows count, or hide a row of a list that \
+    must be whole. So it needs a new template and a new proof.";
+
 /// Accepts changes of `template`'s pages. It fails on one that `key` may not accept.
 pub fn amend(template: &Template, names: &[NewName], key: &SecretKey) -> Result<Amendment> {
     let is_author = template.check_signature(&[key.public()]).is_ok();
@@ -29,6 +32,16 @@ pub fn amend(template: &Template, names: &[NewName], key: &SecretKey) -> Result<
         Kind::Usage.unless(is_open, problem)?;
     }
     Ok(Amendment::sign(template, names.iter().cloned(), key))
+}
+
+/// The change that an amendment lists under this name. It is accepted, unless the verifier heeds no amendment of it.
+pub fn describe_amended(template: &Template, name: &NewName) -> Result<Change> {
+    let change = describe_change(template, name)?;
+    Ok(if change.standing == Standing::NeedsTemplate {
+        change
+    } else {
+        Change { standing: Standing::Accepted, ..change }
+    })
 }
 
 /// The change that an amendment lists under this name, as if none covered it yet. It fails if no page could have it.
@@ -61,7 +74,19 @@ pub(crate) fn change(template: &Template, name: &NewName, edit: Option<&Placed>)
             standing: Standing::NeedsProbe,
             ..Change::default()
         },
-        (None, None) => of_name(shape, name),
+        (None, None) => {
+            let mut told = of_name(shape, name);
+            let (standing, caution) = match shape.reach(name) {
+                Reach::Beside => (Standing::Open, None),
+                Reach::Meaning => (
+                    Standing::NeedsAuthor,
+                    Some("It may say what an amount is, so only the key that signed the template can accept it."),
+                ),
+                Reach::Rows => (Standing::NeedsTemplate, Some(NEEDS_TEMPLATE)),
+            };
+            told.cautions.extend(caution.map(str::to_owned));
+            Change { standing, ..told }
+        }
     };
     let page =
         name.place.strip_prefix("/requests/").and_then(|it| it.split('/').next()?.parse::<usize>().ok());
@@ -114,10 +139,8 @@ pub(super) fn of_edit(placed: &Placed) -> Change {
             "The row that has this gave the proof a value, so it may change what that means.",
         ),
         (new.contains(amendment::DIGITS), "Each {digits} may be any number, so assume the worst."),
-        (
-            !is_amendable,
-            "It could hide a row of a list that must be whole, so it needs a new template and a new proof.",
-        ),
+        (new.contains("{token "), "Each {token} may be any letters and digits."),
+        (!is_amendable, NEEDS_TEMPLATE),
     ];
     let markup = Vec::from_iter([old.as_str(), new].into_iter().filter(|it| it.contains('<'))).join(" → ");
     Change {

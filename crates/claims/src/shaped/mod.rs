@@ -33,7 +33,7 @@ mod unmet;
 
 pub use accounts::Account;
 pub use caches::build_readers_of_heads;
-pub use changes::{amend, describe_change};
+pub use changes::{amend, describe_amended, describe_change};
 pub use documents::DocumentReport;
 pub(crate) use findings::Established;
 pub use findings::IgnoredName;

@@ -90,6 +90,7 @@ fn judge_amending(proof: &Path, args: &Args, output: &Output) -> Result<(Policy,
     let load = || {
         let mut expected = expected.clone();
         expected.amendments.retain(|path| path.exists() || Some(path) != folder.as_ref());
+        let _locks = amendments::hold_still(&expected.amendments);
         expected.amendments = amendments::files_in(&expected.amendments)?;
         Policy::from_options(&expected.load()?).map_err(Failure::usage)
     };

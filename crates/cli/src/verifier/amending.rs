@@ -64,7 +64,7 @@ fn amend(
     let Form::Template(template) = &policy.form else { unreachable!("a folder holds only templates") };
     let folder = Folder::beside(&file, template);
     if let Some(id) = id {
-        folder.withdraw(id, &key)?;
+        folder.withdraw(id)?;
     } else if *method == Method::POST {
         let Named { place, name } = serde_json::from_slice(body).map_err(|error| {
             Failure::usage(format!("the body must be one of a refusal's changes: {error}"))

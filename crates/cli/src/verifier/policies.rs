@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::{authorities::Authorities, watched::Watched};
 use crate::{
-    amendments::{files_in, json_files},
+    amendments::{files_in, hold_still, json_files},
     deploy::authority::load_trust,
     expected::Expected,
     failure::Failure,
@@ -171,6 +171,7 @@ impl Policies {
         let mut expected = Expected { template, ..self.expected.clone() };
         let beside = self.folder.as_ref().and(expected.template.as_ref()).map(|path| path.with_extension(""));
         expected.amendments.extend(beside.filter(|path| path.is_dir()));
+        let _locks = hold_still(&expected.amendments);
         expected.amendments = files_in(&expected.amendments)?;
         watched.get(&expected.paths(), || {
             let options = VerifyOptions {

@@ -3,7 +3,13 @@
 use std::fs;
 
 use blindnotary_client::Template;
-use blindnotary_proof::{Amendment, describe_change, template::shape::NewName};
+use blindnotary_proof::{
+    Amendment, describe_change,
+    template::{
+        amendment::{id_of, new_key},
+        shape::NewName,
+    },
+};
 use blindnotary_trust::SecretKey;
 use serde_json::{Value, json};
 
@@ -121,7 +127,8 @@ fn a_revised_outline_keeps_only_the_texts_that_are_the_banks() {
     let ran = office.verify(AMENDING, "y\ny\n");
     assert!(ran.ok()["valid"] == true && ran.stderr.contains("+ Recent activity"), "{}", ran.stderr);
     let signed = fs::read_to_string(office.stage.cluster.path("template.json")).unwrap();
-    let personal = office.revise("p\np\n");
+    let personal = office.revise("p\nsomething else\np\nsavings\nb\np\nRecent\nb\n");
+    assert!(personal.contains("{text} activity") && personal.contains("Harbor {text}"), "{personal}");
     office.stage.write("template.json", &signed);
     let banks = office.revise("b\nb\n");
     for text in ["Recent activity", "Harbor Savings"] {
@@ -223,4 +230,66 @@ fn the_service_accepts_and_withdraws_changes_only_for_the_online_key() {
     let id = format!("&id={}", changes[0]["id"].as_str().unwrap());
     assert_eq!(amend("DELETE", &id, &office.online, &Value::Null).1["changes"][0]["id"], changes[1]["id"]);
     assert_eq!(verify("").1["changes"][0]["standing"], "open");
+}
+
+#[test]
+fn a_word_that_is_called_personal_enters_no_revised_template() {
+    let office = Office::new("--key p256");
+    let request = json!({"url": "https://bank.test/", "content_type": "text/html",
+        "outline": ["<html><h1>Hello {holder}</h1><p>Balance: {sum}</p><hr></html>"]});
+    let fields = json!({"holder": {"type": "name", "show": true}, "sum": {"type": "amount", "like": "1234.56", "at_least": "1"}});
+    let template = json!({"version": 4, "requests": [request], "fields": fields}).to_string();
+    let template = Template::parse(&template).unwrap().signed(&office.offline);
+    office.stage.write("template.json", &template.to_json());
+    let revise = |edits: &[&str], answers: &str| {
+        let last_place = |edit: &&str| {
+            let names = (0..12)
+                .map(|at| NewName { place: format!("/requests/0/outline#{at}"), name: edit.to_string() });
+            names.rev().find(|it| describe_change(&template, it).is_ok()).unwrap()
+        };
+        let amendment = Amendment::sign(&template, edits.iter().map(last_place), &office.offline);
+        office.stage.write("edits.json", &amendment.to_json());
+        office.template("revise template.json --amendment edits.json -o revised.json", answers)
+    };
+    let photo = r#"add <div style="background:url(/rita.roe.jpg)">Shared with Rita Roe</div>"#;
+    for (edit, left_out) in
+        [(photo, 0), ("swap Shared with Rita Roe: {sum}", 1), ("swap Rita Roe's deputy: {holder}", 1)]
+    {
+        let ran = revise(&[edit], "p\nRita Roe\nb\n");
+        assert_eq!(ran.ok()["left_out"].as_array().unwrap().len(), left_out, "{edit}");
+        let text = fs::read_to_string(office.stage.cluster.path("revised.json")).unwrap();
+        assert!(
+            !text.to_lowercase().contains("rita") && text.contains("Shared with {text}") == (left_out == 0),
+            "{text}"
+        );
+    }
+    revise(&[photo, "add <b>Ask Rita</b>"], "p\nRita Roe\nb\nb\n").refused(1, "personal");
+}
+
+#[test]
+fn withdrawals_sign_nothing_and_do_not_undo_each_other() {
+    let office = Office::new("--key p256");
+    office.prove("/api/accounts", lacking_two_keys());
+    let template =
+        Template::parse(&fs::read_to_string(office.stage.cluster.path("template.json")).unwrap()).unwrap();
+    let of_json = |name: &str| NewName { place: "/requests/0/json".into(), name: name.into() };
+    let needed = ["branch:{value}", "transactions:{skip}"].map(of_json);
+    let spare = Vec::from_iter((0..6).map(|it| of_json(&format!("k{it}:null"))));
+    let store = |names: Vec<NewName>, key: &SecretKey| {
+        fs::create_dir_all(office.stage.cluster.path("template")).unwrap();
+        office.stage.write("template/all.json", &Amendment::sign(&template, names, key).to_json());
+    };
+    let withdraw = |name: &NewName| {
+        office.template(&format!("amend template.json --key offline.key --withdraw {}", id_of(name)), "").ok()
+    };
+
+    store([&needed[..], &spare].concat(), &SecretKey::generate());
+    withdraw(&spare[0]);
+    office.verify("--amendment template --amend-key ONLINE", "").refused(2, "--amend-key");
+
+    store([&needed[..], &spare, &[new_key(0, &[7; 32])]].concat(), &office.offline);
+    std::thread::scope(|scope| spare.iter().for_each(|name| _ = scope.spawn(|| withdraw(name))));
+    assert_eq!(office.verify("--amendment template", "").ok()["valid"], true);
+    assert_eq!(withdraw(&needed[0])["changes"].as_array().unwrap().len(), 2);
+    assert_eq!(office.standings(), ["open", "accepted"]);
 }

@@ -100,8 +100,8 @@ impl Disclosure {
                 (ConsentKind::Code | ConsentKind::Sent, _) => rows[0].push(row(&item.about, &item.text)),
                 (ConsentKind::Edit | ConsentKind::Extra, Some(change)) => {
                     rows[1].push(row("your page", &capitalized(change)));
-                    // The sentence has every word, but no attribute.
-                    let has_more = item.kind == ConsentKind::Edit && item.text.contains('=');
+                    // The sentence has every word, but no element's name and no attribute.
+                    let has_more = item.kind == ConsentKind::Edit && item.text.contains('<');
                     rows[1].extend(has_more.then(|| row("in the page's own code", &item.text)));
                 }
                 _ => rows[2].push(row(&item.about, &item.text)),

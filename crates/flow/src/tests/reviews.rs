@@ -87,6 +87,14 @@ fn each_change_of_the_page_is_told_apart_from_what_the_template_asks() {
 }
 
 #[test]
+fn a_review_shows_the_name_of_an_element_that_an_edit_adds() {
+    let mut finished = proof_of("Ann");
+    let (about, text) = ("that your page adds markup that has no text".into(), "<WageGarnishment/>".into());
+    finished.disclosure.needs_consent.push(ConsentItem { kind: ConsentKind::Edit, about, text });
+    Sim::proving().hear(News::Ended(Ok(finished))).says("WageGarnishment");
+}
+
+#[test]
 fn a_code_that_may_be_a_login_is_shared_only_with_its_box_ticked() {
     for (kind, needs_tick) in
         [(ConsentKind::Code, true), (ConsentKind::Sent, true), (ConsentKind::Extra, false)]

@@ -53,7 +53,7 @@ pub use self::cut::Refusal;
 use self::cut::context::Context;
 use self::edit::Applied;
 pub(crate) use self::edit::are_within_limits;
-pub use self::edit::{Answer, Change, Edit, MAX_EDIT_BYTES, MAX_EDITS, Placed};
+pub use self::edit::{Change, Edit, MASK, MAX_EDIT_BYTES, MAX_EDITS, Placed};
 use self::parse::{Parser, mask};
 pub use self::read::Told;
 use self::tree::{Form, Given, Piece, Reads, Role, Sequence};

@@ -8,9 +8,10 @@ use super::cut::context::Context;
 use super::cut::lexers::{Cdata, Lexer};
 use super::cut::{self, Cut, Element, Inside, Refusal, Siblings, Tag};
 use super::defaults::is_unshown;
-use super::parse::opens_reference;
+use super::edit::MASK;
+use super::parse::{CODE_LENGTHS, is_in_token, opens_reference};
 use super::tree::Part;
-use crate::veil::Veil;
+use crate::veil::{Veil, Veiled};
 
 /// The name of the hole that stands for some bytes of a text. Those of one text are in order.
 pub type Mark = (Range<usize>, String);
@@ -84,6 +85,13 @@ impl Writer<'_> {
                 None if !context.is_xml() && is_unshown(attribute, tag, self.page, is_near_field) => {
                     (value, "{any}".to_owned())
                 }
+                // In a row, such a value may tell the kind of an account. It may as well be a token.
+                None if self.hides_digits
+                    && !context.is_xml()
+                    && is_unshown(attribute, tag, self.page, false) =>
+                {
+                    (value, MASK.to_owned())
+                }
                 None => {
                     (value.clone(), self.marked(value, self.hides_digits && !is_styling(&attribute.name))?)
                 }
@@ -123,16 +131,47 @@ impl Writer<'_> {
         let mut text = String::new();
         let mut at = span.start;
         for (range, name) in holes {
-            text += &format!("{}{{{name}}}", self.constant(at..range.start, hides_digits)?);
+            text += &format!("{}{{{name}}}", self.without_codes(at..range.start, hides_digits)?);
             at = range.end;
         }
-        Ok(text + &self.constant(at..span.end, hides_digits)?)
+        Ok(text + &self.without_codes(at..span.end, hides_digits)?)
+    }
+
+    /// Constants, with a hole for whatever may be a token of the page's.
+    fn without_codes(&self, span: Range<usize>, hides_digits: bool) -> Written<String> {
+        self.check_unveiled(span.clone())?;
+        let bytes = &self.page[span.clone()];
+        let ascii =
+            String::from_iter(bytes.iter().map(|&it| if it.is_ascii() { char::from(it) } else { ' ' }));
+        // No code runs across two parts of an address.
+        let ascii = ascii.replace('?', " ").replace("&amp;", "     ");
+        // A code's own `+` and `/` may be escaped.
+        let escapes: &[u8] = if ascii.contains("&#") { b"%&#;" } else { b"%" };
+        let goes_on = |byte: &&u8| is_in_token(**byte) || escapes.contains(byte);
+        let mut text = String::new();
+        let mut at = 0;
+        for code in self.veil.codes(&ascii) {
+            if code.end <= at || hides_digits && !bytes[code.clone()].iter().any(u8::is_ascii_alphabetic) {
+                continue;
+            }
+            let start = at.max(code.start - bytes[..code.start].iter().rev().take_while(goes_on).count());
+            text += &self.constant(span.start + at..span.start + start, hides_digits)?;
+            at = code.end + bytes[code.end..].iter().take_while(goes_on).count();
+            let is_token =
+                CODE_LENGTHS.contains(&(at - start)) && bytes[start..at].iter().copied().all(is_in_token);
+            text += &if is_token { format!("{{token {}}}", at - start) } else { MASK.to_owned() };
+        }
+        Ok(text + &self.constant(span.start + at..span.end, hides_digits)?)
+    }
+
+    fn check_unveiled(&self, span: Range<usize>) -> Written<()> {
+        let refusal =
+            |secret: &Veiled| Refusal { offset: secret.range.start, cause: "a constant would have a secret" };
+        self.veil.within(span).map(refusal).map_or(Ok(()), Err)
     }
 
     pub fn constant(&self, span: Range<usize>, hides_digits: bool) -> Written<String> {
-        if let Some(secret) = self.veil.within(span.clone()) {
-            return Err(Refusal { offset: secret.range.start, cause: "a constant would have a secret" });
-        }
+        self.check_unveiled(span.clone())?;
         let bytes = &self.page[span];
         let decoded =
             self.charset.decode(bytes).ok().filter(|it| self.charset.encode(it).as_deref() == Some(bytes));

@@ -17,6 +17,7 @@ pub use self::join::{Gap, Joined, SETTLING_DAYS};
 pub use self::read::{TablePage, TableRow};
 use crate::language::Node;
 use crate::like::{AmountLike, DateLike};
+use crate::standing::is_within;
 use crate::{NewName, Shape};
 
 /// What a value of a table means. A skeleton has its name in braces.
@@ -142,6 +143,21 @@ impl Table {
     /// The values that its pages and rows must have, each after its place.
     pub(crate) fn constants(&self) -> Vec<(String, String)> {
         [self.page.node.constants(), self.row.node.constants()].concat()
+    }
+
+    /// Whether a value at `place` could tell of rows that a whole list lacks, since it stands on its page and in no row.
+    pub(crate) fn could_end_at(&self, place: &str) -> bool {
+        !self.is_partial()
+            && is_within(place, &self.page.node.place)
+            && !is_within(place, &self.row.node.place)
+    }
+
+    /// Whether the value at `place` is or holds one that it reads. Another sort of value would be read as blank.
+    pub(crate) fn reads(&self, place: &str) -> bool {
+        [&self.page, &self.row].iter().any(|part| {
+            let mut roles = part.roles.iter().filter(|it| it.1 != Role::Memo);
+            roles.any(|(own, _)| is_within(&format!("{}{own}", part.node.place), place))
+        })
     }
 
     /// Allows the change `new`, if its place is in here.

@@ -24,6 +24,9 @@ pub struct Amendment {
     amends: String,
     ignore: BTreeSet<NewName>,
     signature: Signed,
+    /// Those of `ignore` that count no longer. They only refuse more, so nobody signs them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    withdrawn: BTreeSet<NewName>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +42,7 @@ impl Amendment {
         let amends = hex::encode(template.signed_hash());
         let ignore = names.into_iter().collect();
         let value = key.sign_template(&digest(&amends, &ignore));
-        Self { amends, ignore, signature: Signed { key: key.public(), value } }
+        Self { amends, ignore, signature: Signed { key: key.public(), value }, withdrawn: BTreeSet::new() }
     }
 
     /// Reads an amendment's file. Only [`Amendment::check`] tells whether it counts.
@@ -56,15 +59,28 @@ impl Amendment {
     }
 
     /// The names to ignore.
-    pub fn names(&self) -> &BTreeSet<NewName> {
-        &self.ignore
+    pub fn names(&self) -> BTreeSet<&NewName> {
+        self.ignore.difference(&self.withdrawn).collect()
+    }
+
+    /// Withdraws the change with this [id](id_of), and says whether it had that.
+    pub fn withdraw(&mut self, id: &str) -> bool {
+        let name = self.names().into_iter().find(|name| id_of(name) == id).cloned();
+        name.is_some_and(|name| self.withdrawn.insert(name))
     }
 
     /// Whether it lists the change `name`, or has a pattern for that edit.
     pub fn covers(&self, name: &NewName) -> bool {
-        let Some(in_taken_row) = name.in_taken_row() else { return self.ignore.contains(name) };
-        let mut here = self.ignore.iter().filter(|listed| listed.place == name.place);
-        here.any(|listed| [name, &in_taken_row].iter().any(|it| pattern::matches(&listed.name, &it.name)))
+        let mut here = self.ignore.difference(&self.withdrawn).filter(|listed| listed.place == name.place);
+        match name.edit() {
+            Some(_) => here.any(|listed| pattern::matches(&listed.name, &name.name)),
+            None => here.any(|listed| listed == name),
+        }
+    }
+
+    /// The key that it says has signed it.
+    pub fn key(&self) -> PublicKey {
+        self.signature.key
     }
 
     /// Whether its key is the one that signed `template`.

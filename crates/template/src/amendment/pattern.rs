@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 pub const TEXT: &str = "{text}";
 /// One or more digits. An edit that hides its own digits spells them so too.
 pub const DIGITS: &str = "{digits}";
+/// How the hole starts with which an edit hides a code.
+const TOKEN: &str = "{token ";
 
 /// Whether the edit with this `name` is one that `pattern` describes.
 pub fn matches(pattern: &str, name: &str) -> bool {
@@ -21,11 +23,11 @@ pub fn matches(pattern: &str, name: &str) -> bool {
         let len = if rest.starts_with(TEXT) {
             let spelled = ends.iter().filter(|&&at| name[at..].starts_with(TEXT.as_bytes()));
             let mut next = BTreeSet::from_iter(spelled.map(|at| at + TEXT.len()));
-            next.extend(runs(name, &ends, is_in_text));
+            next.extend(runs(name, &ends, &[DIGITS, TOKEN], is_in_text));
             ends.extend(next);
             TEXT.len()
         } else if rest.starts_with(DIGITS) {
-            ends = runs(name, &ends, |byte| byte.is_ascii_digit());
+            ends = runs(name, &ends, &[DIGITS], |byte| byte.is_ascii_digit());
             DIGITS.len()
         } else {
             let len = [TEXT, DIGITS].iter().filter_map(|hole| rest.find(hole)).min().unwrap_or(rest.len());
@@ -38,10 +40,15 @@ pub fn matches(pattern: &str, name: &str) -> bool {
     ends.contains(&name.len())
 }
 
-/// Where each run can end that has one of these `starts`, and one or more `allowed` bytes or hidden numbers.
-fn runs(name: &[u8], starts: &BTreeSet<usize>, allowed: impl Fn(u8) -> bool) -> BTreeSet<usize> {
-    let step = |at: usize| match name[at..].starts_with(DIGITS.as_bytes()) {
-        true => Some(at + DIGITS.len()),
+/// Where each run can end that has one of these `starts`, and one or more `allowed` bytes or holes that start like `holes`.
+fn runs(
+    name: &[u8],
+    starts: &BTreeSet<usize>,
+    holes: &[&str],
+    allowed: impl Fn(u8) -> bool,
+) -> BTreeSet<usize> {
+    let step = |at: usize| match holes.iter().any(|hole| name[at..].starts_with(hole.as_bytes())) {
+        true => name[at..].iter().position(|&byte| byte == b'}').map(|len| at + len + 1),
         false => name.get(at).is_some_and(|&byte| allowed(byte)).then_some(at + 1),
     };
     let mut ends = BTreeSet::new();
@@ -63,6 +70,7 @@ mod tests {
             ("add <p>Hello {text}</p>", "add <p>Hello Zoë O'Hara</p>", "add <p>Hello <s>Eve</s></p>"),
             ("add <p>Hello {text}</p>", "add <p>Hello </p>", "add <p>Hello Eve</p><p>You owe</p>"),
             ("add <p>{text}!</p>", "add <p>Flat {digits}!!</p>", "add <p>Flat {any}!</p>"),
+            ("add <p>No. {text}</p>", "add <p>No. {token 20}</p>", "add <p>No. {any text}</p>"),
             ("swap Day {digits}", "swap Day 31", "swap Day 31 of debts"),
             ("add <b>{digits}</b>", "add <b>{digits}</b>", "add <b></b>"),
             (r#"swap <p title="{text}">"#, r#"swap <p title="{text}">"#, r#"swap <p title="a" class="b">"#),

@@ -68,13 +68,13 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
                 key.public()
             ));
         }
-        args.withdraw.iter().try_for_each(|id| folder.withdraw(id, &key))?;
+        args.withdraw.iter().try_for_each(|id| folder.withdraw(id))?;
         match &args.amendment {
             Some(path) => files::write(path, written.insert(amendment).to_json().as_bytes())?,
             None => {
                 let add =
                     |name: &NewName| folder.add(name, &Amendment::sign(&template, [name.clone()], &key));
-                amendment.names().iter().try_for_each(add)?;
+                amendment.names().into_iter().try_for_each(add)?;
             }
         }
     }
@@ -92,7 +92,8 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
 fn sign(args: &Args, template: &Template, key: &SecretKey) -> Result<Amendment, Failure> {
     let refused = |error| Failure::local("template", error);
     let names = Vec::from_iter(args.ignore.iter().cloned().map(|(place, name)| NewName { place, name }));
-    let mut names = amend(template, &names, key).map_err(refused)?.names().clone();
+    amend(template, &names, key).map_err(refused)?;
+    let mut names = BTreeSet::from_iter(names);
     if !args.response.is_empty() {
         check_on_pages(template, &names, &args.response, &args.free)?;
     }

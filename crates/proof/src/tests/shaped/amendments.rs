@@ -250,7 +250,6 @@ fn only_the_offline_key_accepts_a_heading_of_rows_that_count() {
         ("<ul>", "<h3>Cards</h3><ul>"),
         ("<h2>Deposits</h2>", ""),
         ("<ul>", "<ul class=\"cards\">"),
-        ("<li>9", "<p>Cards</p><li>9"),
     ] {
         let mut office = Office::new(&template);
         let proof = office.proof(&html(&honest.replace(old, new)));
@@ -266,4 +265,115 @@ fn only_the_offline_key_accepts_a_heading_of_rows_that_count() {
     let footer = office.proof(&html(&honest.replace("Goodbye", "Thank you")));
     office.accept(name_of(&office.changes(&footer)[0])).unwrap();
     assert_eq!(office.standings(&footer), []);
+}
+
+impl Office {
+    /// The standings of a page's changes, and then whether amendments that the author has signed make it valid.
+    fn judges(template: &Value, response: &str) -> (Vec<Standing>, bool) {
+        let mut office = Self::new(template);
+        let proof = office.proof(response);
+        let changes = office.changes(&proof);
+        office.amendments.push(Amendment::sign(
+            &office.loan.template,
+            changes.iter().map(name_of),
+            &office.offline,
+        ));
+        (changes.iter().map(|it| it.standing).collect(), office.changes(&proof).is_empty())
+    }
+}
+
+#[test]
+fn an_amendment_that_is_signed_already_lets_no_other_row_count() {
+    let page = |rows: &str| format!("<h1>{{holder}}</h1><ul>{rows}</ul>");
+    let mut template = of_html(&page("{rows accounts}<li><b>{funds}</b></li>{end}"));
+    template["requests"][0]["lists"] = json!({"accounts": {"take": "one"}});
+    template["fields"]["funds"] = json!({"type": "amount", "like": "1234.56", "at_least": "5000"});
+    for rows in
+        ["<li><b>1.00</b></li><p>Cards</p><li><b>9000.00</b></li>", "<li><b>1.00</b><b>20000.00</b></li>"]
+    {
+        let response = html(&page(rows).replace("{holder}", "Ann Archer"));
+        assert_eq!(Office::judges(&template, &response), (vec![Standing::NeedsTemplate], false), "{rows}");
+    }
+}
+
+#[test]
+fn no_change_of_json_hides_a_debt_or_ends_its_list() {
+    let skeleton = json!({"name": "{holder}", "cards": [], "loans": [{"type": "{kind}", "owed": "{debt}"}]});
+    let mut template = of_request(request("/me", skeleton));
+    template["requests"][0]["lists"] =
+        json!({"/loans": {"take": "all", "most": 3, "end": {"fewer_than": 9}}});
+    template["fields"]["debt"] = json!({"type": "amount", "like": "1234.56", "sum_at_most": "100"});
+    template["fields"]["kind"] = json!({"type": "word", "take": ["LOAN"], "skip": ["SAVINGS"]});
+    let plain = r#"{"name":"Ann Archer","cards":[],"loans":[{"type":"LOAN","owed":12.00}]}"#;
+    for (old, new, standing) in [
+        ("}]", r#"},{"type":"MORTGAGE","owed":90000.00}]"#, Standing::NeedsTemplate),
+        ("}]", r#","arrears":90000}]"#, Standing::NeedsTemplate),
+        ("}]", r#"}],"mortgage":{"owed":90000}"#, Standing::NeedsTemplate),
+        ("}]", r#"}],"truncated":true"#, Standing::NeedsTemplate),
+        ("}]", r#"}],"next":"c2""#, Standing::NeedsTemplate),
+        ("[],", "[90000],", Standing::NeedsTemplate),
+        ("[],", "null,", Standing::NeedsTemplate),
+        ("}]", r#"}],"adviser":null"#, Standing::Open),
+        ("}]", r#"}],"offers":[]"#, Standing::Open),
+    ] {
+        let judged = Office::judges(&template, &page(&plain.replace(old, new)));
+        assert_eq!(judged, (vec![standing], standing == Standing::Open), "{new}");
+    }
+}
+
+#[test]
+fn no_amendment_turns_a_flag_of_a_row_that_counts() {
+    let row = json!({"isLoan": false, "lien": null, "balance": "{funds}"});
+    let mut template =
+        of_request(request("/me", json!({"name": "{holder}", "frozen": false, "accounts": [row]})));
+    template["requests"][0]["lists"] = json!({"/accounts": {"take": "one"}});
+    template["fields"]["funds"] = json!({"type": "amount", "like": "1234.56", "at_least": "5000"});
+    let plain =
+        r#"{"name":"Ann Archer","frozen":false,"accounts":[{"isLoan":false,"lien":null,"balance":9000.00}]}"#;
+    for (old, new, standing) in [
+        (r#"Loan":false"#, r#"Loan":true"#, Standing::NeedsTemplate),
+        (r#""isLoan":false,"#, "", Standing::NeedsTemplate),
+        (r#"frozen":false"#, r#"frozen":true"#, Standing::NeedsAuthor),
+        ("null", r#""court""#, Standing::NeedsAuthor),
+        ("}]", r#","closed":true}]"#, Standing::NeedsAuthor),
+        ("}]", r#","icon":"pig"}]"#, Standing::Open),
+    ] {
+        let judged = Office::judges(&template, &page(&plain.replace(old, new)));
+        assert_eq!(judged, (vec![standing], standing != Standing::NeedsTemplate), "{new}");
+    }
+    let office = Office::new(&template);
+    let as_new_key = NewName { place: "/requests/0/json/accounts/0".into(), name: "isLoan:true".into() };
+    refused(amend(&office.loan.template, &[as_new_key], &office.offline), Kind::Usage, "new template");
+}
+
+#[test]
+fn an_edit_shows_no_token_of_the_pages() {
+    const CODES: [&str; 2] =
+        ["XkqvQ9pLmaZtRuwYbeNcH8sJdiFgAzeUoPIqT0yVxWr", "mZ7wYtKb2RgHcXe4NvLuDj9SqPaFo6TiEyBn3UrCkWd"];
+    let page = |cell: &str, below: &str| {
+        format!("<h1>{{holder}}</h1><ul><li><b>{{funds}}</b>{cell}</li></ul>{below}")
+    };
+    let mut template =
+        of_html(&page("", "").replace("<li>", "{rows accounts}<li>").replace("</li>", "</li>{end}"));
+    template["requests"][0]["lists"] = json!({"accounts": {"take": "one"}});
+    template["fields"]["funds"] = json!({"type": "amount", "like": "1234.56", "at_least": "5000"});
+    for (written, is_shared) in [
+        (page("<form><input type=\"hidden\" value=\"CODE\"></form>", ""), false),
+        (page("", "").replace("<li>", "<li data-csrf=\"CODE\">"), false),
+        (page("", "<img src=\"/seen?t=%2BCODE\">"), false),
+        (page("", "<p>Key: ab&#43;CODE</p>"), false),
+        (page("", "<iframe src=\"/chat?t=CODE\"></iframe>"), true),
+        (page("", "<div style=\"background:url(/CODE)\"></div><img src=CODE>"), true),
+        (page("", "<p>Kontostandsbenachrichtigung CODE</p>"), true),
+    ] {
+        let mut office = Office::new(&template);
+        let filled = written.replace("{holder}", "Ann Archer").replace("{funds}", "9000.00");
+        let [own, others] = CODES.map(|code| office.proof(&html(&filled.replace("CODE", code))));
+        let mut pieces = CODES[0].split(|c: char| c.is_ascii_digit());
+        assert!(pieces.all(|piece| !contains(&own, piece)), "{written}");
+        let change = office.changes(&own).remove(0);
+        assert_eq!(change.name.contains("Kontostandsbenachrichtigung"), written.contains("Konto"));
+        assert_eq!(office.accept(name_of(&change)).is_ok(), is_shared, "{written}");
+        assert_eq!(office.changes(&others).is_empty(), is_shared, "{written}");
+    }
 }

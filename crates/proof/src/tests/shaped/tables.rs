@@ -224,8 +224,19 @@ fn a_page_with_anything_new_is_changed_and_one_that_lacks_a_constant_is_refused(
         let name = NewName { place: format!("/requests/0/table/json{place}"), name: name.to_owned() };
         let amendments = vec![Amendment::sign(&loan.template, [name], &key)];
         let policy = Policy { amendments, amend_keys: vec![key.public()], ..loan.policy() };
-        assert!(report(verify(&proof, &policy, loan.world.now_ms)).whole);
+        let verdict = verify(&proof, &policy, loan.world.now_ms);
+        // A new key beside the rows may tell of missing ones.
+        match place {
+            "" => refused(verdict, Kind::Policy, "needs a new template"),
+            _ => assert!(report(verdict).whole),
+        }
     }
+    let amount = NewName { place: "/requests/0/table/json/rows/0/amount".into(), name: "{skip}".into() };
+    refused(
+        crate::amend(&Loan::new(&numbered()).template, &[amount], &SecretKey::generate()),
+        Kind::Usage,
+        "new template",
+    );
     let text = all.to_string();
     for (old, new) in [
         ("USD", "JPY"),

@@ -78,7 +78,9 @@ impl Outline {
                 }
             }
         }
-        let found = BTreeSet::from_iter(found);
+        let mut shape = shape.clone();
+        let masked = |edit: Edit| self.masked(&mut shape, &aligner.spots[edit.place as usize], edit);
+        let found = BTreeSet::from_iter(found.into_iter().map(masked));
         if are_within_limits(&found) {
             Ok(found)
         } else {

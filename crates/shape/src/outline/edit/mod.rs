@@ -4,18 +4,21 @@
 //! have it or not, and in a list some rows may.
 
 mod align;
+mod alike;
 mod fold;
-mod heading;
+mod mask;
 mod name;
 mod reworded;
 mod spots;
+mod standing;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::fold::Answer;
+use self::alike::{Moved, lookalikes};
 use self::spots::Spot;
+use self::standing::Judged;
 use super::parse::{Flaw, Parsed, Parser, mask, require};
 use super::tree::{Part, Reads, Role, Sequence, Token};
 use super::write::is_styling;
@@ -28,6 +31,9 @@ pub const MAX_EDITS: usize = 64;
 
 /// The most bytes of their markup together.
 pub const MAX_EDIT_BYTES: usize = 1 << 14;
+
+/// The hole with which an edit hides a text that may be the customer's own. No amendment covers such an edit.
+pub const MASK: &str = "{any text}";
 
 /// One way in which pages depart from an outline. It has their text, so only the borrower may decide to share it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,7 +84,7 @@ pub struct Placed {
     pub is_between_rows: bool,
     /// Whether it stands before an amount or before rows that count, and so may be their heading.
     pub may_be_heading: bool,
-    /// Whether an amendment may cover it. Beside a list of all, it could otherwise be the largest debt.
+    /// Whether an amendment may cover it. It could otherwise choose which value a field has, or which rows count.
     pub is_amendable: bool,
 }
 
@@ -89,8 +95,6 @@ pub struct Applied {
     pub effect: Effect,
     /// If no taken row may have it, the index of that row's list.
     pub bars: Option<usize>,
-    /// If it is in a kind of row that has fields, the last place of that.
-    row: Option<u32>,
     pub placed: Placed,
 }
 
@@ -164,16 +168,13 @@ impl Outline {
             0,
             "this edit is in no row that can be taken",
         )?;
-        let takes_all = shape.takes_all(edit.request);
         let masked = mask(edit.change.markup());
         let parser = Parser::new(edit.change.markup(), &masked, self.written.charset, shape);
         let around = &spot.sequence.around;
-        let (effect, old, may_hide_row) = match edit.change {
+        let (effect, old, omitted) = match edit.change {
             Change::Add(_) => {
                 spot.may_add().map_err(flaw)?;
-                let added = parser.addition(around, spot.offset())?;
-                let has_figure = tokens(&added).any(may_have_figure);
-                (Effect::Add(added), "", has_figure)
+                (Effect::Add(parser.addition(around, spot.offset())?), "", &[][..])
             }
             Change::Omit(count) => {
                 let nodes = spot.omitted(count).map_err(flaw)?;
@@ -181,7 +182,7 @@ impl Outline {
                     self.written.root.nodes.last().is_some_and(|it| it.place == nodes[count - 1].place);
                 require(!(is_last && self.shows_end()), 0, "no edit omits what shows that a page is whole")?;
                 let old = &self.written.text[nodes[0].span.start..nodes[count - 1].span.end];
-                (Effect::Omit(count), old, nodes.iter().any(|node| node.holds.has_rows))
+                (Effect::Omit(count), old, nodes)
             }
             Change::Swap(_) => {
                 let (node, old) = spot.swapped().map_err(flaw)?;
@@ -193,9 +194,7 @@ impl Outline {
                     0,
                     "a swap puts no digit beside a field, where it would be a part of its figure",
                 )?;
-                // Under other words, a hidden figure may be a debt.
-                let has_figure = new.reads == Reads::Text && new.parts[0].roles().any(Role::is_slot);
-                (Effect::Swap(new), &self.written.text[old.offset..][..old.len], has_figure)
+                (Effect::Swap(new), &self.written.text[old.offset..][..old.len], &[][..])
             }
         };
         let new = match &effect {
@@ -211,6 +210,21 @@ impl Outline {
         let from = own[..first].iter().rposition(is_said).unwrap_or(0);
         let to = own[last..].iter().position(is_said).map_or(own.len(), |at| last + at + 1);
         let said = |tokens: &[&Token]| Vec::from_iter(tokens.iter().map(|it| words(&it.parts[0]))).join(" ");
+        let has_lookalike = match &effect {
+            Effect::Add(added) => !lookalikes(spot, &added.nodes, Moved::Added).is_empty(),
+            Effect::Omit(_) => !lookalikes(spot, omitted, Moved::Omitted).is_empty(),
+            Effect::Swap(_) => false,
+        };
+        let judged = Judged {
+            shape,
+            root: &self.written.root,
+            spot,
+            edit,
+            effect: &effect,
+            omitted,
+            end,
+            has_lookalike,
+        };
         let placed = Placed {
             old_words: said(&own[first..last]),
             before: said(&own[from..first]),
@@ -221,15 +235,13 @@ impl Outline {
             words: Vec::from_iter(texts).join(" "),
             is_in_counted_row: spot.counted_kind.is_some(),
             is_between_rows: spot.is_before_own_rows(),
-            may_be_heading: spot.is_between_rows && edit.in_taken_row
-                || heading::heads_amount(shape, &self.written.root, edit.place),
-            is_amendable: !(takes_all && (may_hide_row || spot.is_in_unread_row || spot.heads_unread_rows())),
+            may_be_heading: judged.may_be_heading(),
+            is_amendable: judged.is_amendable(),
         };
         Ok(Applied {
             place: edit.place,
             effect,
             bars: spot.counted_row.filter(|_| !edit.in_taken_row),
-            row: spot.counted_kind,
             placed,
         })
     }

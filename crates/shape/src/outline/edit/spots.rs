@@ -7,6 +7,12 @@ use crate::outline::tree::{Form, Hole, Node, Reads, Sequence, Token};
 pub struct Spot<'a> {
     pub sequence: &'a Sequence,
     index: usize,
+    /// All that stands in its element, of which `sequence` may be one branch.
+    pub siblings: &'a Sequence,
+    /// Whether it is in or between the rows of a list that has fields, at any depth.
+    pub is_in_list: bool,
+    /// Whether it is in a choice of which some branch has such a list.
+    pub is_in_choice_of_list: bool,
     /// If its innermost row of a named list has fields, that list's index. Otherwise, between a named list's rows, that one's.
     pub counted_row: Option<usize>,
     /// The last place of that kind of row.
@@ -29,6 +35,9 @@ pub fn all(root: &Sequence) -> Vec<Spot<'_>> {
         Spot {
             sequence: root,
             index: 0,
+            siblings: root,
+            is_in_list: false,
+            is_in_choice_of_list: false,
             counted_row: None,
             counted_kind: None,
             is_in_unread_row: false,
@@ -55,7 +64,16 @@ fn add<'a>(spots: &mut Vec<Spot<'a>>, first: Spot<'a>) {
         for sequence in node.sequences() {
             let is_unread =
                 matches!(node.form, Form::Rows { .. }) && sequence.holds.has_slot && !sequence.holds.counts;
-            let spot = Spot { sequence, is_in_unread_row: later.is_in_unread_row || is_unread, ..later };
+            let has_list = node.holds.counts && node.holds.has_rows;
+            let spot = Spot {
+                sequence,
+                siblings: if node.token().is_some() { sequence } else { later.siblings },
+                is_in_list: later.is_in_list || has_list && matches!(node.form, Form::Rows { .. }),
+                is_in_choice_of_list: later.is_in_choice_of_list
+                    || has_list && matches!(node.form, Form::Choice(_)),
+                is_in_unread_row: later.is_in_unread_row || is_unread,
+                ..later
+            };
             add(
                 spots,
                 match &node.form {
@@ -147,13 +165,13 @@ impl<'a> Spot<'a> {
         hole.role.is_field() || hole.role.is_slot() && self.sequence.around.is_in_row
     }
 
-    /// Whether `new` has all that a swap must keep of `old`, and no hole that `old` has less often or in another order.
+    /// Whether `new` has all that a swap must keep of `old`, and none of its holes more often or in another order.
     pub fn is_kept(&self, old: &Token, new: &Token) -> bool {
         if old.reads != Reads::Text {
             let mut needed = old.parts.iter().filter(|part| part.own_holes().any(|it| self.must_keep(it)));
             return needed.all(|part| new.parts.iter().any(|it| it.written == part.written));
         }
-        let mut kept = new.parts[0].own_holes().peekable();
+        let mut kept = new.parts[0].own_holes().filter(|it| it.kept_as.is_some()).peekable();
         let is_served =
             |hole: &Hole| kept.next_if(|it| std::ptr::eq(*it, hole)).is_some() || !self.must_keep(hole);
         old.parts[0].own_holes().all(is_served) && kept.next().is_none()

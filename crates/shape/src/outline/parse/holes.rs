@@ -1,5 +1,7 @@
 //! What each kind of hole takes.
 
+use std::ops::RangeInclusive;
+
 use blindnotary_text::Charset;
 
 use crate::compile::machine::{Machine, Out, Pattern};
@@ -18,6 +20,9 @@ const LONGEST_TOKEN: usize = 512;
 
 /// The fewest bytes of a token whose length varies. A shorter one could be any word.
 const SHORTEST_VARYING: usize = 16;
+
+/// The lengths of a token with which an edit may hide a code.
+pub const CODE_LENGTHS: RangeInclusive<usize> = SHORTEST_VARYING..=LONGEST_TOKEN;
 
 /// Where a hole stands.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -50,7 +55,8 @@ impl Within {
     }
 }
 
-fn is_in_token(byte: u8) -> bool {
+/// Whether a `{token}` takes `byte`.
+pub fn is_in_token(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || b"+-./=_".contains(&byte)
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use blindnotary_text::Charset;
 
 use self::holes::Within;
+pub use self::holes::{CODE_LENGTHS, is_in_token};
 pub use self::tokens::opens_reference;
 use super::cut::context::Context;
 use super::cut::lexers::ESCAPE;

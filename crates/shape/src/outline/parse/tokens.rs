@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::holes::{Holes, Within};
+use super::holes::{CODE_LENGTHS, Holes, Within};
 use super::{Flaw, Parsed, Parser, Writer, hole_len, require};
 use crate::language::{Kind, Take};
 use crate::like::IdPattern;
 use crate::outline::cut::Tag;
 use crate::outline::cut::lexers::{Cdata, Lexer};
-use crate::outline::defaults;
 use crate::outline::tree::{Around, Hole, Part, Piece, Reads, Role, Token};
+use crate::outline::{MASK, defaults};
 
 /// Whether a digit after these bytes would be a part of a character reference, which may stand for any letter.
 pub fn opens_reference(bytes: &[u8]) -> bool {
@@ -194,16 +194,21 @@ impl Parser<'_> {
                 return self.add_hole(part, kept.clone(), at);
             }
         }
+        let length = name.strip_prefix("token ").and_then(|it| it.parse().ok());
+        let is_code = length.is_some_and(|it| CODE_LENGTHS.contains(&it));
+        let is_mask = !matches!(self.writer, Writer::Author) && name == MASK.trim_matches(['{', '}']);
         let is_allowed = match self.writer {
             Writer::Author => true,
+            _ if is_code || is_mask => true,
             Writer::Addition if name == "digits" => !opens_reference(&part.last_constant()),
             Writer::Addition | Writer::Swap(_) => ["any", "byte 7b"].contains(&name),
         };
         require(
             is_allowed,
             at,
-            "an edit shows all its words, and hides only {any} and an addition's {digits}",
+            "an edit shows all its words, and hides only {any}, {any text}, long tokens and an addition's {digits}",
         )?;
+        let name = if is_mask { "text" } else { name };
         if let Some(hex) = name.strip_prefix("byte ") {
             let byte = u8::from_str_radix(hex, 16).ok().filter(|&byte| byte == b'{' || !byte.is_ascii());
             part.push(&[byte.ok_or_else(|| Flaw::new(at, "expected 7b for a brace, or 80 to ff"))?]);

@@ -61,10 +61,11 @@ fn a_separator_outside_quotes_is_never_a_part_of_a_value() {
 #[test]
 fn any_other_line_or_a_filled_column_is_an_edit() {
     let rig = Rig::new(ACCOUNTS, csv(super::one()));
+    // A line of one cell may be an account's name.
     for (old, new, edit) in [
-        ("Trip", "Loans\r\nTrip", "<tr><td>Loans</td></tr>"),
+        ("Trip", "Loans\r\nTrip", "<tr><td>{any text}</td></tr>"),
         ("Trip,\"\"", "Trip,frozen", "frozen"),
-        ("00\"\r\n", "00\"\r\nAmounts in JPY\r\n", "<tr><td>Amounts in JPY</td></tr>"),
+        ("00\"\r\n", "00\"\r\nAmounts in JPY\r\n", "<tr><td>{any text}</td></tr>"),
     ] {
         let edited = rig.mended(&FILE.replace(old, new));
         let changes = Vec::from_iter(edited.shape.edits().map(|it| it.edit.change.clone()));

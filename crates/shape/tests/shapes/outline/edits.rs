@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindnotary_shape::outline::{Answer, Change, Edit, MAX_EDIT_BYTES, MAX_EDITS};
+use blindnotary_shape::outline::{Change, Edit, MAX_EDIT_BYTES, MAX_EDITS};
 use blindnotary_shape::{Fault, Unmet};
 use serde_json::json;
 
@@ -40,12 +40,12 @@ impl Rig {
         edited
     }
 
-    fn changes(&self) -> Vec<(Change, bool)> {
+    pub fn changes(&self) -> Vec<(Change, bool)> {
         self.shape.edits().map(|it| (it.edit.change.clone(), it.edit.in_taken_row)).collect()
     }
 
     /// Every shape that a verifier would make of this change, at any place.
-    fn wherever(&self, change: &Change) -> Vec<Self> {
+    pub fn wherever(&self, change: &Change) -> Vec<Self> {
         let edits = (0..80).flat_map(|place| [false, true].map(|it| (place, it)));
         let edit = |(place, in_taken_row)| Edit { request: 0, place, change: change.clone(), in_taken_row };
         edits.filter_map(|it| self.edited(&[edit(it)].into()).ok()).collect()
@@ -282,23 +282,7 @@ fn no_row_counts_after_an_added_one_unless_the_edit_says_so() {
             rig.mended(&page("$1.00", "$70,000.00")).changes(),
             [(add("<tr><th>Loans</th></tr>"), true)]
         );
-
-        let answers = edited.shape.edits().map(|it| (it.edit.clone(), Answer::Harmless)).collect();
-        let revised = Rig::new(&rig.shape.folded(0, &answers).unwrap().join("\n"), one());
-        revised.accepts(page("$9,000.00", "$70,000.00"));
-        revised.refuses(page("$1.00", "$70,000.00"));
     }
-}
-
-#[test]
-fn folding_lets_no_row_count_that_an_edit_kept_from_counting() {
-    let (rig, page) = (Rig::new(OUTLINE, one()), PAGE.replace("$1.00</td><td>USD", "$1.00</td><td>JPY"));
-    let edit = rig.mended(&page).shape.edits().next().unwrap().edit.clone();
-    let folded = |answer| rig.shape.folded(0, &[(edit.clone(), answer)].into());
-    let revised = Rig::new(&folded(Answer::Harmless).unwrap().join("\n"), one());
-    revised.accepts(&page);
-    revised.refuses(PAGE.replace("USD", "JPY"));
-    assert!(folded(Answer::Personal).is_err());
 }
 
 #[test]
@@ -314,12 +298,9 @@ fn a_new_section_is_one_that_does_not_count_and_a_lone_account_is_no_total() {
         let edited =
             rig.mended(&(section("Deposits", "<p>$9,000.00</p>") + &section("Cards", "<p>$50.00</p>")));
         assert_eq!(
-            Vec::from_iter(edited.shape.edits().map(|it| (&*it.old, it.may_be_heading))),
+            Vec::from_iter(edited.shape.edits().map(|it| (&*it.old, it.is_amendable))),
             [("Loans", false)]
         );
-        let mut at_deposits =
-            rig.wherever(&swap("Cards")).into_iter().map(|it| it.shape.edits().next().unwrap().clone());
-        assert!(at_deposits.find(|it| it.old == "Deposits").unwrap().may_be_heading);
     }
 
     let row = |name: &str, amount: &str| format!("<tr><td>{name}</td><td>{amount}</td></tr>");
@@ -390,12 +371,8 @@ fn beside_a_list_of_all_no_amendment_covers_what_could_be_a_debt() {
     }
     assert!(!is_amendable("<ol></ol>", ""));
     assert!(rig.wherever(&add("<i>9</i>")).iter().all(|it| it.shape.edits().all(|it| !it.is_amendable)));
-    assert!(
-        Rig::new(OUTLINE, one())
-            .wherever(&add("<i>9</i>"))
-            .iter()
-            .all(|it| it.shape.edits().all(|it| it.is_amendable))
-    );
+    let beside_one = Rig::new(OUTLINE, one()).mended(&PAGE.replace("<table>", "<i>Loan 90000</i><table>"));
+    assert!(beside_one.shape.edits().all(|it| it.is_amendable));
 }
 
 #[test]
@@ -409,7 +386,7 @@ fn beside_a_list_of_all_no_amendment_changes_a_row_that_hides_its_amount() {
         Vec::from_iter(edits.filter(|it| !it.is_in_counted_row).map(|it| it.is_amendable))
     };
     assert_eq!(is_amendable("<p class=\"loan\">"), [false]);
-    assert_eq!(is_amendable("Settled"), [true]);
+    assert_eq!(is_amendable("Settled"), [false]);
 }
 
 #[test]
@@ -447,7 +424,7 @@ fn consent_lists_the_constants_that_could_be_guesses() {
 }
 
 #[test]
-fn whatever_stands_before_an_amount_may_be_its_heading_but_for_a_row_with_its_own() {
+fn whatever_stands_before_an_amount_may_be_its_heading() {
     let some = json!({"lists": {"accounts": {"take": "some", "most": 1}}});
     let rows =
         "{rows accounts}<p>Open<b>{funds}</b></p>{or}<p>Shut<b>{like funds}</b></p>{or}<h3>Joint</h3>{end}";
@@ -455,16 +432,15 @@ fn whatever_stands_before_an_amount_may_be_its_heading_but_for_a_row_with_its_ow
         (
             format!("<h1>Top</h1>{{rows}}<i>{{text}}</i>{{end}}<h2>Deposits</h2><div>{rows}</div><p>Bye</p>"),
             one(),
-            &["Deposits", "Joint", "Top"][..],
-            &["Bye", "Open", "Shut"][..],
+            &["Deposits", "Top"][..],
+            &["Bye"][..],
         ),
         (
-            "{rows}<div><h2>Loans</h2>{rows}<p>{like funds}</p>{end}</div>{or}\
-             <div><h2>Deposits</h2>{rows accounts}<p>{funds}</p>{end}<i>Insured</i></div>{end}"
+            "{rows}<p>Loan<b>{like funds}</b></p>{end}<h2>Deposits</h2>{rows accounts}<p>{funds}</p>{end}<i>Insured</i>"
                 .to_owned(),
             some,
-            &["Deposits"],
-            &["Insured", "Loans"],
+            &["Deposits", "Loan"],
+            &["Insured"],
         ),
         ("<h2>Savings</h2><p>{funds}</p><p>Bye</p>".to_owned(), json!({}), &["Savings"], &["Bye"]),
         ("<h2>Hello</h2><p>{holder}</p>".to_owned(), json!({}), &[], &["Hello"]),
@@ -473,7 +449,7 @@ fn whatever_stands_before_an_amount_may_be_its_heading_but_for_a_row_with_its_ow
         let swapped = |is_heading: bool| {
             let edits = edited.iter().flat_map(|it| it.shape.edits());
             Vec::from_iter(BTreeSet::from_iter(
-                edits.filter(|it| it.may_be_heading == is_heading).map(|it| it.old.as_str()),
+                edits.filter(|it| it.is_amendable && it.may_be_heading == is_heading).map(|it| it.old.as_str()),
             ))
         };
         assert_eq!([swapped(true), swapped(false)], [headings, others], "{outline}");

@@ -14,6 +14,7 @@ mod scripts;
 mod secrets;
 mod skips;
 mod slots;
+mod standing;
 
 use std::collections::BTreeSet;
 

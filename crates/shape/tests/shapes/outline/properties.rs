@@ -1,6 +1,6 @@
 //! What holds of every generated layout.
 
-use blindnotary_shape::outline::{Answer, Change, Edit};
+use blindnotary_shape::outline::{Change, Edit};
 use serde_json::json;
 
 use super::generate::{self, cases};
@@ -82,8 +82,10 @@ fn an_inserted_element_is_shown_by_edits_that_can_be_folded_in() {
         let page = inserting(pieces, at, "<i>Frozen 12</i>");
         let edited = rig.mended(&page);
         assert!(edited.shape.edits().any(|it| it.words.contains("Frozen {digits}")));
-        let answers = edited.shape.edits().map(|it| (it.edit.clone(), Answer::Harmless)).collect();
-        Rig::new(&rig.shape.folded(0, &answers).unwrap().join("\n"), one()).accepts(page);
+        let edits = edited.shape.edits().map(|it| it.edit.clone()).collect();
+        let folded = rig.shape.folded(0, &edits).ok();
+        assert_eq!(folded.is_some(), edited.shape.edits().all(|it| it.is_amendable));
+        folded.into_iter().for_each(|lines| _ = Rig::new(&lines.join("\n"), one()).accepts(&page));
     });
 }
 

@@ -23,11 +23,14 @@ fn nothing_around_a_picked_row_changes_its_meaning_unseen() {
         ("<title>Savings", "<title>Loans"),
         ("</table>", "</table><p class='note'>These are amounts that you owe.</p>"),
         ("<h2>", "<div class='group'>Loans</div><h2>"),
-        ("<tr><td>House", "<tr><td>Loans</td><td>31 Dec 2026</td></tr><tr><td>House"),
+        ("<tr><td>House", "<tr><td>Loans</td><td>12/31/2026</td></tr><tr><td>House"),
         ("December 2026", "March 2019"),
     ] {
         case.tells_apart(&honest, honest.replace(old, new), "changed");
     }
+    let in_words =
+        honest.replace("<tr><td>House", "<tr><td>Loans</td><td>31 Dec 2026</td></tr><tr><td>House");
+    case.tells_apart(&honest, in_words, "no proof");
     let after_ancestor = honest.replace("<tr><td>House", "</table></div><div><table><tr><td>House");
     case.tells_apart(&honest, after_ancestor, "no proof");
     let with_total =

@@ -121,16 +121,21 @@ impl Case {
 
     /// Whether any picks make Ann's proof valid, if it states these names and the lender has accepted those.
     fn is_valid_for_cheater(&self, stated: &[NewName], accepted: &[NewName]) -> bool {
+        self.cheater_gets(&["valid"], stated, accepted)
+    }
+
+    /// Whether any picks get her proof one of these `verdicts`.
+    fn cheater_gets(&self, verdicts: &[&str], stated: &[NewName], accepted: &[NewName]) -> bool {
         let mut plan = self.loan.blind_plan();
         plan.claim.ignored = BTreeSet::from_iter(stated.to_vec()).into_iter().collect();
         self.pickings(&plan).into_iter().any(|picks| {
             plan.picks = vec![picks];
-            self.verdict(Ok(self.loan.forge(&plan)), accepted) == "valid"
+            verdicts.contains(&&*self.verdict(Ok(self.loan.forge(&plan)), accepted))
         })
     }
 
-    /// Whether `change` gives a valid proof at any place, if the lender accepts whatever the proof states.
-    fn is_valid_with(&self, change: &Change) -> bool {
+    /// Whether `change` gives a proof at any place that is valid once that is accepted, or else only `changed`.
+    fn is_proved_with(&self, change: &Change) -> bool {
         let places = (0..60).flat_map(|place| [(place, false), (place, true)]);
         let names = places.map(|(place, in_taken_row)| {
             Edit { request: 0, place, change: change.clone(), in_taken_row }.name()
@@ -140,7 +145,7 @@ impl Case {
         // The first tries the verifier's own refusal, which the others would only repeat.
         let tried =
             names.iter().filter(|&name| *name == names[0] || shape.ignoring(&[name.clone()].into()).is_ok());
-        tried.map(std::slice::from_ref).any(|name| self.is_valid_for_cheater(name, name))
+        tried.map(std::slice::from_ref).any(|name| self.cheater_gets(&["valid", "changed"], name, name))
     }
 
     /// Requires that `honest` is valid, that `misleading` has the `verdict`, and that no cheater does better unamended.
@@ -162,6 +167,6 @@ fn the_cheaters_harness_proves_what_is_true() {
     let table = format!("<table>{}</table>", rows(&[("Kids", "$40.00"), ("Main", "$6,000.50")]));
     assert!(case.fetch(framed("Ann Archer", &table)).is_valid_for_cheater(&[], &[]));
     assert!(
-        case.fetch(framed("Ann Archer", &format!("{table}<hr>"))).is_valid_with(&Change::Add("<hr>".into()))
+        case.fetch(framed("Ann Archer", &format!("{table}<hr>"))).is_proved_with(&Change::Add("<hr>".into()))
     );
 }

@@ -30,8 +30,8 @@ fn is_no_template(template: &Value, cause: &str) {
 fn a_rows_data_may_tell_its_kind() {
     let mut case = Case::new(&framed("{holder}", ROW));
     case.tells_apart(anns(RICH), anns(&RICH.replace("deposit", "loan")), "changed");
-    assert!(case.is_valid_with(&swap("<p data-kind=\"loan\">")));
-    assert!(!case.is_valid_with(&swap("<p data-kind=\"{any}\">")));
+    assert!(case.is_proved_with(&swap("<p data-kind=\"loan\">")));
+    assert!(!case.is_proved_with(&swap("<p data-kind=\"{any}\">")));
     is_no_template(&outlined(&framed("{holder}", &ROW.replace("deposit", "{any}"))), "kind of an account");
 }
 
@@ -67,7 +67,7 @@ fn a_skip_ends_with_its_element_and_is_reported() {
     let mut case = Case::new(&framed("{holder}", "<nav>{skip}</nav><b>{funds}</b>"));
     let honest = anns("<nav><nav>Home</nav></nav><b>$9,000.00</b>");
     case.tells_apart(&honest, anns("<nav>Home</nav><h2>Owed</h2><nav></nav><b>$9,000.00</b>"), "changed");
-    assert!(!case.fetch(honest.replacen("<nav>", "<nav hidden>", 1)).is_valid_with(&swap("<nav hidden>")));
+    assert!(!case.fetch(honest.replacen("<nav>", "<nav hidden>", 1)).is_proved_with(&swap("<nav hidden>")));
     let cautions = case.fetch(&honest).loan.prove().unwrap().cautions().join("\n");
     assert!(cautions.contains("skips whatever the page has in <nav>"), "{cautions}");
     is_no_template(&outlined(&framed("{holder}", &ROW.replace("{text}", "{skip}"))), "a row can't have");
@@ -106,9 +106,9 @@ fn no_edit_lets_a_debt_pass_as_a_total() {
     let mut case = Case::new(&framed("{holder}", debts));
     let honest = anns("<p>Card<b>$10.00</b></p><p>Total<b>$90.00</b></p><p>Car<b>$1.00</b></p>");
     case.tells_apart(&honest, honest.replace("$90.00", "$90,000.00"), "no proof");
-    assert!(!case.is_valid_with(&add("<p>Total<b>$90,000.00</b></p>")));
+    assert!(!case.is_proved_with(&add("<p>Total<b>$90,000.00</b></p>")));
     let mut case = Case::new(&framed("{holder}", "<b>{funds}</b>"));
-    assert!(!case.fetch(anns("<b>-$9,000.00</b>")).is_valid_with(&swap("-{funds}")));
+    assert!(!case.fetch(anns("<b>-$9,000.00</b>")).is_proved_with(&swap("-{funds}")));
 }
 
 #[test]
@@ -119,36 +119,38 @@ fn a_cheater_masks_no_word() {
         "Hello Ann",
         1,
     )));
-    assert!(case.is_valid_with(&add("<p>Hello Ann, you owe these</p>")));
+    assert!(case.is_proved_with(&add("<p>Hello Ann, you owe these</p>")));
     for mask in ["<p>Hello {text}</p>", "<p>{any}</p>", "<p>{skip}</p>", "<p>Hello {holder}</p>"] {
-        assert!(!case.is_valid_with(&add(mask)), "{mask}");
+        assert!(!case.is_proved_with(&add(mask)), "{mask}");
     }
     case.fetch(anns(&format!("<h2>Hi, you owe these</h2>{RICH}")));
-    assert!(case.is_valid_with(&swap("Hi, you owe these")));
-    assert!(!case.is_valid_with(&swap("Hi{text}")));
+    assert!(case.is_proved_with(&swap("Hi, you owe these")));
+    assert!(!case.is_proved_with(&swap("Hi{text}")));
 }
 
 #[test]
 fn no_edit_adds_a_field_or_drops_a_rows_slot() {
     let mut case = Case::new(&framed("{holder}", ROW));
     assert!(
-        !case.fetch(anns("<h2>Owed</h2><b>$9,000.00</b>")).is_valid_with(&add("<h2>Owed</h2><b>{funds}</b>"))
+        !case
+            .fetch(anns("<h2>Owed</h2><b>$9,000.00</b>"))
+            .is_proved_with(&add("<h2>Owed</h2><b>{funds}</b>"))
     );
-    assert!(case.fetch(anns(&RICH.replace("<i>USD</i>", ""))).is_valid_with(&Change::Omit(1)));
-    assert!(!case.fetch(anns(&RICH.replace("<i>Trip</i>", ""))).is_valid_with(&Change::Omit(1)));
+    assert!(case.fetch(anns(&RICH.replace("<i>USD</i>", ""))).is_proved_with(&Change::Omit(1)));
+    assert!(!case.fetch(anns(&RICH.replace("<i>Trip</i>", ""))).is_proved_with(&Change::Omit(1)));
     let heading = "<p data-kind=\"deposit\"><i>Loans</i><i>USD</i></p>";
-    assert!(!case.fetch(anns(&format!("{heading}{RICH}"))).is_valid_with(&Change::Omit(1)));
+    assert!(!case.fetch(anns(&format!("{heading}{RICH}"))).is_proved_with(&Change::Omit(1)));
 }
 
 #[test]
-fn an_edit_that_is_accepted_for_other_rows_lets_no_such_row_count() {
+fn an_edit_of_other_rows_is_never_accepted_and_lets_no_such_row_count() {
     let mut case = Case::new(&framed("{holder}", ROW));
     let in_yen = RICH.replace("USD", "JPY");
     let beside = case.fetch(anns(&format!("{in_yen}{RICH}"))).names();
-    assert_eq!(case.verdict(case.loan.proof(), &beside), "valid");
+    assert_eq!(case.verdict(case.loan.proof(), &beside), "changed");
     case.fetch(anns(&in_yen));
     assert_eq!(case.verdict(case.loan.proof(), &beside), "changed");
-    assert!(!case.is_valid_for_cheater(&beside, &beside));
+    assert!(!case.cheater_gets(&["valid", "changed"], &beside, &beside));
 }
 
 #[test]

@@ -1,0 +1,133 @@
+//! No amendment covers an edit that could choose a field's value, or which rows count.
+
+use blindnotary_shape::outline::Change;
+use serde_json::{Value, json};
+
+use super::{Rig, all, one};
+
+/// Whether amendments could make the honest proof of `page` valid.
+#[track_caller]
+fn is_amendable(outline: &str, lists: Value, page: &str) -> bool {
+    Rig::new(outline, lists).mended(page).shape.edits().all(|it| it.is_amendable)
+}
+
+#[test]
+fn no_edit_in_or_between_rows_with_fields_is_amendable() {
+    let outline = "<h1>Accounts</h1><div>{rows accounts}<p><i>{text}</i><b>{funds}</b></p>{or}<h3>Joint</h3>{end}</div><p>Bye</p>";
+    let row = "<p><i>Roof</i><b>$7,100.00</b></p>";
+    let page = |rows: &str| format!("<h1>Accounts</h1><div>{row}{rows}</div><p>Bye</p>");
+    for rows in [
+        format!("<h2>Loans</h2>{row}"),
+        format!("<h3>Loans</h3>{row}"),
+        row.replace("<i>", "<h3>Loans</h3><i>") + row,
+        row.replace("</p>", "<b>$10,000.00</b></p>"),
+        row.replace("<p>", "<p class=\"loan\">"),
+    ] {
+        assert!(!is_amendable(outline, one(), &page(&rows)), "{rows}");
+    }
+    assert!(is_amendable(outline, one(), &page("").replace("Bye", "Closed on 3 May")));
+    assert!(is_amendable(outline, one(), &page("").replace("<div>", "<p>Closed on 3 May</p><div>")));
+}
+
+#[test]
+fn a_neighbour_that_a_field_could_read_is_amendable_under_no_alignment() {
+    for (outline, cheaters, page) in [
+        ("<td>{funds}</td>", "<td>${digits},{digits}.{digits}</td>", "<td>$7,100.00</td><td>$10,000.00</td>"),
+        (
+            "<td>{text}</td><td>{funds}</td>",
+            "<td>Roof</td>",
+            "<td>Roof</td><td>$7,100.00</td><td>$10,000.00</td>",
+        ),
+        (
+            "<td>{funds}</td>",
+            "<td class=\"red\"><b>-${digits}.{digits}</b></td>",
+            "<td class=\"red\"><b>-$15.00</b></td><td>$10,000.00</td>",
+        ),
+        ("<td>{funds}</td>", "<b>${digits}.{digits}</b>", "<td><b>$15.00</b>$10,000.00</td>"),
+        (
+            "<td>Balance</td><td>{funds}</td>",
+            "<td>${digits}.{digits}</td><td>Limit</td>",
+            "<td>Balance</td><td>$15.00</td><td>Limit</td><td>$10,000.00</td>",
+        ),
+        (
+            "{maybe}<td>{like funds}</td>{end}<td><i>{text}</i><b>{funds}</b></td>",
+            "<td><i>Roof</i><b>${digits}.{digits}</b></td>",
+            "<td><i>Roof</i><b>$15.00</b></td><td><i>Limit</i><b>$10,000.00</b></td>",
+        ),
+    ] {
+        let [outline, page] = [outline, page].map(|it| format!("<table><tr>{it}</tr></table>"));
+        assert!(!is_amendable(&outline, json!({}), &page), "{page}");
+        let mut proving = Rig::new(&outline, json!({})).wherever(&Change::Add(cheaters.into()));
+        proving.retain(|it| !it.provable(&page).is_empty());
+        assert!(
+            !proving.is_empty() && proving.iter().all(|it| it.shape.edits().all(|it| !it.is_amendable)),
+            "{page}"
+        );
+    }
+    assert!(!is_amendable("<p>{like funds}</p><p>{funds}</p>", json!({}), "<p>$10,000.00</p>"));
+    assert!(!is_amendable("<p>{funds}</p>", json!({}), "<p>$15.00 of $10,000.00</p>"));
+    assert!(!is_amendable("<p>{holder}</p>", json!({}), "<p>Ada Lee</p><p>Rita Roe</p>"));
+
+    for (outline, page) in [
+        ("<p>Balance: {funds}</p>", "<p>Balance: $7,100.00</p><p>Closed on 3 May</p>"),
+        ("<p>{funds}</p>", "<p>Closed today</p><p>$7,100.00</p>"),
+        ("<p>{funds}</p>", "<p>Balance: $7,100.00</p>"),
+        ("<p>{funds}</p><p>Insured</p>", "<p>$7,100.00</p><p>Insured</p><p>Closed on 3 May</p>"),
+        ("<p class=\"user\">{holder}</p>", "<p class=\"user\">Ada Lee</p><p>Closed on 3 May</p>"),
+    ] {
+        assert!(is_amendable(outline, json!({}), page), "{page}");
+    }
+}
+
+#[test]
+fn no_amendment_lets_a_renamed_total_count() {
+    let rows = "{rows accounts}<tr><td>{text but Total}</td><td>{funds}</td></tr>{end}";
+    let outline = format!("<table>{rows}<tr><td>Total</td><td>{{like funds}}</td></tr></table>");
+    let page = "<table><tr><td>Sum</td><td>$7,100.00</td></tr></table>";
+    let mut proving = Rig::new(&outline, one()).wherever(&Change::Omit(1));
+    proving.retain(|it| !it.provable(page).is_empty());
+    assert!(!proving.is_empty() && proving.iter().all(|it| it.shape.edits().all(|it| !it.is_amendable)));
+}
+
+#[test]
+fn beside_a_list_of_all_no_amendment_covers_what_could_hide_a_debt_or_end_the_list() {
+    let outline = "<h1>Loans</h1>{either}<ul>{rows debts}<li>{debt}</li>{end}</ul>{or}<p>None</p>{end}\
+                   <dl><dt>Everyday</dt><dd>{like debt}</dd></dl><div><b>{digits}</b><i>points</i></div><p>No other products</p>";
+    let page = "<h1>Loans</h1><ul><li>$12.00</li></ul>\
+                <dl><dt>Everyday</dt><dd>$50,000.00</dd></dl><div><b>900</b><i>points</i></div><p>No other products</p>";
+    for (old, new, is_harmless) in [
+        ("No other products", "Your mortgage: $90,000.00", false),
+        ("<p>No", "<p title=\"Owed: 90000\">No", false),
+        ("Everyday", "Credit line", false),
+        ("points", "overdrawn", false),
+        ("products</p>", "products</p><a href=\"?more\"></a>", false),
+        ("No other products", "Your adviser is Rita Roe", true),
+        ("Loans", "Your loans", true),
+    ] {
+        assert_eq!(is_amendable(outline, all(), &page.replace(old, new)), is_harmless, "{new}");
+    }
+    let swapped = Rig::new(outline, all()).wherever(&Change::Swap("Unavailable".into()));
+    let of_none = swapped.iter().flat_map(|it| it.shape.edits()).find(|it| it.old == "None");
+    assert!(!of_none.unwrap().is_amendable);
+}
+
+#[test]
+fn an_addition_shows_no_text_that_its_lookalike_hides() {
+    let rig = Rig::new(
+        "<table>{rows accounts}<tr><td>Savings</td><td title=\"{text}\">{text}</td><td>{funds}</td></tr>{end}</table>",
+        one(),
+    );
+    let row = "<tr><td>Savings</td><td title=\"Divorce\">Divorce</td><td>$9,100.00</td></tr>";
+    let shown = |rows: &str| {
+        let changes = rig.mended(&format!("<table>{rows}</table>")).changes();
+        Vec::from_iter(changes.iter().map(|it| it.0.markup().to_owned()))
+    };
+    let status = "<td title=\"Status\">Frozen by court order</td><td>$";
+    assert_eq!(shown(&row.replace("<td>$", status)), ["<td title=\"{any text}\">{any text}</td>"]);
+    let unread = shown(&(row.replace("$9,100.00", "<s>$5.00</s>") + row));
+    assert!(!unread.concat().contains("Divorce"), "{unread:?}");
+    assert_eq!(shown(&row.replace("</tr>", "<td>Frozen</td></tr>")), ["<td>Frozen</td>"]);
+
+    let masked = rig.wherever(&Change::Add("<aside>{any text}</aside>".into()));
+    assert!(!masked.is_empty() && masked.iter().all(|it| it.shape.edits().all(|it| !it.is_amendable)));
+}
