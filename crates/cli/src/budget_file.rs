@@ -6,6 +6,9 @@
 //! A run locks its files for as long as it lasts, so runs with one login take turns. The count is synced before a notary
 //! can test a guess, as if that session were already lost, and is lowered again if it ends well. A crash therefore
 //! leaves a count that is right, or too high by the sessions that were under way.
+//!
+//! Marks collide by chance. So a file is only raised by what this run has itself lost, and never to a count that was
+//! inherited from another file, which would spread from login to login.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -13,7 +16,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{Mutex, PoisonError},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use blindnotary_client::{Budget, Marks};
@@ -26,7 +29,7 @@ use crate::{failure::Failure, memory};
 const LABEL: &str = "blindnotary budget 1: sessions lost: ";
 /// How often a run looks whether a file is free.
 const POLL: Duration = Duration::from_millis(50);
-/// How long the state folder keeps a count after its login's last session.
+/// How long the state folder keeps a count after its login's last loss.
 const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// One login's files, which this process has locked.
@@ -41,6 +44,8 @@ struct CountFile {
     path: PathBuf,
     file: File,
     lost: u32,
+    /// What it held when the run began, and when that was written.
+    at_start: (u32, SystemTime),
     /// Whether it is deleted unless it counts a loss, so that a login leaves no trace.
     is_temporary: bool,
 }
@@ -96,13 +101,17 @@ impl BudgetFiles {
         Ok(Self { files, syncing: Some(thread::Builder::new().spawn(sync)?) })
     }
 
-    /// A budget that the files follow, if there are any. If a higher count can't be stored, `stop` must end the process.
-    pub fn into_budget(self, stop: impl Fn(Failure) + Send + Sync + 'static) -> Option<Budget> {
-        let budget = Budget::resume(self.files.iter().map(|file| file.lost).max()?);
+    /// A budget that the files follow, if there are any. If a higher count can't be stored, `stop` must keep the
+    /// session from going on.
+    pub fn into_budget(mut self, stop: impl Fn(Failure) + Send + Sync + 'static) -> Option<Budget> {
+        self.files.iter_mut().for_each(|file| file.at_start.0 = file.lost);
+        let inherited = self.files.iter().map(|file| file.lost).max()?;
+        let budget = Budget::resume(inherited);
         let this = Mutex::new(self);
         Some(budget.on_change(move |lost| {
             let Self { files, syncing } = &mut *this.lock().unwrap_or_else(PoisonError::into_inner);
             for file in files {
+                let lost = if lost > inherited { lost } else { file.at_start.0 };
                 if lost > file.lost {
                     let synced =
                         syncing.take().map_or(Ok(()), |it| it.join().expect("syncing doesn't panic"));
@@ -112,6 +121,10 @@ impl BudgetFiles {
                 } else if lost < file.lost {
                     // A count that stays too high is safe, and no reason to lose a proof.
                     _ = file.write(lost);
+                    if lost == file.at_start.0 && lost > 0 {
+                        // Or a count would last for as long as other logins collide with it.
+                        _ = file.file.set_modified(file.at_start.1);
+                    }
                 }
             }
         }))
@@ -130,7 +143,8 @@ impl CountFile {
                 None => tokio::time::sleep(POLL).await,
             }
         };
-        let mut opened = Self { path: path.to_owned(), lost: read(&file)?, file, is_temporary };
+        let at_start = (0, file.metadata()?.modified()?);
+        let mut opened = Self { path: path.to_owned(), lost: read(&file)?, at_start, file, is_temporary };
         // A full disk is found before any session.
         if opened.lost == 0 {
             opened.write(0)?;

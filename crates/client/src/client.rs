@@ -72,7 +72,8 @@ impl<P: Platform> Client<P> {
             rest: crate::context::rehearsal::REST,
             responses_due: None,
             observer: Box::new(|_, _| {}),
-            keeper: None,
+            keeper: Box::new(|_| {}),
+            stored: Box::new(|| Box::pin(async { Ok(()) })),
             stopping: Default::default(),
             budgets: Budgets::default(),
             memory: Memory::default(),
@@ -130,7 +131,8 @@ impl<P: Platform> Client<P> {
     }
 
     /// Says that the caller will cancel its calls once this `limit` has passed from now. A request that can't be sent
-    /// again then stops waiting for a silent server while there is still time to attest its page.
+    /// again then stops waiting for a silent server while there is still time to attest its page, and isn't sent once that time has
+    /// come. Call [`wind_up`](Self::wind_up) before cancelling, since a server may be slower still.
     pub fn cancelled_after(mut self, limit: Duration) -> Self {
         self.context.responses_due = self.platform().now().checked_add(limit - TIME_TO_ATTEST.min(limit / 3));
         self
@@ -141,8 +143,24 @@ impl<P: Platform> Client<P> {
     /// proof to a crash, since the notary is asked to attest only after that: see [`finish`](Self::finish). The notary
     /// can time it, so it mustn't look into the pages. Such a client should make one proof at a time.
     pub fn on_unfinished(mut self, keeper: impl Fn(Option<&Unfinished>) + Send + Sync + 'static) -> Self {
-        self.context.keeper = Some(Box::new(keeper));
+        self.context.keeper = Box::new(keeper);
         self
+    }
+
+    /// For a caller that stores a [count of lost sessions](Budget::on_change) or [its sessions](Self::on_unfinished) in the
+    /// background, or may fail to. `stored` waits for all that is being stored, and fails if a count couldn't be. A key
+    /// exchange begins only once it has succeeded. An attestation is asked for once it has ended, or after 5 s.
+    pub fn awaiting_stores<F>(mut self, stored: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<(), Error>> + Send + 'static,
+    {
+        self.context.stored = Box::new(move || Box::pin(stored()));
+        self
+    }
+
+    /// Whether any request of this client's has left that can't be sent again.
+    pub fn has_sent_unrepeatable(&self) -> bool {
+        self.context.unrepeatable_left.lock().is_some()
     }
 
     /// Gets ready to cancel this client's calls, which must be polled meanwhile. From now on it sends no request

@@ -97,7 +97,9 @@ async fn prove_since<P: Platform>(
                 ..proved
             })
         }
-        Err(error) => Err(fetch.attempts().conclude(error)),
+        Err(error) => {
+            Err(fetch.attempts().conclude(keeping.iter().fold(error, |error, it| it.add_to(error))))
+        }
     }
 }
 
@@ -134,7 +136,8 @@ impl Hop {
             declared_silence: None,
             template: None,
             set_cookies: None,
-            keeping: keeping.map(|keeping| (keeping, 0, vec![0])),
+            keeping: keeping.map(|keeping| (keeping, (MAX_REDIRECTS - self.redirects) as usize, vec![0])),
+            minute: None,
             earlier: &disclosure.earlier,
             secrets: self.secrets,
             record: request,

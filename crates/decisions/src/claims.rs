@@ -46,8 +46,9 @@ impl Claims {
         Self { holds: self.holds.clone(), set: Some(Set { index, among }), spared: Vec::new() }
     }
 
-    /// There is none if another set has this notary, or may need it. One task makes all of a proof's claims.
-    pub fn claim(&mut self, name: &str) -> Option<Claim> {
+    /// There is none if another set has this notary, or may need it more than a session that `is_spare` for one that
+    /// seems lost. One task makes all of a proof's claims.
+    pub fn claim(&mut self, name: &str, is_spare: bool) -> Option<Claim> {
         let name = party(name);
         let mut holds = self.holds.lock();
         if !self.is_free(name, &holds) {
@@ -57,7 +58,7 @@ impl Claims {
         // search comes back to this one, as it does when the first is lost.
         let has_one = self.set.is_some_and(|set| holds.iter().any(|(_, holder)| *holder == Some(set.index)));
         let is_new = holds.iter().map(|(held, _)| held).chain(&self.spared).all(|known| known != name);
-        if has_one && is_new && self.spared.len() < SPARED {
+        if has_one && is_new && !is_spare && self.spared.len() < SPARED {
             self.spared.push(name.to_owned());
             return None;
         }
@@ -115,10 +116,11 @@ mod tests {
     #[test]
     fn a_set_leaves_the_third_notary_to_whichever_loses_its_own() {
         let claims = Claims::default();
-        let _first_pages = [claims.of_set(0, 2).claim("a").unwrap(), claims.of_set(1, 2).claim("b").unwrap()];
+        let _first_pages =
+            [claims.of_set(0, 2).claim("a", false).unwrap(), claims.of_set(1, 2).claim("b", false).unwrap()];
         let mut sound = claims.of_set(0, 2);
-        assert!(sound.claim("c").is_none() && sound.claim("a").is_some());
+        assert!(sound.claim("c", false).is_none() && sound.claim("a", false).is_some());
         let mut bereft = claims.of_set(1, 2);
-        assert!(bereft.claim("c").or_else(|| bereft.claim("c")).is_some());
+        assert!(bereft.claim("c", false).or_else(|| bereft.claim("c", false)).is_some());
     }
 }

@@ -2,10 +2,11 @@
 
 use std::{fmt, io, sync::Arc, time::Duration};
 
-use blindnotary_proof::{Capture, Kept, Mismatch, TemplateCapture};
+use blindnotary_proof::{Capture, Kept, Mismatch, TemplateCapture, Unfinished};
 use blindnotary_tls as tls;
 use blindnotary_wire::AttemptId;
 use serde::Serialize;
+use zeroize::Zeroizing;
 
 /// The wait suggested after a fault that came with no hint.
 pub const SOON: Duration = Duration::from_secs(1);
@@ -156,10 +157,15 @@ impl Advice {
 pub struct Error {
     kind: Kind,
     party: Party,
+    /// What the failure itself calls for.
     advice: Advice,
+    /// Whether a request may have reached the server that mustn't be sent twice.
+    follows_delivery: bool,
     message: Box<str>,
     refusal: bool,
-    kept: Option<Sessions>,
+    kept: Option<Sessions<Kept>>,
+    /// The sessions, if one of them lacks its attestation.
+    unfinished: Option<Sessions<Unfinished>>,
     reason: Option<&'static str>,
     /// This and the rest are thin pointers, since every result has room for an error.
     field: Option<Arc<String>>,
@@ -167,10 +173,15 @@ pub struct Error {
     attempt: Option<Box<AttemptId>>,
 }
 
-#[derive(Clone)]
-struct Sessions(Arc<Kept>);
+struct Sessions<T>(Arc<T>);
 
-impl fmt::Debug for Sessions {
+impl<T> Clone for Sessions<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> fmt::Debug for Sessions<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Capture")
     }
@@ -184,9 +195,11 @@ impl Error {
             kind: kind.into(),
             party,
             advice,
+            follows_delivery: false,
             message: message.to_string().into(),
             refusal: false,
             kept: None,
+            unfinished: None,
             reason: None,
             field: None,
             mismatch: None,
@@ -249,12 +262,22 @@ impl Error {
 
     /// What to do about it.
     pub fn advice(&self) -> Advice {
+        if self.follows_delivery { Advice::CheckOutcome } else { self.advice }
+    }
+
+    /// The advice that [`Advice::CheckOutcome`] stands in front of. It tells what kind of failure this was, and holds
+    /// only for a caller that sends no request again unasked.
+    pub fn own_advice(&self) -> Advice {
         self.advice
+    }
+
+    pub(crate) fn after_delivery(self) -> Self {
+        Self { follows_delivery: true, ..self }
     }
 
     /// How long to wait before trying again, if that can help and is safe.
     pub fn retry_after(&self) -> Option<Duration> {
-        match self.advice {
+        match self.advice() {
             Advice::Retry(wait) => Some(wait),
             _ => None,
         }
@@ -284,6 +307,22 @@ impl Error {
     /// Adds the sessions that had been attested when it came about.
     pub fn keeping(self, capture: Kept) -> Self {
         Self { kept: Some(Sessions(capture.into())), ..self }
+    }
+
+    /// Adds the sessions of a proof that has an answer which can't be fetched again.
+    pub fn keeping_unfinished(self, sessions: Unfinished) -> Self {
+        let kept = self.kept.or_else(|| Some(Sessions(sessions.attested()?.into())));
+        Self { kept, unfinished: (!sessions.is_attested()).then(|| Sessions(sessions.into())), ..self }
+    }
+
+    /// All the sessions, if the attestation of one didn't arrive. `Client::finish` gets that from the log.
+    pub fn unfinished(&self) -> Option<&Unfinished> {
+        self.unfinished.as_ref().map(|sessions| &*sessions.0)
+    }
+
+    /// The most that can be saved of what was fetched, as a file. It is as secret as the login.
+    pub fn capture_file(&self) -> Option<Zeroizing<Vec<u8>>> {
+        self.unfinished().map(Unfinished::to_bytes).or_else(|| self.kept().map(Kept::to_bytes))
     }
 
     /// Says that a retry can help.

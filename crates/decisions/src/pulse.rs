@@ -12,9 +12,9 @@ pub const DOUBT: Duration = HEARTBEAT.saturating_add(GLANCE);
 pub const ENOUGH: Duration = HEARTBEAT.saturating_mul(3);
 /// The longest time from dialling a notary to its greeting.
 pub const DIAL: Duration = Duration::from_secs(8);
-/// The silence, beyond the link's own delay, after which a notary counts as gone even with no spare.
+/// The silence, beyond the link's own delay, after which a notary that was asked for a session or an attestation is left.
 pub const SILENCE: Duration = Duration::from_secs(1);
-/// The silence that is put up with where no other session can follow. The borrower is told within 10 s.
+/// The silence that is put up with in a session that has no spare ready. The borrower is told within 10 s.
 pub const LAST_SILENCE: Duration = Duration::from_millis(9500);
 /// The download, in bytes a second, below which a session falls behind. At 8 Mbit/s one takes 6 to 15 s.
 const LEAST_RATE: f64 = 1e6;
@@ -42,6 +42,10 @@ pub struct Pulse {
     seen: Traffic,
     at: Duration,
     heard_at: Duration,
+    /// The latest time at which the other end is known to have lived.
+    alive_at: Duration,
+    /// Whether the next bytes may have piled up while nobody looked.
+    may_be_stale: bool,
     /// Since when the borrower has waited to read, with no pause in which bytes could have piled up unseen.
     listening_since: Duration,
 }
@@ -57,11 +61,17 @@ impl Pulse {
         self.seen.lacks_log
     }
 
+    /// Whether a session could still finish at this notary: it has shown life within a heartbeat, and has the log.
+    pub fn is_fit(&self) -> bool {
+        self.at - self.alive_at < DOUBT && !self.lacks_log()
+    }
+
     /// Whether a notary whose dial took `dial_time` has been silent for so long that it counts as gone, even with no
-    /// spare. `patience` stretches the limit.
-    pub fn is_gone(&self, dial_time: Duration, patience: u32, is_irreplaceable: bool) -> bool {
+    /// spare. `patience` stretches the limit. One lost packet can silence a narrow link for seconds, so a notary that
+    /// `has_admitted` the session gets the longest.
+    pub fn is_gone(&self, dial_time: Duration, patience: u32, has_admitted: bool) -> bool {
         let usual = (SILENCE + dial_time.min(SILENCE)) * patience;
-        self.silent >= LAST_SILENCE || (!is_irreplaceable && self.silent - self.shared >= usual)
+        self.silent >= LAST_SILENCE || (!has_admitted && self.silent - self.shared >= usual)
     }
 
     /// Whether bytes have come here while the `other` connection was silent, which shows that the borrower's link works.
@@ -91,10 +101,15 @@ impl Pulse {
         if !traffic.waiting || now - self.at > GLANCE * 2 {
             self.listening_since = now;
         }
+        self.may_be_stale |= now - self.at > DOUBT;
         if bytes > 0 {
             (self.heard_at, self.unheard, self.is_bare) = (now, Duration::ZERO, bytes < BARE);
+            // Heartbeats that have piled up show for how long their sender lived on.
+            let lived = HEARTBEAT * traffic.heartbeats.wrapping_sub(self.seen.heartbeats);
+            self.alive_at = if self.may_be_stale { now.min(self.alive_at + lived) } else { now };
+            self.may_be_stale &= !traffic.waiting;
         } else if now - self.listening_since >= GLANCE / 2 {
-            self.unheard = now - self.heard_at;
+            (self.unheard, self.may_be_stale) = (now - self.heard_at, false);
         }
         (self.seen, self.at) = (traffic, now);
     }
@@ -132,6 +147,19 @@ mod tests {
         assert!(lagging(12_500, 750).is_far_behind(Duration::ZERO));
         assert!(!lagging(12_500, 750).is_far_behind(GLANCE));
         assert!(!lagging(4, 1999).is_far_behind(GLANCE) && lagging(4, 2000).is_far_behind(GLANCE));
+    }
+
+    #[test]
+    fn heartbeats_that_piled_up_show_life_only_for_as_long_as_they_went_on() {
+        for (heartbeats, is_fit) in [(40, true), (20, false)] {
+            let mut pulse = after(false, 4, 0);
+            assert!(pulse.is_fit());
+            let traffic = Traffic { received: 1000, heartbeats, waiting: true, ..Traffic::default() };
+            pulse.observe(Duration::from_secs(12), traffic, GLANCE);
+            assert_eq!(pulse.is_fit(), is_fit);
+            pulse.observe(Duration::from_millis(12_050), Traffic { received: 1004, ..traffic }, GLANCE);
+            assert!(pulse.is_fit());
+        }
     }
 
     #[test]

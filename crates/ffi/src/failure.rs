@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindnotary_client::{ConfigError, Error, Kept, Party, RequestError};
+use blindnotary_client::{ConfigError, Error, Party, RequestError};
 use blindnotary_proof::{Change, Mismatch};
 use serde::{Deserialize, Serialize};
 
@@ -68,12 +68,10 @@ impl Failure {
         serde_json::json!(self.0.changes).to_string()
     }
 
-    /// What had been fetched and attested, for [`disclose`](crate::disclose). It holds the login, so keep it secret.
+    /// What had been fetched, for [`disclose`](crate::disclose). It holds the login, so keep it secret. If the
+    /// attestation didn't arrive, pass it through `Prover.finish_capture` first.
     pub fn capture(&self) -> Option<Vec<u8>> {
-        Some(match self.0.source.as_ref()?.kept()? {
-            Kept::Page(capture) => capture.to_bytes().to_vec(),
-            Kept::Template(capture) => capture.to_bytes().to_vec(),
-        })
+        Some(self.0.source.as_ref()?.capture_file()?.to_vec())
     }
 
     /// `local`, `borrower`, `notary`, `log`, `server` or `relay`.

@@ -16,7 +16,9 @@ pub use budget::Budget;
 pub use failure::Failure;
 pub use flow::{BorrowerFlow, FlowHost, FlowSettings, HostError};
 pub use pending::PendingProof;
-pub use prove::{Disclosed, Disclosure, PageRequest, Proof, Prover, ProverSettings, Resolve, disclose};
+pub use prove::{
+    CaptureStore, Disclosed, Disclosure, PageRequest, Proof, Prover, ProverSettings, Resolve, disclose,
+};
 pub use verify::{Expected, Verdict, verify};
 
 uniffi::setup_scaffolding!("blindnotary");

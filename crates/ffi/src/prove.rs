@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use blindnotary_client::{
     Choices, Client, Config, DiscloseOptions, Error, Kept, Login, Options, Platform, Proved, Request, Roots,
-    Template, TemplateOptions, Tokio, Values,
+    Template, TemplateOptions, Tokio, Unfinished, Values,
 };
 
 use blindnotary_proof::Contents;
 
 use crate::budget::{Budget, declared};
 use crate::failure::Failure;
+use crate::flow::HostError;
 use crate::forks::Calls;
 use crate::pending::{HoleValues, PendingProof};
 use crate::stack::{self, on_own_stack};
@@ -143,6 +144,12 @@ pub struct Disclosed {
 #[uniffi::export]
 pub fn disclose(capture: Vec<u8>, disclosure: Disclosure) -> Result<Disclosed, Failure> {
     on_own_stack(|| {
+        if Unfinished::from_bytes(&capture).map_err(Error::from)?.is_some() {
+            return Err(Error::usage(
+                "this capture lacks an attestation, which `finish_capture` gets from the log",
+            )
+            .into());
+        }
         let made = match Kept::from_bytes(&capture).map_err(Error::from)? {
             Kept::Page(capture) => capture.disclose(&disclosure.of_page()?),
             Kept::Template(_) if !(disclosure.reveal.is_empty() && disclosure.at_least.is_empty()) => {
@@ -183,6 +190,15 @@ pub struct Proof {
     pub needs_consent: Vec<ConsentItem>,
 }
 
+/// Keeps what can't be fetched again, for a program that may be killed or interrupted during a call.
+#[uniffi::export(with_foreign)]
+pub trait CaptureStore: Send + Sync {
+    /// Is given the capture whenever it changes, once a request that can't be repeated has its answer, and nothing if
+    /// that answer turns out to refuse the login. The attestation is asked for only after this has returned. The capture
+    /// holds the login, so delete it once the call has given its proof.
+    fn keep(&self, capture: Option<Vec<u8>>) -> Result<(), HostError>;
+}
+
 /// A borrower's way to a fleet.
 #[derive(uniffi::Object)]
 pub struct Prover {
@@ -201,6 +217,19 @@ impl Prover {
             client = client.retry_for(Duration::from_secs(seconds.into()));
         }
         Ok(Self { client, calls: Calls::default() })
+    }
+
+    /// Like the plain constructor, with a `store` for the capture. Such a prover should make one proof at a time.
+    #[uniffi::constructor]
+    pub fn with_capture_store(
+        settings: ProverSettings,
+        store: Arc<dyn CaptureStore>,
+    ) -> Result<Self, Failure> {
+        let Self { client, calls } = Self::new(settings)?;
+        // If the store fails, the call's result or failure still has all.
+        let keeper =
+            move |sessions: Option<&Unfinished>| _ = store.keep(sessions.map(|it| it.to_bytes().to_vec()));
+        Ok(Self { client: client.on_unfinished(keeper), calls })
     }
 
     /// Proves what a template asks. `values` fills its holes, and `picks` chooses among the matches of
@@ -282,6 +311,15 @@ impl Prover {
         let options = Options { bind, disclosure, follow_redirects: page.follow_redirects };
         on_own_stack(|| self.run(self.client.prove(&request, &options), Kept::Page))
     }
+
+    /// Gets from the log any attestation that a failure's capture lacks, and returns the capture for `disclose`. It sends
+    /// nothing to the bank, and a capture that lacks nothing is returned as it is.
+    pub fn finish_capture(&self, capture: Vec<u8>) -> Result<Vec<u8>, Failure> {
+        let Some(unfinished) = Unfinished::from_bytes(&capture).map_err(Error::from)? else {
+            return Ok(capture);
+        };
+        on_own_stack(|| Ok(self.block_on(self.client.finish(unfinished))?.to_bytes().to_vec()))
+    }
 }
 
 impl Prover {
@@ -300,18 +338,22 @@ impl Prover {
         self.run(self.client.prove_template(template, login, options), Kept::Template)
     }
 
-    /// Each call has a runtime of its own, since a fork would copy none of an older one's threads.
     fn run<C>(
         &self,
         proving: impl Future<Output = Result<Proved<C>, Error>>,
         kept: fn(Box<C>) -> Kept,
     ) -> Result<Proof, Failure> {
+        proof(self.block_on(proving)?.map_capture(|capture| kept(capture.into())))
+    }
+
+    /// Each call has a runtime of its own, since a fork would copy none of an older one's threads.
+    fn block_on<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Failure> {
         let _call = self.calls.enter()?;
         let runtime = stack::runtime().map_err(Error::usage)?;
-        let proved = runtime.block_on(proving);
+        let outcome = runtime.block_on(work);
         // A name lookup that hangs must not hold up the call.
         runtime.shutdown_background();
-        proof(proved?.map_capture(|capture| kept(capture.into())))
+        Ok(outcome?)
     }
 
     fn template_and_options(

@@ -75,7 +75,10 @@ pub enum Trouble {
 pub(crate) struct Failure {
     pub kind: &'static str,
     pub party: Party,
+    /// The error's own advice, which tells its cause.
     pub advice: Advice,
+    /// Whether a request may have reached the bank that can't be sent again.
+    pub follows_delivery: bool,
     pub reason: Option<&'static str>,
     pub field: Option<String>,
     pub mismatch: Option<Departure>,
@@ -89,14 +92,17 @@ impl From<Error> for Failure {
         Self {
             kind: error.kind(),
             party: error.party(),
-            advice: error.advice(),
+            advice: error.own_advice(),
+            follows_delivery: error.advice() == Advice::CheckOutcome,
             reason: error.reason(),
             field: error.field().map(str::to_owned),
             mismatch: error.mismatch().map(Into::into),
             message: error
                 .mismatch()
                 .map_or_else(|| error.to_string(), |it| format!("{error}. {}", it.tells)),
-            is_after_fetching: error.kept().is_some(),
+            // An answer that can't be fetched again is kept through any party's failure.
+            is_after_fetching: error.kept().is_some()
+                && (error.party() == Party::Local || error.reason() == Some("next_page")),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! One browser's connection, from its ticket to the end of the server's stream.
 
 use std::{
+    future::pending,
     pin::pin,
     sync::{
         Arc,
@@ -131,15 +132,23 @@ impl Tunnels {
 
     /// Tells the browser why its connection ends. Closing a socket with unread bytes resets it, which can
     /// destroy what the browser has yet to read, so this reads until the browser closes too.
-    pub async fn close(&self, mut browser: WebSocketStream<impl Io>, end: End) {
+    /// Megabytes of a page may still be on their way, so it waits for as long as the pings among them are answered.
+    pub async fn close(&self, browser: WebSocketStream<impl Io>, end: End) {
         self.metrics.ended(end);
         let frame = CloseFrame { code: (end as u16).into(), reason: end.describe().1.into() };
+        let (mut to_browser, mut from_browser) = browser.split();
         let farewell = async {
-            browser.close(Some(frame)).await.ok()?;
-            while browser.next().await?.is_ok() {}
-            Some(())
+            _ = to_browser.send(Message::Close(Some(frame))).await;
+            pending().await
         };
-        let _ = timeout(self.limits.step, farewell).await;
+        let answers =
+            async { while let Ok(Some(Ok(_))) = timeout(self.limits.step, from_browser.next()).await {} };
+        let limit = if end == End::Done { self.limits.lifetime } else { self.limits.step };
+        tokio::select! {
+            biased;
+            () = farewell => {}
+            _ = timeout(limit, answers) => {}
+        }
     }
 
     async fn forward(&self, browser: &mut WebSocketStream<impl Io>, open: &Open) -> Result<(), End> {

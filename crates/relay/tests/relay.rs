@@ -107,6 +107,30 @@ async fn the_server_is_dialled_at_the_first_bytes_and_its_whole_answer_arrives()
 }
 
 #[tokio::test]
+async fn a_page_that_is_still_in_the_buffers_arrives_for_as_long_as_the_browser_answers_pings() {
+    const PAGE: usize = 640 << 10;
+    let step = Duration::from_secs(2);
+    let setup = Setup::new(Limits { step, ..Limits::default() }, true).await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    let socket = socket.connect(setup.relay).await.unwrap();
+    let mut browser = setup.open_on(socket, &setup.ticket("acme"), "bank.test", setup.port()).await;
+    browser.next().await.unwrap().unwrap();
+    browser.send(Message::binary(&b"hello"[..])).await.unwrap();
+    let (mut server, _) = setup.bank.accept().await.unwrap();
+    server.read_exact(&mut [0; 5]).await.unwrap();
+    tokio::spawn(async move { server.write_all(&[7; PAGE]).await.unwrap() });
+    let mut received = 0;
+    while received < PAGE {
+        if let Message::Binary(bytes) = browser.next().await.unwrap().expect("the page was cut") {
+            received += bytes.len();
+            tokio::time::sleep(3 * step * bytes.len() as u32 / PAGE as u32).await;
+        }
+    }
+    assert_eq!(rest(browser).await.1, 1000);
+}
+
+#[tokio::test]
 async fn nothing_is_forwarded_without_a_valid_ticket_and_a_place_on_the_list() {
     let setup = Setup::new(Limits::default(), true).await;
     let unlisted = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -53,11 +53,23 @@ impl Offer {
 
     /// Does the heavy set-up.
     pub async fn prepare(self, link: &mut impl Link, session: SessionId) -> Result<Standing, Error> {
+        self.prepare_after(link, session, std::future::ready(())).await
+    }
+
+    /// Like [`prepare`](Self::prepare), but the second flight waits for `confirmation`. Without that flight a borrower
+    /// can't begin the key exchange, so it risks nothing on a session that is never confirmed.
+    pub async fn prepare_after(
+        self,
+        link: &mut impl Link,
+        session: SessionId,
+        confirmation: impl Future<Output = ()>,
+    ) -> Result<Standing, Error> {
         let half = Half::of_notary(self.plan().mode().group);
         let mut channel = joint::channel(Role::Notary, self.plan());
         channel.send(&half.point.bytes);
         let start = Start::Notary(&self.0.first);
         let preparing = joint::Preparing::new(link, channel, session, &self.0, start).await?;
+        confirmation.await;
         Ok(Standing(preparing.finish(link).await?, half))
     }
 }

@@ -26,6 +26,8 @@ pub struct Survey {
     is_browser: bool,
     /// Why each earlier inquiry came to nothing.
     refusals: Vec<Error>,
+    /// The suite of each that was dropped, and so showed nothing.
+    dropped: Vec<Suite>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +59,7 @@ impl Survey {
             only_tls13: false,
             is_browser: false,
             refusals: Vec::new(),
+            dropped: Vec::new(),
         }
     }
 
@@ -124,7 +127,10 @@ impl Survey {
                     return None;
                 }
                 Ok(terms) => return Some(Ok(terms)),
-                Err(error) => self.refusals.push(error),
+                Err(error) => {
+                    self.dropped.extend(is_dropped(&error).then_some(inquiry.asked.mode.suite));
+                    self.refusals.push(error);
+                }
             }
         }
         let reason = self.refusals.iter().find(|error| !matches!(error, Error::Refused(..)));
@@ -167,10 +173,19 @@ impl Survey {
 
     /// Whether a hello was dropped for no reason of its own. The server may take it yet, whatever it chose from others.
     pub fn is_in_doubt(&self) -> bool {
-        self.refusals.iter().any(|error| {
-            matches!(error, Error::Refused(_, None | Some(Alert::CLOSE_NOTIFY | Alert::INTERNAL_ERROR)))
-        })
+        !self.dropped.is_empty()
     }
+
+    /// Whether the server may take a cheaper suite than that of the `found` terms. Some servers refuse only by hanging
+    /// up, so a suite is ruled out by an alert, or by two hellos that were dropped.
+    pub fn may_have_missed(&self, found: Terms) -> bool {
+        let is_lone = |suite: &Suite| self.dropped.iter().filter(|&other| other == suite).count() == 1;
+        self.dropped.iter().any(|suite| *suite != found.mode.suite && is_lone(suite))
+    }
+}
+
+fn is_dropped(refusal: &Error) -> bool {
+    matches!(refusal, Error::Refused(_, None | Some(Alert::CLOSE_NOTIFY | Alert::INTERNAL_ERROR)))
 }
 
 #[cfg(test)]

@@ -62,7 +62,7 @@ pub use lease::{LEASE_BACKDATING, Lease, MAX_LEASE, registrar_in};
 pub use loss::{Loss, LossCause, LostEntry, LostSignature, Recovered};
 pub use note::WitnessKey;
 pub use origin::Origin;
-pub use place::{PLACE_LIFETIME_MS, Place, PlaceClaim};
+pub use place::{BEGUN_PLACE_LIFETIME_MS, PLACE_LIFETIME_MS, Place, PlaceClaim};
 pub use prepared::PreparedKey;
 pub use receipt::{LoggedCommitment, Receipt, ReceiptVerifier};
 pub use request::{RequestSignature, Requester};

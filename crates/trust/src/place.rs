@@ -9,6 +9,12 @@ use crate::{Certificate, Error, Identity, PublicKey, Role, RootKey, SecretKey, S
 
 /// How long a [`Place`] counts, from its time: the minute for which a borrower waits, and its last dial.
 pub const PLACE_LIFETIME_MS: u64 = 70_000;
+/// How long the place of a proof that has had a session counts: that wait, the longest login or set-up, and the minute
+/// within which its pages must lie.
+pub const BEGUN_PLACE_LIFETIME_MS: u64 = PLACE_LIFETIME_MS + 330_000 + PLACE_LIFETIME_MS;
+
+const WAITING: &str = "place v1";
+const BEGUN: &str = "place of a begun proof v1";
 
 /// A notary's word that a borrower has waited since a time. The signature also covers the borrower's tenant and key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +29,27 @@ pub struct Place {
 impl Place {
     /// Signs a place for the borrower of `tenant` who has the key `holder`.
     pub fn issue(notary: &Identity, tenant: &str, holder: &PublicKey, since_ms: u64) -> Self {
-        let signature = notary.secret().sign(&place_message(tenant, holder, since_ms));
+        Self::sign(WAITING, notary, tenant, holder, since_ms)
+    }
+
+    /// Like [`issue`](Self::issue), for a borrower that is being admitted. Its proof may need more sessions, so this
+    /// place lasts longer.
+    pub fn issue_begun(notary: &Identity, tenant: &str, holder: &PublicKey, since_ms: u64) -> Self {
+        Self::sign(BEGUN, notary, tenant, holder, since_ms)
+    }
+
+    /// Whether it is from [`issue_begun`](Self::issue_begun), for this tenant and key.
+    pub fn has_begun(&self, tenant: &str, holder: &PublicKey) -> bool {
+        self.is_signed_as(BEGUN, tenant, holder)
+    }
+
+    fn is_signed_as(&self, label: &str, tenant: &str, holder: &PublicKey) -> bool {
+        let message = place_message(label, tenant, holder, self.since_ms);
+        self.issuer.key().verify("place", &message, &self.signature).is_ok()
+    }
+
+    fn sign(label: &str, notary: &Identity, tenant: &str, holder: &PublicKey, since_ms: u64) -> Self {
+        let signature = notary.secret().sign(&place_message(label, tenant, holder, since_ms));
         Self { since_ms, issuer: notary.certificate().clone(), signature }
     }
 }
@@ -56,18 +82,20 @@ impl PlaceClaim {
     ) -> Option<&Place> {
         let (place, signature) = self.place.as_ref()?;
         let check = || -> Result<(), Error> {
-            let message = place_message(tenant, &self.holder, place.since_ms);
             self.holder.verify("claim to a place", &claim_message(notary, offer), signature)?;
-            place.issuer.key().verify("place", &message, &place.signature)?;
             place.issuer.verify(root, Role::Notary)
         };
-        let is_fresh = now_ms.abs_diff(place.since_ms) < PLACE_LIFETIME_MS;
+        let is_within = |lifetime_ms: u64| {
+            (now_ms.saturating_sub(lifetime_ms) + 1..now_ms + PLACE_LIFETIME_MS).contains(&place.since_ms)
+        };
+        let is_fresh = (is_within(PLACE_LIFETIME_MS) && place.is_signed_as(WAITING, tenant, &self.holder))
+            || (is_within(BEGUN_PLACE_LIFETIME_MS) && place.has_begun(tenant, &self.holder));
         (is_fresh && place.issuer.covers(place.since_ms) && check().is_ok()).then_some(place)
     }
 }
 
-fn place_message(tenant: &str, holder: &PublicKey, since_ms: u64) -> Vec<u8> {
-    canonical::labelled("place v1", &(tenant, holder, since_ms))
+fn place_message(label: &str, tenant: &str, holder: &PublicKey, since_ms: u64) -> Vec<u8> {
+    canonical::labelled(label, &(tenant, holder, since_ms))
 }
 
 fn claim_message(notary: &str, offer: &[u8]) -> Vec<u8> {
@@ -80,6 +108,19 @@ mod tests {
     use crate::testing::Fleet;
 
     const SINCE_MS: u64 = 1_800_000_000_000;
+
+    #[test]
+    fn the_place_of_a_begun_proof_outlasts_its_wait_and_its_minute() {
+        let fleet = Fleet::new();
+        let (notary, key) = (fleet.root.enroll("first", Role::Notary, None).unwrap(), SecretKey::generate());
+        let place = Place::issue_begun(&notary, "acme", &key.public(), SINCE_MS);
+        let claim = PlaceClaim::new(&key, Some(place), "second", b"offer");
+        let counts = |tenant, age_ms| {
+            claim.verify(&fleet.root.key(), tenant, "second", b"offer", SINCE_MS + age_ms).is_some()
+        };
+        assert!(counts("acme", 0) && counts("acme", 130_000));
+        assert!(!counts("acme", BEGUN_PLACE_LIFETIME_MS) && !counts("other", 0));
+    }
 
     #[test]
     fn a_place_counts_only_for_its_tenant_its_key_its_hello_and_its_time() {

@@ -6,11 +6,11 @@ use std::{
 };
 
 use blindnotary_client::{
-    Advice, AttemptId, Budgets, Client, Config, Error, Kept, Party, Unfinished,
+    Advice, AttemptId, Budgets, Client, Config, Error, Party, Unfinished,
     choice::{Memory, PATIENCE},
 };
 use blindnotary_flow::Guarded;
-use futures::future::{Either, FutureExt, select};
+use futures::future::{Either, select};
 use js_sys::{Function, Promise};
 use send_wrapper::SendWrapper;
 use serde::Deserialize;
@@ -30,6 +30,24 @@ thread_local! {
     static MEMORY: Memory = Memory::default();
 }
 
+#[wasm_bindgen]
+extern "C" {
+    /// Where the caller keeps its count of lost sessions, and what can't be fetched again.
+    #[derive(Clone)]
+    pub type Stores;
+    #[wasm_bindgen(method)]
+    fn keep(this: &Stores, capture: Option<&[u8]>);
+    /// There is no promise if all is stored. It rejects if a count couldn't be.
+    #[wasm_bindgen(method)]
+    fn pending(this: &Stores) -> Option<Promise>;
+}
+
+async fn await_stores(pending: Option<Promise>) -> Result<(), Error> {
+    let Some(pending) = pending else { return Ok(()) };
+    let unstored = |_| Error::new("file", Party::Local, "the count of lost sessions couldn't be stored");
+    JsFuture::from(pending).await.map(drop).map_err(unstored)
+}
+
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct Settings {
@@ -46,18 +64,18 @@ pub struct Link {
     pub(crate) client: Client<Guarded<JavaScript>>,
     cancelled: Promise,
     /// The sessions so far, once one has an answer that can't be fetched again.
-    irreplaceable: Arc<Mutex<Option<Kept>>>,
+    irreplaceable: Arc<Mutex<Option<Unfinished>>>,
 }
 
 #[wasm_bindgen]
 impl Link {
-    /// The work on it ends at once when `cancelled` rejects. If that resolves, a request that can't be sent again is
-    /// first seen through.
+    /// The work on it ends when `cancelled` resolves, but a request that can't be sent again is first seen through.
     #[wasm_bindgen(constructor)]
     pub fn new(
         settings: &str,
         transport: Transport,
         on_progress: Function,
+        stores: Stores,
         cancelled: Promise,
     ) -> Result<Self, Failure> {
         let settings: Settings = parse(settings)?;
@@ -71,10 +89,14 @@ impl Link {
         let irreplaceable = Arc::new(Mutex::new(None));
         let kept = irreplaceable.clone();
         let on_progress = SendWrapper::new(on_progress);
+        let stores = SendWrapper::new(stores);
+        let keeper = SendWrapper::new(Stores::clone(&stores));
         let mut client = Client::on(platform, &first)?
-            .on_unfinished(move |it| {
-                *kept.lock().expect("there is one thread") = it.and_then(Unfinished::attested)
+            .on_unfinished(move |sessions| {
+                keeper.keep(sessions.map(Unfinished::to_bytes).as_deref().map(Vec::as_slice));
+                *kept.lock().expect("there is one thread") = sessions.cloned();
             })
+            .awaiting_stores(move || SendWrapper::new(await_stores(stores.pending())))
             .in_attempt(settings.attempt.parse().map_err(usage)?)
             .retry_for(patience)
             .memory(MEMORY.with(Memory::clone))
@@ -109,18 +131,18 @@ impl Link {
     /// Dropping the work closes its sockets. An answer that can't be fetched again outlives that, in the failure.
     pub(crate) async fn run<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, JsValue> {
         let cancelled = async {
-            match JsFuture::from(self.cancelled.clone()).await {
-                Ok(reason) => self.client.wind_up().map(|()| reason).await,
-                Err(reason) => reason,
-            }
+            let (Ok(reason) | Err(reason)) = JsFuture::from(self.cancelled.clone()).await;
+            self.client.wind_up().await;
+            reason
         };
         match select(pin!(cancelled), pin!(work)).await {
-            Either::Left((reason, _)) => {
-                let capture = self.irreplaceable.lock().expect("there is one thread").take().ok_or(reason)?;
-                let problem = "the call was ended after the server had answered a request that can't be repeated. \
-                               `disclose` can make a proof from this error's `capture`";
+            Either::Left((reason, _)) if !self.client.has_sent_unrepeatable() => Err(reason),
+            Either::Left(_) => {
+                let problem = "the call was ended after a request had left that can't be repeated. `disclose` can make \
+                               a proof from this error's `capture`, if the server's answer gave one";
                 let error = Error::new("aborted", Party::Local, problem).advising(Advice::CheckOutcome);
-                Err(Failure::from(error.keeping(capture)).into())
+                let sessions = self.irreplaceable.lock().expect("there is one thread").take();
+                Err(Failure::from(sessions.into_iter().fold(error, Error::keeping_unfinished)).into())
             }
             Either::Right((outcome, _)) => Ok(outcome?),
         }

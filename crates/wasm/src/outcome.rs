@@ -3,7 +3,6 @@
 use std::fmt::Display;
 
 use blindnotary_client::{Advice, Budget, Error, Party, Proved};
-use blindnotary_proof::{Capture, TemplateCapture};
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
 
@@ -58,11 +57,7 @@ impl Outcome {
     pub(crate) fn failure(error: &Error, facts: FailureFacts) -> Failure {
         let mut fields = json!(facts);
         fields["message"] = error.to_string().into();
-        let capture = error
-            .capture()
-            .map(Capture::to_bytes)
-            .or(error.template_capture().map(TemplateCapture::to_bytes));
-        Self::new(fields, Vec::new(), capture.map(|file| file.to_vec()).unwrap_or_default())
+        Self::new(fields, Vec::new(), error.capture_file().map(|file| file.to_vec()).unwrap_or_default())
     }
 
     /// What came of proving, with the count of a budget that the caller keeps.

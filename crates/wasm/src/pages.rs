@@ -2,7 +2,7 @@
 
 use blindnotary_client::{Capture, Error, Options, Prepared, Request};
 use blindnotary_flow::Guarded;
-use blindnotary_proof::{DiscloseOptions, Kept};
+use blindnotary_proof::{DiscloseOptions, Kept, Unfinished};
 use js_sys::Function;
 use serde::Deserialize;
 use serde_json::json;
@@ -41,6 +41,9 @@ fn request(page: &str, body: Option<Vec<u8>>) -> Result<Request, Failure> {
 /// Makes another proof from a capture.
 #[wasm_bindgen]
 pub fn disclose(capture: &[u8], disclosure: &str) -> Result<Outcome, Failure> {
+    if Unfinished::from_bytes(capture)?.is_some() {
+        return Err(usage("this capture lacks an attestation, which `finishCapture` gets from the log"));
+    }
     let (proof, view) = match Kept::from_bytes(capture)? {
         Kept::Page(capture) => {
             capture.disclose(&parse::<DiscloseOptions>(disclosure)?.disclosure().map_err(usage)?)?
@@ -48,6 +51,16 @@ pub fn disclose(capture: &[u8], disclosure: &str) -> Result<Outcome, Failure> {
         Kept::Template(capture) => capture.disclose(&parse(disclosure)?)?,
     };
     Ok(Outcome::new(json!({ "view": view.report()? }), proof, Vec::new()))
+}
+
+/// Gets from the log any attestation that a capture lacks.
+#[wasm_bindgen]
+pub async fn finish_capture(link: Link, capture: Vec<u8>) -> Result<Vec<u8>, JsValue> {
+    link.run(async {
+        let Some(unfinished) = Unfinished::from_bytes(&capture)? else { return Ok(capture) };
+        Ok(link.client.finish(unfinished).await?.to_bytes().to_vec())
+    })
+    .await
 }
 
 /// Sessions that are prepared.

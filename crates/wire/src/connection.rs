@@ -79,8 +79,10 @@ pub struct Traffic {
     pub round_trips: u32,
     /// Whether a reader is waiting for the peer right now.
     pub waiting: bool,
-    /// On a borrower's side, whether the last heartbeat said that the notary can't reach the log.
+    /// Whether the last heartbeat said that the notary can't reach the log.
     pub lacks_log: bool,
+    /// On a borrower's side, how many heartbeats have been read.
+    pub heartbeats: u32,
 }
 
 /// One end of a connection. Clones share it, and it closes when the last is dropped.
@@ -275,6 +277,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> State<S> {
             Frame::Ack => Err(FrameError::Malformed("an acknowledgement of bytes that weren't sent").into()),
             Frame::Heartbeat | Frame::NoLog if self.side == Side::Borrower => {
                 self.traffic.lacks_log = matches!(frame, Frame::NoLog);
+                self.traffic.heartbeats = self.traffic.heartbeats.wrapping_add(1);
                 self.unanswered = (self.unanswered + 1) % ANSWER_EVERY;
                 if self.unanswered == 0 {
                     self.push(Frame::Heartbeat.encode());
@@ -381,7 +384,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
-    /// Sends a heartbeat, unless a frame is on its way.
+    /// Sends a heartbeat, unless a frame is on its way and the last heartbeat said the same.
     pub fn heartbeat(&self) {
         self.beat(Frame::Heartbeat);
     }
@@ -393,7 +396,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     fn beat(&self, frame: Frame) {
         let mut state = lock(&self.state);
-        if state.outbox.is_empty() && !state.unflushed {
+        let lacks_log = matches!(frame, Frame::NoLog);
+        let is_news = mem::replace(&mut state.traffic.lacks_log, lacks_log) != lacks_log;
+        if is_news || (state.outbox.is_empty() && !state.unflushed) {
             state.unanswered = state.unanswered.saturating_add(1);
             state.push(frame.encode());
         }

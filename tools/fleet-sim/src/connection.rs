@@ -85,7 +85,11 @@ impl Connection {
     /// Whether the client would give its notary up by now.
     pub fn is_gone(&self) -> bool {
         self.waits_in_vain()
-            && self.health.pulse.is_gone(self.dial_time, self.patience, self.health.is_irreplaceable)
+            && self.health.pulse.is_gone(
+                self.dial_time,
+                self.patience,
+                !matches!(self.activity, Activity::Asking),
+            )
     }
 
     /// Breaks, and returns what the machine hears of that.

@@ -3,7 +3,7 @@
 /** Stores a count. It may return a promise. */
 type Store = (count: number) => unknown;
 
-/** Orders one borrower's stores and the writes to its notaries, so that none overtakes a store that is under way. */
+/** Orders one borrower's stores, so that none overtakes one that is under way. The module waits for them. */
 export class Counting {
   /** Resolves once all work so far is done. There is none while nothing waits. */
   pending: Promise<void> | undefined;
@@ -14,7 +14,7 @@ export class Counting {
     return (count) => {
       const succeed = () => void (stored = count);
       const fail = (error: unknown) => void (count > stored && halt(error));
-      this.inTurn(() => {
+      this.#inTurn(() => {
         try {
           const result = store?.(count) as Partial<PromiseLike<unknown>> | undefined;
           return result?.then ? Promise.resolve(result).then(succeed, fail) : succeed();
@@ -25,8 +25,19 @@ export class Counting {
     };
   }
 
+  /** Passes a capture on to `store`. If that fails, the call's result or error still has it. */
+  keep(store: ((capture?: Uint8Array) => unknown) | undefined, capture?: Uint8Array): void {
+    const storing = async () => void (await store?.(capture));
+    if (store)
+      this.#inTurn(() =>
+        Promise.resolve()
+          .then(storing)
+          .catch(() => {}),
+      );
+  }
+
   /** Does `work` at once, or else after all that is pending. It must not fail. */
-  inTurn(work: () => Promise<void> | void): void {
+  #inTurn(work: () => Promise<void> | void): void {
     const done = this.pending ? this.pending.then(work) : work();
     if (!done) return;
     const last: Promise<void> = done.then(() => {

@@ -6,7 +6,7 @@ import { helper } from "./helper.js";
 import { bytes, call, encode, plain, rust, text, usage } from "./module.js";
 import type { Transport } from "./socket.js";
 import { Turn } from "./turns.js";
-import type { FleetOptions, PageRequest, Prepared } from "./types.js";
+import type { FailureFacts, FleetOptions, PageRequest, Prepared } from "./types.js";
 import { webSockets } from "./websocket.js";
 
 /** What one call has for reaching its fleet. */
@@ -15,7 +15,7 @@ interface Way {
   transport: Transport;
   /** Resolves once the call may send its requests, and rejects if it is aborted first. */
   beforeFetching: () => Promise<void>;
-  /** Ends the call with this error. No further byte reaches a notary. */
+  /** Ends the call with this error, since a count couldn't be stored. No further key exchange begins. */
   halt: (error: unknown) => void;
   counting: Counting;
   attempt: string;
@@ -37,6 +37,7 @@ export function withFleet<Options extends FleetOptions, T>(
       cacert,
       resolve = {},
       onProgress,
+      onCapture,
       signal,
       ...others
     } = plain(options);
@@ -49,43 +50,42 @@ export function withFleet<Options extends FleetOptions, T>(
       Promise.resolve({ step, message })
         .then(onProgress)
         .catch(() => {});
-    let isHalted = false;
+    let halted: { error: unknown } | undefined;
     let cancel!: Way["halt"];
     const cancelled = new Promise<never>((_, reject) => (cancel = reject));
     function halt(error: unknown): void {
-      isHalted = true;
+      halted ??= { error };
       cancel(error);
     }
     const abort = () => cancel(signal?.reason);
-    // An abort lets the module finish the session of a request that can't be sent again, and a halt doesn't.
-    const ending = cancelled.catch((error: unknown) => (isHalted ? cancelled : error));
-    // A call with a bad option ends before the module listens.
-    ending.catch(() => {});
+    const ending = cancelled.catch((error: unknown) => error);
+    const stores = {
+      keep: (capture?: Uint8Array) => counting.keep(onCapture, capture?.slice()),
+      pending: () =>
+        halted || counting.pending
+          ? Promise.resolve(counting.pending).then(() => halted && Promise.reject(new Error("halted")))
+          : undefined,
+    };
     signal?.addEventListener("abort", abort);
     const turn = new Turn();
     try {
       const transport = {
         ...sockets,
         helper,
-        // The module hears of a halt only once it next waits.
-        notary(address: string) {
-          const socket = sockets.notary(address);
-          const write = socket.write.bind(socket);
-          socket.write = (bytes) => {
-            if (!counting.pending) return isHalted ? undefined : write(bytes);
-            const copy = bytes.slice();
-            counting.inTurn(() => (isHalted || !socket.isOpen ? undefined : write(copy)));
-          };
-          return socket;
-        },
+        notary: (address: string) => sockets.notary(address),
         server: (host: string, port: number, relay?: string) => turn.watch(sockets.server(host, port, relay)),
         beforeArithmetic: () => turn.beforeArithmetic(),
         closeSpares: () => sockets.spares?.close(),
       };
       const settings = encode({ configs, attempt, notaries, retrySeconds, cacert });
-      const link = new rust.Link(settings, transport, listener, ending);
+      const link = new rust.Link(settings, transport, listener, stores, ending);
       const beforeFetching = () => Promise.race([cancelled, turn.beforeFetching()]);
       return await work({ link, transport, beforeFetching, halt, counting, attempt }, others);
+    } catch (error) {
+      // The store's own error says more, unless a request has left that the caller must know of.
+      const hasLeft =
+        error instanceof rust.Outcome && (JSON.parse(error.json()) as FailureFacts).advice === "check_outcome";
+      throw halted && !hasLeft ? halted.error : error;
     } finally {
       turn.end();
       sockets.spares?.close();

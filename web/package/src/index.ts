@@ -9,6 +9,7 @@ import type {
   Choices,
   Disclosed,
   Disclosure,
+  FleetOptions,
   PageRequest,
   Prepared,
   PrepareOptions,
@@ -92,6 +93,14 @@ export function disclose(capture: Uint8Array, options: Disclosure | Choices): Pr
     const { fields, proof } = unpack<Pick<Disclosed, "view">>(outcome);
     return { ...fields, proof };
   });
+}
+
+/**
+ * Gets from the log any attestation that a capture lacks, and gives the capture for `disclose`. It sends nothing to the
+ * bank. An error's capture lacks one if the session's last reply was lost.
+ */
+export function finishCapture(capture: Uint8Array, options: FleetOptions): Promise<Uint8Array> {
+  return withFleet(options, ({ link }) => rust.finish_capture(link, bytes(capture, "capture")));
 }
 
 /**

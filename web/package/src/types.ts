@@ -67,6 +67,12 @@ export interface FleetOptions {
   retrySeconds?: number;
   onProgress?: (progress: Progress) => void;
   /**
+   * Is given the capture whenever it changes, once a request that can't be repeated has its answer, and nothing if that
+   * answer turns out to refuse the login. Store it until the call has ended, and a program that is killed loses no
+   * proof: see `finishCapture`. It holds the login. A promise that it returns is awaited for up to five seconds.
+   */
+  onCapture?: (capture?: Uint8Array) => unknown;
+  /**
    * Aborting closes the connections, and rejects with the signal's reason. But a request that can't be repeated, and
    * has left, is first seen through. The call then gives its proof, or a `BlindnotaryError` with the `capture`.
    */
@@ -100,7 +106,7 @@ export interface Losses {
   /**
    * With `sessionsLost`: hears what that count would be if the call ended now, before each session in which a notary
    * could test a guess and again after it. Store the number, and give it with the login next time. If it returns
-   * a promise, the sessions wait for that, and a notary gives up after about ten seconds. If it throws or rejects before
+   * a promise, the sessions wait for that, for as long as their server does. If it throws or rejects before
    * a session, the call ends with that error.
    */
   onSessionsLost?: (count: number) => unknown;

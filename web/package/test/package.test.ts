@@ -327,6 +327,22 @@ test("a store that returns a promise is awaited: before the session, before the 
   const failing = { ...counted, sessionsLost: 0, onSessionsLost: () => sleep(50).then(() => Promise.reject(full)) };
   await assert.rejects(api.prove(page, { ...borrower, reveal: [BALANCE], ...failing }), full);
   assert.deepEqual(events, []);
+  const prepared = await api.prepare({ config, cacert, resolve, ...atOneNotary() });
+  const late = { ...failing, prepared, onSessionsLost: () => sleep(2000).then(() => Promise.reject(full)) };
+  await assert.rejects(api.prove(page, { ...borrower, reveal: [BALANCE], ...late }), full);
+  assert.deepEqual(events, []);
+});
+
+test("a POST's capture is handed over before its attestation is asked for, and the log has the rest", async () => {
+  const captures: (Uint8Array | undefined)[] = [];
+  const order = { url: request.url, headers: { Cookie: await newLogin() }, body: "a=1" };
+  const shown = { reveal: [BALANCE], revealQuery: ["size"], agree: LAYOUT };
+  await api.prove(order, { ...borrower, ...shown, onCapture: (capture) => captures.push(capture) });
+  await assert.rejects(api.disclose(captures[0]!, shown), /finishCapture/);
+  for (const capture of captures) {
+    const { view } = await api.disclose(await api.finishCapture(capture!, { config: borrower.config }), shown);
+    assert.ok(view.fields?.[BALANCE]);
+  }
 });
 
 test("a proof advises a new login once the old one has lost a session, unless the caller counts", async () => {

@@ -149,7 +149,12 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_for_one_proof_of_
         }));
         match link.recv_message().await.unwrap() {
             Message::Refused(refusal) => Err(refusal.place),
-            _ => Ok(link),
+            Message::Admitted(_, new) => {
+                // The place that it waited with would expire before its proof's later pages.
+                assert!(new.is_some_and(|new| new.has_begun(tenant, &key.public())));
+                Ok(link)
+            }
+            _ => panic!("no answer to a hello"),
         }
     };
     // Fills a notary's one seat, and returns the place in its refusal.
@@ -163,7 +168,7 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_for_one_proof_of_
         ask(notary, "a", &key, place, is_low).await.err().expect("a refusal")
     };
     let place = refusal(1, None, false).await.expect("a place");
-    assert_eq!(refusal(1, Some(&place), false).await, None, "a place is never renewed");
+    assert_eq!(refusal(1, Some(&place), false).await, None, "a refusal renews no place");
     assert_eq!(refusal(1, None, true).await, None, "a place ahead of a login could be saved up");
 
     let hellos = [&[("b", &key, 0.0), ("a", &thief, 0.0)][..], &[("a", &key, 1.0); 16], &[("a", &key, 0.0)]];
@@ -178,6 +183,11 @@ async fn a_refusal_carries_a_place_that_another_notary_honours_for_one_proof_of_
     }
     let next = refusal(0, Some(&place), false).await.expect("one whose session failed can queue again");
     assert_eq!(next.issuer.name(), NOTARY);
+}
+
+fn tenant_of(stage: &Stage) -> String {
+    let now_ms = testbed::clock::now().as_millis() as u64;
+    Ticket::verify(&stage.config.ticket, &stage.trust.root(), now_ms).unwrap().tenant
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -202,7 +212,7 @@ async fn an_admission_carries_a_place_that_outlives_its_notary_and_is_never_rene
     };
     let (id, place) = admit(&stage, 1, None).await;
     let place = *place.expect("a place");
-    assert!(place.since_ms <= id.time_ms());
+    assert!(place.since_ms <= id.time_ms() && place.has_begun(&tenant_of(&stage), &key.public()));
     stage.cluster.kill("notary-1").unwrap();
     assert_eq!(admit(&stage, 0, Some(place)).await.1, None);
     assert!(stage.metric("places_total") >= 1.0);

@@ -65,10 +65,12 @@ async fn the_share_is_not_sent_while_the_log_is_unreachable() {
     majority.iter().for_each(|replica| stage.cluster.pause(replica).unwrap());
 
     let before = borrower.link.traffic();
-    assert!(borrower.commit_honestly(&mut fetched).await.is_none());
+    let release =
+        tokio::time::timeout(std::time::Duration::from_secs(15), borrower.commit_honestly(&mut fetched));
+    assert!(release.await.is_err());
     let after = borrower.link.traffic();
-    assert_eq!(borrower.link.fault(), Some(Fault::Aborted(Abort::LogUnavailable(Phase::Commit))));
-    // No frame reached the session, and the bytes were ten seconds of heartbeats and the abort.
+    assert_eq!((borrower.link.fault(), after.lacks_log), (None, true));
+    // No frame reached the session, and the bytes were heartbeats.
     assert_eq!(after.round_trips, before.round_trips);
     assert!((3 * HEADER_LEN as u64..512).contains(&(after.received - before.received)));
 
@@ -76,7 +78,9 @@ async fn the_share_is_not_sent_while_the_log_is_unreachable() {
     assert_eq!((refusal.reason, refusal.retry_after_ms.is_some()), (Reason::LogUnavailable, true));
     assert!(stage.get(NOTARY, "/readyz").contains(" 503 "));
 
-    // The commitment may land late, but the session is over.
+    // The commitment may land late, but the session is over once its borrower has left.
+    borrower.link.abort(Abort::Cancelled);
+    until("the session's end", async || stage.log_of(NOTARY).contains("the borrower left")).await;
     majority.iter().for_each(|replica| stage.cluster.resume(replica).unwrap());
     stage.proved().await;
     assert!(!stage.kinds(borrower.id).contains(&"attestation".to_owned()));

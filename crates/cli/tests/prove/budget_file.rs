@@ -87,6 +87,33 @@ fn a_login_is_counted_unasked_whatever_changes_beside_it() {
     prove(&stage, "/api/accounts", 'a', &[]).ok();
 }
 
+#[test]
+fn a_count_that_a_login_only_inherits_neither_spreads_nor_lasts_longer() {
+    let stage = counting();
+    stage.prove(CUT, &[]).failed(1, "server");
+    let [count] = &counts(&stage)[..] else { panic!("{:?}", counts(&stage)) };
+    let written = || stage.cluster.path(COUNTS).join(count).metadata().unwrap().modified().unwrap();
+    let before = written();
+    let other = ["-b", "t=Hq7Wd2Ls9Xb4Nc6Vm1Kp8TzRf3Gy5"];
+    assert_eq!(stage.prove("/api/accounts", &other).ok()["sessions_lost"], 1);
+    assert_eq!((counts(&stage), written()), (vec![count.clone()], before));
+    stage.prove(CUT, &other).failed(1, "server");
+    assert_ne!(written(), before, "a loss of its own is stored");
+}
+
+#[test]
+fn a_long_login_of_words_is_counted_under_its_host() {
+    let stage = counting();
+    let phrase = format!("X-Passphrase: {}", "correct horse battery staple ".repeat(4).trim());
+    let kind = || {
+        stage
+            .prove_url(&stage.bank.url("/login?cut=9"), &["-H", &phrase, "--reveal-query", "cut"], "")
+            .json(1)["error"]["kind"]
+            .take()
+    };
+    assert_eq!([kind(), kind()], ["truncated", "login_spent"]);
+}
+
 fn counting() -> Stage {
     Stage { keeps_counts: true, ..Stage::simulated(1, &[]) }
 }

@@ -1,15 +1,14 @@
 //! Proofs that are known to be lost or late. Each test fails on its last line.
 
-use std::{sync::mpsc, thread, time::Duration};
+use std::time::Duration;
 
 use blindnotary_client::Budget;
 use serde_json::json;
 use testbed::clock;
 
 use crate::{
-    flow::site::Site,
     library::balance,
-    rig::{PATIENCE, Stage, until},
+    rig::{Stage, until},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -64,50 +63,6 @@ async fn known_issue_a_third_of_a_megabit_is_too_slow_for_the_handshake() {
     puppet.change(|world| world.byte_time = Duration::from_micros(24));
     let request = stage.request().header("X-Padding", "x".repeat(2000)).unwrap().budget(Budget::resume(2));
     puppet.show(client.prove_prepared(prepared, &request, &balance())).finish().await.unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the issuance log gave no receipt")]
-fn known_issue_a_post_is_lost_if_its_notary_hears_nothing_from_the_log_for_twelve_seconds() {
-    const REPLICAS: [&str; 3] = ["replica-0", "replica-1", "replica-2"];
-    let stage = Stage::simulated(1, &[]);
-    let site = Site::start(&stage);
-    let prove_with_silence = |seconds| {
-        let ((arrive, arrived), (answer, may_answer)) = (mpsc::channel(), mpsc::channel());
-        site.serve(move |_| {
-            arrive.send(()).unwrap();
-            may_answer.recv().ok()
-        });
-        thread::scope(|scope| {
-            let proving = scope.spawn(|| stage.prove_url(&site.url("/me"), &["-d", "a=1"], ""));
-            arrived.recv_timeout(PATIENCE).unwrap();
-            stage.cluster.pause_together(&REPLICAS).unwrap();
-            answer.send((200, "[]".to_owned())).unwrap();
-            tokio::runtime::Runtime::new().unwrap().block_on(clock::sleep(Duration::from_secs(seconds)));
-            REPLICAS.iter().for_each(|replica| stage.cluster.resume(replica).unwrap());
-            proving.join().unwrap()
-        })
-    };
-    assert_eq!(prove_with_silence(2).code, 0);
-    prove_with_silence(12).ok();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the session was given up")]
-async fn known_issue_a_lone_notary_that_stalls_for_seconds_costs_a_session() {
-    let stage = Stage::new(1, &[]);
-    let (client, puppet) = stage.puppet(stage.only_notary(), "handshake", |world| {
-        world.lines[0].held = true;
-        world.notary_dials = Some(1);
-    });
-    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
-    show.until("the handshake", |world| world.has("handshake")).await;
-    // Silence counts only while the client waits to read, so the clock moves on until it has.
-    while !puppet.world().has("retrying") && puppet.world().now < Duration::from_secs(8) {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        show.advance_until(50, |world| world.has("retrying")).await;
-    }
-    assert!(!puppet.world().has("retrying"), "the session was given up");
 }
 
 #[tokio::test(flavor = "multi_thread")]

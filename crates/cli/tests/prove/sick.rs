@@ -145,6 +145,19 @@ async fn a_lost_relay_counts_if_it_first_planted_a_record() {
 }
 
 #[test]
+fn one_dropped_hello_does_not_rule_the_cheaper_suite_out() {
+    let mut stage = Stage::new(1, &[]);
+    stage.change_bank("--key p256 --only tls13");
+    // After the first hello's refusal, the next round asks for three suites at once.
+    let way = tap(
+        stage.bank.addr(),
+        |chunk| if (1..4).contains(&chunk.connection) { Fate::Cut } else { Fate::Pass },
+    );
+    let report = stage.probe_url(&format!("https://{}/", way.replace("127.0.0.1", stage.bank.host()))).ok();
+    assert_eq!(report["suite"], "TLS_AES_128_GCM_SHA256");
+}
+
+#[test]
 fn a_way_that_stalls_during_a_survey_is_not_taken_for_a_bank_that_lacks_a_mode() {
     let mut stage = Stage::new(1, &[]);
     stage.change_bank("--key p256 --only tls13");

@@ -59,6 +59,17 @@ async fn a_spare_takes_over_from_a_notary_that_stays_silent() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lone_notary_that_stalls_for_seconds_keeps_its_session() {
+    let stage = Stage::new(1, &[]);
+    let (client, puppet) = stage.puppet(stage.only_notary(), "waiting", silence_the_first);
+    let mut show = puppet.show(stage.prove_with(&client, stage.request()));
+    show.until("the commitment", |world| world.has("attesting")).await;
+    show.advance(8000).await;
+    puppet.change(|world| world.lines[0].held = false);
+    assert_eq!(show.finish().await.unwrap().stats.attempts, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_notary_that_speaks_again_keeps_its_session() {
     let stage = Stage::new(2, &[]);
     let (client, puppet) = stage.puppet(stage.both_notaries(), "waiting", silence_the_first);
@@ -249,7 +260,8 @@ async fn freeze_at_the_end_of_tls13(padding: usize) {
     let lines = puppet.world().lines.len();
     show.advance_until(1000, |world| world.lines.len() > lines).await;
     show.until("the spare's set-up", |world| world.lines[lines].bytes_read > BULK).await;
-    show.advance_until(1000, |world| world.has("retrying")).await;
+    // The spare was dialled after 0.3 s of silence, and takes over after 0.75 s, once it is set up.
+    show.advance(450).await;
     show.finish().await.unwrap();
-    assert!(puppet.world().now <= LIMIT, "the borrower waited over 5 s");
+    assert!(puppet.world().now <= LIMIT, "the borrower waited over 5 s: {:?}", puppet.world().now);
 }

@@ -99,6 +99,19 @@ async fn an_interrupt_ends_the_wait_for_a_silent_bank_and_keeps_the_page() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_signal_that_a_launcher_passes_on_and_a_closed_terminal_lose_nothing() {
+    let stage = Stage::simulated(1, &[]);
+    let mut run = stage.start_post("/api/accounts?delay_ms=3000", &[]);
+    until("the request", async || !stage.bank.exchanges().is_empty()).await;
+    interrupt(&run);
+    let mut notes = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(notes.any(|note| note.unwrap().contains("Interrupt once more")));
+    interrupt(&run);
+    kill_process(Pid::from_child(&run), Signal::HUP).unwrap();
+    assert!(report_of(run)["capture"].is_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_second_interrupt_waits_for_nothing() {
     let stage = Stage::new(1, &[]);
     let mut run = stage.start_post("/api/accounts?delay_ms=50000", &[]);
@@ -106,7 +119,11 @@ async fn a_second_interrupt_waits_for_nothing() {
     interrupt(&run);
     let mut notes = BufReader::new(run.stderr.take().unwrap()).lines();
     assert!(notes.any(|note| note.unwrap().contains("Interrupt once more")));
-    interrupt(&run);
+    until("the run's end", async || {
+        interrupt(&run);
+        run.try_wait().unwrap().is_some()
+    })
+    .await;
     let report = report_of(run);
     assert_eq!((&report["error"]["kind"], stage.captures().len()), (&json!("interrupted"), 0));
 }

@@ -6,7 +6,7 @@
 
 use std::{cmp::Reverse, future::pending};
 
-use blindnotary_decisions::watched::Watched;
+use blindnotary_decisions::{Error, watched::Watched};
 use blindnotary_proof::{Recorded, Recording, Redirected, Template, Unfinished};
 use parking_lot::Mutex;
 
@@ -18,11 +18,13 @@ pub struct Keeping<'a> {
     keeper: &'a Keeper,
     template: Option<&'a Template>,
     entries: Mutex<Vec<Entry>>,
+    /// What the keeper was last given.
+    latest: Mutex<Option<Unfinished>>,
 }
 
 /// One session's state.
 pub struct Entry {
-    /// Which of the template's fetches it belongs to.
+    /// Which of the template's fetches it belongs to. For a single page, how many more redirects might have followed.
     pub fetch: usize,
     pub recorded: Recorded,
     pub is_irreplaceable: bool,
@@ -30,28 +32,37 @@ pub struct Entry {
 
 impl<'a> Keeping<'a> {
     pub fn new(keeper: &'a Keeper, template: Option<&'a Template>) -> Self {
-        Self { keeper, template, entries: Mutex::default() }
+        Self { keeper, template, entries: Mutex::default(), latest: Mutex::default() }
     }
 
     /// Puts a session in the place of any that had one of its requests, and tells the keeper if that matters. `outside`
-    /// gives the requests that are in none of these sessions.
-    pub fn note(&self, entry: Entry, outside: impl FnOnce(&[&Recording]) -> Vec<Redirected>) {
+    /// gives the requests that are in none of these sessions. Returns whether there is anything to keep.
+    pub fn note(&self, entry: Entry, outside: impl FnOnce(&[&Recording]) -> Vec<Redirected>) -> bool {
         let mut entries = self.entries.lock();
-        let is_precious = |entries: &[Entry]| entries.iter().any(|it| it.is_irreplaceable);
-        let was_precious = is_precious(&entries);
         let overlaps =
             |other: &Entry| other.recorded.group.iter().any(|it| entry.recorded.group.contains(it));
         entries.retain(|other| other.fetch != entry.fetch || !overlaps(other));
         entries.push(entry);
-        if is_precious(&entries) {
-            let mut sorted = Vec::from_iter(&*entries);
+        let unfinished = entries.iter().any(|it| it.is_irreplaceable).then(|| {
+            // A single page's capture has one session: the last of its redirects that gave anything.
+            let mut sorted =
+                Vec::from_iter(entries.iter().filter(|it| it.is_irreplaceable || self.template.is_some()));
             sort_by_fetch(&mut sorted, |it| (it.fetch, &it.recorded.group));
             let sessions = Vec::from_iter(sorted.into_iter().map(|it| it.recorded.clone()));
             let earlier = outside(&Vec::from_iter(sessions.iter().map(|it| &it.recording)));
-            (self.keeper)(Some(&Unfinished { template: self.template.cloned(), earlier, sessions }));
-        } else if was_precious {
-            (self.keeper)(None);
+            Unfinished { template: self.template.cloned(), earlier, sessions }
+        });
+        let mut latest = self.latest.lock();
+        if unfinished.is_some() || latest.is_some() {
+            (self.keeper)(unfinished.as_ref());
         }
+        *latest = unfinished;
+        latest.is_some()
+    }
+
+    /// Adds to a failure whatever can't be fetched again.
+    pub fn add_to(&self, error: Error) -> Error {
+        self.latest.lock().take().into_iter().fold(error, Error::keeping_unfinished)
     }
 }
 
@@ -84,6 +95,11 @@ impl Stopping {
     /// Returns once the caller wants to stop.
     pub async fn is_wanted(&self) {
         self.0.until(|(is_wanted, _)| is_wanted.then_some(())).await;
+    }
+
+    /// Never returns once the caller wants to stop.
+    pub async fn unless_wanted(&self) {
+        self.admit(true).await;
     }
 
     /// Leave to send a request, which never comes once the caller wants to stop.

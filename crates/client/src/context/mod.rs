@@ -2,6 +2,7 @@
 
 pub mod idle;
 pub mod keeping;
+pub mod minute;
 pub mod rehearsal;
 mod tickets;
 
@@ -22,6 +23,7 @@ use blindnotary_transport::{
     server::{Target, direct::Direct, survey::Surveys},
 };
 use blindnotary_trust::SessionId;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use self::{
@@ -31,10 +33,13 @@ use self::{
 use crate::progress::Progress;
 
 /// More than heartbeats and short messages add up to in a few seconds.
-const DOWNLOAD: u64 = 16 << 10;
+pub const DOWNLOAD: u64 = 16 << 10;
 
 /// Is told each step, and its session if it is the step of one.
 type Observer = dyn Fn(Option<SessionId>, &Progress<'_>) + Send + Sync;
+
+/// Waits for whatever the caller is storing, and fails if a count of lost sessions couldn't be stored.
+type Stored = dyn Fn() -> BoxFuture<'static, Result<(), Error>> + Send + Sync;
 
 pub struct Context<P> {
     pub platform: Arc<P>,
@@ -48,7 +53,8 @@ pub struct Context<P> {
     /// When to stop waiting for a silent server to end a response that can't be fetched again.
     pub responses_due: Option<Duration>,
     pub observer: Box<Observer>,
-    pub keeper: Option<Box<Keeper>>,
+    pub keeper: Box<Keeper>,
+    pub stored: Box<Stored>,
     pub stopping: Stopping,
     pub budgets: Budgets,
     pub memory: Memory,
@@ -111,9 +117,9 @@ impl<P> Context<P> {
         (self.observer)(None, &progress);
     }
 
-    /// What passes one proof's sessions on to the keeper, if there is one and a request isn't `repeatable`.
+    /// What keeps one proof's sessions, if a request isn't `repeatable`.
     pub fn keeping<'a>(&'a self, template: Option<&'a Template>, repeatable: bool) -> Option<Keeping<'a>> {
-        self.keeper.as_deref().filter(|_| !repeatable).map(|keeper| Keeping::new(keeper, template))
+        (!repeatable).then(|| Keeping::new(&*self.keeper, template))
     }
 
     pub fn report_in(&self, session: SessionId, progress: Progress<'_>) {

@@ -8,7 +8,7 @@ use std::{pin::pin, time::Duration};
 use blindnotary_decisions::{
     Error,
     ending::{
-        expectation::{End, Expectation},
+        expectation::{End, Expectation, STALL},
         marker::MarkerAnswer,
     },
 };
@@ -34,6 +34,8 @@ use crate::context::Context;
 pub const REHEARSAL: Duration = Duration::from_secs(5);
 /// How long the server may think before its first answer. A slower marker would cost more than it saves.
 const FIRST_ANSWER: Duration = Duration::from_secs(2);
+/// How long it may think if a request can't be sent without the outcome. That is as long as a page may take to begin.
+const NEEDED_ANSWER: Duration = STALL;
 /// How much longer than the first answer the second may take.
 const SECOND_ANSWER: Duration = Duration::from_secs(2);
 /// How long after a rehearsal a request may leave that can't be sent again.
@@ -56,20 +58,30 @@ enum Lone<'a, P: Platform> {
 impl<P: Platform> Context<P> {
     /// The server's habits: as remembered, or else from a rehearsal. If that fails, a session will say why.
     pub async fn habits(&self, target: Target<'_>) -> Habits {
-        self.find_habits(target, false).await
+        self.find_habits(target, false, FIRST_ANSWER).await
+    }
+
+    /// Like [`habits`](Self::habits), but a slow server is waited for.
+    pub async fn sure_habits(&self, target: Target<'_>) -> Habits {
+        self.find_habits(target, false, NEEDED_ANSWER).await
     }
 
     /// The habits as far as they matter to a lone request. A server that closes when asked then gets only one request
     /// ahead of the borrower's, since it may limit their rate.
     pub async fn lone_habits(&self, target: Target<'_>) -> Habits {
-        self.find_habits(target, true).await
+        self.find_habits(target, true, FIRST_ANSWER).await
     }
 
-    async fn find_habits(&self, target: Target<'_>, is_lone: bool) -> Habits {
+    async fn find_habits(&self, target: Target<'_>, is_lone: bool, thinking: Duration) -> Habits {
         let notes = self.surveys.notes(target);
         let mut habits = notes.habits.lock().await;
         let known = habits.recall(self.platform.now());
-        if let Some(known) = known.filter(|&known| is_lone || known != Habits::ClosesAlone) {
+        let is_enough = |known: &Habits| match known {
+            Habits::ClosesAlone => is_lone,
+            Habits::Unknown => thinking == FIRST_ANSWER,
+            _ => true,
+        };
+        if let Some(known) = known.filter(is_enough) {
             return known;
         }
         let found = async {
@@ -78,9 +90,11 @@ impl<P: Platform> Context<P> {
             let rehearsal = match self.within_idle(REHEARSAL, Box::pin(lone)).await.transpose()? {
                 None | Some(Lone::Late) => return Ok(Habits::Unknown),
                 Some(Lone::Closes) => return Ok(Habits::ClosesAlone),
-                Some(Lone::StaysOpen(next)) => self.rehearse(target, next),
+                Some(Lone::StaysOpen(next)) => self.rehearse(target, next, thinking),
             };
-            self.within_idle(REHEARSAL, Box::pin(rehearsal)).await.unwrap_or(Ok(Habits::Unknown))
+            // The second answer may take twice as long as the first.
+            let limit = REHEARSAL + 3 * (thinking - FIRST_ANSWER);
+            self.within_idle(limit, Box::pin(rehearsal)).await.unwrap_or(Ok(Habits::Unknown))
         };
         let found = found.await;
         if !matches!(found, Ok(Habits::ClosesAlone | Habits::Closes | Habits::StaysOpen { .. })) {
@@ -111,8 +125,9 @@ impl<P: Platform> Context<P> {
         &self,
         direct: Direct<'a, P>,
         record: &[u8],
+        thinking: Duration,
     ) -> Result<Option<Answering<'a, P>>, Error> {
-        let patience = FIRST_ANSWER + 2 * direct.server.round_trip;
+        let patience = thinking + 2 * direct.server.round_trip;
         let mut answering = direct.send(record).await?;
         let begins = answering.response.read(Expectation::AT_ONCE, |_| {});
         Ok(self.within_idle(patience, begins).await.transpose()?.map(|_| answering))
@@ -122,7 +137,7 @@ impl<P: Platform> Context<P> {
     async fn ask_to_close(&self, target: Target<'_>) -> Result<Lone<'_, P>, Error> {
         let request = marker(&target.authority());
         let direct = self.connect_directly(target).await?;
-        let Some(mut answering) = self.begin(direct, request.as_bytes()).await? else {
+        let Some(mut answering) = self.begin(direct, request.as_bytes(), FIRST_ANSWER).await? else {
             return Ok(Lone::Late);
         };
         self.note_request(target);
@@ -139,13 +154,20 @@ impl<P: Platform> Context<P> {
     }
 
     /// Sends two requests together, over the connection that is `ready` or a new one.
-    async fn rehearse(&self, target: Target<'_>, ready: Option<Box<Direct<'_, P>>>) -> Result<Habits, Error> {
+    async fn rehearse(
+        &self,
+        target: Target<'_>,
+        ready: Option<Box<Direct<'_, P>>>,
+        thinking: Duration,
+    ) -> Result<Habits, Error> {
         let record = with_marker(marker(&target.authority()).as_bytes())?;
         let direct = match ready {
             Some(direct) => *direct,
             None => self.connect_directly(target).await?,
         };
-        let Some(mut answering) = self.begin(direct, &record).await? else { return Ok(Habits::Unknown) };
+        let Some(mut answering) = self.begin(direct, &record, thinking).await? else {
+            return Ok(Habits::Unknown);
+        };
         let habits = self.observe(target, &mut answering, &Pipeline::of(&record)?).await;
         self.count_tickets(target, &answering);
         habits

@@ -128,7 +128,10 @@ impl<'a, P: Platform> Fetch<'a, P> {
         self.machine.fetch(self.context.platform.now(), order.demand(self.context.retry_for));
         let (lookups, wanted) = mpsc::unbounded();
         let goal = Goal::Fetch { order, lookups };
-        let mut served = self.drive(&goal, wanted.map(Done::Wanted)).await?;
+        let hastening = stream::iter(order.minute.map(|minute| minute.hastening(self.context))).flatten();
+        let hastening = hastening.map(|()| Done::Event(Event::Hasten));
+        let mut served =
+            self.drive(&goal, stream::select(wanted.map(Done::Wanted), Box::pin(hastening))).await?;
         if let Some(Served::Pages(fetched)) = &mut served {
             let Context { platform, surveys, .. } = self.context;
             for answer in &mut fetched.answers {
@@ -151,7 +154,7 @@ impl<'a, P: Platform> Fetch<'a, P> {
 
     /// What its sessions have cost.
     pub fn stats(&mut self) -> Stats {
-        let (bytes_up, bytes_down) = self.fleet.meter.totals();
+        let (bytes_up, bytes_down) = self.fleet.download.meter.totals();
         let setbacks: Vec<_> = self.attempts().errors().cloned().collect();
         Stats {
             attempts: 1 + setbacks.len() as u32,

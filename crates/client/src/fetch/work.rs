@@ -76,8 +76,11 @@ impl<'a, P: Platform> Held<'a, P> {
                     Some(Start::Prepared(on_heap(|| admitted.set_up_enough(context, proposal)).await?.into()))
                 }
                 (Work::Complete, Start::Prepared(prepared)) => {
-                    Some(Start::Prepared(on_heap(|| admitted.complete(*prepared)).await?.into()))
+                    let prepared = on_heap(|| admitted.complete(*prepared)).await?;
+                    fleet.download.ends();
+                    Some(Start::Prepared(prepared.into()))
                 }
+                (Work::Complete, ready @ Start::Ready(_)) => Some(ready),
                 (Work::Handshake(permit), Start::Prepared(prepared)) => {
                     let handshake = Handshake {
                         context,

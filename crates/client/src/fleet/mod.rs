@@ -10,10 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use blindnotary_decisions::{Error, Kind, Party, choice::Reply, machine::Refused};
 use blindnotary_proof::Statement;
-use blindnotary_transport::{
-    Platform,
-    platform::{dialling::DialError, meter::Meter},
-};
+use blindnotary_transport::{Platform, platform::dialling::DialError};
 use blindnotary_trust::{Attestation, Place, RootKey, SessionId};
 use blindnotary_wire::{Hello, Lookup, Message, Priority, Refusal};
 use parking_lot::Mutex;
@@ -24,7 +21,7 @@ use self::{
     notary::{Dials, Notary, Phase},
     turns::{Turn, Turns},
 };
-use crate::context::Context;
+use crate::context::{Context, minute::Download};
 
 /// How far a notary's clock and this machine's may move apart during one session.
 const DRIFT: Duration = Duration::from_secs(10);
@@ -32,7 +29,7 @@ const DRIFT: Duration = Duration::from_secs(10);
 /// One fetch's way to a fleet.
 pub struct Fleet {
     pub access: Arc<Access>,
-    pub meter: Arc<Meter>,
+    pub download: Arc<Download>,
     pub turns: Turns,
     dials: Dials,
 }
@@ -84,7 +81,7 @@ impl<P: Platform> Admitted<P> {
 
 impl Fleet {
     pub fn new(access: Arc<Access>, turns: Turns) -> Self {
-        Self { access, meter: Arc::default(), turns, dials: Dials::default() }
+        Self { access, download: Arc::default(), turns, dials: Dials::default() }
     }
 
     /// Dials an address. One that only a notary has named must be within the borrower's [`Reach`](reach::Reach).
@@ -103,7 +100,7 @@ impl Fleet {
         let dialled = Notary::dial(
             &context.platform,
             &self.access,
-            ([&self.meter, &context.meter], &self.dials),
+            ([&self.download.meter, &context.meter], &self.dials),
             address,
             allowed,
         )
@@ -131,10 +128,11 @@ impl Fleet {
         if let Ok(Message::Admitted(_, Some(place)))
         | Err(Rebuff::Refused(Refusal { place: Some(place), .. })) = &answer
         {
-            self.turns.keep(Place::clone(place));
+            self.turns.keep(Place::clone(place), priority.is_low);
         }
         match answer? {
             Message::Admitted(id, _) => {
+                self.download.begins();
                 *context.date_lag.lock() = Some(Duration::from_millis(id.time_ms()).saturating_sub(asked));
                 context.date_lag.wake();
                 Ok(Admitted { notary, id, root: self.access.trust.root(), asked, began })

@@ -1,12 +1,14 @@
 //! The connection to one notary: dialling it, and noticing when it fails.
 
 use std::{
+    future::poll_fn,
     io,
     net::IpAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
+    task::Poll,
     time::Duration,
 };
 
@@ -30,7 +32,7 @@ use blindnotary_transport::{
     },
 };
 use blindnotary_trust::SessionId;
-use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Side};
+use blindnotary_wire::{self as wire, Abort, Connection, Fault, FrameError, Message, Reason, Side};
 use futures::FutureExt;
 use futures_rustls::client::TlsStream;
 use parking_lot::Mutex;
@@ -39,6 +41,10 @@ use super::access::Access;
 
 /// How long a server is kept waiting for the request, from the connection on. A bank allows 30 s.
 const SERVERS_WAIT: Duration = Duration::from_secs(28);
+/// How long a session that another could replace waits for its notary to find the log again.
+const NO_LOG: Duration = Duration::from_secs(10);
+/// How long a notary holds a session while the log is away: the lifetime of its id.
+const LONGEST_HOLD: Duration = Duration::from_secs(15 * 60);
 /// A connection that is made sooner than this may end at a proxy.
 const NEARBY: Duration = Duration::from_millis(20);
 /// How far a session's time may be from this machine's: more than a wrong time zone explains.
@@ -53,19 +59,30 @@ pub struct Phase {
     deadline: Duration,
     /// Whether its steps download much.
     has_bulk: bool,
+    /// Whether it is part of a session, whose set-up would be lost with the notary.
+    is_admitted: bool,
+    /// How long it may last at a notary that lacks the log.
+    without_log: Duration,
 }
 
 impl Phase {
-    pub const ADMISSION: Self = Self::new("admission", 10);
+    pub const ADMISSION: Self = Self { is_admitted: false, ..Self::new("admission", 10) };
     pub const SETUP: Self = Self { has_bulk: true, ..Self::new("the set-up", 300) };
     pub const HANDSHAKE: Self = Self { has_bulk: true, ..Self::new("the handshake", 35) };
     pub const RESPONSE: Self = Self::new("the wait for the page", 600);
-    pub const COMMITMENT: Self = Self::new("the commitment", 20);
-    pub const ATTESTATION: Self = Self::new("the attestation", 20);
-    pub const LOOKUP: Self = Self::new("a lookup", 10);
+    pub const BEFORE_KEYS: Self = Self { without_log: NO_LOG, ..Self::HANDSHAKE };
+    pub const COMMITMENT: Self = Self { without_log: NO_LOG, ..Self::new("the commitment", 20) };
+    pub const ATTESTATION: Self = Self { without_log: NO_LOG, ..Self::new("the attestation", 20) };
+    pub const LOOKUP: Self = Self { is_admitted: false, ..Self::new("a lookup", 10) };
 
     const fn new(name: &'static str, seconds: u64) -> Self {
-        Self { name, deadline: Duration::from_secs(seconds), has_bulk: false }
+        let deadline = Duration::from_secs(seconds);
+        Self { name, deadline, has_bulk: false, is_admitted: true, without_log: Duration::MAX }
+    }
+
+    /// This phase, for a page that can be fetched again if it is `repeatable`. Any other is worth an outage of the log.
+    pub fn for_page(self, repeatable: bool) -> Self {
+        if repeatable { self } else { Self { deadline: LONGEST_HOLD, without_log: Duration::MAX, ..self } }
     }
 }
 
@@ -238,8 +255,20 @@ impl<P: Platform> Notary<P> {
         let left = (connected + SERVERS_WAIT).saturating_sub(self.platform.now());
         within(&*self.platform, left, steps).await.unwrap_or_else(|| {
             let cause = format!("the server had been kept waiting for {} s", SERVERS_WAIT.as_secs());
-            Err(self.error(Kind::Timeout, Party::Notary, Phase::HANDSHAKE, cause))
+            Err(self.late(Phase::HANDSHAKE, cause))
         })
+    }
+
+    /// Returns once the notary [is fit](Pulse::is_fit), and says whether that took a wait.
+    pub async fn until_fit(&self, phase: Phase) -> Result<bool, Error> {
+        let mut has_waited = false;
+        // The link's bytes and the guard's glances wake the task.
+        let fit = poll_fn(|_| {
+            let is_fit = self.pulse(None).is_fit();
+            has_waited |= !is_fit;
+            if is_fit { Poll::Ready(Ok(has_waited)) } else { Poll::Pending }
+        });
+        self.beside(phase, fit).await
     }
 
     /// Returns once an idle session is of no more use.
@@ -321,21 +350,31 @@ impl<P: Platform> Notary<P> {
 
     async fn guard<T>(&self, phase: Phase, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         self.pulse(Some(phase));
+        let began = self.platform.now();
         let silence = until(&*self.platform, || {
             self.link.gather_acks(self.platform.now());
-            self.pulse(None)
-                .is_gone(self.dial_time, self.patience, self.is_irreplaceable())
-                .then(|| Err(self.error(Kind::NotarySilent, Party::Notary, phase, "it went silent")))
+            let pulse = self.pulse(None);
+            if pulse.is_gone(self.dial_time, self.patience, phase.is_admitted) {
+                return Some(Err(self.error(Kind::NotarySilent, Party::Notary, phase, "it went silent")));
+            }
+            let is_overdue = pulse.lacks_log() && self.platform.now() - began >= phase.without_log;
+            is_overdue.then(|| Err(self.lacking_log(phase)))
         });
         let work = race(work, silence);
-        within(&*self.platform, phase.deadline, work).await.unwrap_or_else(|| {
-            Err(self.error(
-                Kind::Timeout,
-                Party::Notary,
-                phase,
-                format!("it took over {} s", phase.deadline.as_secs()),
-            ))
-        })
+        let late = || Err(self.late(phase, format!("it took over {} s", phase.deadline.as_secs())));
+        within(&*self.platform, phase.deadline, work).await.unwrap_or_else(late)
+    }
+
+    /// For a deadline that has passed.
+    fn late(&self, phase: Phase, cause: String) -> Error {
+        match self.link.traffic().lacks_log {
+            true => self.lacking_log(phase),
+            false => self.error(Kind::Timeout, Party::Notary, phase, cause),
+        }
+    }
+
+    fn lacking_log(&self, phase: Phase) -> Error {
+        self.error(Reason::LogUnavailable.label(), Party::Log, phase, "it can't reach the issuance log")
     }
 
     fn failed(&self, phase: Phase, fault: Fault) -> Error {

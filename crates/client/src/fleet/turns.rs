@@ -42,9 +42,13 @@ impl Turns {
         PlaceClaim::new(&self.key, self.place.lock().clone(), notary, offer)
     }
 
-    /// Keeps the place that came with a refusal or an admission.
-    pub fn keep(&self, place: Place) {
-        *self.place.lock() = Some(place);
+    /// Keeps the place that came with a refusal or an admission. A hello that `was_low` in priority ignored any that the
+    /// proof had, and that one is better.
+    pub fn keep(&self, place: Place, was_low: bool) {
+        let mut kept = self.place.lock();
+        if kept.is_none() || !was_low {
+            *kept = Some(place);
+        }
     }
 }
 
@@ -61,7 +65,7 @@ mod tests {
         let notary = fleet.root.enroll("first", Role::Notary, None).unwrap();
         let refused = Turns::new(AttemptId::random());
         let sibling = refused.clone();
-        refused.keep(Place::issue(&notary, "acme", &refused.claim("first", b"one").holder, NOW_MS));
+        refused.keep(Place::issue(&notary, "acme", &refused.claim("first", b"one").holder, NOW_MS), false);
         let claim = sibling.claim("first", b"other");
         assert!(claim.verify(&fleet.root.key(), "acme", "first", b"other", NOW_MS).is_some());
     }

@@ -37,6 +37,9 @@ const LOOKUP_GRACE: Duration = Duration::from_secs(2);
 /// silent needs less, since they ran all through its silence.
 const LATE_LOOKUP: Duration = Duration::from_secs(6);
 
+/// How long the last message waits for a keeper that stores in the background. A notary allows 10 s.
+const KEEPING: Duration = Duration::from_secs(5);
+
 /// An attestation, and how its notary misbehaved if it did.
 type Attested = (Attestation, Option<Error>);
 
@@ -72,7 +75,9 @@ impl<P: Platform> Session<'_, P> {
         self.context.report_in(self.admitted.id, Progress::Proving);
         // A crash from here on leaves the session with the keeper, and its attestation in the log if the last message
         // has left. The notary can time this, so what the page says must make no difference yet.
-        self.order.keep(&recording, None, true);
+        if self.order.keep(&recording, None, true) {
+            _ = within(&*self.context.platform, KEEPING, (self.context.stored)()).await;
+        }
         let (attestation, caught) = self.prove_honesty(released, Sought::of(&recording)).await?;
         self.admitted.notary.link.close().now_or_never();
         self.order.keep(&recording, Some(&attestation), !answers[0].refuses_login());
@@ -111,7 +116,8 @@ impl<P: Platform> Session<'_, P> {
             let least = if failure.cause() == Kind::NotarySilent { BRIEF_LOOKUP } else { LATE_LOOKUP };
             (sent + LAST_SILENCE).saturating_sub(context.platform.now()).max(least)
         };
-        let mut reply = pin!(maybe_done(admitted.notary.receive(Phase::ATTESTATION).map(|reply| {
+        let phase = Phase::ATTESTATION.for_page(self.order.repeatable);
+        let mut reply = pin!(maybe_done(admitted.notary.receive(phase).map(|reply| {
             match reply? {
                 Message::Attestation(attestation) if sought.is(&attestation, &fleet.access.trust) => {
                     Ok(*attestation)

@@ -22,7 +22,7 @@ pub enum Contents {
     /// An answer to each request.
     Pages(Vec<ResponseSummary>),
     /// A redirect that is to be followed.
-    Redirect(Redirect),
+    Redirect(Redirect, Vec<ResponseSummary>),
     /// Only the start of a response, since the server had merely paused.
     Unfinished,
     /// Less than a provable answer to each of several requests, for this reason.
@@ -59,7 +59,12 @@ impl<P: Platform> Session<'_, P> {
         self.context.report_in(self.admitted.id, Progress::Attesting);
         let notary = &self.admitted.notary;
         let link = &mut notary.link.clone();
-        notary.step(Phase::COMMITMENT, sent.commit(link, collector.records(), binding)).await
+        notary
+            .step(
+                Phase::COMMITMENT.for_page(self.order.repeatable),
+                sent.commit(link, collector.records(), binding),
+            )
+            .await
     }
 
     /// Decrypts the records. Fails if they hold less than a response, and no other session can do better.
@@ -96,7 +101,7 @@ impl<P: Platform> Session<'_, P> {
                 set_cookies,
                 ..
             } if self.order.follow_redirects => {
-                Contents::Redirect(Redirect { status, location, set_cookies })
+                Contents::Redirect(Redirect { status, location, set_cookies }, answers)
             }
             Completeness::Complete { .. } => Contents::Pages(answers),
         };

@@ -14,16 +14,15 @@ use blindnotary_tls::{Collector, v13::TicketLengths};
 use blindnotary_transport::{
     Platform,
     platform::{on_heap, random},
-    server::{Server, response::Response},
+    server::response::Response,
 };
-use futures::FutureExt;
 
 use super::{
     Sending, Session,
     handshake::{Keyed, SentRecords},
     ready,
 };
-use crate::fleet::notary::Phase;
+use crate::context::keeping::InFlight;
 
 /// How a response ended, in a session that goes on to commit to it.
 pub enum Ending {
@@ -51,38 +50,24 @@ impl Ending {
 /// A failure that leaves no page to prove.
 pub struct Breakdown {
     error: Error,
-    /// What had come by then, if the relay was lost and the session may yet be excused.
+    /// What had come by then, if the relay was lost or the caller's time was up, and the session may yet be excused.
     excusable: Option<Box<Collector>>,
 }
 
 impl<'a, P: Platform> Session<'a, P> {
-    /// Holds back a request that can't be repeated, until its rehearsal no longer counts against a rate limit.
-    pub(super) async fn rest(&self) -> Result<(), Error> {
-        let Self { context, admitted, order, .. } = *self;
-        match context.rest_left(order.target(context)).filter(|_| !order.repeatable) {
-            Some(left) => {
-                admitted.notary.beside(Phase::HANDSHAKE, context.platform.sleep(left).map(Ok)).await
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// Sends the request, and collects the response until it seems to have ended.
+    /// Sends the request once the [gate](super::gate) lets it, and collects the response until it seems to have ended.
     pub(super) async fn exchange(
         &self,
         mut keyed: Keyed<'a, P>,
         (sending, records): (&Sending<'_>, &SentRecords),
         tickets: TicketLengths,
-        exposure: &mut Exposure,
+        (exposure, in_flight): (&mut Exposure, &mut Option<InFlight<'a>>),
     ) -> Result<(Response<'a, P>, Ending), Breakdown> {
-        let breakdown = |error: Error, may_excuse: bool, heard: Collector| Breakdown {
-            excusable: (may_excuse && error.cause() == Kind::RelayLost).then(|| heard.into()),
-            error,
-        };
-        if let Err(error) =
-            self.check_relay(&mut keyed.server).await.and_then(|()| keyed.expect_tickets(tickets))
-        {
-            return Err(breakdown(error, self.may_be_excused, keyed.collector));
+        let admitted = on_heap(|| self.admit_request(&mut keyed)).await.map(|leave| *in_flight = leave);
+        if let Err(error) = admitted.and_then(|()| keyed.expect_tickets(tickets)) {
+            let is_excusable = error.cause() == Kind::RelayLost || error.party() == Party::Local;
+            let excusable = (is_excusable && self.may_be_excused).then(|| keyed.collector.into());
+            return Err(Breakdown { error, excusable });
         }
         let response = on_heap(|| self.send_request(keyed, (sending, records), exposure)).await;
         let mut response = response.map_err(|error| Breakdown { error, excusable: None })?;
@@ -92,20 +77,12 @@ impl<'a, P: Platform> Session<'a, P> {
             Ok(end) => Ending::Sound(end),
             Err(error) if error.party() == Party::Server && !has_begun => Ending::Unanswered(error),
             Err(error) if error.cause() == Kind::RelayLost && self.may_repeat() => {
-                return Err(breakdown(error, true, response.collector));
+                return Err(Breakdown { error, excusable: Some(response.collector.into()) });
             }
             Err(error) if error.party() == Party::Relay && has_begun => Ending::RelayFailed(error),
             Err(error) => return Err(Breakdown { error, excusable: None }),
         };
         Ok((response, ending))
-    }
-
-    /// Fails if the request can't be repeated and its relay has frozen. Sent into that, it would be lost for good.
-    async fn check_relay(&self, server: &mut Server<'a, P>) -> Result<(), Error> {
-        if self.order.repeatable {
-            return Ok(());
-        }
-        server.hear_relay(self.may_be_excused || !self.is_last).await
     }
 
     /// Ends a session that broke down, at no cost to the login if it can be excused.
@@ -152,7 +129,7 @@ impl<'a, P: Platform> Session<'a, P> {
         Ok(released)
     }
 
-    /// For a session whose relay was lost. The relay may be hiding a failed guess, so the session costs the login
+    /// For a session whose relay was lost, or whose time ran out. Either may hide a failed guess, so the session costs the login
     /// nothing only if the release shows that the server got an honest request, and that nobody changed its records.
     async fn excuse(
         &self,

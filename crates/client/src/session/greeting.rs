@@ -53,7 +53,9 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
             Some(said) => said,
             None => admitted.notary.beside(Phase::HANDSHAKE, self.dial(&point, terms, is_ahead)).await?,
         };
-        if said.as_ref().is_err_and(refuses_terms) {
+        if said.is_ok() {
+            context.surveys.note_answer(target, terms);
+        } else if said.as_ref().is_err_and(refuses_terms) {
             let found = admitted
                 .notary
                 .beside(Phase::HANDSHAKE, context.surveys.after_refusal(platform, target, terms))

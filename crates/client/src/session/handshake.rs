@@ -192,10 +192,10 @@ impl<'a, P: Platform> Session<'a, P> {
         let holds_back = matches!(sending.extent, Extent::HoldingBack(_));
         let later = if holds_back { version.record_len(BLANK_LINE) } else { 0 };
         let (now, later) = records.request.split_at(records.request.len() - later);
-        server.send(&[&held_back[..], now].concat()).await?;
         if !self.order.repeatable {
             *self.context.unrepeatable_left.lock() = Some(self.context.platform.now());
         }
+        server.send(&[&held_back[..], now].concat()).await?;
         let mut response = Response::new(server, collector, notary.dial_time);
         response.held_back = holds_back.then(|| later.to_vec());
         Ok(response)

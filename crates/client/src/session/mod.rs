@@ -1,12 +1,14 @@
 //! One session, from its set-up to its attestation.
 //!
 //! [`Session::run_steps`] is the whole order of events. Its steps are in `opening`, `handshake`, `exchange`, `commitment`
-//! and `attestation`. `exchange` also has all that a failing relay or server calls for.
+//! and `attestation`. `exchange` also has all that a failing relay or server calls for, and `gate` all that must hold
+//! before a step that can't be undone.
 
 mod attestation;
 mod commitment;
 mod early;
 mod exchange;
+mod gate;
 mod gauge;
 mod greeting;
 mod handshake;
@@ -65,9 +67,9 @@ impl<'a, P: Platform> Session<'a, P> {
 
         // Check the notary, encrypt the request with it, and collect the encrypted response.
         let (sent, records) = on_heap(|| self.seal(&mut keyed, sealer, &sending)).await?;
-        self.rest().await?;
-        let _in_flight = self.context.stopping.admit(self.order.repeatable).await;
-        let exchange = on_heap(|| self.exchange(keyed, (&sending, &records), tickets, &mut exposure));
+        let mut in_flight = None;
+        let exchange =
+            on_heap(|| self.exchange(keyed, (&sending, &records), tickets, (&mut exposure, &mut in_flight)));
         let (response, ending) = match exchange.await {
             Ok(exchanged) => exchanged,
             Err(breakdown) => {
@@ -82,14 +84,14 @@ impl<'a, P: Platform> Session<'a, P> {
         let opened = self.open(&response.collector, &released, &sending.pipeline, ending.end());
         let (contents, passed) = opened.map_err(|error| ending.blame(error))?;
 
-        // Have it attested, if it is the page.
-        let served = match contents {
-            Contents::Pages(answers) => {
-                let recording =
-                    recording(&released, binding, records, response.hang_up(), &self.context.roots);
-                Served::Pages(on_heap(|| self.attest(released, recording, answers)).await?.into())
+        // Have it attested, if it is the page or can't be had again.
+        let (answers, redirect) = match contents {
+            Contents::Pages(answers) => (answers, None),
+            Contents::Redirect(redirect, _) if self.order.repeatable => {
+                exposure.clear(passed);
+                return Ok(Outcome::Served(Served::Redirect(redirect)));
             }
-            Contents::Redirect(redirect) => Served::Redirect(redirect),
+            Contents::Redirect(redirect, answers) => (answers, Some(redirect)),
             Contents::Unfinished => {
                 exposure.clear(passed);
                 return self
@@ -103,8 +105,10 @@ impl<'a, P: Platform> Session<'a, P> {
                 return Ok(Outcome::Unshared(why));
             }
         };
+        let recording = recording(&released, binding, records, response.hang_up(), &self.context.roots);
+        let fetched = on_heap(|| self.attest(released, recording, answers)).await?;
         exposure.clear(passed);
-        Ok(Outcome::Served(served))
+        Ok(Outcome::Served(redirect.map_or_else(|| Served::Pages(fetched.into()), Served::Redirect)))
     }
 
     /// Whether the request may be sent again, should this session end early with its notary cleared.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use blindnotary_decisions::{
     Error,
     login::budget::{Exposure, Permit},
-    pulse::GLANCE,
 };
 use blindnotary_proof::Pipeline;
 use blindnotary_session::{Extent, Plan};
@@ -13,22 +12,21 @@ use blindnotary_tls::request::{cut_in_head, room_for};
 use blindnotary_transport::{
     Platform,
     platform::{on_heap, within},
-    server::habits::Habits,
+    server::{Server, habits::Habits},
 };
-use futures::FutureExt;
 
 use super::{
     Handshake, Sending, Session, Start,
     commitment::unanswered_marker,
-    handshake::{Keyed, Sealer},
+    handshake::{Greeted, Keyed, Sealer},
 };
-use crate::{context::rehearsal::REHEARSAL, fleet::notary::Phase};
+use crate::context::rehearsal::REHEARSAL;
 
 /// How long a session keeps its server waiting for a rehearsal to end. It downloads nothing meanwhile, so the link
 /// drains. Without a rehearsal it sends no marker.
-const REHEARSAL_GRACE: Duration = REHEARSAL.saturating_mul(2);
-/// More than that grace, and less than the silence at which a notary drops a session.
-const SUSPENDED: Duration = Duration::from_secs(12);
+pub const REHEARSAL_GRACE: Duration = REHEARSAL.saturating_mul(2);
+/// After the gate has held a session for this long, its server is dialled anew. Some allow a handshake only 10 s.
+const LONG_HOLD: Duration = Duration::from_secs(3);
 
 /// A session that has its keys, and knows what it will send.
 pub struct Opening<'a, P: Platform> {
@@ -39,7 +37,8 @@ pub struct Opening<'a, P: Platform> {
 }
 
 impl<'a, P: Platform> Session<'a, P> {
-    /// Does what is left of the set-up and the handshake. There is no result if the server needs another mode.
+    /// Does what is left of the set-up and the handshake. There is no result if the server needs another mode, or has
+    /// waited too long for a session that can't dial it again.
     pub(super) async fn shake_hands(
         &self,
         start: Start<'a, P>,
@@ -52,11 +51,20 @@ impl<'a, P: Platform> Session<'a, P> {
             template.check_usable_at(admitted.time_now(context).as_millis() as u64).map_err(Error::usage)?;
         }
         let plan = start.plan();
-        if let Start::Ready(ready) = start {
-            let sending = self.choose_unless_dropped(plan).await?;
-            admitted.check_standing(context)?;
+        if let Start::Ready(mut ready) = start {
+            // Its server wouldn't wait that long.
+            if !self.fits_minute(plan) {
+                return Ok(None);
+            }
+            self.await_habits().await?;
+            let sending = admitted.notary.showing_life(self.choose(plan)).await?;
+            admitted.until_fit(ready.server()).await?;
+            if !ready.is_awaited() {
+                return Ok(None);
+            }
+            let exposure = self.expose(ready.server(), permit).await?;
             let (keyed, sealer) = ready.resume();
-            return Ok(Some(Opening { keyed, sealer, sending, exposure: self.expose(permit) }));
+            return Ok(Some(Opening { keyed, sealer, sending, exposure }));
         }
         let handshake = Handshake {
             context,
@@ -65,25 +73,45 @@ impl<'a, P: Platform> Session<'a, P> {
             early: Some(self.early),
             extent: Extent::Later,
         };
-        let Some(greeted) = on_heap(|| handshake.greet_server(start, false)).await? else { return Ok(None) };
-        let sending = self.choose_unless_dropped(plan).await?;
+        let Some((mut greeted, sending)) = on_heap(|| self.greet_in_time(&handshake, start)).await? else {
+            return Ok(None);
+        };
         let handshake = Handshake { extent: sending.extent, ..handshake };
-        let (exposure, connected) = (self.expose(permit), greeted.server.connected);
+        let (exposure, connected) =
+            (self.expose(&mut greeted.server, permit).await?, greeted.server.connected);
         let keys = on_heap(|| handshake.derive_keys(greeted, &exposure));
         let (keyed, checking) = admitted.notary.while_server_waits(connected, keys).await?;
         Ok(Some(Opening { keyed, sealer: Sealer::Unchecked(checking), sending, exposure }))
     }
 
-    /// Fails if this process was suspended meanwhile, and the notary took it for gone. That costs the login nothing yet.
-    async fn choose_unless_dropped(&self, plan: Plan) -> Result<Sending<'a>, Error> {
-        let (platform, notary) = (&*self.context.platform, &self.admitted.notary);
-        let began = platform.now();
-        let sending = notary.showing_life(self.choose(plan)).await?;
-        if platform.now() - began > SUSPENDED {
-            // After a wake, timers fire before the sockets are read.
-            notary.beside(Phase::HANDSHAKE, platform.sleep(GLANCE).map(Ok)).await?;
+    /// Greets the server, and does so anew if the [gate](super::gate) then holds the session for long.
+    async fn greet_in_time(
+        &self,
+        handshake: &Handshake<'a, '_, P>,
+        mut start: Start<'a, P>,
+    ) -> Result<Option<(Greeted<'a, P>, Sending<'a>)>, Error> {
+        let (platform, plan) = (&*self.context.platform, start.plan());
+        loop {
+            let Some(mut greeted) = on_heap(|| handshake.greet_server(start, false)).await? else {
+                return Ok(None);
+            };
+            if !self.fits_minute(plan) {
+                drop(greeted.server);
+                start = Start::Prepared(on_heap(|| self.await_set_ups(greeted.prepared)).await?.into());
+                continue;
+            }
+            let began = platform.now();
+            self.await_habits().await?;
+            if platform.now() - began <= LONG_HOLD {
+                let sending = self.admitted.notary.showing_life(self.choose(plan)).await?;
+                let began = platform.now();
+                self.admitted.until_fit(&mut greeted.server).await?;
+                if platform.now() - began <= LONG_HOLD {
+                    return Ok(Some((greeted, sending)));
+                }
+            }
+            start = Start::Prepared(greeted.prepared.into());
         }
-        Ok(sending)
     }
 
     /// Adds the marker if the request's length or the server's habits call for it, and a session of this `plan` has room for it.
@@ -115,10 +143,12 @@ impl<'a, P: Platform> Session<'a, P> {
         })
     }
 
-    fn expose(&self, permit: Permit) -> Exposure {
+    async fn expose(&self, server: &mut Server<'a, P>, permit: Permit) -> Result<Exposure, Error> {
+        self.check_time_left()?;
+        let exposure = on_heap(|| self.admitted.expose(self.context, server, permit)).await?;
         if self.is_last {
             self.admitted.notary.becomes_irreplaceable();
         }
-        permit.expose()
+        Ok(exposure)
     }
 }

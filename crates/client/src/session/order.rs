@@ -21,6 +21,7 @@ use zeroize::Zeroizing;
 use crate::context::{
     Context,
     keeping::{Entry, Keeping},
+    minute::Minute,
 };
 
 /// The requests of one session as they will be sent, and what is wanted of their answers.
@@ -53,6 +54,8 @@ pub struct Order<'a> {
     pub set_cookies: Option<Arc<SetCookies>>,
     /// Passes its sessions on to the caller's keeper, with the fetch and the indexes of these requests.
     pub keeping: Option<(&'a Keeping<'a>, usize, Vec<usize>)>,
+    /// What keeps a template's pages within their minute.
+    pub minute: Option<&'a Minute>,
     /// The requests that redirected to a single page's.
     pub earlier: &'a [Redirected],
     /// What they hide, which limits the sessions that may fail.
@@ -124,21 +127,29 @@ impl Order<'_> {
     }
 
     /// Passes a session on to the caller's keeper. Unless it `is_wanted`, that is only for other sessions' sake.
-    pub fn keep(&self, recording: &Recording, attestation: Option<&Attestation>, is_wanted: bool) {
-        let Some((keeping, fetch, group)) = self.keeping.clone() else { return };
+    /// Returns whether the proof has any to keep.
+    pub fn keep(&self, recording: &Recording, attestation: Option<&Attestation>, is_wanted: bool) -> bool {
+        let Some((keeping, fetch, group)) = self.keeping.clone() else { return false };
         let recorded = Recorded { group, recording: recording.clone(), attestation: attestation.cloned() };
         // A single page is kept only if it came of a request that can't be repeated, though a redirect may lie between.
         let is_once = !self.repeatable || self.template.is_none();
         let entry = Entry { fetch, recorded, is_irreplaceable: is_once && is_wanted };
         keeping.note(entry, |proved| {
             self.set_cookies.as_ref().map_or(self.earlier.to_vec(), |it| it.outside(proved))
-        });
+        })
+    }
+
+    /// Whether it could give no proof at a server with the wrong habits, and couldn't be sent again in another form.
+    pub fn needs_sure_habits(&self) -> bool {
+        self.is_long() && !self.repeatable
     }
 
     /// Its server's habits.
     pub async fn habits<P: Platform>(&self, context: &Context<P>) -> Habits {
         let target = self.target(context);
-        if self.is_shared() || self.is_long() {
+        if self.needs_sure_habits() {
+            context.sure_habits(target).await
+        } else if self.is_shared() || self.is_long() {
             context.habits(target).await
         } else {
             context.lone_habits(target).await

@@ -8,12 +8,14 @@ use blindnotary_tls::{ServerName, Version};
 use blindnotary_transport::{
     Platform,
     platform::{along_with, on_heap, within},
+    server::Server,
 };
 use futures::FutureExt;
 
 use super::{
     Start,
     handshake::{Handshake, Keyed, Sealer},
+    opening::REHEARSAL_GRACE,
 };
 use crate::{fleet::notary::Phase, session::Order};
 
@@ -51,8 +53,8 @@ impl<'a, P: Platform> Handshake<'a, '_, P> {
     ) -> Result<Option<Ready<'a, P>>, Error> {
         let dialled = self.context.platform.now();
         let greeted = on_heap(|| self.greet_server(Start::Prepared(prepared.into()), true)).await?;
-        let Some(greeted) = greeted else { return Ok(None) };
-        let exposure = permit.expose();
+        let Some(mut greeted) = greeted else { return Ok(None) };
+        let exposure = on_heap(|| self.admitted.expose(self.context, &mut greeted.server, permit)).await?;
         let notary = &self.admitted.notary;
         let connected = greeted.server.connected;
         let handshake = async {
@@ -73,21 +75,23 @@ impl<'a, P: Platform> Ready<'a, P> {
     /// Returns once the session is too old, or its server has hung up or spoken out of turn. `replaceable` says
     /// whether another session could follow this one's failure.
     pub async fn lapses(&mut self, replaceable: bool) {
+        let platform = self.keyed.server.platform;
+        let until = self.dialled + if replaceable { HOLD } else { BRIEF_HOLD };
+        let Some(left) = until.checked_sub(platform.now()) else { return };
+        within(platform, left, self.breaks()).await;
+    }
+
+    /// Returns once its server has hung up or spoken out of turn.
+    async fn breaks(&mut self) {
         // In TLS 1.3 a server may send tickets at once. In TLS 1.2 it has nothing to say before Finished.
         let may_speak = self.is_tls13();
         let Keyed { server, collector, .. } = &mut self.keyed;
-        let platform = server.platform;
-        let until = self.dialled + if replaceable { HOLD } else { BRIEF_HOLD };
-        let Some(left) = until.checked_sub(platform.now()) else { return };
-        let breaks = async {
-            while let Ok(bytes @ [_, ..]) = server.receive().await
-                && may_speak
-                && collector.read(bytes).is_ok()
-                && collector.data_len() == 0
-                && !collector.ends_like_alert()
-            {}
-        };
-        within(platform, left, breaks).await;
+        while let Ok(bytes @ [_, ..]) = server.receive().await
+            && may_speak
+            && collector.read(bytes).is_ok()
+            && collector.data_len() == 0
+            && !collector.ends_like_alert()
+        {}
     }
 
     /// Whether it is connected to the order's own server, and hasn't [lapsed](Self::lapses).
@@ -96,6 +100,17 @@ impl<'a, P: Platform> Ready<'a, P> {
             && (!order.only_tls13 || self.is_tls13())
             && self.keyed.collector.data_len() == 0
             && self.lapses(replaceable).now_or_never().is_none()
+    }
+
+    /// Whether its server still waits for the request.
+    pub(super) fn is_awaited(&mut self) -> bool {
+        let server = &self.keyed.server;
+        let is_old = server.platform.now() >= self.dialled + HOLD + REHEARSAL_GRACE;
+        !is_old && self.breaks().now_or_never().is_none()
+    }
+
+    pub(super) fn server(&mut self) -> &mut Server<'a, P> {
+        &mut self.keyed.server
     }
 
     fn is_tls13(&self) -> bool {

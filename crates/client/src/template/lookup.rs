@@ -78,7 +78,7 @@ pub async fn look_up<'a, P: Platform>(
     let mut foreseen =
         Foreseen { values: values.clone(), set_cookies: set_cookies.clone(), sources: BTreeMap::new() };
     for &index in sources {
-        if !is_in_date(context, template).await {
+        if check_date(context, template, DATE_PATIENCE).await.is_err() {
             break;
         }
         let request = &template.requests()[index];
@@ -140,8 +140,10 @@ async fn fetch_token<P: Platform>(
     set_cookies: &SetCookies,
 ) -> Result<Plaintext, Error> {
     let request = &page.request;
-    let connection = if is_in_date(context, template).await { connect(context, request).await } else { None };
-    let fetched = fetch(context, connection, request, &page.fill(values)?, set_cookies).await;
+    // No session can stand in for this request, so it waits for a notary as long as a session would.
+    check_date(context, template, context.retry_for.max(DATE_PATIENCE)).await?;
+    let fetched =
+        fetch(context, connect(context, request).await, request, &page.fill(values)?, set_cookies).await;
     fetched.map(|it| it.1).ok_or_else(|| {
         let problem = format!("the token in {} couldn't be fetched, so no POST was sent", request.url());
         Error::new(Kind::Unreachable, Party::Server, problem).transient()
@@ -153,14 +155,22 @@ pub fn awaits_notary<P>(context: &Context<P>, template: &Template) -> bool {
     template.expires() && context.date_lag.lock().is_none()
 }
 
-/// Whether `template` is known not to have expired. This machine's date may be behind, so it waits for a notary's.
-async fn is_in_date<P: Platform>(context: &Context<P>, template: &Template) -> bool {
+/// Fails unless `template` is known not to have expired. This machine's date may be behind, so it waits for a notary's.
+async fn check_date<P: Platform>(
+    context: &Context<P>,
+    template: &Template,
+    patience: Duration,
+) -> Result<(), Error> {
     if !template.expires() {
-        return true;
+        return Ok(());
     }
-    let lag = within(&*context.platform, DATE_PATIENCE, context.date_lag.until(|lag| *lag)).await;
-    let Some(lag) = lag else { return false };
-    template.check_usable_at((context.platform.wall_clock() + lag).as_millis() as u64).is_ok()
+    let lag =
+        within(&*context.platform, patience, context.date_lag.until(|lag| *lag)).await.ok_or_else(|| {
+            let problem =
+                format!("no notary admitted a session in {} s, so nothing was sent", patience.as_secs());
+            Error::new(Kind::Timeout, Party::Notary, problem).transient()
+        })?;
+    template.check_usable_at((context.platform.wall_clock() + lag).as_millis() as u64).map_err(Error::usage)
 }
 
 /// The length that a request will likely have, once the holes that `values` lacks have been filled.

@@ -41,7 +41,7 @@ pub use self::{
     sessions::Share,
 };
 use crate::{
-    context::Context,
+    context::{Context, minute::Minute},
     fetch::{Expected, Fetch},
     fleet::Fleet,
     options::Proved,
@@ -94,12 +94,13 @@ pub async fn prove<P: Platform>(
     login: impl Future<Output = Result<Login, Error>>,
     options: &TemplateOptions,
 ) -> Result<Proved<TemplateCapture>, Error> {
+    let minute = &Minute::default();
     let as_written = template;
     let template = &options.limit_repeats(as_written);
     let keeping = context.keeping(Some(template), template.requests().iter().all(|it| it.repeatable()));
     let awaited = &AwaitedLogin::new(&options.signal);
     let mut sessions = Sessions::new(template, |share: Share, capacity, cued| {
-        fetch_on_cue(context, for_share(&share), template, (share, capacity), awaited, cued)
+        fetch_on_cue(context, for_share(&share), (template, minute), (share, capacity), awaited, cued)
     });
     let set_cookies = &Arc::<SetCookies>::default();
     let mut login = pin!(maybe_done(async {
@@ -152,8 +153,14 @@ pub async fn prove<P: Platform>(
     };
     drop(looking);
 
-    let mut run =
-        Run::new((template, options, keeping.as_ref()), values, foreseen, attempts, context.platform.now());
+    let mut run = Run::new(
+        (template, options, keeping.as_ref()),
+        minute,
+        values,
+        foreseen,
+        attempts,
+        context.platform.now(),
+    );
     let proved = async {
         let mut stats = sessions.finish(&mut run, failure).await?;
         loop {
@@ -233,13 +240,15 @@ async fn rehearse<P: Platform>(context: &Context<P>, template: &Template, sharin
 async fn fetch_on_cue<P: Platform>(
     context: &Context<P>,
     fleet: (Fleet, Roster),
-    template: &Template,
+    (template, minute): (&Template, &Minute),
     (share, capacity): (Share, usize),
     login: &AwaitedLogin<'_>,
     cued: oneshot::Receiver<Cue<'_>>,
 ) -> Ended {
     let mut fetch = Fetch::new(context, fleet);
+    minute.include(&fetch.fleet.download);
     let outcome = async {
+        let cued = along_with(cued, minute.measure(context));
         let request = template.request(share.group[0]);
         let name = request.host().parse()?;
         let expected = Expected {

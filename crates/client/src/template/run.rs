@@ -17,6 +17,7 @@ use crate::{
     context::{
         Context,
         keeping::{Keeping, sort_by_fetch},
+        minute::Minute,
     },
     session::{Fetched, Order},
 };
@@ -26,6 +27,7 @@ pub struct Run<'a> {
     template: &'a Template,
     options: &'a TemplateOptions,
     keeping: Option<&'a Keeping<'a>>,
+    minute: &'a Minute,
     /// What the borrower gave.
     login: Values,
     /// What the login and attested responses gave. Each fetch has its own, since a value may be good for one use.
@@ -47,6 +49,7 @@ pub struct Run<'a> {
 impl<'a> Run<'a> {
     pub fn new(
         (template, options, keeping): (&'a Template, &'a TemplateOptions, Option<&'a Keeping<'a>>),
+        minute: &'a Minute,
         values: Values,
         foreseen: Foreseen,
         attempts: Attempts,
@@ -70,6 +73,7 @@ impl<'a> Run<'a> {
             template,
             options,
             keeping,
+            minute,
             login,
             values,
             pages,
@@ -180,6 +184,7 @@ impl<'a> Run<'a> {
             template: Some(template),
             set_cookies: Some(self.foreseen.set_cookies.clone()),
             keeping: self.keeping.map(|keeping| (keeping, share.fetch, group.clone())),
+            minute: Some(self.minute),
             earlier: &[],
             secrets: group.iter().map(secrets_of).fold(Secrets::Random, Ord::min),
             binding: Box::new(|| Binding::for_template(&options.bind, template.hash())),
@@ -215,10 +220,11 @@ impl<'a> Run<'a> {
         let declared = self.template.requests().len();
         let is_whole =
             answered.filter(|&&index| index < declared).count() == declared * self.template.fetches();
-        match self.is_irreplaceable() || (is_whole && error.kind() == "credential") {
+        let error = match self.is_irreplaceable() || (is_whole && error.kind() == "credential") {
             true => error.keeping(Kept::Template(self.capture().into())),
             false => error,
-        }
+        };
+        self.keeping.iter().fold(error, |error, it| it.add_to(error))
     }
 
     /// All sessions so far, of which there must be one.

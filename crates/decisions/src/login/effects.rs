@@ -18,36 +18,31 @@ pub struct Effects {
 impl Effects {
     /// The error, with the advice that these effects call for in place of its own.
     pub fn advise(&self, error: Error) -> Error {
-        let (advice, remark) = match &self.delivered {
-            Some(request) => (
-                Advice::CheckOutcome,
-                format!(
+        let remark = match &self.delivered {
+            Some(request) => {
+                let remark = format!(
                     "the {request} may have reached the server, so it wasn't sent again; \
                      see whether it took effect{} before another try",
- if self.needs_new_login { ", and log in afresh" } else { "" }
-                ),
-            ),
+                    if self.needs_new_login { ", and log in afresh" } else { "" }
+                );
+                let error = if self.needs_new_login { error.advising(Advice::LogInAgain) } else { error };
+                return error.after_delivery().noting(remark);
+            }
             None if !self.needs_new_login => return error,
-            None if self.has_short_secret && self.is_declared_guessable => (
-                Advice::LogInAgain,
+            None if self.has_short_secret && self.is_declared_guessable => {
                 "the template says that the request holds a guessable secret, and each failed session may tell a \
                  dishonest notary a little about it; use a new one, or log in afresh, before another try"
-                    .to_owned(),
-            ),
-            None if self.has_short_secret => (
-                Advice::LogInAgain,
+            }
+            None if self.has_short_secret => {
                 "the request may hold a short secret, such as a PIN or a password, and each failed session may tell \
                  a dishonest notary a little about it; use a new one, or log in afresh, before another try. If its only \
                  secrets are long and random, say so with --secrets random"
-                    .to_owned(),
-            ),
-            None => (
-                Advice::LogInAgain,
+            }
+            None => {
                 "log in afresh before another try, since each failed session may tell a dishonest notary \
                  a little about this login"
-                    .to_owned(),
-            ),
+            }
         };
-        error.advising(advice).noting(remark)
+        error.advising(Advice::LogInAgain).noting(remark)
     }
 }

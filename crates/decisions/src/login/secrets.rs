@@ -114,7 +114,7 @@ impl<'a> Hidden<'a> {
         match self.role {
             Role::HandedOut => false,
             Role::Typed => !self.bytes.is_empty(),
-            _ if decoded(self.bytes).chars().count() >= LONGER_THAN_TYPED => false,
+            _ if is_long(self.bytes) => false,
             Role::Cookie => !matches!(Class::of(self.bytes), Class::Trivial | Class::Token),
             Role::Bearer | Role::InQuery | Role::Other => !decoded(self.bytes).is_empty() && !self.is_token(),
         }
@@ -129,6 +129,10 @@ impl<'a> Hidden<'a> {
     pub fn is_long_login(self) -> bool {
         matches!(self.role, Role::Cookie | Role::Bearer) && self.is_token()
     }
+}
+
+fn is_long(value: &[u8]) -> bool {
+    decoded(value).chars().count() >= LONGER_THAN_TYPED
 }
 
 /// What a client knows a login by if its caller keeps no budget: exactly these values, in any order. Beside a long
@@ -165,7 +169,12 @@ impl Marks {
         let mut names =
             BTreeSet::from_iter(tokens.map(|it| format!("token-{}", &hash(&decoded(it.bytes))[..4])));
         let has_tokens = !names.is_empty();
-        if !has_tokens && hidden.iter().any(|it| it.is_guessable()) {
+        let is_secret = |it: &Hidden<'_>| match it.role {
+            Role::HandedOut => false,
+            Role::Cookie => Class::of(it.bytes) != Class::Trivial || is_long(it.bytes),
+            _ => !it.bytes.is_empty(),
+        };
+        if !has_tokens && hidden.iter().any(is_secret) {
             names.extend(hosts.into_iter().map(|host| format!("host-{}", &hash(host)[..16])));
         }
         Self { names, has_tokens }

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Something to do, with the [`Event`](super::Event)s that answer it. A link does one thing at a time, so a new
-/// request for it cancels the last.
+/// request for it cancels the last. A `Plan` likewise cancels an `AwaitPermit`.
 pub enum Action {
     /// Wait until the login may risk one more session. Answer with `Permit`.
     AwaitPermit(PermitRequest),

@@ -58,7 +58,7 @@ impl Admission {
                 Phase::Confirming(link) => {
                     let Event::Planned(plan) = event else { return Poll::Pending };
                     self.plan = plan.clone()?;
-                    Phase::Asking(Asking::new(state, *link, self.plan, false))
+                    Phase::Asking(Asking::new(state, *link, self.plan, None))
                 }
                 Phase::Asking(asking) => {
                     match ready!(asking.step(state, event)) {
@@ -67,7 +67,7 @@ impl Admission {
                             let hint = error.retry_after().ok_or(error)?;
                             self.finding.search.refused(&state.roster.chooser, hint, state.now);
                         }
-                        Answer::None => {}
+                        Answer::Taken | Answer::None => {}
                     }
                     state.act(Action::Propose(self.plan));
                     Phase::Finding
@@ -82,6 +82,6 @@ impl Admission {
             state.act(Action::Plan(Planning::Confirm(self.plan)));
             return Phase::Confirming(link);
         }
-        Phase::Asking(Asking::new(state, link, self.plan, false))
+        Phase::Asking(Asking::new(state, link, self.plan, None))
     }
 }

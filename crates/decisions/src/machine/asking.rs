@@ -9,6 +9,7 @@ use super::{
     actions::Action,
     events::{Event, Link, Refused},
     finding::await_turn,
+    peer::Doubt,
     state::State,
 };
 use crate::{Error, Kind, Party, choice::hint_of, claims::Claims};
@@ -16,7 +17,8 @@ use crate::{Error, Kind, Party, choice::hint_of, claims::Claims};
 pub struct Asking {
     link: Link,
     plan: Plan,
-    low_priority: bool,
+    /// If it is for a spare, what seems to be wrong with the first session.
+    doubt: Option<Doubt>,
     /// From when a hello that has no answer must be waiting in the notary's queue.
     queued_from: Duration,
 }
@@ -25,14 +27,16 @@ pub struct Asking {
 pub enum Answer {
     Admitted(Link),
     Refused(Error),
+    /// Another fetch of the same request has the notary.
+    Taken,
     /// The notary failed, or mustn't be asked after all. That has been noted.
     None,
 }
 
 impl Asking {
-    pub fn new(state: &mut State, link: Link, plan: Plan, low_priority: bool) -> Self {
+    pub fn new(state: &mut State, link: Link, plan: Plan, doubt: Option<Doubt>) -> Self {
         await_turn(state, link);
-        Self { link, plan, low_priority, queued_from: state.now + state[link].dial_time + HEARTBEAT }
+        Self { link, plan, doubt, queued_from: state.now + state[link].dial_time + HEARTBEAT }
     }
 
     /// For a session that is no longer wanted, whose turn may be seconds away. Returns whether it has hung up.
@@ -65,7 +69,7 @@ impl Asking {
 
     /// Sends the hello, unless its answer is known from what has happened since the notary was chosen.
     fn ask(&self, state: &mut State, earlier: Option<&Refused>) -> Option<Answer> {
-        let (Self { link, plan, low_priority, .. }, now) = (self, state.now);
+        let (Self { link, plan, doubt, .. }, now) = (self, state.now);
         let (roster, peer) = state.roster_and(*link);
         if let Err(caught) = roster.memory.check_standing(roster.root, &peer.name, &peer.address) {
             roster.blame(peer, &caught);
@@ -82,14 +86,16 @@ impl Asking {
         {
             return Some(Answer::Refused(roster.note_refusal(peer, refusal, *at)));
         }
-        let Some(claim) = roster.siblings.as_mut().unwrap_or(&mut Claims::default()).claim(&peer.name) else {
+        let Some(claim) =
+            roster.siblings.as_mut().unwrap_or(&mut Claims::default()).claim(&peer.name, doubt.is_some())
+        else {
             roster.chooser.mark_taken(&peer.address, &peer.name, now);
             let message = "the template asks for more different notaries than the fleet has in service \
                            (all of one registrar's count as one)";
             roster.note_failure(Error::new(Kind::TooFewNotaries, Party::Notary, message).transient());
-            return Some(Answer::None);
+            return Some(Answer::Taken);
         };
-        let priority = roster.chooser.priority(*low_priority, now);
+        let priority = roster.chooser.priority(*doubt == Some(Doubt::Slow), now);
         state[*link].session = Some((*plan, claim));
         state[*link].is_asked = true;
         state.act(Action::Hello { link: *link, plan: *plan, priority });

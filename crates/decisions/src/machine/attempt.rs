@@ -62,6 +62,16 @@ impl<T> Attempt<T> {
         Ok(self.spare.take())
     }
 
+    /// Whether the work has ended, and only a spare's hello is being seen through.
+    pub fn has_ended(&self) -> bool {
+        self.outcome.is_some()
+    }
+
+    /// The spare of a session that has ended.
+    pub fn take_spare(&mut self) -> Option<Spare> {
+        self.spare.take()
+    }
+
     fn look_up(&mut self, state: &mut State, event: &Event) {
         if let Event::AttestationLate(until) = event {
             let now = state.now;

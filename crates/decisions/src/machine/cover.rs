@@ -67,8 +67,7 @@ impl Cover {
             first,
             since_start: Download::of(&state[first], state.now),
             earlier_rate: 0.0,
-            // A spare could take the notary that another fetch of the same request needs.
-            patiences: if state.roster.siblings.is_some() { &[] } else { &PATIENCE },
+            patiences: &PATIENCE,
             phase: Phase::Watching,
         }
     }
@@ -143,6 +142,11 @@ impl Cover {
                     promise: None,
                     has_won: false,
                 })),
+                // That notary serves another fetch of the same request, and the search now knows it.
+                Answer::Taken => {
+                    self.patiences = &PATIENCE[PATIENCE.len() - self.patiences.len() - 1..];
+                    Phase::Watching
+                }
                 Answer::Refused(_) | Answer::None => Phase::Watching,
             },
             Phase::Comparing(comparison) if comparison.has_won => return Poll::Pending,
@@ -150,7 +154,7 @@ impl Cover {
                 let spare = &mut comparison.spare;
                 spare.step(state, event);
                 spare.race(state, first, is_heard);
-                let is_no_better = spare.doubt == Doubt::Slow && matches!(spare.set_up, Some(Err(_)));
+                let is_no_better = matches!(spare.set_up, Some(Err(_)));
                 if !needs_no_spare && !is_no_better {
                     comparison.judge(state, first, self.earlier_rate);
                     return Poll::Pending;
@@ -192,12 +196,13 @@ impl Cover {
         state[other].idle_dial_time = idle.min(state[other].dial_time);
         // A notary that has been heard again is only slow. It may be busy, and then so may the fleet be.
         let doubt = self.doubt(state).unwrap_or(Doubt::Slow);
-        Phase::Asking(Asking::new(state, other, plan, doubt == Doubt::Slow), doubt)
+        Phase::Asking(Asking::new(state, other, plan, Some(doubt)), doubt)
     }
 }
 
+/// A spare could take the notary that another fetch of the same request needs, which only a lost session is worth.
 fn minds_speed(state: &State) -> bool {
-    !state.roster.memory.own_link_is_slow(state.now)
+    state.roster.siblings.is_none() && !state.roster.memory.own_link_is_slow(state.now)
 }
 
 impl Comparison {

@@ -56,6 +56,8 @@ pub enum Event {
     LoginEnded,
     /// The request is known. The login has ended before this.
     Cued,
+    /// The link is weak, so a session that waits for its permit should be set up meanwhile.
+    Hasten,
     /// There will be no request.
     CalledOff,
     /// Whether any session of the proof has begun a handshake for the login, or the login has lost one.

@@ -10,6 +10,7 @@ use super::{
     admission::Admission,
     attempt::Attempt,
     events::{Ending, Event, Link},
+    preparing::Preparing,
     spare::Spare,
     state::State,
 };
@@ -47,12 +48,16 @@ pub struct Fetching {
     /// Whether no other session could follow that one, as of the grant.
     is_last: bool,
     misfits: u32,
+    /// Whether the next session is to be set up before its permit comes.
+    is_hastened: bool,
     phase: Phase,
 }
 
 enum Phase {
     Starting,
     AwaitingPermit,
+    PlanningAhead,
+    PreparingAhead(Preparing),
     Inspecting(Link),
     Planning,
     Admitting(Admission),
@@ -62,19 +67,45 @@ enum Phase {
 
 impl Fetching {
     pub fn new(demand: Demand, unused: Option<Link>) -> Self {
-        Self { demand, unused, permit: None, is_last: false, misfits: 0, phase: Phase::Starting }
+        Self {
+            demand,
+            unused,
+            permit: None,
+            is_last: false,
+            misfits: 0,
+            is_hastened: false,
+            phase: Phase::Starting,
+        }
     }
 
     /// Succeeds once a session is served, or has shown that its requests must go apart.
     pub fn step(&mut self, state: &mut State, mut event: Event) -> Poll<Result<(), Error>> {
+        self.is_hastened |= matches!(event, Event::Hasten);
         loop {
             self.phase = match (&mut self.phase, std::mem::take(&mut event)) {
                 (Phase::Starting, _) => self.await_permit(state),
                 (Phase::AwaitingPermit, Event::Permit(permit)) => self.permitted(state, permit?),
-                (Phase::AwaitingPermit, Event::Lapsed(link)) => {
+                (Phase::AwaitingPermit | Phase::PlanningAhead, Event::Lapsed(link)) => {
                     self.unused = None;
                     state.close(link);
-                    Phase::AwaitingPermit
+                    continue;
+                }
+                (Phase::AwaitingPermit, _) if self.is_hastened => {
+                    self.is_hastened = false;
+                    state.act(Action::Plan(Planning::Certain));
+                    Phase::PlanningAhead
+                }
+                (Phase::PlanningAhead, Event::Planned(plan)) => {
+                    let preparing = Preparing::new(plan?, self.demand.patience);
+                    Phase::PreparingAhead(match self.unused.take() {
+                        Some(link) => preparing.completing(state, link),
+                        None => preparing,
+                    })
+                }
+                (Phase::PreparingAhead(preparing), event) => {
+                    self.unused = ready!(preparing.step(state, &event))?;
+                    state.close_all_but(self.unused);
+                    Phase::Starting
                 }
                 (&mut Phase::Inspecting(link), Event::Done(_)) => self.run(state, link),
                 (&mut Phase::Inspecting(link), Event::Lapsed(_)) => {
@@ -104,7 +135,10 @@ impl Fetching {
                     self.unused = ready!(spare.take_over(state, &event))?;
                     Phase::Starting
                 }
-                (Phase::AwaitingPermit | Phase::Inspecting(_) | Phase::Planning, _) => return Poll::Pending,
+                (
+                    Phase::AwaitingPermit | Phase::PlanningAhead | Phase::Inspecting(_) | Phase::Planning,
+                    _,
+                ) => return Poll::Pending,
             };
         }
     }

@@ -93,7 +93,7 @@ impl Peer {
     pub fn is_long_silent(&self, spare: &Self) -> bool {
         let Health { pulse, is_irreplaceable, .. } = self.health;
         let is_silent = pulse.unheard >= ENOUGH * self.patience && spare.health.pulse.has_outlasted(&pulse);
-        (is_silent || pulse.lacks_log()) && !is_irreplaceable
+        (is_silent || pulse.lacks_log()) && !is_irreplaceable && !spare.health.pulse.lacks_log()
     }
 
     /// Whether the session has lagged for long enough to be given up for a faster one.

@@ -37,6 +37,16 @@ impl Preparing {
         Self { plan, patience, is_stopped: false, phase: Phase::Starting }
     }
 
+    /// Starts from a session whose set-up has begun.
+    pub fn completing(self, state: &mut State, link: Link) -> Self {
+        Self { phase: complete(state, link), ..self }
+    }
+
+    /// Starts from the spare of a session that was lost.
+    pub fn adopting(self, spare: Spare) -> Self {
+        Self { phase: Phase::Adopting(spare), ..self }
+    }
+
     /// From now on it does nothing that a cold start wouldn't: it looks for no notary, and leaves the bulk to travel
     /// with the handshake. Call it only while no hello is under way.
     pub fn stop(&mut self) {
@@ -69,13 +79,14 @@ impl Preparing {
                 Phase::Adopting(spare) => match ready!(spare.take_over(state, event))? {
                     None => Phase::Starting,
                     Some(link) if self.is_stopped => return Poll::Ready(Ok(Some(link))),
-                    Some(link) => Phase::SettingUp {
-                        attempt: Attempt::new(state, link, Work::Complete),
-                        is_last_part: true,
-                    },
+                    Some(link) => complete(state, link),
                 },
             };
             event = &Event::Tick;
         }
     }
+}
+
+fn complete(state: &mut State, link: Link) -> Phase {
+    Phase::SettingUp { attempt: Attempt::new(state, link, Work::Complete), is_last_part: true }
 }

@@ -7,8 +7,10 @@ use std::{
 
 use super::{
     actions::{Action, Notice, Planning, Work},
+    attempt::Attempt,
     events::{Event, Link},
     preparing::Preparing,
+    spare::Spare,
     state::State,
 };
 use crate::{Error, login::budget::StageView};
@@ -49,13 +51,18 @@ enum Phase {
     Pausing(Duration),
     Planning,
     Preparing(Preparing),
-    Prepared(Link),
-    Handshaking(Link, StageView),
-    Ready(Link),
+    /// A session is set up. It gets a spare, like one that runs, if its notary falls silent or loses the log.
+    Keeping(Box<Attempt<()>>, Kept),
     /// Waiting can't help. The driver is asked whether the login is at stake.
     Failing(Error),
     /// It has stopped trying, and only waits for the cue.
     Idle,
+}
+
+enum Kept {
+    Prepared,
+    Handshaking(StageView),
+    Ready,
 }
 
 impl Standby {
@@ -104,8 +111,10 @@ impl Standby {
                     return Poll::Ready(Ok(None));
                 }
                 (Phase::Preparing(_), _) if self.cue == Cue::CalledOff => return Poll::Ready(Ok(None)),
-                (Phase::Prepared(link) | Phase::Ready(link), _) if is_cued => {
-                    return Poll::Ready(Ok(Some(*link)));
+                (Phase::Keeping(attempt, Kept::Prepared | Kept::Ready), event) if is_cued => {
+                    let has_ended =
+                        matches!(event, Event::Lapsed(link) | Event::Failed(link, _) if link == attempt.link);
+                    return Poll::Ready(Ok((!has_ended && !attempt.has_ended()).then_some(attempt.link)));
                 }
 
                 (Phase::Pausing(end), _) => {
@@ -123,35 +132,43 @@ impl Standby {
                     self.prepared(state, outcome)
                 }
 
-                (&mut Phase::Prepared(link), Event::Lapsed(_)) => {
-                    let now = state.now;
-                    let (roster, peer) = state.roster_and(link);
-                    roster.chooser.doubt(&peer.address, now);
-                    self.setbacks += 1;
-                    self.start_over(state)
-                }
                 // A handshake is seen through whatever the cue says. Dropped halfway, it would cost the login a session.
-                (&mut Phase::Prepared(link), Event::Permit(Ok(permit))) => {
-                    let stage = permit.view();
+                (Phase::Keeping(attempt, kept @ Kept::Prepared), Event::Permit(Ok(permit)))
+                    if !attempt.has_ended() =>
+                {
+                    *kept = Kept::Handshaking(permit.view());
                     self.handshakes += 1;
-                    state.act(Action::Work(link, Work::Handshake(permit)));
-                    Phase::Handshaking(link, stage)
+                    state.act(Action::Work(attempt.link, Work::Handshake(permit)));
+                    continue;
                 }
-                (&mut Phase::Handshaking(link, _), Event::Done(_)) => {
+                (Phase::Keeping(attempt, kept @ Kept::Handshaking(_)), Event::Done(link))
+                    if link == attempt.link =>
+                {
+                    *kept = Kept::Ready;
                     state[link].is_ready = true;
                     state.report(Notice::Ready);
                     state.act(Action::Work(link, Work::Hold { is_replaceable: self.repeatable }));
-                    Phase::Ready(link)
+                    continue;
                 }
-                (Phase::Handshaking(_, stage), Event::Failed(link, error)) => {
-                    // If the server is at fault, the request's own session will say so.
-                    drop(state.failed(link, stage.get(), error, true));
+                (Phase::Keeping(attempt, kept), event) => {
+                    let link = attempt.link;
+                    let lapse = matches!(event, Event::Lapsed(lapsed) if lapsed == link).then_some(());
+                    match (ready!(attempt.step(state, &event, lapse)), kept) {
+                        (Err(error), Kept::Handshaking(stage)) => {
+                            // If the server is at fault, the request's own session will say so.
+                            drop(state.failed(link, stage.get(), error, true));
+                        }
+                        (Err(_), _) | (_, Kept::Prepared) => {
+                            let now = state.now;
+                            let (roster, peer) = state.roster_and(link);
+                            roster.chooser.doubt(&peer.address, now);
+                            self.setbacks += 1;
+                        }
+                        (Ok(()), _) => {}
+                    }
                     state.act(Action::Leave(link));
-                    self.start_over(state)
-                }
-                (Phase::Handshaking(..) | Phase::Ready(_), Event::Lapsed(link)) => {
-                    state.act(Action::Leave(link));
-                    self.start_over(state)
+                    let spare = attempt.take_spare();
+                    self.replace(state, link, spare)
                 }
 
                 // The request's own session will meet the same failure, once the login has paid. If a notary could end
@@ -185,12 +202,23 @@ impl Standby {
         state.close_all_but(Some(link));
         if self.cue == Cue::Pending {
             state.report(Notice::Prepared);
-            state.act(Action::Work(link, Work::Hold { is_replaceable: self.repeatable }));
-            if self.handshakes < MAX_HANDSHAKES {
-                state.act(Action::AwaitSubmission(link));
-            }
         }
-        Phase::Prepared(link)
+        let attempt = Attempt::new(state, link, Work::Hold { is_replaceable: self.repeatable });
+        if self.cue == Cue::Pending && self.handshakes < MAX_HANDSHAKES {
+            state.act(Action::AwaitSubmission(link));
+        }
+        Phase::Keeping(attempt, Kept::Prepared)
+    }
+
+    /// What follows a session that was lost while it was kept.
+    fn replace(&self, state: &mut State, lost: Link, spare: Option<Spare>) -> Phase {
+        let Some(spare) = spare else { return self.start_over(state) };
+        let mut preparing = Preparing::new(state[lost].plan(), Duration::MAX).adopting(spare);
+        if self.cue >= Cue::Given {
+            preparing.stop();
+        }
+        state.close(lost);
+        Phase::Preparing(preparing)
     }
 
     fn start_over(&self, state: &mut State) -> Phase {

@@ -227,6 +227,10 @@ impl Machine {
         };
         let failure = match ended {
             Ok(finished) => return self.proved(accepted, finished),
+            // A POST is sent again only once the borrower has approved it again, and nothing would hold a GET back.
+            Err(failure) if failure.follows_delivery && accepted.only_gets() => {
+                Failure { advice: Advice::CheckOutcome, ..failure }
+            }
             Err(failure) if self.attempts.was_held_long && failure.may_be_lost_connection() => {
                 let message = "this device took too long to write to its disk".to_owned();
                 Failure { kind: "internal", party: Party::Local, message, ..failure }

@@ -122,6 +122,7 @@ pub fn start(template: &Value) -> Start {
 pub fn failure(kind: &'static str, party: Party, advice: Advice) -> Failure {
     let message = "the cause".to_owned();
     Failure {
+        follows_delivery: false,
         kind,
         party,
         advice,

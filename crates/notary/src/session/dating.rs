@@ -1,9 +1,10 @@
 //! A session's clock, which runs on from the time in its id.
 //!
 //! The clocks of a paused machine stand still, and nothing on it shows that. So the log's leader confirms the id before
-//! the request is tagged, and the log judges the commitment's time when it appends that. docs/spec/dates.md has the argument.
+//! the set-up ends, and the log judges the commitment's time when it appends that. docs/spec/dates.md has the argument.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindnotary_log_client::{ID_LIFETIME, LogClient, LogError};
 use blindnotary_session::notary::Committed;
@@ -12,6 +13,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+/// How long the leader has to confirm an id. Until then the borrower has risked nothing, and can go elsewhere.
+const CONFIRMATION: Duration = Duration::from_secs(10);
 /// How far a session's id may be behind log time.
 const ID_TOLERANCE_MS: u64 = 4_000;
 /// How far its commitment may be. Beyond that it gets the log's time, since its request may be spent by then.
@@ -33,7 +36,7 @@ impl Dating {
     pub fn new(id: SessionId, log: LogClient) -> Self {
         let (began, (answer, verdict), asked) = (Instant::now(), watch::channel(None), log.clone());
         let asking = tokio::spawn(async move {
-            let log_ms = asked.fresh_time_ms(began + ID_LIFETIME).await;
+            let log_ms = asked.fresh_time_ms(began + CONFIRMATION).await;
             answer.send_replace(Some(log_ms.and_then(|log_ms| check_id(log_ms, read(id, began)))));
         });
         Self { id, began, log, verdict, _asking: AbortOnDropHandle::new(asking).into() }
@@ -43,12 +46,16 @@ impl Dating {
         read(self.id, self.began)
     }
 
-    /// The time, once the id is confirmed. It never returns if that has [failed](Self::failure).
-    pub async fn confirmed_ms(mut self) -> u64 {
+    /// When the log stops taking entries for this session.
+    pub fn expiry(&self) -> Instant {
+        self.began + ID_LIFETIME
+    }
+
+    /// Returns once the id is confirmed, and never if that has [failed](Self::failure).
+    pub async fn confirmation(mut self) {
         if self.verdict.wait_for(|verdict| *verdict == Some(Ok(()))).await.is_err() {
-            return std::future::pending().await;
+            std::future::pending().await
         }
-        self.now_ms()
     }
 
     /// Returns if the id can't be confirmed.
@@ -61,11 +68,8 @@ impl Dating {
     }
 
     /// Logs the commitment, after postdating it if this clock hasn't kept up with the log's.
-    pub async fn commit(
-        self,
-        committed: &mut Committed,
-        deadline: Instant,
-    ) -> Result<LoggedCommitment, LogError> {
+    pub async fn commit(self, committed: &mut Committed) -> Result<LoggedCommitment, LogError> {
+        let deadline = self.expiry();
         let Self { id, log, .. } = self;
         let until_ms = committed.time_ms() + COMMITMENT_TOLERANCE_MS;
         if let Some(logged) = log.commit_until(id, committed.digest(), until_ms, deadline).await? {

@@ -15,7 +15,7 @@ use blindnotary_log_client::{LogClient, LogError};
 use blindnotary_session::notary::Offer;
 use blindnotary_trust::{Attestation, Place, SessionId};
 use blindnotary_wire::{Abort, Fault, HEARTBEAT, Message, Phase, Tag, Traffic};
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -28,6 +28,9 @@ use crate::metrics::{DISCONNECTED, Metrics};
 use crate::room::{Booking, Room};
 use crate::tenant_metrics::TenantCounters;
 use crate::transport::{Line, Link, farewell};
+
+/// How long an append may take before the borrower is told that the log is away, and the session may be evicted.
+const LATE_APPEND: Duration = Duration::from_secs(9);
 
 /// Why a session gave no attestation.
 enum End {
@@ -145,8 +148,10 @@ impl Session {
     async fn notarize(&mut self, offer: Offer) -> Result<Attestation, End> {
         let services = self.services.clone();
         let id = self.admitted.id;
-        let prepared =
-            self.compute(Phase::Setup, |mut link| async move { offer.prepare(&mut link, id).await }).await?;
+        // Neither a login nor a request may be spent on a session that may yet end for its date.
+        let confirmation = self.dating.clone().confirmation();
+        let prepare = |mut link| async move { offer.prepare_after(&mut link, id, confirmation).await };
+        let prepared = self.compute(Phase::Setup, prepare).await?;
         let rests = self.rests.clone();
         let start = |mut link| async move {
             prepared.start_resting(&mut link, || rests.store(true, Ordering::Relaxed)).await
@@ -154,30 +159,35 @@ impl Session {
         let started = self.compute(Phase::Prepared, start).await?;
         services.room.lock().wake(self.admitted.booking.slot);
         self.report_progress(true);
-        // A request that can't be sent twice mustn't be spent on a session that may yet end for its date.
-        let confirmed_ms = self.dating.clone().confirmed_ms();
-        let handshake = |mut link| async move { started.handshake(&mut link, confirmed_ms).await };
+        let dating = self.dating.clone();
+        let handshake =
+            |mut link| async move { started.handshake(&mut link, async { dating.now_ms() }).await };
         let waiting = self.compute(Phase::Handshake, handshake).await?;
         self.report_progress(false);
         services.room.lock().shrink(self.admitted.booking.slot, self.stopwatch.elapsed());
         let dating = self.dating.clone();
-        let commitment = |mut link| async move {
-            // A request that was left for later is tagged in this step.
-            dating.clone().confirmed_ms().await;
-            waiting.commitment(&mut link, move || dating.now_ms()).await
-        };
+        let commitment =
+            |mut link| async move { waiting.commitment(&mut link, move || dating.now_ms()).await };
         let mut committed = self.compute(Phase::Response, commitment).await?;
 
         // A crash before the receipt leaves at most a commitment whose share is gone for good.
         self.enter(Phase::Commit);
-        let logged = self.ask_log(self.dating.clone().commit(&mut committed, self.deadline)).await?;
+        let (link, commit) = (self.link.clone(), self.dating.clone().commit(&mut committed));
+        let departure = async {
+            sleep(LATE_APPEND).await;
+            link.watch().await
+        };
+        let logged = tokio::select! {
+            logged = self.ask_log(commit) => logged?,
+            fault = departure => return Err(End::Left(if let Fault::Aborted(why) = fault { Some(why) } else { None })),
+        };
         let check =
             |mut link| async move { committed.release(&mut link, logged).await?.check(&mut link).await };
         let passed = self.compute(Phase::Check, check).await?;
 
-        // A crash after the append leaves an attestation that the borrower can look up.
+        // A crash after the append leaves an attestation that the borrower can look up. It can after leaving, too.
         self.enter(Phase::Attest);
-        self.ask_log(services.keys.attest(passed, self.deadline)).await
+        self.ask_log(services.keys.attest(passed, self.dating.expiry())).await
     }
 
     /// Tells admission how far the session's bytes have come, and whether it wants the link.
@@ -223,8 +233,12 @@ impl Session {
         })
     }
 
+    /// No server waits any more, and the page may be one that can't be fetched again. So the session outlasts an outage
+    /// of the log, unless its room is needed.
     async fn ask_log<T>(&mut self, append: impl Future<Output = Result<T, LogError>>) -> Result<T, End> {
-        self.supervise(append).await?.map_err(|error| self.log_failed(&error).into())
+        let appended = self.supervise(append).await?;
+        self.services.room.lock().set_idle(self.admitted.booking.slot, false);
+        appended.map_err(|error| self.log_failed(&error).into())
     }
 
     fn log_failed(&self, error: &LogError) -> Abort {
@@ -251,7 +265,8 @@ impl Session {
                 _ = self.ticks.tick() => {}
             }
             // Only the borrower knows whether its request can go to another notary, so the session goes on.
-            if self.services.log.is_reachable() {
+            let is_late = pace::limit(self.phase).is_none() && start.elapsed() >= LATE_APPEND;
+            if self.services.log.is_reachable() && !is_late {
                 self.link.heartbeat()
             } else {
                 self.link.heartbeat_without_log()
@@ -270,7 +285,9 @@ impl Session {
             }
             match self.phase {
                 // The log's client keeps this deadline, and says why it was missed.
-                Phase::Commit | Phase::Attest => {}
+                Phase::Commit | Phase::Attest => {
+                    self.services.room.lock().set_idle(self.admitted.booking.slot, is_late);
+                }
                 phase if Instant::now() >= self.deadline => return Err(Abort::Deadline(phase)),
                 phase @ (Phase::Setup | Phase::Handshake) if behind => return Err(Abort::TooSlow(phase)),
                 phase @ Phase::Response if pace.is_gone() => return Err(Abort::TooSlow(phase)),

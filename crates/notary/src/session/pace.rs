@@ -11,14 +11,14 @@ const SLACK: Duration = Duration::from_secs(10);
 /// How long a borrower may say nothing while the server answers. A live one answers a heartbeat every 2 s.
 const SILENCE: Duration = Duration::from_secs(15);
 
-/// How long a phase may take. A phase without a limit runs on the clock of the one before.
+/// How long a phase may take. One without a limit waits for the log, for as long as that takes the session's id.
 pub(super) const fn limit(phase: Phase) -> Option<Duration> {
     match phase {
         Phase::Setup | Phase::Response => Some(Duration::from_secs(240)),
         Phase::Prepared => Some(Duration::from_secs(330)),
         Phase::Handshake => Some(Duration::from_secs(25)),
-        Phase::Commit => Some(Duration::from_secs(10)),
-        Phase::Check | Phase::Attest => None,
+        Phase::Check => Some(Duration::from_secs(10)),
+        Phase::Commit | Phase::Attest => None,
     }
 }
 

@@ -87,7 +87,14 @@ impl Leading {
     fn skipped_after(&self, count: usize) -> impl Iterator<Item = usize> {
         let early = self.request.as_ref().map_or(usize::MAX, |(early, _)| count.max(*early));
         let numbered = self.lengths.iter().copied().enumerate();
-        numbered.take_while(move |&(number, len)| number < early || self.is_expected(len)).map(|(_, len)| len)
+        // A page may be as long as a ticket, by chance or because the server pads its records.
+        let mut tickets_left = self.request.as_ref().map_or(0, |(_, tickets)| tickets.shown().count);
+        let is_skipped = move |&(number, len): &(usize, usize)| {
+            let may_lead = len == ALERT_LEN || tickets_left > 0;
+            tickets_left = tickets_left.saturating_sub(usize::from(len != ALERT_LEN));
+            number < early || (may_lead && self.is_expected(len))
+        };
+        numbered.take_while(is_skipped).map(|(_, len)| len)
     }
 
     pub fn skipped_len(&self) -> usize {
@@ -134,12 +141,13 @@ mod tests {
     #[test]
     fn the_response_starts_at_the_first_later_record_that_is_as_long_as_no_ticket_or_alert() {
         let tickets = TicketLengths::default();
-        tickets.set(vec![200]);
+        tickets.set(vec![200, 200]);
         let skipped = |before, after| around_a_request(before, after, &tickets).skipped_len();
         assert_eq!(skipped(&[200, 70], &[500, 200, ALERT_LEN]), 270);
         assert_eq!(skipped(&[], &[200, 200, 70, 200]), 400);
         assert_eq!(skipped(&[], &[200, ALERT_LEN]), 202);
-        assert_eq!(skipped(&[], &[200; 20]), 200 * MAX_LEADING);
+        assert_eq!(skipped(&[], &[200; 20]), 400, "the server sends only two");
+        assert_eq!(skipped(&[200, 200], &[200]), 400, "both came before the request");
         assert_eq!(skipped(&[1; 20], &[]), MAX_LEADING);
     }
 
@@ -151,7 +159,7 @@ mod tests {
         assert_eq!(doubtful(&[], &[201, 202, 500]), 201);
         tickets.note_count(&[190, 210]);
         assert_eq!(doubtful(&[], &[201, 202, 500]), 403);
-        assert_eq!(doubtful(&[201], &[202, 200, 500]), 603);
+        assert_eq!(doubtful(&[201], &[202, 200, 500]), 403);
         assert_eq!(doubtful(&[201, 202], &[203]), 403);
     }
 
@@ -160,7 +168,7 @@ mod tests {
         let tickets = TicketLengths::default();
         let [usual, odd] = [200, 70].map(|early| around_a_request(&[early], &[200], &tickets));
         assert_eq!((usual.skipped_len(), odd.has_stranger()), (200, false));
-        tickets.set(vec![200]);
+        tickets.set(vec![200, 200]);
         assert_eq!((usual.skipped_len(), usual.has_stranger(), odd.has_stranger()), (400, false, true));
     }
 }

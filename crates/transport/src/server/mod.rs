@@ -13,7 +13,10 @@ mod tests;
 
 use std::{io, sync::Arc, time::Duration};
 
-use blindnotary_decisions::{Error, Kind, Party, pulse::GLANCE};
+use blindnotary_decisions::{
+    Error, Kind, Party,
+    pulse::{DOUBT, GLANCE},
+};
 use blindnotary_tls::{self as tls, Point, Roots, ServerName, Terms, Version, v12, v13};
 use futures::{AsyncReadExt, AsyncWriteExt};
 
@@ -247,6 +250,11 @@ impl<'a, P: Platform> Server<'a, P> {
         self.relay = watch.clone();
     }
 
+    /// Whether the relay, if there is one, has sent its heartbeats since the last read.
+    pub fn has_heard_relay(&self) -> bool {
+        self.counted.zip(self.count()).is_none_or(|(earlier, now)| now.at - now.heard_since(earlier) < DOUBT)
+    }
+
     /// Waits for the relay's next heartbeat, if there is a relay, and fails if none comes. `may_retry` says whether
     /// another session could follow this one.
     pub async fn hear_relay(&mut self, may_retry: bool) -> Result<(), Error> {
@@ -258,6 +266,7 @@ impl<'a, P: Platform> Server<'a, P> {
         while !self.relay.observe(count, true) {
             self.platform.sleep(GLANCE).await;
             let Some(unchanged) = self.count().filter(|next| next.messages == count.messages) else {
+                self.counted = self.count();
                 return Ok(());
             };
             count = unchanged;

@@ -32,6 +32,14 @@ pub struct Count {
     pub at: Duration,
 }
 
+impl Count {
+    /// Until when the relay has lived, going by the heartbeats since an `earlier` count.
+    pub fn heard_since(self, earlier: Self) -> Duration {
+        let beats = u32::try_from(self.messages.saturating_sub(earlier.messages)).unwrap_or(u32::MAX);
+        (earlier.at + HEARTBEAT * beats).min(self.at)
+    }
+}
+
 #[derive(Default)]
 struct State {
     pulse: Pulse,
@@ -51,8 +59,7 @@ impl RelayWatch {
     /// Begins the watch `now`. The handshake's arithmetic has taken a second or two since the `earlier` count, and a
     /// relay that has fallen silent meanwhile is short of heartbeats. Those that waited behind the bulk have come by now.
     pub fn begin(&self, earlier: Count, now: Count) {
-        let beats = u32::try_from(now.messages.saturating_sub(earlier.messages)).unwrap_or(u32::MAX);
-        self.observe(Count { at: (earlier.at + HEARTBEAT * beats).min(now.at), ..now }, false);
+        self.observe(Count { at: now.heard_since(earlier), ..now }, false);
     }
 
     /// Takes in the relay's count. Returns whether the relay should be given up.

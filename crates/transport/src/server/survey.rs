@@ -124,6 +124,13 @@ impl Surveys {
         self.note(target, Finding::Takes(terms));
     }
 
+    /// The server has answered a session's hello on the terms that a refusal had pointed to.
+    pub fn note_answer(&self, target: Target<'_>, terms: Terms) {
+        if matches!(self.finding(target), Some(Finding::Suggests(likely)) if likely == terms) {
+            self.note_terms(target, terms);
+        }
+    }
+
     /// The terms that the server last took.
     pub fn known(&self, target: Target<'_>) -> Option<Terms> {
         match self.finding(target) {
@@ -195,18 +202,31 @@ impl Surveys {
     async fn renew(&self, platform: &impl Platform, target: Target<'_>) -> Result<Terms, Error> {
         let new = if target.only_tls13 { Survey::of_tls13 } else { Survey::new };
         let new = || new(target.name).in_style(target.hello);
-        let mut first = new();
-        match self.survey(platform, target, &mut first, INQUIRY).await {
+        let (mut first, stale) = (new(), self.known(target));
+        let terms = match self.survey(platform, (target, stale), &mut first, INQUIRY).await {
             // A link that stalls or a server that is overloaded drops a hello, but seldom the same one twice.
-            Err(_) if first.is_in_doubt() => self.survey(platform, target, &mut new(), LAST_INQUIRY).await,
-            outcome => outcome,
-        }
+            Err(_) if first.is_in_doubt() => {
+                self.survey(platform, (target, stale), &mut new(), LAST_INQUIRY).await?
+            }
+            Ok(terms) if first.may_have_missed(terms) && self.news(target, stale).is_none() => {
+                self.survey(platform, (target, stale), &mut new(), LAST_INQUIRY).await.unwrap_or(terms)
+            }
+            outcome => outcome?,
+        };
+        let terms = self.news(target, stale).unwrap_or(terms);
+        self.note(target, Finding::Takes(terms));
+        Ok(terms)
+    }
+
+    /// The terms that the server has taken from another connection since they were `stale`. They outrank a survey's.
+    fn news(&self, target: Target<'_>, stale: Option<Terms>) -> Option<Terms> {
+        self.known(target).filter(|&terms| Some(terms) != stale)
     }
 
     async fn survey(
         &self,
         platform: &impl Platform,
-        target: Target<'_>,
+        (target, stale): (Target<'_>, Option<Terms>),
         survey: &mut Survey,
         patience: Duration,
     ) -> Result<Terms, Error> {
@@ -219,9 +239,9 @@ impl Surveys {
         let took = (platform.now() - began).min(GREETING);
         let (limit, spacing) = (patience.max(4 * took), SPACING + took.min(INQUIRY));
         let mut mishap = None;
-        let terms = loop {
-            if let Some(terms) = survey.conclude(&inquiries) {
-                break terms.map_err(|lack| mishap.unwrap_or(lack.into()))?;
+        loop {
+            if let Some(terms) = self.news(target, stale).map(Ok).or_else(|| survey.conclude(&inquiries)) {
+                return terms.map_err(|lack| mishap.unwrap_or(lack.into()));
             }
             self.note(target, survey.likely().map_or(Finding::Hardened, Finding::Suggests));
             inquiries = survey.inquiries(random);
@@ -236,9 +256,7 @@ impl Surveys {
             });
             let outcomes = join_all(asked).await;
             mishap = mishap.or(outcomes.into_iter().flatten().find_map(Result::err));
-        };
-        self.note(target, Finding::Takes(terms));
-        Ok(terms)
+        }
     }
 }
 

@@ -20,7 +20,7 @@ use crate::record::{Head, History, Job, Ms};
 
 /// How long a fleet may take to be whole again, once nothing is being done to it.
 pub const RECOVERY: Duration = Duration::from_secs(60);
-/// How long a notary waits for a receipt.
+/// How long the borrower of a GET waits for a notary that lacks the log.
 pub const RECEIPT_DEADLINE: Duration = Duration::from_secs(10);
 
 /// What the borrowers do.

@@ -1,10 +1,11 @@
 //! Running the client's call: its progress, its count of lost sessions, and the ways in which it can be stopped.
 
 use std::{
-    future::pending,
+    future::{pending, ready},
     path::PathBuf,
+    pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -62,52 +63,73 @@ impl Args {
                 failure.exit_code()
             }
         };
-        let words = last_words.clone();
-        let signal = (!repeatable).then(|| interrupt::catch(move || words(interrupted().into()))).transpose();
-        let signal = signal.map_err(|error| Failure::local("runtime", error))?;
-        let work = async |client: Client<Tokio>, budget| {
+        let signal =
+            (!repeatable).then(|| interrupt::catch(move || last_words(interrupted().into()))).transpose();
+        let mut signal = signal.map_err(|error| Failure::local("runtime", error))?;
+        let uncounted = Arc::new(OnceLock::<Error>::new());
+        let stored = uncounted.clone();
+        let client = client.awaiting_stores(move || ready(stored.get().cloned().map_or(Ok(()), Err)));
+
+        let run = async {
+            let mut stop = pin!(async {
+                let signalled = async {
+                    let Some(Ok(())) = OptionFuture::from(signal.as_mut()).await else {
+                        return pending().await;
+                    };
+                };
+                tokio::select! {
+                    () = signalled => interrupted(),
+                    () = tokio::time::sleep(limit) => timed_out(&spinner.message()),
+                }
+            });
+            let advise = |error: Error| {
+                let mut effects = reached.effects(repeatable);
+                // The file has counted the session, and the next run goes by that.
+                effects.needs_new_login &= self.budget.is_none();
+                effects.advise(error)
+            };
+            spinner.set_message("waiting for another run with this login, if there is one");
+            let files = async {
+                match &self.budget {
+                    Some(path) => BudgetFiles::named(path).await,
+                    None => BudgetFiles::in_state(marks, self.new_login).await,
+                }
+            };
+            let files = tokio::select! {
+                files = files => files?,
+                error = &mut stop => return Ok(Err(advise(error))),
+            };
+            let budget = files.into_budget(move |failure| {
+                _ = uncounted.set(Error::new("file", Party::Local, failure.message));
+            });
+            let (client, budget) = match budget {
+                Some(budget) if self.budget.is_none() => (client.budgets(Budgets::only(budget)), None),
+                own => (client, own),
+            };
             let winding_up = async {
-                let Some(Ok(())) = OptionFuture::from(signal).await else { return pending().await };
-                if reached.request.load(Ordering::Relaxed) {
-                    let note = "Saving the answer to a request that can't be sent again. Interrupt once more to lose it.";
+                let error = stop.await;
+                if !repeatable && reached.request.load(Ordering::Relaxed) {
+                    let again = if error.cause() == Kind::Timeout { "twice" } else { "once more" };
+                    let note = format!(
+                        "Saving the answer to a request that can't be sent again. Interrupt {again} to lose it."
+                    );
                     spinner.suspend(|| output.note(note));
                 }
                 client.wind_up().await;
+                error
             };
-            tokio::select! {
+            Ok(tokio::select! {
                 biased;
                 outcome = work(&client, budget) => outcome,
-                () = winding_up => Err(reached.effects(repeatable).advise(interrupted())),
-            }
-        };
-
-        let run = async {
-            spinner.set_message("waiting for another run with this login, if there is one");
-            let files = match &self.budget {
-                Some(path) => BudgetFiles::named(path).await?,
-                None => BudgetFiles::in_state(marks, self.new_login).await?,
-            };
-            // Only ending the process keeps the session's next message from leaving uncounted.
-            let budget = files.into_budget(move |failure| std::process::exit(last_words(failure).into()));
-            Ok(match budget {
-                Some(budget) if self.budget.is_none() => {
-                    work(client.budgets(Budgets::only(budget)), None).await
-                }
-                own => work(client, own).await,
+                error = winding_up => Err(advise(error)),
             })
         };
 
         spinner.enable_steady_tick(Duration::from_millis(100));
         // Sessions run on this thread, and the others only move bytes. One for each core is slow to start and to end.
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let outcome = crate::block_on_with(runtime.worker_threads(2), async {
-            tokio::time::timeout(limit, run).await.unwrap_or_else(|_| {
-                let mut effects = reached.effects(repeatable);
-                // The file has counted the session, and the next run goes by that.
-                effects.needs_new_login &= self.budget.is_none();
-                Err(timed_out(&spinner.message(), &effects))
-            })
-        });
+        let outcome = crate::block_on_with(runtime.worker_threads(2), run);
+        drop(signal);
         spinner.finish_and_clear();
         let (mut failure, error) = match outcome {
             Ok(Ok(proved)) => return Ok(proved),
@@ -166,9 +188,8 @@ impl Reached {
     }
 }
 
-fn timed_out(step: &str, effects: &Effects) -> Failure {
-    let message = format!("--max-time passed at the step \"{step}\"");
-    effects.advise(Error::new(Kind::Timeout, Party::Local, message).transient()).into()
+fn timed_out(step: &str) -> Error {
+    Error::new(Kind::Timeout, Party::Local, format!("--max-time passed at the step \"{step}\"")).transient()
 }
 
 fn interrupted() -> Error {

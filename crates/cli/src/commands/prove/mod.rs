@@ -76,7 +76,7 @@ pub struct Args {
     /// How long to wait for room while the notaries refuse
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     retry_max_time: Duration,
-    /// Give up after this long in all
+    /// Give up after this long in all. The answer to a request that can't be repeated is first seen through
     #[arg(short = 'm', long, value_name = "SECONDS", value_parser = seconds)]
     max_time: Option<Duration>,
     #[command(flatten)]

@@ -80,6 +80,35 @@ impl Scene {
     }
 }
 
+#[test]
+fn a_token_under_an_expiring_template_waits_for_the_fleet_and_never_blames_the_bank() {
+    let mut scene = Scene::new();
+    let with_token = |token| format!("<p>token:{token}</p>");
+    scene.serve_strictly(with_token);
+    let mut template = scene.drafted();
+    template["expires"] = "2099-12-31".into();
+    scene.stage.write("template.json", &template.to_string());
+    scene.site.serve(move |visit| match &*visit.line {
+        "GET /home" => Some((200, with_token(token(0)))),
+        _ => ok(json!({ "name": "Ann" })),
+    });
+    let (url, resolve) = (scene.site.url("/me"), format!("*:{}:127.0.0.1", scene.site.port));
+    let (token, referer) = (token(9999), scene.site.url("/home"));
+    let own =
+        [JSON, ("X-Id", FIRST_ID), ("X-Csrf-Token", &token), ("Referer", &referer), ("Cookie", super::LOGIN)];
+    let headers =
+        Vec::from_iter(BROWSER.iter().chain(&own).map(|(name, value)| format!("-H{name}: {value}")));
+    let mut flags =
+        vec![&url, "-d{}", "--resolve", &resolve, "--allow", "renewals", "--retry-max-time", "12"];
+    flags.extend(headers.iter().map(String::as_str));
+    scene.stage.cluster.kill("notary-0").unwrap();
+    let error = scene.stage.prove_template(&flags).failed(1, "notary");
+    assert!(error["advice"] == "retry" && error["message"].as_str().unwrap().contains("12 s"), "{error}");
+    assert_eq!(scene.site.provers_requests(), [""; 0]);
+    scene.stage.cluster.restart("notary-0").unwrap();
+    scene.stage.prove_template(&flags).ok();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_drafted_post_gets_a_new_id_and_token_and_is_sent_once() {
     let scene = Scene::new();
@@ -111,4 +140,14 @@ async fn a_drafted_post_gets_a_new_id_and_token_and_is_sent_once() {
     scene.serve_strictly(|_| "<p>token:9000.00</p>".to_owned());
     apply().await.reach(ScreenKind::Trouble(Trouble::Unreadable)).await.says("no POST was sent");
     assert_eq!(scene.site.provers_requests(), ["GET /home"]);
+
+    for (status, trouble) in [(403, Trouble::Refused), (503, Trouble::BankUnavailable)] {
+        scene.site.serve(move |visit| match &*visit.line {
+            "GET /home" => Some((200, with_token(token(0)))),
+            _ if visit.is_provers => Some((status, "{}".into())),
+            _ => ok(json!({ "name": "Ann" })),
+        });
+        apply().await.reach(ScreenKind::Trouble(trouble)).await;
+        assert_eq!(scene.site.provers_requests(), ["GET /home", "POST /me"]);
+    }
 }

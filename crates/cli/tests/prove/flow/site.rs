@@ -56,6 +56,8 @@ pub struct Site {
     pub stalls_once: Arc<AtomicBool>,
     /// Whether the test chooses the answers to `HEAD /` too.
     pub answers_heads: Arc<AtomicBool>,
+    /// Whether it answers only one request on each connection.
+    pub closes_each: Arc<AtomicBool>,
     visits: Arc<Mutex<Vec<Visit>>>,
     /// How many connections came after the prover had made a request.
     pub later_connections: Arc<AtomicUsize>,
@@ -63,6 +65,10 @@ pub struct Site {
 
 impl Site {
     pub fn start(stage: &Stage) -> Self {
+        Self::start_at(stage, 0)
+    }
+
+    pub fn start_at(stage: &Stage, port: u16) -> Self {
         let identity = stage.bank.identity();
         let chain =
             CertificateDer::pem_slice_iter(identity.chain_pem.as_bytes()).map(Result::unwrap).collect();
@@ -76,7 +82,7 @@ impl Site {
         let mut config = config.with_no_client_auth().with_single_cert(chain, key).unwrap();
         config.alpn_protocols.push(b"http/1.1".into());
         let config = Arc::new(config);
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
         let port = listener.local_addr().unwrap().port();
         let site = Self {
             port,
@@ -84,6 +90,7 @@ impl Site {
             headers: Arc::default(),
             stalls_once: Arc::default(),
             answers_heads: Arc::default(),
+            closes_each: Arc::default(),
             visits: Arc::default(),
             later_connections: Arc::default(),
         };
@@ -142,7 +149,7 @@ impl Site {
             if visit.line == "HEAD /" && self.stalls_once.swap(false, Relaxed) {
                 return io::copy(&mut stream.sock, &mut io::sink()).map(drop);
             }
-            let is_last = visit.header("connection") == Some("close");
+            let is_last = visit.header("connection") == Some("close") || self.closes_each.load(Relaxed);
             let Some((status, body)) = self.answer(visit) else { return Ok(()) };
             let (kind, length) = (content_type(&body), body.len());
             let wait = if status == 429 { "Retry-After: 60\r\n" } else { "" };

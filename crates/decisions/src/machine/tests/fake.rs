@@ -185,7 +185,7 @@ impl Session {
         if !waiting {
             return None;
         }
-        if self.health.pulse.is_gone(self.round_trip * 2, self.patience, self.health.is_irreplaceable) {
+        if self.health.pulse.is_gone(self.round_trip * 2, self.patience, true) {
             return Some(self.fail(link, Kind::NotarySilent));
         }
         self.strike(link, now).or_else(|| self.go_on(link, now, repeatable))

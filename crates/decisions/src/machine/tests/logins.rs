@@ -64,3 +64,17 @@ fn a_borrower_waits_for_room_once_and_insists_from_the_end_of_its_login() {
     assert!((patience - ms(1000)..patience + ms(100)).contains(&(world.now - login)));
     assert_eq!(world.outcome.unwrap_err().kind(), "busy");
 }
+
+#[test]
+fn a_kept_session_is_left_only_for_a_spare_that_is_ready() {
+    for fault in [LosesLog(NEVER), Freeze(NEVER)] {
+        let world = Scene::new(2).post().login(ms(8000), false).fault(0, Idle, fault).play();
+        let [first, spare] = world.sessions()[..] else { panic!("two sessions") };
+        assert!(spare.admitted < first.closed.unwrap() && first.closed.unwrap() < ms(8000), "{fault:?}");
+        assert_eq!((world.outcome.is_ok(), world.senders(), world.budget.spent()), (true, vec![1], 0));
+    }
+    for fault in [LosesLog(ms(5000)), Freeze(ms(5000))] {
+        let world = Scene::new(1).post().login(ms(8000), false).fault(0, Idle, fault).play();
+        assert_eq!((world.outcome.is_ok(), world.sessions().len()), (true, 1), "{fault:?}");
+    }
+}

@@ -96,11 +96,13 @@ fn a_borrower_whose_own_link_pauses_keeps_its_notary_and_downloads_one_set_up() 
 }
 
 #[test]
-fn a_frozen_notary_is_left_as_soon_after_many_pauses_as_after_none() {
+fn a_frozen_notary_gets_its_spare_as_soon_after_many_pauses_as_after_none() {
     let scene = Scene { link_mbit: 2, pause: ms(900), ..Scene::new(3) };
     let world = scene.fault(0, RequestSent, Freeze(NEVER)).play();
     let first = world.sessions()[0];
-    assert!(first.struck.unwrap() > ms(25_000) && first.closed.unwrap() < first.struck.unwrap() + ms(2100));
+    let spare = world.sessions().into_iter().rfind(|it| it.sent.is_some()).unwrap();
+    assert!(first.struck.unwrap() > ms(25_000) && spare.admitted < first.struck.unwrap() + ms(2100));
+    assert!(first.closed.unwrap() < first.struck.unwrap() + ms(9500));
     assert_eq!((world.outcome.is_ok(), world.setbacks), (true, vec!["notary_silent"]));
 }
 

@@ -1,0 +1,11 @@
+# A page as long as a ticket was skipped
+
+**Found by** a model that tested the protocol.
+
+**How it showed.** At a bank of TLS 1.3 that pads its records and stays open, a GET waited 60 s and a template missed its minute.
+
+**Cause.** Up to eight leading records of a ticket's length were taken for tickets.
+
+**Fix.** No more are skipped than the server is known to send.
+
+**Test.** `the_response_starts_at_the_first_later_record_that_is_as_long_as_no_ticket_or_alert`.
