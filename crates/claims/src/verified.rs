@@ -99,7 +99,7 @@ impl Verified {
                 if has_others { " Nor may an optional cookie log anyone in." } else { "" }
             )
         });
-        let skips = skips.chain(by_login).chain(self.document_cautions());
+        let skips = skips.chain(by_login);
         let of_sessions =
             BTreeSet::from_iter(handshakes.chain(pages).chain(excused).chain(of_format).chain(skips));
         // The template's is the same in each of its proofs, so it comes last.
@@ -108,7 +108,12 @@ impl Verified {
             "The bound has no template. The page may have a unit or a sign beside the amount that nothing tests."
                 .to_owned()
         });
-        of_sessions.into_iter().chain(self.findings.as_ref().map_or(of_bounds, |it| it.caution())).collect()
+        // What may be missing comes first.
+        self.document_cautions()
+            .into_iter()
+            .chain(of_sessions)
+            .chain(self.findings.as_ref().map_or(of_bounds, |it| it.caution()))
+            .collect()
     }
 
     /// All that the proof shows, for programs. Its `fields` are those that the policy asked for, or

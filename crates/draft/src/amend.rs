@@ -36,7 +36,7 @@ pub fn fold_change(file: &mut Value, new: &NewName) -> bool {
             Some(keys) => keys.push(new.name.clone().into()),
             None => return false,
         },
-        ("json", _, Some((key, sort))) => match (file.pointer_mut(&new.place), key) {
+        ("json" | "table", _, Some((key, sort))) => match (file.pointer_mut(&new.place), key) {
             (Some(described), None) => closing::widen(described, sort),
             (Some(Value::Object(members)), Some(key)) if !key.contains(['{', '}']) => {
                 let described = members.entry(key).and_modify(|it| closing::widen(it, sort));

@@ -131,7 +131,7 @@ pub fn run(
     let shape = unbounded(shape.clone())?;
     let readings = fit(&shape, pages)?;
     interview.counts_bytes =
-        interview.old.0.get(lengths::KEY).is_none() && lengths::counts_bytes(interview, &shape, pages)?;
+        interview.old.0.get(lengths::KEY).is_none() && lengths::counts_bytes(interview, shape.cut(0), pages)?;
     if has_cursor && shape.peek(0, &pages[0]).is_ok_and(|peek| peek.cursor.is_none()) {
         let problem = "with these answers, the list ends on a page that has a cursor. Hold its flag to what the last \
                        page has";

@@ -403,7 +403,7 @@ impl Draft {
     }
 
     /// The file with its `fields`, unless some request still lacks one.
-    fn with_fields(&self) -> Result<Value> {
+    pub(crate) fn with_fields(&self) -> Result<Value> {
         if let Some(pointer) = self.pointers.iter().find(|it| !self.placed.contains_key(&it.name)) {
             return Err(pointer.missing());
         }

@@ -1,16 +1,16 @@
 //! Whether a bank counts bytes for its Content-Length. If it counts characters, accents push a page's end out of a proof.
 
-use blindnotary_shape::{Cut, Page, Shape};
+use blindnotary_shape::{Cut, Page};
 
 use crate::{Error, Result, interview::Interview};
 
 /// The request's key that says so.
 pub const KEY: &str = "length_counts_bytes";
 
-/// Whether a request with this `shape` is to get the [`KEY`].
-pub fn counts_bytes(interview: &mut Interview, shape: &Shape, pages: &[Page<&[u8]>]) -> Result<bool> {
+/// Whether a request to which a `cut` would do this is to get the [`KEY`].
+pub fn counts_bytes(interview: &mut Interview, cut: Cut, pages: &[Page<&[u8]>]) -> Result<bool> {
     let bodies = Vec::from_iter(pages.iter().map(|page| page.body));
-    let boundary = match shape.cut(0) {
+    let boundary = match cut {
         Cut::Shows => return Ok(false),
         Cut::IsHarmlessAfter(boundary) => Some(boundary),
         Cut::Misleads => None,

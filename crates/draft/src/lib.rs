@@ -32,6 +32,7 @@ mod closing;
 mod csv;
 mod document;
 mod draft;
+mod ends;
 mod fields;
 mod file;
 mod format;
@@ -45,7 +46,11 @@ mod outline;
 mod pointer;
 mod spelling;
 mod table;
+mod table_meaning;
 mod table_pages;
+mod table_rows;
+mod table_skeleton;
+mod table_spelling;
 mod totals;
 
 mod unshared;
@@ -54,6 +59,7 @@ mod upgrade;
 pub use self::{
     amend::{check_amendment, fold_change},
     draft::{Draft, Reading, Sample, Shaped, Step},
+    ends::Ends,
     file::{
         add_requests, is_unfinished, linked_by_login, rewrite, with_cursor, with_document, without_bounds,
     },

@@ -24,18 +24,22 @@ impl<'a> Interview<'a> {
                 .copied()
                 .find(|&name| self.fields[name]["type"] == kind && !self.repeated.contains(name))
         };
-        let id = of_type("id");
+        let (id, date) = (of_type("id"), of_type("date"));
         let most = MOST_ROWS.min(self.rows_for_total());
         // `one` would need a row with the same amount on every page.
         let mut list = match self.has_pages && of_type("amount").is_some() {
             true => json!({"take": "some", "most": 1}),
             false => json!({"take": "one"}),
         };
-        if let Some((id, most)) = fields.iter().find_map(|&name| self.series.get_key_value(name)) {
-            list = json!({"take": "some", "most": most, "distinct": id});
+        if let Some(id) = fields.iter().find(|&&name| self.series.contains_key(name)) {
+            list = json!({"take": "some", "most": self.series[*id], "distinct": id});
+            // Only a list of all can end a series early.
+            if self.setting(&format!("{id}.end")).is_some() {
+                (list["take"], list["end"]) = ("all".into(), self.end(format!("{id}.end"), id, "the list"));
+            }
         }
         if let Some(sum) = fields.iter().find(|name| self.is_summed(name)) {
-            let distinct = id.or(of_type("date")).ok_or_else(|| {
+            let distinct = id.or(date).ok_or_else(|| {
                 Error(format!("no row may count twice in {sum}, so point at an id or a date in the same row"))
             })?;
             list = json!({"take": "some", "most": most, "distinct": distinct});
@@ -177,9 +181,12 @@ impl<'a> Interview<'a> {
 
     fn end(&mut self, name: String, field: &str, list: &str) -> Value {
         let choices = [
-            ("fewer_than:50", "the bank puts 50 rows on a page, and this page has fewer"),
+            (
+                "fewer_than:50",
+                "the bank puts 50 rows on a page, and this page has fewer. Some sample needs a long list",
+            ),
             ("flag:/has_more", "in JSON, a value that you hold to what the last page has"),
-            ("count:/total", "in JSON, a free value that counts the rows"),
+            ("count:/total", "in JSON, a free value that counts the rows of all pages"),
             ("cursor", "in JSON, the last page has no cursor"),
         ];
         let choices = choices.map(|(answer, meaning)| (answer.to_owned(), meaning.to_owned()));

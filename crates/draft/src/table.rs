@@ -1,4 +1,4 @@
-//! Drafts a `table`: what its author calls each value, and how the bank spells dates and amounts.
+//! Drafts a `table`: what its author calls each value, and its period.
 
 use blindnotary_shape::table::SETTLING_DAYS;
 use blindnotary_template::{spell_day, spellings_in};
@@ -8,28 +8,31 @@ use serde_json::{Value, json};
 use crate::{
     Error, Result, Sample,
     interview::{Interview, shortened},
-    spelling::{self, Written},
-    table_pages::{Pages, Skeleton},
+    spelling::Written,
+    table_meaning::{Open, Pointed, open_mark},
+    table_pages::{Column, Pages},
+    table_rows,
+    table_skeleton::Skeleton,
+    table_spelling,
 };
 
 /// The roles that an author is asked for, each with the question's end.
 const ASKED: [(&str, &str); 7] = [
     ("date", "the day by which the bank sorts a row into the period"),
-    (
-        "amount",
-        "the money that came in, or below zero went out (for money out that is above zero, set table.debit)",
-    ),
+    ("amount", "the amount (if money out has a column of its own, give this the other, and set table.debit)"),
     ("memo", "a row's description"),
     ("id", "what tells a row from all others"),
     ("balance", "the balance after a row"),
     ("account", "what names the account, on the page or in each row"),
     ("count", "the number of rows on all pages together"),
 ];
-const UNASKED: [&str; 5] = ["debit", "direction", "has_more", "opening", "closing"];
-const NONE: &str = "none";
+const UNASKED: [&str; 6] = ["debit", "direction", "has_more", "opening", "closing", "status"];
+pub const NONE: &str = "none";
 
 /// How many days further back than its author a lender may ask. A bank that keeps less may not say so.
 const SPARE_DAYS: i32 = 7;
+/// How many days ago a day must be, for it to have ended everywhere.
+const ENDED_DAYS: i32 = 2;
 /// How many of a column's texts a question shows.
 const EXAMPLES: usize = 3;
 
@@ -44,14 +47,83 @@ pub fn stand_in(request: &Value) -> Value {
     json!({"json": page, "dates": {"like": "2026-12-31"}, "amounts": {"like": "1234"}, "partial": true})
 }
 
+/// Each column that has a role, with that role.
+pub type Roles<'p> = Vec<(&'p Column, &'static str)>;
+
 /// The request's `table`. It is worthless while the `interview` has a question.
 pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) -> Result<Value> {
     let (pages, mut table) = Pages::read(interview, samples, content_type)?;
-    let mut roles = Vec::new();
+    let roles = roles(interview, &pages)?;
+    let column = |role: &str| roles.iter().find(|it| it.1 == role).map(|it| it.0.name.as_str());
+    let pointed = Pointed::ask(interview)?;
+    ending(interview, &mut table, column("count").or(column("opening")).is_some())?;
+    if !interview.questions.is_empty() {
+        return Ok(table);
+    }
+
+    let mut rows = table_rows::without_lines(interview, &mut table, &pages, &roles)?;
+    if let Some(status) = column("status") {
+        let keys = [("counted", "has the money moved"), ("uncounted", "has it not moved, or not yet")];
+        table_rows::sort_words(interview, &mut table, (&rows, status), keys)?;
+        let counted = table.get("counted").and_then(Value::as_array).cloned().unwrap_or_default();
+        rows.retain(|row| counted.iter().any(|word| word == row.text(status)));
+    }
+    if let Some(direction) = column("direction") {
+        let keys = [("debits", "did the money go out"), ("credits", "did it come in")];
+        table_rows::sort_words(interview, &mut table, (&rows, direction), keys)?;
+    }
+    if !interview.questions.is_empty() {
+        return Ok(table);
+    }
+
+    let texts = |wanted: &[&str]| {
+        let of_column = |column: &Column| match column.is_of_row {
+            true => {
+                rows.iter().map(|row| row.text(&column.name).to_owned()).filter(|it| !it.is_empty()).collect()
+            }
+            false => column.texts.clone(),
+        };
+        Vec::from_iter(roles.iter().filter(|it| wanted.contains(&it.1)).flat_map(|it| of_column(it.0)))
+    };
+    let money = Vec::from_iter(roles.iter().filter(|it| ["amount", "debit"].contains(&it.1)));
+    let written = match (money.iter().any(|it| it.0.has_number), pages.is_csv) {
+        (true, _) => Written::AsNumber,
+        (_, true) => Written::ForPeople,
+        _ => Written::ForPrograms,
+    };
+    let dates = texts(&["date"]);
+    if dates.is_empty() {
+        return Err(Error("a table needs a date that some payment has".to_owned()));
+    }
+    table["dates"] = table_spelling::dates(interview, &dates)?;
+    let amounts = texts(&["amount", "debit", "balance", "opening", "closing"]);
+    table["amounts"] = table_spelling::amounts(interview, &amounts, written)?;
+    choose_account(interview, &mut table, !texts(&["account"]).is_empty());
+    if let Some(id) = column("id").filter(|_| interview.has_pages) {
+        table_rows::doubt_ids(interview, &pages, id)?;
+    }
+
+    let marks =
+        roles.iter().map(|(column, role)| (column.name.clone(), mark(interview, role, &column.texts)));
+    let open_marks = money.iter().enumerate().map(|(index, it)| (it.0.name.clone(), open_mark(index)));
+    let marks = marks.chain(open_marks).collect();
+    Skeleton::write(interview, &pages, marks, &mut table)?;
+    if !interview.questions.is_empty() {
+        return Ok(table);
+    }
+    let columns = money.iter().map(|it| it.1).collect();
+    Open { table, columns, written, samples, content_type }.settle(interview, &pointed)
+}
+
+fn roles<'p>(interview: &mut Interview, pages: &'p Pages) -> Result<Roles<'p>> {
+    let mut roles = Roles::new();
     let asked = ASKED.map(|(role, meaning)| (role, Some(meaning)));
     let cursor = interview.cursor.is_some().then_some(("cursor", Some("what asks for the next page")));
     for (role, meaning) in asked.into_iter().chain(cursor).chain(UNASKED.map(|role| (role, None))) {
         let name = key(interview, role);
+        let none = (!["date", "cursor"].contains(&role)).then(|| (NONE.to_owned(), String::new()));
+        let statuses =
+            if role == "status" { table_rows::statuses(interview, pages, &roles) } else { Vec::new() };
         let answer = match meaning {
             Some(meaning) => {
                 let is_of_row = !["account", "count", "cursor"].contains(&role);
@@ -60,83 +132,57 @@ pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) 
                 let choices = columns.map(|it| {
                     (it.name.clone(), shortened(&it.texts[..it.texts.len().min(EXAMPLES)].join(", ")))
                 });
-                let none = (!["date", "cursor"].contains(&role)).then(|| (NONE.to_owned(), String::new()));
                 interview.answer(name, format!("Which value is {meaning}?"), choices.chain(none).collect())
+            }
+            None if !statuses.is_empty() && interview.questions.is_empty() => {
+                let text =
+                    "Which value says whether the money has moved, as opposed to being pending or declined?";
+                interview.answer(name, text.to_owned(), statuses.into_iter().chain(none).collect())
             }
             None => interview.setting(&name),
         };
-        for name in answer.filter(|&it| it != NONE).into_iter().flat_map(|it| it.split('+')) {
-            roles.push((pages.column(name)?, role));
+        for column in answer.filter(|&it| it != NONE).map_or(Ok(Vec::new()), |it| pages.columns_in(it))? {
+            if let Some((_, other)) = roles.iter().find(|it| it.0.name == column.name) {
+                return Err(Error(format!("{} can't be both table.{other} and table.{role}", column.name)));
+            }
+            roles.push((column, role));
         }
     }
-    let end = ending(interview, roles.iter().any(|it| ["count", "cursor"].contains(&it.1)))?;
-    if !interview.questions.is_empty() {
-        return Ok(table);
-    }
-
-    let texts = |wanted: &[&str]| {
-        let columns = roles.iter().filter(|it| wanted.contains(&it.1));
-        Vec::from_iter(columns.flat_map(|it| it.0.texts.iter().cloned()))
-    };
-    let is_number =
-        roles.iter().any(|(column, role)| ["amount", "debit"].contains(role) && column.has_number);
-    let written = match (is_number, pages.is_csv) {
-        (true, _) => Written::AsNumber,
-        (_, true) => Written::ForPeople,
-        _ => Written::ForPrograms,
-    };
-    let mut amounts = texts(&["amount", "debit", "balance", "opening", "closing"]);
-    // A spelling is guessed from the first, which must not be the one below zero.
-    amounts.sort_by_key(|it| it.contains(['(', '-']));
-    let dates = texts(&["date"]);
-    if amounts.is_empty() || dates.is_empty() {
-        return Err(Error("a table needs a date, and an amount or a debit, that some row has".to_owned()));
-    }
-    table["dates"] = like(interview, ("dates", "31 December 2026"), spelling::dates(&dates));
-    table["amounts"] = like(interview, ("amounts", "1234.56"), spelling::amounts(&amounts, written));
-    if let Some(negative) = interview.setting(&key(interview, "negative")) {
-        table["amounts"]["negative"] = negative.into();
-    }
-    for name in ["debits", "credits"] {
-        if let Some(words) = interview.setting(&key(interview, name)) {
-            table[name] = words.split('|').collect();
-        }
-    }
-    end.into_iter().for_each(|(key, value)| table[key] = value);
-    choose_account(interview, &mut table, !texts(&["account"]).is_empty());
-
-    let marks =
-        roles.iter().map(|(column, role)| (column.name.clone(), mark(interview, role, &column.texts)));
-    let marks = marks.collect();
-    table[if pages.is_csv { "csv" } else { "json" }] =
-        Skeleton { interview, pages: &pages, marks }.write()?;
-    Ok(table)
+    Ok(roles)
 }
 
-fn key(interview: &Interview, name: &str) -> String {
+/// What the author calls the table's answer `name`.
+pub fn key(interview: &Interview, name: &str) -> String {
     interview.full_name(&format!("table.{name}"))
 }
 
-/// The table's keys for its period and its end.
-fn ending(interview: &mut Interview, has_end: bool) -> Result<Vec<(&'static str, Value)>> {
-    let mut keys = Vec::new();
-    let is_partial = interview.setting(&key(interview, "partial")) == Some("true");
-    keys.extend(is_partial.then(|| ("partial", true.into())));
+/// Gives the `table` its keys for its period and its end. It `is_bounded` if it has a count or balances around its rows.
+fn ending(interview: &mut Interview, table: &mut Value, is_bounded: bool) -> Result<()> {
     for (name, which) in [("from", "first"), ("to", "last")] {
         let text = format!("Which is the {which} day that this request asks for, as in 2026-12-31?");
         let none = vec![(NONE.to_owned(), "it names no period".to_owned())];
         let day = interview.answer(key(interview, name), text, none);
-        keys.extend(day.filter(|&it| it != NONE).map(|day| (name, day.into())));
+        day.filter(|&it| it != NONE).into_iter().for_each(|day| table[name] = day.into());
     }
-    if !has_end && !is_partial && !interview.has_pages && interview.questions.is_empty() {
-        let text = "How many rows does the bank give at most? A list with fewer counts as whole. If you don't know, \
-                    or a customer can lower it, set table.partial=true";
-        if let Some(size) = interview.answer(key(interview, "fewer_than"), text.to_owned(), Vec::new()) {
-            let size: usize = size.parse().map_err(|_| Error("fewer_than must be a number".to_owned()))?;
-            keys.push(("fewer_than", size.into()));
+    let text = "Only the bank's count of all rows, or its balances before and after them, can prove the list whole, since \
+                a customer's setting may shorten it. If the page has such balances, set table.opening and table.closing";
+    let partial = match is_bounded || !interview.questions.is_empty() {
+        true => interview.setting(&key(interview, "partial")),
+        false => {
+            let choice = ("true".to_owned(), "every report says that the list may be partial".to_owned());
+            interview.answer(key(interview, "partial"), text.to_owned(), vec![choice])
         }
+    };
+    match partial {
+        Some("true") => table["partial"] = true.into(),
+        Some(_) if !is_bounded && interview.questions.is_empty() => return Err(Error(text.to_owned())),
+        _ => {}
     }
-    Ok(keys)
+    if let Some(size) = interview.setting(&key(interview, "fewer_than")) {
+        let size: usize = size.parse().map_err(|_| Error("fewer_than must be a number".to_owned()))?;
+        table["fewer_than"] = size.into();
+    }
+    Ok(())
 }
 
 /// Says which hole chooses the account. Only pages that don't name theirs need the author's word.
@@ -157,23 +203,6 @@ fn choose_account(interview: &mut Interview, table: &mut Value, is_named: bool) 
         Some("login") | None => "login".into(),
         Some(hole) => format!("{{{{{hole}}}}}").into(),
     };
-}
-
-fn like(interview: &mut Interview, (name, example): (&str, &str), likes: Vec<String>) -> Value {
-    let name = key(interview, name);
-    let like = match (interview.setting(&name), &likes[..]) {
-        (None, [like]) => like,
-        _ => {
-            let choices = likes.iter().map(|like| (like.clone(), String::new())).collect();
-            interview
-                .answer(name, format!("How would the bank spell {example}?"), choices)
-                .unwrap_or_default()
-        }
-    };
-    match like.contains("Dec.") {
-        true => json!({"like": like, "months": spelling::PRESS_MONTHS}),
-        false => json!({"like": like}),
-    }
 }
 
 /// What a skeleton has for a `role` with these `texts`. A cursor may stand in the next page's address.
@@ -197,7 +226,13 @@ pub fn open_period(file: &mut Value, request: usize, today: Date) {
     let own = &file["requests"][request];
     let days = ["from", "to"].map(|key| own["table"][key].as_str()?.parse::<Date>().ok());
     let [Some(from), Some(to)] = days else { return };
-    let least = if own.get("pages").is_some() { SETTLING_DAYS } else { 0 };
+    let least = if own.get("pages").is_some() {
+        SETTLING_DAYS
+    } else if own["table"]["partial"] == true {
+        0
+    } else {
+        ENDED_DAYS
+    };
     let days_ago = [least, (today - from).get_days() + SPARE_DAYS];
     let [from, to] = [from, to].map(|it| it.to_string());
     let likes = spellings_in(own, &[&from, &to]);

@@ -25,6 +25,9 @@ pub struct Table {
     pub money_out: String,
     /// In the bank's order.
     pub rows: Vec<Transaction>,
+    /// The cells of each row that moved no money, such as a declined payment. No sum has them.
+    #[uniffi(default = [])]
+    pub uncounted: Vec<HashMap<String, String>>,
 }
 
 /// One row of a [`Table`].
@@ -46,7 +49,19 @@ pub struct Transaction {
 
 impl From<TableReport> for Table {
     fn from(table: TableReport) -> Self {
-        let TableReport { label, whole, summary, from, to, account, money_in, money_out, rows, .. } = table;
+        let TableReport {
+            label,
+            whole,
+            summary,
+            from,
+            to,
+            account,
+            money_in,
+            money_out,
+            rows,
+            uncounted,
+            ..
+        } = table;
         let rows = rows.into_iter().map(|RowReport { id, date, amount, memo, balance, cells }| Transaction {
             id,
             date,
@@ -56,6 +71,18 @@ impl From<TableReport> for Table {
             cells: cells.into_iter().collect(),
         });
         let rows = rows.collect();
-        Self { label, whole, summary, first_day: from, last_day: to, account, money_in, money_out, rows }
+        let uncounted = uncounted.into_iter().map(HashMap::from_iter).collect();
+        Self {
+            label,
+            whole,
+            summary,
+            first_day: from,
+            last_day: to,
+            account,
+            money_in,
+            money_out,
+            rows,
+            uncounted,
+        }
     }
 }

@@ -28,7 +28,9 @@ pub fn ends_before(
         return false;
     }
     match answer.status {
-        204 | 400 | 404 | 416 | 422 if answer.status != request.status() => pages.end(index),
+        204 | 400 | 404 | 410 | 416 | 422 if answer.status != request.status() => pages.end(index),
+        // A failure or an expired login would pass for the end of the statements.
+        status if status != request.status() && pages.is_due(index) => return false,
         _ => pages.stop(index, is_too_long),
     }
     true

@@ -21,6 +21,8 @@ pub struct Document {
     pub extension: &'static str,
     /// How to read its rows, if it lists transactions.
     pub table: Option<Box<Table>>,
+    /// Whether its author accepts a series of such files that stops early, with nothing to show that it ends there.
+    pub may_stop_early: bool,
 }
 
 impl Document {
@@ -36,14 +38,20 @@ impl Document {
             let paging = Paging { most_pages: paging.most_pages, cursor: paging.cursor.take() };
             let table = Table::parse(shape, &source, content_type, paging)?;
             let extension = if source.object()?.members.contains_key("csv") { "csv" } else { "json" };
-            return Ok(Self { label: label.text()?, extension, table: Some(table.into()) });
+            return Ok(Self {
+                label: label.text()?,
+                extension,
+                table: Some(table.into()),
+                may_stop_early: false,
+            });
         }
         let may_have_pages = shape.is_closed && paging.cursor.is_none();
         label.require(paging.most_pages == 1 || may_have_pages, "this document can't have such `pages`")?;
         let types = TYPES.map(|it| it.0).join(", ");
         let problem = format!("a document's `content_type` is one of {types}. JSON and CSV need a `table`");
         let extension = extension_of(content_type).ok_or_else(|| label.error(problem))?;
-        Ok(Self { label: label.text()?, extension, table: None })
+        let may_stop_early = shape.is_closed && request.optional("partial", Source::flag)? == Some(true);
+        Ok(Self { label: label.text()?, extension, table: None, may_stop_early })
     }
 
     /// Whether a document of this type needs no table.

@@ -198,4 +198,10 @@ pub enum Fault {
     TooManyEdits,
     #[error("the page has one of the borrower's secrets here")]
     Secret { secret: usize, is_shown: bool },
+    #[error("the file's line of titles lacks this one. It may have other titles, or another separator")]
+    Title,
+    #[error("a line among the rows has fewer or more cells than the titles")]
+    Cells,
+    #[error("the rows repeat names that are many times as long as the page")]
+    Bloated,
 }

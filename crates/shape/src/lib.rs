@@ -50,6 +50,7 @@ mod layout;
 pub mod outline;
 mod standing;
 pub mod table;
+pub mod whole;
 
 // These are public only for the frozen readers of `blindnotary-markup`, and may change in any release.
 #[doc(hidden)]

@@ -32,7 +32,11 @@ impl Shape {
         let place = key.map_or_else(|| new.place.clone(), |key| pointer(&new.place, key));
         let is_nothing_new = sort == Sort::EmptyList || sort == Sort::Null && key.is_some();
         let mut tables = (0..self.requests.len()).filter_map(|request| self.table(request));
-        if tables.any(|table| table.reads(&place) || table.could_end_at(&new.place) && !is_nothing_new) {
+        if tables.any(|table| {
+            table.reads(&place)
+                || table.holds_flag(&place)
+                || table.could_end_at(&new.place) && !is_nothing_new
+        }) {
             return Reach::Rows;
         }
 
@@ -69,6 +73,11 @@ impl Shape {
 /// Whether the JSON pointer `place` is `outer`, or leads inside it.
 pub(crate) fn is_within(place: &str, outer: &str) -> bool {
     place.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
+/// Whether `node` leaves some flag no choice.
+pub(crate) fn holds_flag(node: &Node) -> bool {
+    held_values(node).iter().any(|it| matches!(it, Sort::True | Sort::False))
 }
 
 /// The literals and empty lists in `node` that leave a page no choice of that sort. The author may rely on each.

@@ -93,9 +93,18 @@ fn rows(login: &Login, account: &str, (from, to): (Date, Date)) -> Vec<Row> {
             let (memo, cents) = match (index, draw(number, index)) {
                 _ if index + 1 == per_day => ("Driftwood Boats, Inc. PAYROLL", balance - closing(number - 1)),
                 (0, _) if number % 45 == 0 => ("NSF RETURNED ITEM FEE", -3_500),
+                // An author of a template points at these two.
+                (0, _) if number % 5 == 1 => ("Harbor Parking", -2_500),
+                (1, _) if number % 5 == 1 => ("Cashback", 425),
                 (_, drawn) => (PAYEES[drawn as usize % PAYEES.len()], -1_000 - drawn % 5_000),
             };
-            rows.push(Row { id: format!("T{number}{index:02}"), day, memo, cents, balance });
+            rows.push(Row {
+                id: format!("T{:04}{number}{index:02}", draw(0, 0) % 10_000),
+                day,
+                memo,
+                cents,
+                balance,
+            });
             balance -= cents;
         }
     }

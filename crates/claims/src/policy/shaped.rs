@@ -58,6 +58,7 @@ impl Policy {
                 .err()
                 .map(|error| Doubt::new(error.reason.unwrap_or("document"), error.to_string())),
         );
+        doubts.extend(template.check_whole_lists().err().map(|it| Doubt::new("partial", it.to_string())));
         doubts.extend(template.check_link_is_unique().err().map(|problem| Doubt::new("link", problem)));
         let holder = proof.established.as_ref().and_then(|it| it.check_holder(template).err());
         doubts.extend(holder.map(|error| Doubt::new("holder", error.to_string())));
@@ -87,8 +88,10 @@ impl Policy {
             let (request, key) = (template.request(view.fetch.request), &view.checked_peer()?.key_sha256);
             names.extend((!request.certificate().allows_key(key)).then(|| new_key(request.origin(), key)));
         }
+        let sightings = proof.sightings(&names);
         let judge = |name: &NewName| {
-            let change = changes::change(template, name, established.edits.get(name));
+            let mut change = changes::change(template, name, established.edits.get(name));
+            change.cautions.splice(..0, sightings.get(name).into_iter().flatten().cloned());
             let mut covering = self.amendments.iter().filter(|it| it.covers(name));
             let is_covered =
                 covering.any(|it| change.standing != Standing::NeedsAuthor || it.is_by_author(template));

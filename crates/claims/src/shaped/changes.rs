@@ -172,8 +172,7 @@ pub(super) fn of_name(shape: &Shape, new: &NewName) -> Change {
     let (sentence, caution) = match (&steps[..], new.change().filter(|_| shape.is_closed())) {
         (["requests", _, "json", path @ ..], Some((key, sort))) => return of_json(path, key, sort),
         (["requests", _, "table", _, path @ ..], Some((key, sort))) => {
-            let caution =
-                "The proof shows it. Check that it changes no row's meaning, and tells of no missing rows.";
+            let caution = "Check that it changes no row's meaning, and tells of no missing rows.";
             return Change { cautions: vec![caution.to_owned()], ..of_json(path, key, sort) };
         }
         (["requests", _, "head"], _) => (

@@ -61,11 +61,47 @@ pub(super) fn check<'a>(
     Ok(())
 }
 
+/// Each series of files that a borrower may have ended early: its document, the files `found` for its request's index,
+/// and the most that it may have.
+fn short_series<'t>(
+    template: &'t Template,
+    found: impl Fn(usize) -> usize + 't,
+) -> impl Iterator<Item = (&'t Document, usize, usize)> {
+    template.requests().iter().enumerate().filter_map(move |(origin, request)| {
+        let shape = template.shape()?;
+        let document = shape.document(origin).filter(|it| it.table.is_none())?;
+        let is_listed = shape.fields().any(|it| request.each() == Some(&it.name) && !it.is_picked);
+        let (found, most) = (found(origin), template.pages_of(origin).count());
+        (found < most && !is_listed).then_some((document, found, most))
+    })
+}
+
+/// Fails if a series has fewer files than it may, unless the bank's whole list ends it or its template says `partial`.
+pub(super) fn check_series(template: &Template, found: impl Fn(usize) -> usize) -> Result<()> {
+    let Some((document, found, most)) = short_series(template, &found).find(|it| !it.0.may_stop_early) else {
+        return Ok(());
+    };
+    let problem = format!(
+        "{} has {found} of {most} files, and nothing proves that the bank has no more. To accept that, its request in \
+         the template needs \"partial\": true",
+        in_quotes(&document.label)
+    );
+    Err(Kind::Response.error(problem).because("partial"))
+}
+
 impl Contents {
-    /// Fails unless each document's body is a file of its kind, and each table is as whole as its template says.
+    /// How many documents answer the declared request `origin`.
+    fn documents_of(&self, origin: usize) -> usize {
+        let is_its =
+            |view: &View| self.template().is_some_and(|it| it.request(view.fetch.request).origin() == origin);
+        self.documents().filter(|it| is_its(it.1)).count()
+    }
+
+    /// Fails unless each document's body is a file of its kind, and each table and series is as whole as its template says.
     pub(crate) fn check_documents(&self) -> Result<()> {
         let Some(template) = self.template() else { return Ok(()) };
         check(template, self.documents().map(|(document, _, bytes)| (document, bytes)))?;
+        check_series(template, |origin| self.documents_of(origin))?;
         self.tables().iter().try_for_each(TableReport::check)
     }
 
@@ -87,16 +123,17 @@ impl Contents {
             label if !it.whole => Some(format!("{label} may leave out transactions.")),
             _ if shape.table(it.request_index)?.has_balances() => None,
             label => Some(format!(
-                "{label} is whole unless a setting at the bank filters its rows, or changes their order or the size \
-                 of a page. The template's author vouches that none does."
+                "{label} is whole unless a setting at the bank filters both its rows and their count. The template's \
+                 author vouches that none does."
             )),
         });
-        let of_series = (0..template.requests().len()).filter_map(|origin| {
-            let label = crate::escape(&shape.document(origin).filter(|it| it.table.is_none())?.label);
-            let files = self.documents().filter(|it| template.request(it.1.fetch.request).origin() == origin);
-            let (found, most) = (files.count(), template.pages_of(origin).count());
-            (found < most).then(|| format!("{label}: {found} of up to {most}. The bank may have more."))
-        });
+        let of_series =
+            short_series(template, |origin| self.documents_of(origin)).map(|(document, found, most)| {
+                format!(
+                    "{}: {found} of up to {most}. The bank may have more.",
+                    crate::escape(&document.label)
+                )
+            });
         of_tables.chain(of_series).collect()
     }
 

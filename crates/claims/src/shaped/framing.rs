@@ -180,6 +180,13 @@ impl Head {
         values.flat_map(|it| it.value.split(',')).map(|item| item.trim().to_ascii_lowercase()).collect()
     }
 
+    /// Whether a length or compression shows where its body ends. A proxy may end the chunks of a response that it gave up.
+    pub(super) fn bounds_body(&self) -> bool {
+        let has_length =
+            self.codings("transfer-encoding").is_empty() && !self.list("content-length").is_empty();
+        has_length || !self.codings("content-encoding").is_empty()
+    }
+
     fn announces_close(&self) -> bool {
         let has = |option: &str| self.list("connection").iter().any(|item| item == option);
         has("close") || (self.version() == "1.0" && !has("keep-alive"))

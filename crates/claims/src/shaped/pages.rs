@@ -419,6 +419,14 @@ impl<'t> Pages<'t> {
             .collect()
     }
 
+    /// Whether the page of request `index` can't be done without because the bank fails to give it: it is a file of a
+    /// series, or a table's count says that it has rows.
+    pub fn is_due(&self, index: usize) -> bool {
+        let origin = self.template.request(index).origin();
+        self.shape.document(origin).is_some_and(|it| it.table.is_none())
+            || self.foretold(origin).contains(&index)
+    }
+
     /// Whether the first `pages` of the table of request `origin` have as many rows as the bank counts.
     fn has_all_rows(&self, origin: usize, pages: usize) -> bool {
         let tallies = self.template.pages_of(origin).take(pages).map_while(|it| self.tallies.get(&it));

@@ -319,7 +319,10 @@ impl<'a> Reader<'a> {
                 fetched.inflated += document.len();
                 check_inflated(fetched.inflated)?;
                 if let Some(table) = self.shape.table(request.origin()) {
-                    fetched.tables.insert(group[position], tables::read_page(self.shape, table, document)?);
+                    fetched.tables.insert(
+                        group[position],
+                        tables::read_page(self.shape, table, (&response.stated, document))?,
+                    );
                 }
                 let mut copies = self.views.iter().filter(|it| it.fetch.request == group[position]);
                 let agree = copies.all(|copy| copy.body() == Some(document));

@@ -19,7 +19,7 @@ use super::{
     open_heads::OpenHead,
     pages::Met,
     reading::check_size,
-    sharing, unmet,
+    sharing, tables, unmet,
 };
 use crate::{
     HeaderReport, Piece,
@@ -99,6 +99,9 @@ impl Pages<'_> {
         let met = stopped.map_or_else(|| self.meet(BTreeSet::new()), Err);
         let met = met.and_then(|met| self.unsure_end.clone().map_or(Ok(met), Err));
         let met = met.and_then(|met| documents::check(self.template, self.documents()).map(|()| met));
+        let found =
+            |origin| self.template.pages_of(origin).filter(|it| self.documents.contains_key(it)).count();
+        let met = met.and_then(|met| documents::check_series(self.template, found).map(|()| met));
         let mut tables = Vec::new();
         let met = met.and_then(|met| {
             tables = self.tables(fetched_ms.unwrap_or(u64::MAX))?;
@@ -140,11 +143,17 @@ impl Pages<'_> {
         check_inflated(self.documents().map(|(_, file)| file.len()).sum())?;
         let shape = self.template.shape().expect("pages have a shape");
         let report = |(origin, pages): (usize, Vec<Page<&[u8]>>)| {
-            let table = shape.table(origin)?;
-            let pages = pages.iter().flat_map(|page| table.read(shape, page.body)).collect();
-            TableReport::new(self.template, origin, pages, time_ms)
+            let Some(table) = shape.table(origin) else { return Ok(None) };
+            let read =
+                |page: &Page<&[u8]>| tables::read_changed(shape, table, (&Head::of(page.head)?, page.body));
+            Ok(TableReport::new(
+                self.template,
+                origin,
+                pages.iter().map(read).collect::<Result<_>>()?,
+                time_ms,
+            ))
         };
-        Ok(self.in_order().into_iter().enumerate().filter_map(report).collect())
+        self.in_order().into_iter().enumerate().map(report).filter_map(Result::transpose).collect()
     }
 
     fn documents(&self) -> impl Iterator<Item = (&Document, &[u8])> {

@@ -214,6 +214,10 @@ components:
                   account: { type: [string, "null"] }
                   money_in: { type: string }
                   money_out: { type: string }
+                  uncounted:
+                    type: array
+                    description: The cells of each row that moved no money, such as a declined payment. No sum has them.
+                    items: { type: object, additionalProperties: { type: string } }
                   rows:
                     type: array
                     items:

@@ -8,7 +8,9 @@ use serde_json::{Value, json};
 
 use crate::rig::{Ran, Stage};
 
-const COLUMNS: &str = "date=posted amount=amount memo=memo id=ref balance=balance account=account";
+const FREE: &str = " --hold currency --free next";
+const COLUMNS: &str =
+    "date=posted amount=amount memo=memo id=ref balance=balance account=account status=status counted=POSTED";
 
 fn day(days_ago: u64) -> String {
     let time = SystemTime::now() - Duration::from_secs(days_ago * 86_400);
@@ -51,7 +53,10 @@ impl Desk {
     }
 
     fn answers(&self, columns: &str) -> String {
-        let all = format!("{columns} from={} to={}", self.period[0], self.period[1]);
+        let all = format!(
+            "{columns} out=25 in=4.25 no_payments=none from={} to={}",
+            self.period[0], self.period[1]
+        );
         all.split(' ').map(|answer| format!(" --set table.{answer}")).collect()
     }
 
@@ -92,8 +97,7 @@ fn two_thousand_transactions_on_twenty_pages_are_drafted_and_proved_whole() {
     desk.add(path, "--hole page --pages 20 --document Transactions");
     let asked = desk.draft(path, "", &["ann", "carla"]).json(2);
     assert_eq!(asked["questions"][0]["name"], "table.date", "{asked}");
-    let answers =
-        desk.answers(&format!("{COLUMNS} count=count")) + " --hold currency,results.status --free rest";
+    let answers = desk.answers(&format!("{COLUMNS} count=count")) + FREE;
     desk.draft(path, &answers, &["ann", "carla"]).ok();
     assert_eq!(sessions(&desk.assert_whole(path, "ann", 2000)), 1);
     desk.assert_whole(path, "eve", 300);
@@ -110,12 +114,7 @@ fn a_list_is_whole_however_the_bank_answers_beyond_its_end_or_compresses_it() {
     for habit in ["beyond=404", "beyond=last", "gzip=true&framing=chunked"] {
         let path = &desk.path(&format!("/api/transactions?page=1&{habit}&"));
         desk.add(path, "--hole page --pages 5 --document Transactions");
-        desk.draft(
-            path,
-            &(desk.answers(&format!("{COLUMNS} count=count")) + " --free rest"),
-            &["bob", "carla"],
-        )
-        .ok();
+        desk.draft(path, &(desk.answers(&format!("{COLUMNS} count=count")) + FREE), &["bob", "carla"]).ok();
         desk.assert_whole(path, "eve", 300);
     }
 }
@@ -125,7 +124,7 @@ fn no_count_is_drafted_from_customers_with_one_page() {
     let desk = Desk { period: [day(9), day(5)], ..Desk::new() };
     let path = &desk.path("/api/transactions?page=1&");
     desk.add(path, "--hole page --pages 5 --document Transactions");
-    let answers = desk.answers(&format!("{COLUMNS} count=count")) + " --free rest";
+    let answers = desk.answers(&format!("{COLUMNS} count=count")) + FREE;
     desk.draft(path, &answers, &["bob", "carla"]).refused(1, "may be that of one page");
 }
 
@@ -143,22 +142,34 @@ fn pages_by_cursor_are_drafted_and_proved_whole() {
     }
     for (stable, count) in [("", 3), ("--stable-cursor", 2)] {
         desk.add(path, &format!("--document Transactions --pages 5 --cursor after {stable}"));
-        let answers = desk.answers(&format!("{COLUMNS} count=none cursor=next")) + " --free rest";
+        let answers = desk.answers(&format!("{COLUMNS} count=count cursor=next")) + " --hold currency";
         desk.draft(path, &answers, &["bob", "carla"]).ok();
         assert_eq!(sessions(&desk.assert_whole(path, "eve", 300)), count);
     }
 }
 
 #[test]
-fn an_export_in_csv_is_drafted_and_proved_whole() {
+fn an_export_in_csv_with_no_count_is_drafted_and_proved_as_partial() {
     let desk = Desk::new();
     let [from, to] =
         desk.period.each_ref().map(|day| format!("{}%2F{}%2F{}", &day[5..7], &day[8..], &day[..4]));
     let path = &format!("/api/transactions.csv?from={from}&to={to}");
     desk.add(path, "--document Transactions");
     let columns = "date=Date amount=Credit debit=Debit memo=Description balance=Balance id=none account=none count=none";
-    desk.draft(path, &desk.answers(&format!("{columns} fewer_than=2001")), &["bob", "carla"]).ok();
-    desk.assert_whole(path, "ann", 2000);
+    desk.draft(path, &desk.answers(&format!("{columns} partial=true")), &["bob", "carla"]).ok();
+    let table = &desk.report(path, "ann", "")["tables"][0];
+    assert_eq!((&table["whole"], table["rows"].as_array().unwrap().len()), (&json!(false), 2000));
+}
+
+#[test]
+fn no_table_is_whole_for_a_day_that_the_bank_ignores() {
+    let desk = Desk::new();
+    // The bank heeds the first `from`, and the author takes `start` for it.
+    let path =
+        &format!("/api/transactions?page=1&from={}&start={}&to={}", day(60), desk.period[0], desk.period[1]);
+    desk.add(path, "--hole page --pages 5 --document Transactions");
+    let answers = desk.answers(&format!("{COLUMNS} count=count")) + FREE;
+    desk.draft(path, &answers, &["bob", "carla"]).refused(1, "doesn't take the request's two days");
 }
 
 #[test]
@@ -174,7 +185,7 @@ fn the_borrower_chooses_the_account_whose_balance_and_transactions_are_shown() {
         desk.answers(&format!("{COLUMNS} count=count chosen_by=account")).replace("table.", "2:table.");
     let fields = format!(
         "--link-by-login --name holder=Bob~Barnes --id account={number} --amount funds=312.40 --set funds.at_least=10 \
-         --set funds.show=true --hold accounts.type,accounts.currency --free rest {table}"
+         --set funds.show=true --hold accounts.type,accounts.currency,2:currency --free rest,2:next {table}"
     );
     desk.draft("/api/accounts", &fields, &["bob", "carla"]).ok();
 

@@ -313,7 +313,7 @@ fn a_draft_trusts_a_length_only_if_its_author_says_that_it_counts_bytes() {
     };
     let drafted = |anns: &str, more: &str| {
         desk.write("ann", &response(anns));
-        desk.write("bob", &response("70.00,car\r\n"));
+        desk.write("bob", &response("70.00,car\r\n80.00,boat\r\n"));
         let debt = "--amount debt=60.00 --set debt.sum_at_most=1000 --set debt.end=fewer_than:50 --set debt.list0=2 --set debt.least=0";
         let debt = format!("{debt} --personal {}", &anns[6..10 + usize::from(anns.contains('é'))]);
         desk.run(&format!("draft request.json -o t.json {debt} {more} --response ann --next --response bob"))

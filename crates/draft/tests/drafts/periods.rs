@@ -12,7 +12,7 @@ fn table(query: &str, [from, to]: [&str; 2]) -> Outcome {
             .to_string()
     };
     let answers = format!(
-        "date=on amount=sum id=ref count=count memo=none balance=none account=none from={from} to={to}"
+        "date=on amount=sum id=ref partial=true out=none in=1231.50 count=count memo=none balance=none account=none from={from} to={to}"
     );
     let said = Vec::from_iter(answers.split(' ').map(|it| format!("set table.{it}"))).join("; ");
     let file = json!({"version": 4, "requests": [request]}).to_string();

@@ -16,7 +16,6 @@ use self::rows::Taken;
 pub use self::value::{Found, Value, is_letter};
 use crate::changed::{check_limits, fewest};
 use crate::language::{Body, Request, Shape};
-use crate::table::TablePage;
 use crate::{Document, Edition, Escapes, Fault, MAX_TEXT, NewName, Page, Pages, Pick, Unmet};
 
 /// Values by their fields' names. A list's field has one for each taken row, in the pages' order, and any
@@ -171,7 +170,7 @@ impl Shape {
         pages.enumerate().map(read).collect()
     }
 
-    fn match_page(
+    pub(crate) fn match_page(
         &self,
         request: &Request,
         page: &Page<&[u8]>,
@@ -185,8 +184,10 @@ impl Shape {
             Body::Frozen(body) => body.read(&shape(), page.body, picks)?,
             Body::Outline(outline) => outline.read(&shape(), page.body)?,
             Body::Document(Document { table: Some(table), .. }) => {
-                let TablePage { rows, count, cursor, new_names, .. } = table.read(self, page.body)?;
-                Matched { tally: Some((rows.len(), count)), cursor, new_names, ..Matched::default() }
+                let page = table.read(self, page.body)?;
+                let tally = Some((table.listed(&page), page.count));
+                let new_names = page.changes.into_keys().collect();
+                Matched { tally, cursor: page.cursor, new_names, ..Matched::default() }
             }
             Body::Document(_) => Matched { tally: Some((1, None)), ..Matched::default() },
             Body::Json(node) => {

@@ -110,9 +110,13 @@ impl Epoch {
     }
 
     fn read(&self, text: &str) -> Option<Date> {
+        Some(Offset::UTC.to_datetime(self.instant(text)?).date())
+    }
+
+    pub(crate) fn instant(&self, text: &str) -> Option<Timestamp> {
         let digits = text.strip_prefix(&self.prefix)?.strip_suffix(&self.suffix)?;
         let number: i64 = digits.parse().ok().filter(|_| digits.starts_with(|c| matches!(c, '1'..='9')))?;
-        Some(Offset::UTC.to_datetime(Timestamp::from_second(number / self.per_second).ok()?).date())
+        Timestamp::from_second(number / self.per_second).ok()
     }
 }
 

@@ -12,7 +12,7 @@ impl AmountLike {
     }
 
     /// The same number without its exponent. A negative exponent must leave less than a unit.
-    pub(super) fn without_exponent(&self, text: &str) -> Option<String> {
+    pub(crate) fn without_exponent(&self, text: &str) -> Option<String> {
         let Some(exponent) = self.exponent_of(text) else { return Some(text.to_owned()) };
         let (sign, number) =
             text.strip_suffix(exponent)?.split_at_checked(text.find(|c: char| c.is_ascii_digit())?)?;

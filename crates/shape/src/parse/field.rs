@@ -108,7 +108,7 @@ pub fn parse(name: &str, source: &Source, edition: Edition) -> Result<Field, Sha
     })
 }
 
-fn utc_offset(source: &Source) -> Result<Offset, ShapeError> {
+pub(crate) fn utc_offset(source: &Source) -> Result<Offset, ShapeError> {
     let offset = strtime::parse("%:z", source.text()?).ok().and_then(|it| it.offset());
     let offset = offset.filter(|it| (LAST_ZONE..=FIRST_ZONE).contains(it));
     offset.ok_or_else(|| source.error("expected an offset from -12:00 to +14:00, such as -05:00"))

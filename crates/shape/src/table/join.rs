@@ -7,117 +7,168 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::Offset;
 
-use super::{End, Table, TablePage, TableRow};
-use crate::future::{day_in, latest_day};
+use super::{Flaw, Gap, Role, RowKind, Table, TablePage, TableRow, wording};
+use crate::future::{LAST_ZONE, day_in, latest_day};
+use crate::whole::is_position;
 
 /// How many days before the session a period must end, for its rows to stay the same from one page to the next.
 pub const SETTLING_DAYS: i32 = 3;
 
-/// Why a table isn't proved whole. Each variant's message says what it means.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages document the variants")]
-pub enum Gap {
-    #[error("its pages or rows are of different accounts")]
-    Accounts,
-    #[error("its template doesn't say what ends the list")]
-    Partial,
-    #[error(
-        "its period ended less than {SETTLING_DAYS} days ago, so rows could have moved between its pages"
-    )]
-    Open,
-    #[error("its period hasn't ended")]
-    Ahead,
-    #[error("a row is dated outside the period")]
-    Outside,
-    #[error("two rows have one id")]
-    SameRow,
-    #[error("its pages disagree on the number of rows")]
-    Counts,
-    #[error("the bank counts {stated} rows, and the pages have {found}")]
-    Count { stated: usize, found: usize },
-    #[error("the list goes on after its last page")]
-    GoesOn,
-    #[error("it has as many rows as the bank gives at once, so there may be more")]
-    Full,
-    #[error("its cursor is only a page's number, so it needs the bank's count")]
-    Numbered,
-    #[error("a page without rows doesn't say which account it is of")]
-    Unnamed,
-    #[error("its rows don't add up to the bank's balances")]
-    Balances,
+/// What is known of a table's pages besides their text.
+#[derive(Clone, Copy, Debug)]
+pub struct Fetch {
+    /// When the first was fetched, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// Whether another page of the bank's gave the account that they ask for.
+    pub is_account_given: bool,
+    /// Whether their request has a value of the borrower's that could filter them.
+    pub is_chosen: bool,
 }
 
 /// All pages of a table.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Joined {
-    /// In the pages' order. Of rows with one id, only the first is here.
+    /// The payments, in the pages' order. A row that a later page repeats is here once.
     pub rows: Vec<TableRow>,
+    /// The rows that moved no money.
+    pub uncounted: Vec<TableRow>,
     /// The one account that the pages name.
     pub account: Option<String>,
-    /// Why these may not be all rows.
-    pub gap: Option<Gap>,
+    /// Every reason why these may not be the true and whole list. Those that aren't [omissions](Gap::is_omission) come
+    /// first.
+    pub gaps: Vec<Gap>,
 }
 
 impl Table {
-    /// Joins the `pages` that were fetched from `time_ms` since 1970 on. The caller has checked that they answer the
-    /// template's requests from the first on, each with the cursor of the page before. `is_given` says whether
-    /// another page of the bank's gave the account that they ask for.
-    pub fn join(&self, pages: Vec<TablePage>, time_ms: u64, is_given: bool) -> Joined {
+    /// Joins `pages`. The caller has checked that they answer the template's requests from the first on, each with the
+    /// cursor of the page before.
+    pub fn join(&self, mut pages: Vec<TablePage>, fetch: Fetch) -> Joined {
         let mut accounts = BTreeSet::from_iter(pages.iter().flat_map(|page| page.accounts.iter().cloned()));
-        let gap = if accounts.len() > 1 { Some(Gap::Accounts) } else { self.gap(&pages, time_ms, is_given) };
-        let mut ids = BTreeSet::new();
-        let rows = pages.into_iter().flat_map(|page| page.rows);
-        Joined {
-            rows: rows.filter(|row| row.id.clone().is_none_or(|id| ids.insert(id))).collect(),
-            account: accounts.pop_first().filter(|_| accounts.is_empty()),
-            gap,
-        }
+        let mut gaps = Vec::from_iter(self.is_partial.then_some(Gap::Partial));
+        gaps.extend((accounts.len() > 1).then_some(Gap::Accounts));
+        gaps.extend(self.flaws(&pages));
+        gaps.extend(drop_repeats(&mut pages));
+        gaps.extend(self.gaps_of_end(&pages, fetch));
+        gaps.extend(self.gaps_of_period(&pages, fetch.time_ms));
+        let balances = Vec::from_iter(pages.iter().flat_map(|page| page.balances));
+        let (rows, uncounted): (Vec<_>, Vec<_>) =
+            pages.into_iter().flat_map(|page| page.rows).partition(|row| row.kind == RowKind::Payment);
+        let total: i128 = rows.iter().map(|row| row.amount).sum();
+        gaps.extend((!follow_each_other(&rows)).then_some(Gap::Chain));
+        gaps.extend(
+            balances.iter().any(|[opening, closing]| opening + total != *closing).then_some(Gap::Balances),
+        );
+        gaps.extend(self.gaps_of_template());
+        gaps.sort_by_key(|gap| gap.is_omission());
+        Joined { rows, uncounted, account: accounts.pop_first().filter(|_| accounts.is_empty()), gaps }
     }
 
-    fn gap(&self, pages: &[TablePage], time_ms: u64, is_given: bool) -> Option<Gap> {
-        let (Some(first), Some(last)) = (pages.first(), pages.last()) else { return Some(Gap::GoesOn) };
-        let rows = Vec::from_iter(pages.iter().flat_map(|page| &page.rows));
-        let today = day_in(Offset::UTC, time_ms);
-        let is_settled = self.period().is_some_and(|it| (today - *it.end()).get_days() >= SETTLING_DAYS);
-        let mut ids = BTreeSet::new();
-        let may_be_made_up = self.account_hole().is_some() && !is_given;
-        let by_cursor = self.end == End::Cursor;
-        Some(match first.count {
-            _ if self.is_partial() => Gap::Partial,
-            _ if self.period().is_some_and(|it| *it.end() > latest_day(time_ms)) => Gap::Ahead,
-            _ if pages.len() > 1 && !is_settled => Gap::Open,
-            _ if self.period().is_some_and(|it| rows.iter().any(|row| !it.contains(&row.date))) => {
-                Gap::Outside
-            }
-            _ if !rows.iter().flat_map(|row| &row.id).all(|id| ids.insert(id)) => Gap::SameRow,
-            _ if pages.iter().any(|page| page.count != first.count) => Gap::Counts,
-            Some(stated) if stated != rows.len() => Gap::Count { stated, found: rows.len() },
-            _ if by_cursor && last.cursor.is_some() => Gap::GoesOn,
-            _ if by_cursor && matches!(first.cursor.as_deref(), Some("1" | "2")) => Gap::Numbered,
-            _ if by_cursor && self.account.is_none() && is_unnamed(pages) => Gap::Unnamed,
+    /// Why no pages at all could be proved whole, unless its author has said so.
+    pub fn gaps_of_template(&self) -> impl Iterator<Item = Gap> {
+        let is_bounded = self.has_count() || self.has_balances();
+        holding([
+            (!is_bounded, Gap::Unbounded),
+            (self.has_other_list && !self.has_balances(), Gap::OtherList),
+        ])
+        .filter(|_| !self.is_partial)
+    }
+
+    /// The first row that contradicts the template, and whether a line that is no payment is missing.
+    fn flaws(&self, pages: &[TablePage]) -> impl Iterator<Item = Gap> + use<> {
+        let rows = || pages.iter().flat_map(|page| &page.rows);
+        let mut lines: BTreeMap<String, usize> = BTreeMap::new();
+        rows().filter(|row| row.is_line()).for_each(|row| *lines.entry(wording(&row.memo)).or_default() += 1);
+        // Only the bank can sign a balance, so its sums confirm a refund among the debits.
+        let has_sums =
+            self.has_balances() && !self.is_partial || rows().filter(|row| row.balance.is_some()).count() > 1;
+        let flaw = |row: &TableRow| match row.flaw {
+            // A payer chooses a memo.
+            _ if row.kind == RowKind::Worded && lines[&wording(&row.memo)] > 1 => Some(Flaw::Line),
+            Some(Flaw::Sign) if has_sums => None,
+            flaw => flaw,
+        };
+        let flawed = (1..).zip(rows()).find_map(|(number, row)| Some(Gap::Row(number, flaw(row)?)));
+        let has_payment = rows().any(|row| row.kind == RowKind::Payment);
+        flawed.into_iter().chain((has_payment && lines.len() < self.no_payments.len()).then_some(Gap::NoLine))
+    }
+
+    fn gaps_of_period(&self, pages: &[TablePage], time_ms: u64) -> Vec<Gap> {
+        let Some(period) = self.period() else { return Vec::new() };
+        let (last, mut rows) = (*period.end(), pages.iter().flat_map(|page| &page.rows));
+        Vec::from_iter(holding([
+            (last > latest_day(time_ms), Gap::Ahead),
+            (rows.any(|row| row.kind == RowKind::Payment && !period.contains(&row.date)), Gap::Outside),
+            (pages.len() > 1 && (day_in(Offset::UTC, time_ms) - last).get_days() < SETTLING_DAYS, Gap::Open),
+            (last >= day_in(self.dates.zone.unwrap_or(LAST_ZONE), time_ms), Gap::Unfinished),
+        ]))
+    }
+
+    fn gaps_of_end(&self, pages: &[TablePage], fetch: Fetch) -> Vec<Gap> {
+        let (Some(first), Some(last)) = (pages.first(), pages.last()) else { return vec![Gap::GoesOn] };
+        let found = pages.iter().map(|page| self.listed(page)).sum();
+        // Rows may arrive between two pages, but never more than the bank counts.
+        let stated = pages.iter().filter_map(|page| page.count).max().unwrap_or(found);
+        let by_cursor = self.has_cursor && (!self.has_count() || self.is_partial);
+        let is_numbered =
+            by_cursor && first.cursor.as_ref().is_some_and(|it| is_position(it, first.rows.len()));
+        let is_unnamed = |page: &TablePage| page.accounts.is_empty();
+        let may_be_made_up = self.account_hole().is_some() && !fetch.is_account_given;
+        Vec::from_iter(holding([
+            (fetch.is_chosen, Gap::Chosen),
+            (pages.iter().any(|page| page.count != first.count), Gap::Counts),
+            (stated != found, Gap::Count { stated, found }),
+            (by_cursor && last.cursor.is_some(), Gap::GoesOn),
+            (is_numbered, Gap::Numbered),
+            (is_numbered && pages.len() > 1 && !self.row.has(Role::Id), Gap::Shifting),
+            (
+                by_cursor && self.account.is_none() && pages.len() > 1 && pages.iter().any(is_unnamed),
+                Gap::Unnamed,
+            ),
             // A bank may answer so for an account that doesn't exist.
-            _ if may_be_made_up && rows.is_empty() && first.accounts.is_empty() => Gap::Unnamed,
-            _ if matches!(self.end, End::FewerThan(size) if rows.len() >= size) => Gap::Full,
-            _ if !add_up(pages, &rows) => Gap::Balances,
-            _ => return None,
-        })
+            (may_be_made_up && found == 0 && is_unnamed(first), Gap::Unnamed),
+            (self.fewer_than.is_some_and(|size| found >= size), Gap::Full),
+            (pages.iter().any(|page| page.may_be_cut), Gap::Cut),
+        ]))
     }
 }
 
-/// Whether one of several pages could be another account's.
-fn is_unnamed(pages: &[TablePage]) -> bool {
-    pages.len() > 1 && pages.iter().any(|page| page.accounts.is_empty())
+/// The gaps whose conditions hold.
+fn holding<const N: usize>(checks: [(bool, Gap); N]) -> impl Iterator<Item = Gap> {
+    checks.into_iter().filter_map(|(holds, gap)| holds.then_some(gap))
 }
 
-/// Whether the rows lead from the opening balance to the closing one, and each from another's balance to its own.
-/// Banks list one day's rows in any order, so it is enough that only the first and the last balance have no partner.
-fn add_up(pages: &[TablePage], rows: &[&TableRow]) -> bool {
-    let total: i128 = rows.iter().map(|row| row.amount).sum();
+/// Removes each row that an earlier page has too, with its id and all else. Some banks give a fee or a reversal the id
+/// of its payment, so an id alone says nothing.
+fn drop_repeats(pages: &mut [TablePage]) -> Vec<Gap> {
+    let (mut has_repeat, mut has_twins) = (false, false);
+    for index in 1..pages.len() {
+        let (earlier, [page, ..]) = pages.split_at_mut(index) else { break };
+        let earlier =
+            Vec::from_iter(earlier.iter().flat_map(|page| &page.rows).filter(|row| row.id.is_some()));
+        let cells = BTreeSet::from_iter(earlier.iter().map(|row| &row.cells));
+        let payments = earlier.iter().filter(|row| row.kind == RowKind::Payment);
+        let payments = BTreeSet::from_iter(payments.map(|row| (&row.id, row.date, row.amount)));
+        let others =
+            BTreeSet::from_iter(earlier.iter().filter(|it| it.kind != RowKind::Payment).map(|it| &it.id));
+        page.rows.retain(|row| {
+            let is_repeat = row.id.is_some() && cells.contains(&row.cells);
+            let is_payment = row.kind == RowKind::Payment;
+            // Such a row adds nothing to a total, but could fill the place of a payment in the count.
+            has_repeat |= is_repeat || !is_payment && others.contains(&row.id);
+            has_twins |= !is_repeat && is_payment && payments.contains(&(&row.id, row.date, row.amount));
+            !is_repeat
+        });
+    }
+    Vec::from_iter(holding([(has_twins, Gap::Twins), (has_repeat, Gap::SameRow)]))
+}
+
+/// Whether each row leads from another's balance to its own. Banks list one day's rows in any order, so it is enough that
+/// only the first and the last balance have no partner.
+fn follow_each_other(rows: &[TableRow]) -> bool {
     let mut partners: BTreeMap<i128, isize> = BTreeMap::new();
     for (row, after) in rows.iter().filter_map(|row| Some((row, row.balance?))) {
         *partners.entry(after).or_default() += 1;
         *partners.entry(after - row.amount).or_default() -= 1;
     }
     partners.values().map(|it| it.unsigned_abs()).sum::<usize>() <= 2
-        && pages.iter().flat_map(|page| page.balances).all(|[opening, closing]| opening + total == closing)
 }

@@ -5,19 +5,26 @@
 //! the specification.
 
 mod csv;
+mod gap;
 mod join;
 mod parse;
 mod read;
+mod row;
+mod spelling;
 
 use std::ops::RangeInclusive;
 
 use jiff::civil::Date;
 
-pub use self::join::{Gap, Joined, SETTLING_DAYS};
-pub use self::read::{TablePage, TableRow};
+pub use self::csv::titles;
+pub use self::gap::{Flaw, Gap};
+pub use self::join::{Fetch, Joined, SETTLING_DAYS};
+pub use self::read::{Sighting, TablePage};
+pub use self::row::{RowKind, TableRow};
+use self::spelling::{Amounts, Dates};
+pub use self::spelling::{Zone, clock, rounds_up, wording};
 use crate::language::Node;
-use crate::like::{AmountLike, DateLike};
-use crate::standing::is_within;
+use crate::standing::{holds_flag, is_within};
 use crate::{NewName, Shape};
 
 /// What a value of a table means. A skeleton has its name in braces.
@@ -30,8 +37,12 @@ pub enum Role {
     Date,
     /// Money that came in, or below zero money that went out.
     Amount,
-    /// Money that went out, or below zero money that came in.
+    /// Money that went out. If a row has no other amount, it is below zero for money that came in.
     Debit,
+    /// Money that went out, which the bank writes below zero.
+    SignedDebit,
+    /// A word that says whether the money has moved.
+    Status,
     /// A word that says which way the amount went.
     Direction,
     /// A row's description.
@@ -50,16 +61,8 @@ pub enum Role {
     Closing,
 }
 
-/// What shows that a table has no further rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum End {
-    Count,
-    Cursor,
-    /// The only page has fewer rows than this.
-    FewerThan(usize),
-    /// Nothing does, as its author has said.
-    Unknown,
-}
+/// The roles whose values make a row's amount.
+const MONEY: [Role; 3] = [Role::Amount, Role::Debit, Role::SignedDebit];
 
 /// The skeleton of a page or of a row.
 #[derive(Clone, Debug)]
@@ -78,6 +81,11 @@ impl Part {
     fn has(&self, role: Role) -> bool {
         self.count(role) > 0
     }
+
+    /// How many of its values are a part of a row's amount.
+    fn amounts(&self) -> usize {
+        self.roles.iter().filter(|it| MONEY.contains(&it.1)).count()
+    }
 }
 
 /// How to read a document that lists transactions.
@@ -88,12 +96,24 @@ pub struct Table {
     /// A JSON pointer to a page's list of rows.
     rows: String,
     csv: Option<csv::Layout>,
-    dates: DateLike,
-    amounts: AmountLike,
+    dates: Dates,
+    amounts: Amounts,
+    /// Whether its balances are debts, which rise as money goes out.
+    is_owed: bool,
     /// Each word for a [`Role::Direction`], with whether the money went out.
     directions: Vec<(String, bool)>,
+    /// Each word for a [`Role::Status`], with whether such a row counts.
+    statuses: Vec<(String, bool)>,
+    /// The [`wording`] of each line among its rows that is no payment, such as a total.
+    no_payments: Vec<String>,
+    /// Whether the bank's count has those lines too.
+    counts_lines: bool,
     period: Option<RangeInclusive<Date>>,
-    end: End,
+    is_partial: bool,
+    /// A list is whole only if it has fewer rows.
+    fewer_than: Option<usize>,
+    /// Whether its pages may have another list, of which its author hasn't said that it has no payments.
+    has_other_list: bool,
     has_cursor: bool,
     /// The author's word on what chooses the account: `login`, or a hole in its braces.
     account: Option<String>,
@@ -107,12 +127,12 @@ impl Table {
 
     /// The decimals in whose last its amounts count.
     pub fn decimals(&self) -> u8 {
-        self.amounts.decimals
+        self.amounts.like.decimals + self.amounts.implied_decimals
     }
 
     /// Whether its author has said that nothing shows the list to be whole.
     pub fn is_partial(&self) -> bool {
-        self.end == End::Unknown
+        self.is_partial
     }
 
     /// Whether each later page is requested with a cursor of the page before.
@@ -123,6 +143,15 @@ impl Table {
     /// Whether the bank's opening and closing balances bound its rows.
     pub fn has_balances(&self) -> bool {
         self.page.has(Role::Opening)
+    }
+
+    fn has_count(&self) -> bool {
+        self.page.has(Role::Count)
+    }
+
+    /// How many rows `page` adds to the bank's count.
+    pub fn listed(&self, page: &TablePage) -> usize {
+        page.rows.iter().filter(|row| self.counts_lines || !row.is_line()).count()
     }
 
     /// The hole whose value chooses the account.
@@ -137,7 +166,7 @@ impl Table {
 
     /// Whether a page that was cut after a line would be refused, or would claim nothing false.
     pub(crate) fn bears_cut(&self) -> bool {
-        self.csv.as_ref().is_none_or(|csv| csv.below > 0) || matches!(self.end, End::Count | End::Unknown)
+        self.csv.as_ref().is_none_or(|csv| csv.below > 0) || self.has_count() || self.is_partial
     }
 
     /// The values that its pages and rows must have, each after its place.
@@ -158,6 +187,13 @@ impl Table {
             let mut roles = part.roles.iter().filter(|it| it.1 != Role::Memo);
             roles.any(|(own, _)| is_within(&format!("{}{own}", part.node.place), place))
         })
+    }
+
+    /// Whether it holds a row's value at `place` to `true` or `false`, which may be what says that the row counts.
+    pub(crate) fn holds_flag(&self, place: &str) -> bool {
+        let mut is_held = false;
+        self.row.node.clone().visit(&mut |node| is_held |= node.place == place && holds_flag(node));
+        is_held
     }
 
     /// Allows the change `new`, if its place is in here.

@@ -1,17 +1,19 @@
 //! From a request's `table` to a valid [`Table`].
 
+use std::collections::BTreeSet;
+
 use jiff::civil::Date;
 use serde_json::Value;
 
-use super::{End, Part, Role, Table, csv};
+use super::{Amounts, Dates, MONEY, Part, Role, Table, csv, wording};
 use crate::json::{Json, pointer};
 use crate::language::{Form, Kind, Node, Shape};
-use crate::like::{AmountLike, DateLike};
+use crate::like::AmountLike;
 use crate::parse::source::{Object, Source};
 use crate::parse::{Paging, field, skeleton};
 use crate::{MAX_DEPTH, ShapeError};
 
-/// The most words for each direction.
+/// The most words of each kind.
 const MAX_WORDS: usize = 32;
 
 const OF_PAGES: [Role; 5] = [Role::Account, Role::Count, Role::HasMore, Role::Opening, Role::Closing];
@@ -38,29 +40,33 @@ impl Table {
         let (from, to) = (from?, to?);
         source.require(from.is_some() == to.is_some() && from <= to, "expected a `from` and a later `to`")?;
         let fewer_than = object.optional("fewer_than", |it| it.number(2..=usize::from(u16::MAX)))?;
-        let end = match fewer_than {
-            _ if object.optional("partial", Source::flag)? == Some(true) => End::Unknown,
-            _ if page.has(Role::Count) => End::Count,
-            _ if has_cursor => End::Cursor,
-            Some(size) if paging.most_pages == 1 => End::FewerThan(size),
-            _ => {
-                return Err(source.error(
-                    "nothing would show that the list is whole. It needs the bank's {count} of all rows, a cursor, or \
-                     for a single page `fewer_than`: the most rows that the bank gives at once. Or else say \
-                     \"partial\": true",
-                ));
-            }
-        };
+        let mut flag = |key| Ok::<_, ShapeError>(object.optional(key, Source::flag)? == Some(true));
+        let (is_partial, is_owed) = (flag("partial")?, flag("owed")?);
+        let (no_other_payments, counts_lines) = (flag("no_other_payments")?, flag("count_has_no_payments")?);
+        let has_end = page.has(Role::Count) || page.has(Role::Opening) || has_cursor;
+        source.require(
+            has_end || is_partial || fewer_than.is_some() && paging.most_pages == 1,
+            "nothing would show that the list is whole. It needs the bank's {count} of all rows, or its {opening} and \
+             {closing} balances. Or else say \"partial\": true",
+        )?;
         let table = Self {
+            has_other_list: !no_other_payments && has_other_list(&page.node, &rows),
             page,
             row,
             rows,
             csv,
             dates: dates(shape, &object.needed("dates")?)?,
             amounts: amounts(shape, &object.needed("amounts")?, is_csv)?,
-            directions: directions(&mut object)?,
+            is_owed,
+            directions: sorted_words(&mut object, ["debits", "credits"])?,
+            statuses: sorted_words(&mut object, ["counted", "uncounted"])?,
+            no_payments: Vec::from_iter(BTreeSet::from_iter(
+                words(&mut object, "no_payments")?.iter().map(|it| wording(it)),
+            )),
+            counts_lines,
             period: from.zip(to).map(|(from, to)| from..=to),
-            end,
+            is_partial,
+            fewer_than,
             has_cursor,
             account: object.optional("account", Source::text)?,
         };
@@ -72,18 +78,22 @@ impl Table {
     fn fault(&self, has_pages: bool) -> Option<&'static str> {
         let Self { page, row, .. } = self;
         let is_repeated = |&(_, role): &(String, Role)| {
-            !matches!(role, Role::Amount | Role::Debit | Role::Memo) && page.count(role) + row.count(role) > 1
+            !MONEY.contains(&role) && role != Role::Memo && page.count(role) + row.count(role) > 1
         };
         Some(if page.roles.iter().any(|it| !OF_PAGES.contains(&it.1)) {
             "only {account}, {count}, {has_more}, {opening} and {closing} may stand outside the row"
         } else if row.roles.iter().any(|it| OF_PAGES[1..].contains(&it.1)) {
             "{count}, {has_more}, {opening} and {closing} must stand outside the row"
         } else if page.roles.iter().chain(&row.roles).any(is_repeated) {
-            "only {amount}, {debit} and {memo} may stand in several places"
-        } else if !row.has(Role::Amount) && !row.has(Role::Debit) {
+            "only {amount}, {debit}, {signed_debit} and {memo} may stand in several places"
+        } else if row.amounts() == 0 {
             "a row needs an {amount} or a {debit}"
         } else if row.has(Role::Direction) == self.directions.is_empty() {
             "{direction} goes with the words in `debits` and `credits`"
+        } else if row.has(Role::Status) == self.statuses.is_empty() {
+            "{status} goes with the words in `counted` and `uncounted`"
+        } else if !self.no_payments.is_empty() && !row.has(Role::Memo) {
+            "`no_payments` needs a {memo}"
         } else if page.has(Role::Opening) != page.has(Role::Closing) {
             "{opening} goes with {closing}"
         } else if page.has(Role::HasMore) && !self.has_cursor {
@@ -95,7 +105,7 @@ impl Table {
         } else if !self.names_account() && self.account.is_none() {
             "several pages could be of different accounts. Mark what names the account as {account}. If nothing \
              does, set `account` to the hole that chooses it, or to login if a login has only this one list"
-        } else if !row.has(Role::Id) && self.end != End::Cursor {
+        } else if !row.has(Role::Id) && (!self.has_cursor || self.has_count() && !self.is_partial) {
             "a row could be on two of these pages, so it needs an {id}"
         } else if self.period.is_none() && !self.is_partial() {
             "a borrower could hide a row by adding another between two pages, so the request must ask for a period \
@@ -168,36 +178,68 @@ fn day(source: &Source) -> Result<Date, ShapeError> {
     day.ok_or_else(|| source.error("expected a date such as 2026-12-31"))
 }
 
-/// The members of `source`, which may only be these `keys`.
-fn only<'a>(source: &Source<'a>, keys: [&str; 2]) -> Result<Object<'a>, ShapeError> {
-    let mut rest = source.object()?;
-    rest.members.retain(|key, _| !keys.contains(&key.as_str()));
-    rest.finish().and_then(|()| source.object())
+/// Whether the skeleton of a `page` lets it have a list of objects, or anything at all, besides its `rows`.
+fn has_other_list(page: &Node, rows: &str) -> bool {
+    let (rows, mut found) = (format!("{}{rows}", page.place), false);
+    page.clone().visit(&mut |node| {
+        found |= match &node.form {
+            Form::Free => node.place != rows,
+            Form::Each { item, .. } => !matches!(item.form, Form::Scalar),
+            _ => false,
+        };
+    });
+    found
 }
 
-fn dates(shape: &Shape, source: &Source) -> Result<DateLike, ShapeError> {
-    match field::date(&mut only(source, ["like", "months"])?, shape.edition)?.0 {
-        Kind::Date { like, .. } => Ok(like),
-        _ => unreachable!("it was parsed as a date"),
+fn dates(shape: &Shape, source: &Source) -> Result<Dates, ShapeError> {
+    let mut object = source.object()?;
+    let zone = object.optional("utc_offset", field::utc_offset)?;
+    let times_in_utc = object.optional("times_in_utc", Source::flag)? == Some(true);
+    source.require(!times_in_utc || zone.is_some(), "`times_in_utc` needs the bank's `utc_offset`")?;
+    let Kind::Date { like, .. } = field::date(&mut only(object, ["like", "months"])?, shape.edition)?.0
+    else {
+        unreachable!("it was parsed as a date")
+    };
+    Ok(Dates { like, zone, times_in_utc })
+}
+
+fn amounts(shape: &Shape, source: &Source, is_csv: bool) -> Result<Amounts, ShapeError> {
+    let mut object = source.object()?;
+    let implied_decimals = object.optional("implied_decimals", |it| it.number(1..=6))?.unwrap_or(0) as u8;
+    let blanks = words(&mut object, "blank")?;
+    source.require(!blanks.concat().contains(char::is_numeric), "what stands for no amount has no digit")?;
+    let Kind::Amount { like, .. } = field::amount(&mut only(object, ["like", "negative"])?, shape.edition)?.0
+    else {
+        unreachable!("it was parsed as an amount")
+    };
+    source.require(
+        implied_decimals == 0 || like.decimals == 0,
+        "`implied_decimals` needs a `like` without any",
+    )?;
+    let like = AmountLike { has_exponents: !is_csv && like.is_plain() && !like.has_negative(), ..like };
+    Ok(Amounts { like, implied_decimals, blanks })
+}
+
+/// `object`, which may have only these `keys` left.
+fn only<'a>(object: Object<'a>, keys: [&str; 2]) -> Result<Object<'a>, ShapeError> {
+    match object.members.iter().find(|it| !keys.contains(&it.0.as_str())) {
+        Some((_, other)) => Err(other.error("this key has no meaning here")),
+        None => Ok(object),
     }
 }
 
-fn amounts(shape: &Shape, source: &Source, is_csv: bool) -> Result<AmountLike, ShapeError> {
-    match field::amount(&mut only(source, ["like", "negative"])?, shape.edition)?.0 {
-        Kind::Amount { like, .. } => {
-            Ok(AmountLike { has_exponents: !is_csv && like.is_plain() && !like.has_negative(), ..like })
-        }
-        _ => unreachable!("it was parsed as an amount"),
-    }
+fn words(object: &mut Object, key: &str) -> Result<Vec<String>, ShapeError> {
+    object.optional(key, |it| it.items(MAX_WORDS))?.unwrap_or_default().iter().map(Source::text).collect()
 }
 
-fn directions(table: &mut Object) -> Result<Vec<(String, bool)>, ShapeError> {
+/// The words under two `keys`, each with whether it is the first key's.
+fn sorted_words(table: &mut Object, keys: [&str; 2]) -> Result<Vec<(String, bool)>, ShapeError> {
     let mut words: Vec<(String, bool)> = Vec::new();
-    for (key, is_out) in [("debits", true), ("credits", false)] {
+    for key in keys {
         for source in table.optional(key, |it| it.items(MAX_WORDS))?.unwrap_or_default() {
             let word = source.text()?;
             source.require(words.iter().all(|it| it.0 != word), "this word is given twice")?;
-            words.push((word, is_out));
+            words.push((word, key == keys[0]));
         }
     }
     Ok(words)

@@ -12,6 +12,7 @@ use crate::{
     mistakes::Mistakes,
     pages::{Pages, ParseOld},
     request::Request,
+    tables::has_limit,
 };
 
 /// Stands for a page's number.
@@ -197,12 +198,7 @@ fn check_paging(requests: &[Request], at: &str, mistakes: &mut Mistakes) {
 /// Refuses a list of all on a page that the borrower chooses. In a request of one page, [`PAGE`] is a hole like any other.
 fn check_whole_lists(requests: &[Request], shape: &Shape) -> Result<(), ShapeError> {
     let picked = Vec::from_iter(shape.fields().filter(|field| field.is_picked && !field.is_link));
-    let is_limit = |(key, bound): (&&str, &Vec<String>)| {
-        key.ends_with("at_most") || key.ends_with("at_least") && bound[0].starts_with('-')
-    };
-    let limited = shape.fields().filter(|field| field.in_list && field.tests.iter().any(is_limit));
-    let limited = Vec::from_iter(limited.flat_map(|field| field.requests));
-    for request in requests.iter().filter(|it| shape.takes_all(it.origin) && limited.contains(&it.origin)) {
+    for request in requests.iter().filter(|it| has_limit(shape, it.origin)) {
         if let Some((hole, _)) = request.holes().find(|(hole, _)| picked.iter().any(|it| it.name == *hole)) {
             return Err(ShapeError {
                 place: format!("/requests/{}", request.origin),

@@ -8,12 +8,12 @@ use std::{
 
 use blindnotary_client::{Sampled, TriedRequest};
 use blindnotary_draft::{Answer, Answers, Draft, Kind, Pointer, Question, Shaped, Step};
-use blindnotary_proof::{Pages, Template, Trial};
+use blindnotary_proof::{Pages, TableReport, Template, Trial, template::shape::whole::Tally};
 use serde_json::json;
 
 use super::{
     customers::{Customers, Sample},
-    differences, name_and_value, questions,
+    differences, name_and_value, periods, questions,
 };
 use crate::{
     failure::Failure,
@@ -91,6 +91,9 @@ pub struct Args {
     customers: Customers,
 }
 
+/// What came of trying one customer, and the lengths of the lists on their pages.
+type Judged = (Trial, Vec<Tally>);
+
 /// What has been fetched for one customer.
 #[derive(Default)]
 struct Fetched<'t> {
@@ -134,10 +137,10 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     let given = args.answers()?;
     let mut session = Session { args, output, file, requests, samples, fetched, answers: given.clone() };
     let (mut draft, mut reports) = session.draft()?;
-    let trials = loop {
+    let (trials, tallies): (Vec<_>, Vec<_>) = loop {
         let (trials, has_more) = session.judge(&draft)?;
         if !has_more {
-            break trials;
+            break trials.into_iter().unzip();
         }
         let earlier = draft;
         (draft, reports) = session.draft()?;
@@ -145,10 +148,26 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
     };
     reports.iter().for_each(|shaped| report(shaped, output));
     let unbounded = draft.unbounded()?;
+    let ends = loop {
+        match draft.settle_ends(&tallies, &session.answers)? {
+            Ok(ends) => break ends,
+            Err(asked) => interview(&asked, &mut session.answers, output)?,
+        }
+    };
     for (number, trial) in (1..).zip(&trials) {
+        if ends.too_long.contains(&(number - 1)) {
+            output.note(format_args!(
+                "  Customer {number} has too long a list for a proof, and shows where the bank cuts it."
+            ));
+            continue;
+        }
         check_fit(&unbounded, trial).map_err(|it| of_customer(number, it))?;
         for table in &trial.tables {
-            output.note(escape(&format!("  Customer {number}: {}, {}", table.label, table.summary)));
+            let TableReport { label, summary, money_in, money_out, .. } = table;
+            let line = format!(
+                "  Customer {number}: {label}. {summary} {money_in} came in, and {money_out} went out."
+            );
+            output.note(escape(&line));
         }
         if trial.new_names.iter().any(|new| new.place.contains("/outline") || new.place.contains("/table/")) {
             output.note(format_args!(
@@ -156,6 +175,8 @@ pub fn run(args: &Args, output: &Output) -> Result<(), Failure> {
             ));
         }
     }
+    ends.notes.iter().for_each(|note| output.note(format_args!("  {}", escape(note))));
+    session.check_periods(&mut draft, &trials)?;
     let new_names = Vec::from_iter(trials.iter().map(|it| &it.new_names | &it.names_of_rows));
     let needed = trials.into_iter().flat_map(|it| it.new_names).collect();
     let mut answers = session.answers;
@@ -218,8 +239,43 @@ impl Session<'_> {
         Ok((draft, reports))
     }
 
+    /// Fetches two shorter periods for each table that is to be whole, and fails unless its rows change as they should.
+    fn check_periods(&mut self, draft: &mut Draft, trials: &[Trial]) -> Result<(), Failure> {
+        for (customer, table) in periods::to_check(trials) {
+            let (sample, request) = (&self.samples[customer], table.request_index);
+            let shorter = periods::shorter(table);
+            let templates = shorter.iter().map(|&days| draft.for_period(request, days));
+            let cause = match templates.collect::<Result<Option<Vec<_>>, _>>()? {
+                _ if shorter.is_empty() => "no customer has payments on two days",
+                _ if matches!(sample, Sample::Saved(_)) => "the samples are saved pages",
+                _ if !self.requests.requests().iter().all(|it| it.repeatable()) => {
+                    "a request isn't repeatable"
+                }
+                None => "the request's two days can't be told apart, or from their months",
+                Some(templates) => {
+                    for (template, days) in templates.iter().zip(shorter) {
+                        let mut fetched =
+                            Fetched { found: self.fetched[customer].found.clone(), ..Fetched::default() };
+                        let customers = &self.args.customers;
+                        template
+                            .requests()
+                            .iter()
+                            .try_for_each(|_| fetched.add(customers, template, sample))?;
+                        let (trial, _) = fetched.judge(customers, template, sample)?;
+                        periods::compare(table, days, &trial).map_err(|it| of_customer(customer + 1, it))?;
+                    }
+                    continue;
+                }
+            };
+            while let asked @ [_, ..] = &draft.doubt_period(request, cause, &self.answers)?[..] {
+                interview(asked, &mut self.answers, self.output)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Tries each customer with all their pages, and says whether that has found further ones to draft from.
-    fn judge(&mut self, draft: &Draft) -> Result<(Vec<Trial>, bool), Failure> {
+    fn judge(&mut self, draft: &Draft) -> Result<(Vec<Judged>, bool), Failure> {
         let template = draft.unbounded()?;
         let (mut trials, mut has_more) = (Vec::new(), false);
         for (number, (sample, fetched)) in (1..).zip(self.samples.iter().zip(&mut self.fetched)) {
@@ -236,7 +292,11 @@ impl Session<'_> {
             if later.len() > fetched.later.len() {
                 (fetched.later, has_more) = (later, true);
             }
-            trials.push(trial);
+            let tallies = template
+                .all_requests()
+                .enumerate()
+                .filter_map(|(index, it)| template.shape()?.tallies(it.origin(), &pages.get(index)?).ok());
+            trials.push((trial, tallies.flatten().collect()));
         }
         Ok((trials, has_more))
     }

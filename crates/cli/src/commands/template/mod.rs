@@ -5,6 +5,7 @@ mod customers;
 mod differences;
 mod draft;
 mod new;
+mod periods;
 mod probe;
 mod questions;
 mod revise;
@@ -254,7 +255,7 @@ fn describe(template: &Template, headline: &str, output: &Output) -> Result<(), 
     lines.extend(tables.map(|table| match table.is_partial() {
         true => "A proof says: the list may be partial".to_owned(),
         false => {
-            "A proof says: the list is whole, unless a setting that the bank keeps can filter it or resize its pages".to_owned()
+            "A proof says: the list is whole, unless a setting that the bank keeps filters both its rows and their count".to_owned()
         }
     }));
     lines.extend(

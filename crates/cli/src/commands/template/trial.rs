@@ -126,7 +126,12 @@ fn describe(template: &Template, number: usize, Tried { trial, requests }: &Trie
     }
     lines
         .extend(trial.documents.iter().map(|(label, it)| format!("  The lender sees: all of {label}, {it}")));
-    lines.extend(trial.tables.iter().map(|it| format!("  The lender sees: {}, {}", it.label, it.summary)));
+    lines.extend(trial.tables.iter().map(|it| {
+        format!(
+            "  The lender sees: {}. {} {} came in, and {} went out.",
+            it.label, it.summary, it.money_in, it.money_out
+        )
+    }));
     for tried in requests {
         let Some(needs) = &tried.needs else { continue };
         let lists = [

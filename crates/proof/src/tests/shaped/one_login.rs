@@ -61,7 +61,7 @@ fn each_listed_statement_is_fetched_by_its_own_id() {
     file["url"] = "https://harbor.test/statements/{{id}}".into();
     (file["pages"], file["no_uploads"]) = (json!({"most": 3, "each": "id"}), true.into());
     let mut list = request("/statements", json!([{"id": "{id}"}]));
-    list["lists"] = json!({"": {"take": "some", "most": 3, "distinct": "id"}});
+    list["lists"] = json!({"": {"take": "all", "most": 3, "distinct": "id", "end": {"fewer_than": 4}}});
     (template["requests"], template["fields"]) =
         (json!([list, file]), json!({"id": {"type": "id", "show": true}}));
     let fetching = |ids: &[&str]| {
@@ -82,6 +82,11 @@ fn each_listed_statement_is_fetched_by_its_own_id() {
         let loan = fetching(ids);
         refused(loan.submit(&loan.plan()), kind, words);
     }
+    // A borrower picks the rows of such a list, so it ends no series.
+    template["requests"][0]["lists"][""] = json!({"take": "some", "most": 3, "distinct": "id"});
+    let mut loan = Loan::new(&template);
+    loan.fetch(&[0], &page(r#"[{"id":"jan"}]"#)).values.set("id", "jan");
+    assert_eq!(reason(loan.fetch(&[1], &statement(0)).proof()), "partial");
     template["fields"]["id"]["show"] = false.into();
     assert!(Template::parse(&template.to_string()).is_err_and(|it| it.to_string().contains("a shown id")));
 }
@@ -129,15 +134,21 @@ fn no_second_value_of_the_borrowers_can_choose_another_customer() {
 }
 
 #[test]
-fn a_series_that_stops_early_has_a_caution() {
+fn a_series_that_stops_early_is_valid_only_if_its_template_says_partial() {
     let mut template = statements(1);
     template["requests"][0]["url"] = "https://harbor.test/statement?month={{page}}".into();
     template["requests"][0]["pages"] = 2.into();
     let mut loan = Loan::new(&template);
-    let has_caution = |verified: Verified| verified.cautions().iter().any(|it| it.contains("of up to 2"));
+    let has_caution =
+        |verified: Verified| verified.cautions().first().is_some_and(|it| it.contains("of up to 2"));
+    loan.fetch(&[0], &statement(1));
+    assert_eq!(reason(loan.verify(&loan.forge(&loan.blind_plan()))), "partial");
+    assert!(!has_caution(loan.fetch(&[1], &statement(2)).prove().unwrap()));
+
+    template["requests"][0]["partial"] = true.into();
+    let mut loan = Loan::new(&template);
     loan.fetch(&[0], &statement(1));
     assert!(has_caution(loan.submit(&loan.plan()).unwrap()));
-    assert!(!has_caution(loan.fetch(&[1], &statement(2)).prove().unwrap()));
 }
 
 #[test]

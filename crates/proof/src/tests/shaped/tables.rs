@@ -33,6 +33,7 @@ fn by_cursor() -> Value {
     let mut template = template("/tx?from=2025-01-01&to=2025-03-31", json!({"pages": pages}));
     let skeleton = &mut template["requests"][0]["table"]["json"];
     (skeleton["count"], skeleton["next"]) = ("{value}".into(), "{next}".into());
+    (skeleton["start"], skeleton["end"]) = ("{opening}".into(), "{closing}".into());
     template
 }
 
@@ -57,6 +58,11 @@ fn rows(ids: &[u8]) -> Value {
 fn and(mut page: Value, key: &str, value: impl Into<Value>) -> Value {
     page[key] = value.into();
     page
+}
+
+/// A page by cursor, between balances that all six rows lead from and to.
+fn bounded(ids: &[u8]) -> Value {
+    and(and(rows(ids), "start", "0.00"), "end", "465.00")
 }
 
 fn response(body: &Value) -> String {
@@ -153,13 +159,14 @@ fn only_one_page_can_be_whole_in_a_period_that_is_still_open() {
     assert_not_whole(&fetched(&until(day(1)), &pages), "less than 3 days ago");
     assert!(report(fetched(&until(day(3)), &pages).prove()).whole);
     let all = [rows(&[1, 2, 3, 4, 5, 6])];
-    assert!(report(fetched(&until(day(0)), &all).prove()).whole);
+    assert!(report(fetched(&until(day(2)), &all).prove()).whole);
+    assert_not_whole(&fetched(&until(day(0)), &all), "hasn't ended");
     assert_not_whole(&fetched(&until("2999-01-01".into()), &all), "hasn't ended");
 }
 
 #[test]
 fn pages_by_cursor_are_whole_only_if_each_follows_the_last_up_to_the_end() {
-    let pages = [and(rows(&[1, 2]), "next", "c2"), and(rows(&[3, 4]), "next", "c4"), rows(&[5, 6])];
+    let pages = [and(bounded(&[1, 2]), "next", "c2"), and(bounded(&[3, 4]), "next", "c4"), bounded(&[5, 6])];
     assert_eq!(report(fetched(&by_cursor(), &pages).prove()).rows.len(), 6);
     assert_not_whole(&fetched(&by_cursor(), &pages[..2]), "goes on");
 
@@ -168,10 +175,14 @@ fn pages_by_cursor_are_whole_only_if_each_follows_the_last_up_to_the_end() {
     refused(leaping.fetch(&[1], &response(&pages[2])).lie(|_| {}), Kind::Disclosure, UNPROVED);
 
     let mut beyond = fetched(&by_cursor(), &pages);
-    refused(beyond.fetch(&[3], &response(&rows(&[7]))).lie(|_| {}), Kind::Format, "follows a table's last");
+    refused(
+        beyond.fetch(&[3], &response(&bounded(&[7]))).lie(|_| {}),
+        Kind::Format,
+        "follows a table's last",
+    );
 
     assert_not_whole(
-        &fetched(&by_cursor(), &[and(rows(&[1, 2]), "next", "2"), rows(&[5, 6])]),
+        &fetched(&by_cursor(), &[and(bounded(&[1, 2]), "next", "2"), bounded(&[5, 6])]),
         "page's number",
     );
 }
@@ -180,16 +191,16 @@ fn pages_by_cursor_are_whole_only_if_each_follows_the_last_up_to_the_end() {
 fn an_empty_page_of_another_account_ends_no_list() {
     let in_rows = with(by_cursor(), "/table/json", "account", "{value}".into());
     let in_rows = with(in_rows, "/table/json/rows/0", "status", "{account}".into());
-    let first = and(rows(&[1, 2]), "next", "c2");
-    assert_not_whole(&fetched(&in_rows, &[first.clone(), rows(&[])]), "which account");
-    assert!(report(fetched(&in_rows, &[first, rows(&[3])]).prove()).whole);
+    let first = and(bounded(&[1, 2]), "next", "c2");
+    assert_not_whole(&fetched(&in_rows, &[first.clone(), bounded(&[])]), "which account");
+    assert!(report(fetched(&in_rows, &[first, bounded(&[3, 4, 5, 6])]).prove()).whole);
 }
 
 #[test]
 fn a_flag_can_end_a_list_whose_every_page_has_a_cursor() {
     let flagged = with(by_cursor(), "/table/json", "more", "{has_more}".into());
-    let page = |ids, next: &str, more: bool| and(and(rows(ids), "next", next), "more", more);
-    let pages = [page(&[1, 2], "c2", true), page(&[3, 4], "c4", false)];
+    let page = |ids, next: &str, more: bool| and(and(bounded(ids), "next", next), "more", more);
+    let pages = [page(&[1, 2], "c2", true), page(&[3, 4, 5, 6], "c4", false)];
     assert!(report(fetched(&flagged, &pages).prove()).whole);
     assert_not_whole(&fetched(&flagged, &pages[..1]), "goes on");
     assert!(fetched(&flagged, &[page(&[1, 2], "", true)]).lie(|_| {}).is_err());
@@ -264,12 +275,12 @@ fn both_fetches_must_have_every_page() {
     assert!(loan.fetch(&[1], &response(&rows(&[4, 5, 6]))).proof().is_ok());
 }
 
-const CSV: &str = "Account;A\r\n\r\nDay;Text;Out;In;Balance;\r\n01.02.2025;\"Boats; \"\"Inc\"\" <1>\";;1.000,00;1.100,00;\r\n\
+const CSV: &str = "Account;A;100,00;1.053,00\r\n\r\nDay;Text;Out;In;Balance;\r\n01.02.2025;\"Boats; \"\"Inc\"\" <1>\";;1.000,00;1.100,00;\r\n\
     02.02.2025;Fee;35,00;;1.065,00;\r\n02.02.2025;;5,00;;1.060,00;\r\n03.02.2025;Café;7,00;;1.053,00;\r\n";
 
 fn csv() -> Value {
     let row = json!({"Day": "{date}", "Text": "{memo}", "Out": "{debit}", "In": "{amount}", "Balance": "{balance}"});
-    let table = json!({"csv": {"above": [["Account", "{account}"]], "rows": [row]}, "separator": ";", "fewer_than": 5,
+    let table = json!({"csv": {"above": [["Account", "{account}", "{opening}", "{closing}"]], "rows": [row]}, "separator": ";", "fewer_than": 5,
         "dates": {"like": "31.12.2026"}, "amounts": {"like": "1.234,56"}});
     template("/tx.csv", json!({"content_type": "text/csv", "table": table, "length_counts_bytes": true}))
 }
@@ -406,7 +417,7 @@ fn a_template_that_could_call_a_partial_list_whole_is_refused() {
 #[test]
 fn a_whole_list_says_that_it_rests_on_the_banks_settings() {
     let verified = fetched(&numbered(), &[rows(&[1, 2, 3, 4, 5, 6])]).prove().unwrap();
-    assert!(verified.cautions().iter().any(|it| it.contains("the size of a page")));
+    assert!(verified.cautions().iter().any(|it| it.contains("filters both its rows and their count")));
 }
 
 #[test]
@@ -462,4 +473,155 @@ fn an_echoed_filter_is_not_the_banks_id() {
     for url in ["/search?q={{q}}", "/search?q={{other}}"] {
         assert!(after(url).contains("could leave rows out"), "{}", after(url));
     }
+}
+
+#[test]
+fn a_table_with_neither_a_count_nor_balances_opens_but_is_not_whole() {
+    let uncounted = with(
+        template("/tx?from=2025-01-01&to=2025-03-31", json!({})),
+        "/table/json",
+        "count",
+        "{value}".into(),
+    );
+    let by_length = with(uncounted, "/table", "fewer_than", 50.into());
+    assert_not_whole(&fetched(&by_length, &[rows(&[1, 2, 3])]), "neither a count");
+    assert!(Loan::new(&by_length).template.check_faults().is_err());
+    let partial = with(by_length, "/table", "partial", true.into());
+    assert!(
+        report(fetched(&partial, &[rows(&[1, 2, 3])]).prove()).summary.starts_with("The list may be partial")
+    );
+}
+
+#[test]
+fn a_table_beside_another_list_is_whole_only_on_its_authors_word() {
+    let beside = with(numbered(), "/table/json", "later", json!([{"amount": "{value}"}, "{more}"]));
+    let pages = [and(rows(&[1, 2, 3, 4, 5, 6]), "later", json!([{"amount": "-4000.00"}]))];
+    assert_not_whole(&fetched(&beside, &pages), "another list");
+    assert!(report(fetched(&with(beside, "/table", "no_other_payments", true.into()), &pages).prove()).whole);
+}
+
+#[test]
+fn partial_waives_only_that_rows_may_be_missing() {
+    let partial = with(numbered(), "/table", "partial", true.into());
+    let mut old = rows(&[1, 2]);
+    old["rows"][0]["on"] = "2023-02-01".into();
+    assert_not_whole(&fetched(&partial, &[old.clone()]), "outside the period");
+    assert_not_whole(
+        &fetched(&partial, &[and(old, "count", 1)]),
+        "the pages have 2; and a row is dated outside",
+    );
+    let ahead = partial.to_string().replace("2025-03-31", "2999-01-01").parse().unwrap();
+    assert_not_whole(&fetched(&ahead, &[rows(&[1])]), "lies ahead");
+}
+
+#[test]
+fn a_row_counts_once_only_if_another_page_has_all_of_it() {
+    let with_row = |mut page: Value, key: &str, value: &str| {
+        page["rows"][1][key] = value.into();
+        page
+    };
+    let reversed = with_row(rows(&[1, 1]), "amount", "-100.00");
+    let table = report(fetched(&numbered(), &[reversed.clone(), rows(&[2, 2, 3, 5])]).prove());
+    assert_eq!((table.whole, &*table.money_in, &*table.money_out), (true, "500.00", "100.00"));
+    let table = report(
+        fetched(&numbered(), &[rows(&[1, 2, 3, 5]), with_row(rows(&[6, 1]), "amount", "-100.00")]).prove(),
+    );
+    assert_eq!((table.whole, &*table.money_out), (true, "100.00"));
+    let partial = with(numbered(), "/table", "partial", true.into());
+    assert_not_whole(
+        &fetched(&partial, &[rows(&[1]), with_row(rows(&[2, 1]), "memo", "PAY")]),
+        "rows that differ",
+    );
+}
+
+#[test]
+fn no_optional_cookie_or_referer_may_go_with_a_whole_table() {
+    let all = [rows(&[1, 2, 3, 4, 5, 6])];
+    let with_cookie = with(numbered(), "", "optional_cookies", json!(["ui_*"]));
+    assert_not_whole(&fetched(&with_cookie, &all), "the borrower's choice");
+    let with_referer = with(numbered(), "/headers", "Referer", "{{from}}".into());
+    assert!(Loan::new(&with_referer).template.check_whole_lists().is_err());
+    assert!(!report(fetched(&with(with_cookie, "/table", "partial", true.into()), &all).prove()).whole);
+}
+
+#[test]
+fn a_limit_is_only_genuine_if_a_choice_of_the_borrowers_leads_to_its_list() {
+    let chain = |first: Value, query: &str| {
+        let mut requests = [
+            request("/cards", first),
+            request("/cards/{{card}}", json!({"ref": "{reference}"})),
+            request(&format!("/debts/{{{{reference}}}}{query}"), json!([{"owed": "{debt}"}])),
+        ];
+        if requests[0]["json"].is_array() {
+            requests[0]["lists"] = json!({"": {"take": "one"}});
+        }
+        requests[2]["lists"] = json!({"": {"take": "all", "most": 4, "end": {"fewer_than": 5}}});
+        (requests[1]["no_uploads"], requests[2]["no_uploads"], requests[2]["refuses_others"]) =
+            (true.into(), true.into(), true.into());
+        let mut loan =
+            Loan::new(&json!({"version": 4, "link_by_login": true, "requests": requests, "fields": {
+            "card": {"type": "id"}, "reference": {"type": "id"},
+            "debt": {"type": "amount", "like": "1234.56", "sum_at_most": "1000"}}}));
+        let cards = if requests[0]["json"].is_array() {
+            r#"[{"id":"4711"},{"id":"4712"}]"#
+        } else {
+            r#"{"id":"4711"}"#
+        };
+        [("card", "4711"), ("reference", "8811")]
+            .iter()
+            .for_each(|(name, value)| loan.values.set(name, value));
+        loan.values.set("skip", "1");
+        loan.fetch(&[0], &page(cards))
+            .fetch(&[1], &page(r#"{"ref":"8811"}"#))
+            .fetch(&[2], &page(r#"[{"owed":"10.00"}]"#));
+        loan.verify(&loan.forge(&loan.plan()))
+    };
+    assert!(chain(json!({"id": "{card}"}), "").unwrap().is_valid());
+    assert_eq!(reason(chain(json!([{"id": "{card}"}]), "")), "partial");
+    assert_eq!(reason(chain(json!({"id": "{card}"}), "?offset={{skip}}")), "partial");
+}
+
+#[test]
+fn a_closing_line_that_a_payment_can_spell_needs_a_length() {
+    let table = json!({"dates": {"like": "2026-12-31"}, "amounts": {"like": "1234.56"}, "csv": {
+        "rows": [{"Day": "{date}", "Text": "{memo}", "Sum": "{amount}"}], "below": [["{value}", "Rows", "{count}"]]}});
+    let template = template("/tx.csv", json!({"content_type": "text/csv", "table": table}));
+    let file = |day: &str| format!("Day,Text,Sum\n2025-02-01,Pay,900.00\n{day},Rows,1\n");
+    let in_chunks = |day: &str| {
+        let mut loan = Loan::new(&template);
+        loan.fetch_with(&[0], &chunked("Content-Type: text/csv\r\n", file(day).as_bytes()), |_| {});
+        loan
+    };
+    assert_not_whole(&in_chunks("2025-02-02"), "could spell its last line");
+    assert!(report(in_chunks("").prove()).whole);
+    assert!(report(of_csv(&template, &file("2025-02-02")).prove()).whole);
+}
+
+#[test]
+fn no_amendment_loosens_a_role_and_a_change_is_shown_with_its_value_and_row() {
+    let template = with(numbered(), "/table/json/rows/0", "out", "{debit}".into());
+    let with_key = |key: &str, value: Value| {
+        let mut page = rows(&[1, 2, 3, 4, 5, 6]);
+        page["rows"][3][key] = value;
+        fetched(&template, &[page])
+    };
+    assert_eq!(reason(with_key("out", json!({"value": "2900.00"})).proof()), "partial");
+    let loan = with_key("reversed", true.into());
+    let policy = Policy { inspect: true, ..loan.policy() };
+    let seen = verify(&loan.proof().unwrap(), &policy, loan.world.now_ms).unwrap().report().unwrap();
+    let caution = &seen.changes[0].cautions[0];
+    assert!(["-35.00", "2025-02-04", FEE, "true"].iter().all(|it| caution.contains(it)), "{caution}");
+    let name = NewName { place: "/requests/0/table/json/rows/0/out".to_owned(), name: "{skip}".to_owned() };
+    assert!(crate::amend(&loan.template, &[name], &SecretKey::generate()).is_err());
+    let held = Loan::new(&with(numbered(), "/table/json/rows/0", "pending", false.into())).template;
+    let name = NewName { place: "/requests/0/table/json/rows/0/pending".to_owned(), name: "true".to_owned() };
+    refused(crate::amend(&held, &[name], &SecretKey::generate()), Kind::Usage, "new template");
+}
+
+#[test]
+fn a_saved_memo_stays_text_wherever_a_spreadsheet_cuts_it() {
+    let mut page = rows(&[1, 2, 3, 4, 5, 6]);
+    page["rows"][0]["memo"] = "=1;=2,+3\t\"@4".into();
+    let saved = report(fetched(&numbered(), &[page]).prove()).to_csv();
+    assert!(saved.contains("\"'=1;'=2,'+3\t'\"\"@4\""), "{saved}");
 }

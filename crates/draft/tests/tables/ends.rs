@@ -1,0 +1,122 @@
+//! A sign of a list's end counts only if the samples have shown it to work.
+
+use blindnotary_draft::{Kind, Pointer};
+use serde_json::Value;
+
+use super::*;
+
+/// A page with so many payments, of which the bank counts `count`.
+fn payments(rows: usize, count: usize) -> String {
+    let row = |it| json!({"Date": "2026-11-02", "Text": "Item", "Amount": if it == 0 { "-700.00" } else { "900.00" }});
+    json!({"count": count, "rows": Vec::from_iter((0..rows).map(row))}).to_string()
+}
+
+#[test]
+fn a_table_is_whole_only_by_a_count_or_by_balances() {
+    let (samples, said) = ([payments(2, 2), payments(5, 5)], "no_payments=none; free count; fewer_than=50");
+    assert_refused(draft(&samples, said), "?table.partial?");
+    assert_refused(draft(&samples, &format!("{said}; partial=false")), "can prove the list whole");
+    let table = report(&draft(&samples, &format!("{said}; partial=true")).unwrap(), &samples[0]).unwrap();
+    assert!(!table.whole && table.summary.starts_with("The list may be partial"), "{}", table.summary);
+}
+
+#[test]
+fn a_tables_count_that_never_passed_its_page_proves_only_shorter_lists() {
+    let said = "no_payments=none; count=count";
+    let unproved = [payments(2, 2), payments(5, 5)];
+    assert_refused(draft(&unproved, said), "?table.unpaged?");
+    let template = draft(&unproved, &format!("{said}; free table.unpaged")).unwrap();
+    assert!(report(&template, &payments(4, 4)).unwrap().whole);
+    assert_refused(report(&template, &payments(5, 5)), "there may be more");
+
+    let template = draft(&[payments(2, 2), payments(5, 8)], said).unwrap();
+    assert!(report(&template, &payments(5, 5)).unwrap().whole);
+    assert_refused(report(&template, &payments(3, 12)), "counts 12 rows");
+}
+
+/// A page with so many debts, and these further `keys`.
+fn debts(rows: usize, mut keys: Value) -> String {
+    keys["name"] = format!("Ann {}", "a".repeat(rows)).into();
+    keys["loans"] = (0..rows).map(|it| json!({"owed": format!("{}.50", it + 1)})).collect();
+    keys.to_string()
+}
+
+/// Drafts a limit on all debts, whose list has this `end`.
+fn limit(samples: &[String], end: &str) -> Result<Template, Refusal> {
+    let first: Value = samples[0].parse().unwrap();
+    let pointer = |name: &str, kind, text: &Value| Pointer {
+        name: name.into(),
+        kind,
+        text: text.as_str().unwrap().into(),
+    };
+    let mut pointers =
+        vec![pointer("debt", Kind::Amount, &"1.50".into()), pointer("holder", Kind::Name, &first["name"])];
+    let mut file = json!({"version": 4, "requests": [{"url": "https://bank.example/debts"}]});
+    if end == "cursor" {
+        pointers.push(pointer("next", Kind::Id, &first["next"]));
+        file["requests"][0]["pages"] =
+            json!({"most": 3, "cursor": "next", "url": "https://bank.example/debts?at={{next}}"});
+        (file["requests"][0]["headers"], file["link_by_login"]) =
+            (json!({"Cookie": "sid={{sid}}"}), true.into());
+    }
+    let draft = Draft::new(&file.to_string(), pointers, None, NOW_MS).unwrap();
+    finish(
+        draft,
+        samples,
+        &answers(&format!("set debt.sum_at_most=1000; set debt.end={end}; set debt.list2=2; free rest")),
+    )
+}
+
+#[test]
+fn a_hidden_list_is_whole_only_below_a_length_that_a_sample_had() {
+    let page = |rows| debts(rows, json!({}));
+    let template = limit(&[page(2), page(4)], "fewer_than:50").unwrap();
+    judge(&template, &page(3)).unwrap();
+    assert_refused(judge(&template, &page(4)), "that its list ends");
+    assert_refused(
+        limit(&[page(2), page(2).replace("Ann", "Bob")], "fewer_than:50"),
+        "Add a customer with a long list",
+    );
+}
+
+#[test]
+fn a_hidden_lists_count_must_have_passed_its_page() {
+    let page = |rows, count: usize| debts(rows, json!({"count": count}));
+    let of_one_page = limit(&[page(2, 2), page(4, 4)], "count:/count").unwrap();
+    judge(&of_one_page, &page(3, 3)).unwrap();
+    assert_refused(judge(&of_one_page, &page(4, 4)), "more rows");
+    judge(&limit(&[page(2, 2), page(4, 6)], "count:/count").unwrap(), &page(4, 4)).unwrap();
+}
+
+#[test]
+fn a_cursor_that_counts_pages_or_rows_is_none() {
+    let drafted = |cursors: [Value; 2]| {
+        let [ann, bob] = cursors.map(|next| debts(4, json!({"next": next})));
+        limit(&[ann, bob.replace("Ann", "Bob")], "cursor")
+    };
+    for (position, other) in [("2", Value::Null), ("4", Value::Null), ("b2Zmc2V0PTQ", "b2Zmc2V0PTQ".into())] {
+        assert_refused(drafted([position.into(), other]), "only the number of a page or a row");
+    }
+    assert_refused(drafted(["b2Zmc2V0PTQ".into(), Value::Null]), "?loans.cursor?");
+    drafted(["loan-8812".into(), "loan-4471".into()]).unwrap();
+}
+
+#[test]
+fn ids_that_may_be_positions_are_asked_about() {
+    let drafted = |id: fn(usize, usize) -> String| {
+        let responses = [0, 1].map(|customer| {
+            let mut page: Value = payments(3, 5).parse().unwrap();
+            (0..3).for_each(|row| page["rows"][row]["ref"] = id(customer, row).into());
+            page["of"] = customer.into();
+            page.to_string()
+        });
+        let url = "https://bank.example/tx?from=2026-11-01&to=2026-11-30&page={{page}}";
+        let file = json!({"version": 4, "requests": [{"url": url, "pages": 3, "document": "Transactions"}]});
+        let said = format!("{USUAL}; id=ref; count=count; account=of; no_payments=none");
+        finish(Draft::new(&file.to_string(), Vec::new(), None, NOW_MS).unwrap(), &responses, &answers(&said))
+    };
+    assert_refused(drafted(|_, row| format!("{}", 10 * row + 10)), "?table.positions?");
+    assert_refused(drafted(|customer, row| format!("c{customer}-{row}")), "?table.positions?");
+    // These ids pass, and only the lack of a second page is left.
+    assert_refused(drafted(|customer, row| format!("{}", 7000 + 3 * customer + row)), "has a second page");
+}
