@@ -129,9 +129,10 @@ fn serves(lease: &Lease, now_ms: u64) -> bool {
     lease.covers(now_ms) && lease.covers(now_ms.saturating_sub(LEASE_BACKDATING.as_millis() as u64 / 2))
 }
 
-/// A registrar with a wrong clock mustn't cost a node a lease that works.
+/// A registrar with a wrong clock mustn't cost a node a lease that works. A lease that is due as it arrives must last a third
+/// longer than the one held, since each renewal puts a new key into the log for good.
 fn is_better(offered: &Lease, held: &Lease, now_ms: u64) -> bool {
-    let outlasts = !serves(held, now_ms) || offered.until_ms > held.until_ms;
+    let outlasts = !serves(held, now_ms) || held.left(now_ms) < offered.left(now_ms) * 3 / 4;
     serves(offered, now_ms) && (outlasts || !is_due(offered, now_ms))
 }
 
@@ -189,6 +190,19 @@ mod tests {
             }
         };
         timeout(Duration::from_secs(120), renewed).await.expect("it takes no lease");
+    }
+
+    #[test]
+    fn a_slow_registrar_keeps_its_nodes_leased_with_a_few_renewals_a_day() {
+        let (mut held, mut renewals) = (lease(NOW - 8 * HOUR, 24), 0);
+        for now_ms in (NOW..NOW + 24 * HOUR).step_by(HOUR as usize / 6) {
+            let offered = lease(now_ms - 8 * HOUR, 24);
+            if is_due(&held, now_ms) && is_better(&offered, &held, now_ms) {
+                (held, renewals) = (offered, renewals + 1);
+            }
+            assert!(serves(&held, now_ms));
+        }
+        assert!(renewals <= 6, "{renewals}");
     }
 
     #[test]
