@@ -32,6 +32,8 @@ struct World {
     bunch: u64,
     /// By what factor a borrower's own rate may differ from its kind's. It also sways by a third, anew each second.
     spread: Option<f64>,
+    /// How many shares of a full link a download gets in its first second, as when TCP probes for room.
+    favour: f64,
     seed: u64,
 }
 
@@ -44,6 +46,7 @@ const CALM: World = World {
     is_stated: false,
     bunch: 1,
     spread: None,
+    favour: 1.0,
     seed: 1,
 };
 
@@ -86,7 +89,7 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
     let cost = cost(2048);
     let mut luck = 0.0;
     for tick in 0..seconds as u32 * 100 {
-        let World { link_mbit, arrivals, poor, usual, jitter, bunch, spread, .. } =
+        let World { link_mbit, arrivals, poor, usual, jitter, bunch, spread, favour, .. } =
             world(tick as usize / 100);
         if tick % 100 == 0 {
             luck = rng.random_range(-1.0..1.0);
@@ -113,10 +116,13 @@ fn simulate(seconds: usize, world: impl Fn(usize) -> World) -> Vec<Second> {
         for session in running.iter_mut().filter(|it| spread.is_some() && (tick - it.began) % 100 == 0) {
             session.luck[1] = rng.random_range(0.67..1.33);
         }
-        running.sort_by(|a, b| a.rate().total_cmp(&b.rate()));
+        let shares = |session: &Session| if tick - session.began < 100 { favour } else { 1.0 };
+        running.sort_by(|a, b| (a.rate() / shares(a)).total_cmp(&(b.rate() / shares(b))));
+        let mut shares_left: f64 = running.iter().map(|session| shares(session)).sum();
         let mut left = link_mbit * 125e3 * (1.0 + jitter * luck);
-        for (others, session) in (1..=running.len()).rev().zip(running) {
-            let rate = session.rate().min(left / others as f64);
+        for session in running {
+            let rate = session.rate().min(left * shares(session) / shares_left);
+            shares_left -= shares(session);
             left -= rate;
             session.delivered += rate * TICK.as_secs_f64();
         }
@@ -437,6 +443,20 @@ fn a_flood_keeps_an_unstated_link_full_and_its_sessions_within_the_handshakes_de
             assert!(goodput(&history[40..]) > 0.9 * link_mbit, "{} of {link_mbit}", goodput(&history[40..]));
             assert!(longest_session(&history) < 25.0, "{} s at {link_mbit}", longest_session(&history));
         }
+    }
+}
+
+#[test]
+fn a_flood_does_not_overfill_a_link_that_favours_new_downloads_even_if_its_rate_is_stated_too_high() {
+    for (is_stated, seed) in [false, true].into_iter().flat_map(|it| (1..=4).map(move |seed| (it, seed))) {
+        let world = World { arrivals: 12.0, favour: 6.0, bunch: 2, is_stated, seed, ..CALM };
+        let history = simulate(120, |second| match second {
+            0 => World { link_mbit: 1000.0, arrivals: 0.0, ..world },
+            _ => World { link_mbit: 100.0, ..world },
+        });
+        let (goodput, longest) = (goodput(&history[30..]), longest_session(&history));
+        let case = format!("{goodput} Mbit/s and {longest} s, stated: {is_stated}, seed {seed}");
+        assert!(goodput > 85.0 && longest * (1.0 - SET_UP) < 25.0, "{case}");
     }
 }
 
