@@ -186,3 +186,53 @@ async fn a_store_that_is_full_or_keeps_nothing_never_passes_for_a_copy() {
         assert!(!archiver.is_ready() && archiver.metric("entries") == Some(0.0));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_archive_alone_brings_back_the_log_and_every_proof() {
+    let (mut stage, place) = (long_log().await, Place { name: "archive", bucket: None });
+    for name in ["first.proof", "second.proof"] {
+        prove(&stage, name).await;
+        place.run(&stage, "log backup PLACE --config client.toml");
+    }
+    stage.cluster.kill(NOTARY).unwrap();
+    destroy_disks(&mut stage);
+    for (folder, number) in [("archive/segments", 1), ("archive/tails/founded", 0)] {
+        let folder = stage.cluster.path(folder);
+        let object = folder.join(&testbed::list_folder(&folder).unwrap()[number]);
+        let mut bytes = fs::read(&object).unwrap();
+        bytes[5] ^= 1;
+        fs::write(object, bytes).unwrap();
+    }
+    let choice = on_replica(&stage.cluster, &replicas(&stage)[0], "--compare", "archive").ok();
+    assert_eq!(
+        [&choice["entries"], &choice["cut_short"], &choice["recover"]],
+        [&json!(SEGMENT), &json!(true), &json!(["archive"])]
+    );
+    adopt_everywhere(&stage.cluster, &stage.cluster.path("archive"), &[]);
+    stage.cluster.restart_all().unwrap();
+    let recovery = stage.run(&["log", "recover", "--dir", ".", "archive"]);
+    recovery.refused(1, "it is damaged");
+    assert_eq!(recovery.json(1)["recovered_attestations"], 2);
+    for name in ["first.proof", "second.proof"] {
+        place.run(&stage, &format!("log check {name} --config client.toml"));
+    }
+}
+
+#[tokio::test]
+async fn a_mistyped_bucket_is_never_taken_for_a_folder() {
+    let stage = Stage::new(1, &[]);
+    let back_up = |place| stage.run(&["log", "backup", place, "--config", "client.toml"]);
+    for place in [
+        "s3:bucket/log",
+        "s3:/bucket/log",
+        "S3:bucket",
+        "./s3:/bucket",
+        "s3//bucket",
+        "bucket/log",
+        "arn:aws:s3:::bucket",
+    ] {
+        back_up(place).refused(1, "s3://BUCKET/PREFIX");
+    }
+    assert!(["s3:", "s3", "bucket"].iter().all(|name| !stage.cluster.path(name).exists()));
+    ["copies", "copies/main", "./at-12:00"].into_iter().for_each(|place| _ = back_up(place).ok());
+}

@@ -82,3 +82,24 @@ async fn the_word_can_be_signed_on_another_machine_and_works_once() {
     lose_a_host(&mut stage, |_| ()).await;
     declare_gone(&stage, &["--deliver", "word.json"]).refused(1, "not given for this start");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_hears_far_replicas_and_says_which_it_has_not_heard() {
+    let mut stage = Stage::new(1, &[]);
+    lose_a_host(&mut stage, |_| ()).await;
+    let mut fleet = fs::read_to_string(stage.cluster.path("fleet.toml")).unwrap();
+    let routes = REPLICAS.map(|name| {
+        let address = stage.cluster.node(name).addr;
+        let route = testbed::Route::new(address).unwrap();
+        route.reroute(std::time::Duration::from_millis(500)).unwrap();
+        fleet = fleet.replace(&address.to_string(), &route.addr().to_string());
+        route
+    });
+    stage.write("fleet.toml", &fleet);
+    until("it names the seat", async || status(&stage).stdout.contains("--seat 2")).await;
+    routes.iter().for_each(|route| route.reroute(Default::default()).unwrap());
+
+    declare_gone(&stage, &["--seat", "2"]).ok();
+    let only_the_dead = |ran: Ran| ran.code == 0 && ran.ok()["unheard_seats"] == serde_json::json!([2]);
+    until("the dead seat is unknown", async || only_the_dead(status(&stage))).await;
+}

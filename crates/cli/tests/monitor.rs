@@ -9,7 +9,7 @@ use std::{
 };
 
 use blindnotary_trust::{Checkpoint, SecretKey};
-use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, until};
+use rig::{NOTARY, PATIENCE, Ran, Stage, adopt_everywhere, on_replica, until};
 use signed_note::{Note, StandardVerifier, VerifierList};
 use testbed::{copy_folder, free_address, roll_back_disk};
 
@@ -155,6 +155,12 @@ async fn a_fork_behind_a_stopped_monitor_is_reported_and_never_signed() {
     until("both parts report it", async || monitor.finds("fork") && monitor.finds("invalid")).await;
     assert!(findings(&stage).contains("are not those that a quorum signed"), "{}", findings(&stage));
     assert_eq!(monitor.get("/checkpoint"), "");
+    fs::write(stage.cluster.path("last.proof"), stage.proved().await.proof).unwrap();
+    stage.write(
+        "witnesses.toml",
+        &format!("version = 1\n[[witness]]\nkey = {:?}", SecretKey::generate().witness_key("w")),
+    );
+    check(&stage, monitor.http).refused(1, "the log is not in order");
 
     // A replica may have lagged at the first look. The finding comes back when its file is gone.
     let file = stage.cluster.path("monitor/findings/fork.txt");
@@ -254,8 +260,77 @@ async fn an_archive_serves_an_audit_shows_a_stall_and_remembers_for_a_new_monito
         assert_eq!((&audit["kinds"]["attestation"], audit["resumed_at"] != 0), (&2.into(), is_resumed));
     }
     REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    for name in REPLICAS {
+        stage.until_ready(name).await;
+    }
+    log(&stage, &["audit", "--archive", "archive", "--state", "new"]).refused(1, "and now a quorum holds");
     let monitor = Server::monitor(&stage, &["--archive", "archive"]);
     until("the rollback is reported", async || monitor.finds("rollback")).await;
+
+    // The archive's checkpoint holds the log even once that is the longer.
+    drop(monitor);
+    fs::remove_dir_all(stage.cluster.path("monitor")).unwrap();
+    stage.cluster.restart(NOTARY).unwrap();
+    stage.until_ready(NOTARY).await;
+    for _ in 0..4 {
+        stage.proved().await;
+    }
+    let monitor = Server::monitor(&stage, &["--archive", "archive"]);
+    until("the fork is reported", async || {
+        monitor.finds("fork") && monitor.metric("audited_entries") > Some(8.0)
+    })
+    .await;
+    assert_eq!(monitor.get("/checkpoint"), "");
+}
+
+#[tokio::test]
+async fn a_monitor_reports_a_rollback_that_only_an_audits_entries_show_in_a_log_that_once_had_a_loss() {
+    let mut stage = Stage::new(1, &[]);
+    stop_fleet(&mut stage);
+    snapshot(&stage);
+    adopt_everywhere(&stage.cluster, &best_copy(&stage, "old"), &[]);
+    stage.cluster.restart_all().unwrap();
+    stage.proved().await;
+    stop_fleet(&mut stage);
+    snapshot(&stage);
+    stage.cluster.restart_all().unwrap();
+    stage.proved().await;
+    let audit = |stage: &Stage| stage.run(&["log", "audit", "--config", "client.toml", "--state", "monitor"]);
+    audit(&stage).ok();
+    roll_back(&mut stage);
+    // Release 0.6.0's audit kept no checkpoint.
+    fs::remove_file(stage.cluster.path("monitor/seen")).unwrap();
+    REPLICAS.iter().for_each(|name| stage.cluster.restart(name).unwrap());
+    let monitor = Server::monitor(&stage, &[]);
+    until("it is reported", async || monitor.finds("invalid")).await;
+    drop(monitor);
+    fs::remove_dir_all(stage.cluster.path("monitor/findings")).unwrap();
+    audit(&stage).refused(1, "the log has shrunk");
+}
+
+#[tokio::test]
+async fn it_reports_a_restore_into_fewer_seats_than_signed_what_that_has_lost() {
+    let mut stage = Stage::new(1, &[]);
+    let run = |stage: &Stage, line: &str| stage.run(&Vec::from_iter(line.split(' ')));
+    run(&stage, "log backup copy --config client.toml").ok();
+    let monitor = Server::monitor(&stage, &[]);
+    // The restored log stays shorter than these.
+    stage.proved().await;
+    monitor.sees_a_proof(&stage).await;
+    stop_fleet(&mut stage);
+    run(&stage, "log seats 1 --dir . --offline").ok();
+    let heir = stage.cluster.node(REPLICAS[0]).clone();
+    for key in fs::read_dir(stage.cluster.path("rosters/1/seat-0")).unwrap().flatten() {
+        fs::copy(key.path(), heir.config().with_file_name(key.file_name())).unwrap();
+    }
+    run(&stage, "revoke --dir . --name replica-2 --retired --offline");
+    copy_folder(&stage.cluster.path("copy"), &heir.data_dir).unwrap();
+    on_replica(&stage.cluster, &heir, "--describe", "copy.json").ok();
+    run(&stage, "restore --dir . copy.json").ok();
+    on_replica(&stage.cluster, &heir, "--adopt", "epochs/1.toml").ok();
+    stage.cluster.restart(REPLICAS[0]).unwrap();
+    until("the new origin", async || monitor.get("/checkpoint").contains("/epoch/1-")).await;
+    assert!(findings(&stage).contains("has noted a loss"), "{}", findings(&stage));
 }
 
 #[tokio::test(flavor = "multi_thread")]

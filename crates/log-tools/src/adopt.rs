@@ -88,7 +88,7 @@ impl Description {
 /// An archive that was copied into the folder is unpacked first.
 pub async fn describe(config: &ReplicaConfig) -> Result<Description, ReplicaError> {
     let (keyring, _) = config.load_keys()?;
-    let unpacked = crate::archive::unpack_in_place(&config.data_dir, keyring.newest.root()).await;
+    let unpacked = crate::archive::unpack_in_place(&config.data_dir, keyring.newest.certificate()).await;
     unpacked.map_err(|error| folder::refusal(&config.data_dir, error))?;
     let copy = Checked::open_own(config, keyring.newest.certificate()).await;
     let copy = copy.and_then(|copy| nonce::fence(&config.data_dir).map(|()| copy));

@@ -14,13 +14,13 @@ use blindnotary_log::{
     store::{
         files::{self, damage},
         folder,
-        label::Label,
+        label::{LABEL, Label},
         lost::{self, Lists},
         overwritten::OVERWRITTEN,
     },
 };
 use blindnotary_log_client::{ID_LEAD, ID_LIFETIME, Subject, protocol::message::MAX_READ};
-use blindnotary_trust::{Checkpoint, LossCause, RootKey};
+use blindnotary_trust::{Certificate, Checkpoint, LossCause};
 
 use crate::{
     adopt::{Checked, Description, NO_LOG},
@@ -47,25 +47,36 @@ pub struct Comparison {
 struct Candidate<'a> {
     path: &'a Path,
     checked: Checked,
-    /// The trees of an archive's other histories.
-    earlier: Vec<Checkpoint>,
+    beside: Beside,
     _shadow: Shadow,
 }
 
-/// What is opened in place of a copy, and the trees of any earlier histories that it has.
-async fn stand_in(path: &Path, root: RootKey) -> io::Result<(Shadow, Vec<Checkpoint>)> {
+/// What an archive holds beside the history that is compared.
+#[derive(Default)]
+struct Beside {
+    /// The trees of all its histories.
+    trees: Vec<Checkpoint>,
+    /// Whether it has entries in none of those.
+    has_strays: bool,
+}
+
+/// What the replica `own` opens in place of a copy.
+async fn stand_in(path: &Path, own: &Certificate) -> io::Result<(Shadow, Beside)> {
+    let root = own.cluster().root;
     if Archive::is_at(path) {
         let shelf = Shelf::open(path, root).await?;
-        let mut shadow = Shadow::of_history(path, &shelf, shelf.newest()).await?;
-        shadow.harms.extend(shelf.any_harm.clone());
-        return Ok((shadow, shelf.trees()[..shelf.newest()].to_vec()));
+        let (mut shadow, unpacked) =
+            Shadow::of_history(path, async |to| shelf.unpack_chosen(own, to).await).await?;
+        shadow.harms.extend(unpacked.shortfall.or(shelf.harm.clone()));
+        let has_strays = shelf.has_strays() || path.join(LABEL).exists();
+        return Ok((shadow, Beside { trees: shelf.trees(), has_strays }));
     }
     // A mistyped name must not pass for an empty folder.
     path.read_dir()?;
     if matches!(Label::read(path, root), Ok(None)) {
         return Err(files::damaged("it holds no log"));
     }
-    Ok((Shadow::of(path)?, Vec::new()))
+    Ok((Shadow::of(path)?, Beside::default()))
 }
 
 /// Checks every file of `copies`, which are data folders or archives of the log that `config` is for, and ranks them.
@@ -73,7 +84,7 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
     let (credentials, _) = config.identify()?;
     let (mut whole, mut damaged) = (Vec::new(), Vec::new());
     for path in copies {
-        let (shadow, earlier) = match stand_in(path, credentials.root()).await {
+        let (shadow, beside) = match stand_in(path, credentials.certificate()).await {
             Ok(found) => found,
             Err(error) => {
                 damaged.push((path.clone(), damage(&error).ok_or_else(|| folder::refusal(path, error))?));
@@ -85,7 +96,7 @@ pub async fn compare(config: &ReplicaConfig, copies: &[PathBuf]) -> Result<Compa
             Ok(checked) => {
                 let harm = shadow.harms.first().or(checked.bad_end.as_ref());
                 damaged.extend(harm.map(|why| (path.clone(), shadow.explain(why))));
-                whole.push(Candidate { path, checked, earlier, _shadow: shadow });
+                whole.push(Candidate { path, checked, beside, _shadow: shadow });
             }
             Err(error) => {
                 let why = damage(&error).ok_or_else(|| folder::refusal(path, error))?;
@@ -145,7 +156,7 @@ impl Candidate<'_> {
     /// Whether it has entries outside its tree: set aside, or copied by a catch-up or a backup that never finished.
     fn keeps_more(&self, best: &Self) -> io::Result<bool> {
         let ledger = &self.checked.folder.ledger;
-        for tree in &self.earlier {
+        for tree in &self.beside.trees {
             if !best.checked.folder.ledger.begins_with(tree)? {
                 return Ok(true);
             }
@@ -154,7 +165,8 @@ impl Candidate<'_> {
         let mut overwritten = Lists::lost(&self.path.join(OVERWRITTEN))?.entries;
         overwritten
             .retain(|it| Subject::of(it).session_key().is_some_and(|(id, _)| id.time_ms() >= since_ms));
-        Ok(LostSource::layers(self.path)[1..].iter().any(|layer| !LostSource::is_overwritten(layer))
+        Ok(self.beside.has_strays
+            || LostSource::layers(self.path)[1..].iter().any(|layer| !LostSource::is_overwritten(layer))
             || !lost::not_in(&best.checked.folder.ledger, &overwritten)?.is_empty()
             || !lost::unchecked_terms(self.path)?.is_empty()
             || ledger.is_sealed_ahead()

@@ -24,11 +24,15 @@ mod remains;
 mod shadow;
 #[cfg(feature = "testing")]
 pub mod stand_in;
+mod stray_keys;
 mod vouched;
+mod whereabouts;
 mod witnesses;
 
 pub use adopt::{Description, adopt, describe};
-pub use archive::{Archive, ArchiveError, Archived, Archiver, Source, fetch_for_restore, fetch_to_join};
+pub use archive::{
+    Archive, ArchiveError, Archived, Archiver, Share, Source, TURN, fetch_for_restore, fetch_to_join,
+};
 pub use audit::{Audit, AuditError, audit, audit_archive, audit_from, audit_with};
 pub use compare::{Comparison, compare};
 #[cfg(any(test, feature = "testing"))]
@@ -38,4 +42,5 @@ pub use holdings::{Holdings, holdings};
 pub use leftovers::{Leftovers, check_leftovers};
 pub use lost_source::{LostPart, LostSource, LostSourceError};
 pub use monitor::{Board, Monitor};
-pub use witnesses::{Witnessed, Witnesses, endpoint};
+pub use whereabouts::Whereabouts;
+pub use witnesses::{Unwitnessed, Witnessed, Witnesses, endpoint};

@@ -11,6 +11,7 @@ use blindnotary_log::store::{
     archive::GROUP,
     files::{self, damage, damaged, unless_damaged},
     folder::{self, ENTRIES, Flaw, Folder},
+    label::LABEL,
     ledger::Ledger,
     lost::LOST,
     overwritten::OVERWRITTEN,
@@ -22,10 +23,11 @@ use blindnotary_trust::{
 };
 
 use crate::{
-    archive::{Archive, Shelf, read_range},
+    archive::{Archive, ArchiveError, Shelf, Strays, read_range},
     mending,
     remains::Remains,
     shadow::Shadow,
+    stray_keys,
 };
 
 /// How many of a folder's harms its error names.
@@ -40,6 +42,15 @@ pub enum LostSourceError {
     /// The log that it is compared with doesn't answer.
     #[error(transparent)]
     Log(#[from] LogError),
+}
+
+impl From<ArchiveError> for LostSourceError {
+    fn from(error: ArchiveError) -> Self {
+        match error {
+            ArchiveError::Log(error) => error.into(),
+            error => io::Error::from(error).into(),
+        }
+    }
 }
 
 /// Some of what a set-aside folder holds beyond the log.
@@ -110,6 +121,8 @@ pub struct LostSource {
     lacks_keys: bool,
     /// What is read in place of a data folder.
     shadow: Option<Shadow>,
+    /// The objects of an archive that are read one by one.
+    strays: Option<Strays>,
 }
 
 impl LostSource {
@@ -142,28 +155,60 @@ impl LostSource {
     }
 
     /// Like [`open`](Self::open), but `path` may also name an archive. That gives a source for each of its histories that
-    /// the log lacks, and an error for any damage.
+    /// the log lacks, one for all its other objects, and an error for any damage.
     pub async fn open_all(path: &Path, root: RootKey, live: &Reader) -> Vec<Result<Self, LostSourceError>> {
-        if !Archive::is_at(path) {
-            return vec![Self::open(path, root, live).await];
+        let mut sources = Vec::new();
+        // Release 0.5.0 may have written its backup into an archive's folder.
+        if !Archive::is_at(path) || path.join(LABEL).exists() {
+            sources.push(Self::open(path, root, live).await);
         }
-        let (shares, fetch) = (async |tree| shares(live, tree).await, async |range| fetch(live, range).await);
-        let shelf = match Shelf::open(path, root).await {
-            Ok(shelf) => shelf,
-            Err(error) => return vec![Err(io::Error::from(error).into())],
-        };
-        let mut sources = Vec::from_iter(shelf.any_harm.iter().map(|why| Err(damaged(why).into())));
-        for (number, tree) in shelf.trees().into_iter().enumerate() {
-            let open = async {
-                if shares(tree).await? {
-                    return Ok(None);
-                }
-                let shadow = Shadow::of_history(path, &shelf, number).await?;
-                Self::open_shadow(path, shadow, root, &shares, &fetch).await.map(Some)
-            };
-            sources.extend(open.await.transpose());
+        if Archive::is_at(path) {
+            let rest = Self::open_archive(path, root, live, &mut sources).await;
+            sources.extend(rest.transpose());
         }
         sources
+    }
+
+    /// Adds the archive's histories to `sources`, and gives its other objects, if it has any that the log lacks.
+    async fn open_archive(
+        path: &Path,
+        root: RootKey,
+        live: &Reader,
+        sources: &mut Vec<Result<Self, LostSourceError>>,
+    ) -> Result<Option<Self>, LostSourceError> {
+        let (shares, fetch) = (async |tree| shares(live, tree).await, async |range| fetch(live, range).await);
+        let shelf = Shelf::open(path, root).await?;
+        let (mut harm, mut taken) = (shelf.harm.clone(), Vec::new());
+        for (place, tree) in shelf.trees().into_iter().enumerate() {
+            if shares(tree).await? {
+                taken.push(tree.size);
+                continue;
+            }
+            let open = async {
+                let (shadow, unpacked) =
+                    Shadow::of_history(path, async |to| shelf.unpack(place, to).await).await?;
+                Ok((Self::open_shadow(path, shadow, root, &shares, &fetch).await?, unpacked))
+            };
+            let opened = open.await;
+            taken.push(opened.as_ref().map_or(0, |(_, unpacked)| unpacked.size));
+            sources.push(opened.map(|(source, unpacked)| {
+                harm = harm.take().or(unpacked.shortfall);
+                source
+            }));
+        }
+        sources.extend(harm.map(|why| Err(damaged(why).into())));
+        let strays = Strays::find(shelf, &taken, live).await?;
+        if strays.left.is_empty() {
+            return Ok(None);
+        }
+        let (keys, revocations) = stray_keys::gather(&strays, &root, live).await?;
+        let source = Self::new(Remains::of_keys(root, &keys), &shares).await?;
+        Ok(Some(Self { revocations, strays: Some(strays), ..source }))
+    }
+
+    /// Whether it may give attestations for which only their own signatures vouch. Other sources should come first.
+    pub fn has_strays(&self) -> bool {
+        self.strays.is_some()
     }
 
     /// Opens a source as if the log shared none of its entries.
@@ -218,8 +263,14 @@ impl LostSource {
         remains: Remains,
         shares: &impl AsyncFn(Checkpoint) -> Result<bool, LostSourceError>,
     ) -> Result<Self, LostSourceError> {
-        let mut source =
-            Self { remains, unread: 0..0, revocations: Vec::new(), lacks_keys: false, shadow: None };
+        let mut source = Self {
+            remains,
+            unread: 0..0,
+            revocations: Vec::new(),
+            lacks_keys: false,
+            shadow: None,
+            strays: None,
+        };
         if let Some(ledger) = source.remains.ledger.clone() {
             source.unread = shared_size(&ledger, shares).await?..ledger.size();
             source.survey(&ledger)?;
@@ -265,6 +316,12 @@ impl LostSource {
 
     /// The next few thousand entries, or `None` after the last. If damage may hide any, it ends with an error instead.
     pub async fn next(&mut self) -> Result<Option<LostPart>, LostSourceError> {
+        while self.remains.entries.is_empty()
+            && let Some(strays) = &mut self.strays
+            && let Some(stray) = strays.left.pop_front()
+        {
+            self.remains.add_object(strays.read(&stray).await);
+        }
         let is_confirmed = !self.unread.is_empty() || !self.remains.entries.is_empty();
         let has_unknown_signers = self.signers().is_none() || !is_confirmed && self.remains.lacks_signers;
         let remains = &mut self.remains;
@@ -283,7 +340,7 @@ impl LostSource {
         };
         let mut part =
             LostPart { is_confirmed, has_unknown_signers, ..LostPart::of(entries, |id| remains.key(id)) };
-        if !remains.harms.is_empty() {
+        if !remains.harms.is_empty() || self.strays.is_some() {
             part.add_implied_commitments();
         }
         Ok(Some(part))

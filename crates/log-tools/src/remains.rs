@@ -33,7 +33,7 @@ use blindnotary_log_client::Subject;
 use blindnotary_trust::{Checkpoint, Entry, KeyCertificate, KeyId, RootKey};
 use openraft::{LogIdOptionExt, RaftLogReader};
 
-use crate::{mending::Unmended, vouched};
+use crate::{archive::Content, mending::Unmended, vouched};
 
 /// Entries that a folder's log had accepted, or would have.
 pub(crate) struct Remains {
@@ -72,6 +72,20 @@ impl Remains {
             keys: HashMap::new(),
             harms,
         }
+    }
+
+    /// Has nothing yet but the signing keys that `keys` register.
+    pub fn of_keys(root: RootKey, keys: &[Entry]) -> Self {
+        let mut remains = Self::new(root, None, BTreeSet::new());
+        remains.note_keys(keys);
+        remains
+    }
+
+    /// Adds what one of an archive's objects holds.
+    pub fn add_object(&mut self, Content { signed: (first, entries), scraps, harm, .. }: Content) {
+        self.add(Some(first), entries);
+        self.add_vouched(&scraps);
+        self.harms.extend(harm);
     }
 
     /// Reads a replica's `lost/`.

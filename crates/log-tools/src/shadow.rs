@@ -23,7 +23,7 @@ use blindnotary_log::store::{
 };
 use tempfile::TempDir;
 
-use crate::archive::{ArchiveError, Shelf};
+use crate::archive::{ArchiveError, Unpacked};
 
 /// As deep as the databases of format 1 go. A link may lead in a circle.
 const DEPTH: u8 = 5;
@@ -54,14 +54,17 @@ impl Shadow {
         Ok(Self { original: original.into(), folder, harms, _lock: lock })
     }
 
-    /// Stands in for the history with this `number` in the archive at `original`. All of that is fetched.
-    pub async fn of_history(original: &Path, shelf: &Shelf, number: usize) -> io::Result<Self> {
+    /// Stands in for a history in the archive at `original`, which `unpack` fetches into the folder that it is given.
+    pub async fn of_history(
+        original: &Path,
+        unpack: impl AsyncFnOnce(&Path) -> Result<Unpacked, ArchiveError>,
+    ) -> io::Result<(Self, Unpacked)> {
         let folder = tempfile::tempdir()?;
-        shelf.unpack(number, folder.path()).await.map_err(|error| match error {
+        let unpacked = unpack(folder.path()).await.map_err(|error| match error {
             ArchiveError::Folder(error) => no_room(folder.path(), error),
             error => error.into(),
         })?;
-        Ok(Self { original: original.into(), folder, harms: BTreeSet::new(), _lock: None })
+        Ok((Self { original: original.into(), folder, harms: BTreeSet::new(), _lock: None }, unpacked))
     }
 
     pub fn path(&self) -> &Path {

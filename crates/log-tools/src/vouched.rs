@@ -42,3 +42,19 @@ pub(crate) fn entries(
     }
     found
 }
+
+/// Whatever in `scraps` is an entry after its own length, whether or not it is genuine.
+pub(crate) fn candidates(mut scraps: &[u8]) -> Vec<Entry> {
+    let mut found = Vec::new();
+    while let Some((length, rest)) = scraps.split_first_chunk() {
+        let leaf = rest.split_at_checked(u16::from_be_bytes(*length).into());
+        match leaf.and_then(|(leaf, after)| Some((Entry::from_leaf(leaf).ok()?, after))) {
+            Some((entry, after)) => {
+                found.push(entry);
+                scraps = after;
+            }
+            None => scraps = &scraps[1..],
+        }
+    }
+    found
+}

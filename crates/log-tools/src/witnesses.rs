@@ -4,7 +4,7 @@ use std::{collections::HashSet, path::Path, time::Duration};
 
 use blindnotary_net::{FileError, disk};
 use blindnotary_trust::{Checkpoint, Cluster, Origin, WitnessKey};
-use reqwest::{Client, RequestBuilder, StatusCode, Url, redirect};
+use reqwest::{Client, RequestBuilder, Response, StatusCode, Url, redirect};
 use serde::Deserialize;
 
 /// With more, a note would have more signatures than verifiers commonly read.
@@ -12,6 +12,8 @@ const MAX_WITNESSES: usize = 32;
 /// The longest answer of a witness or a monitor.
 const MAX_ANSWER: usize = 64 << 10;
 const PATIENCE: Duration = Duration::from_secs(5);
+/// The header with which a monitor says that a finding keeps it from signing.
+pub(crate) const HALTED: &str = "blindnotary-halted";
 
 /// A list of witnesses, and how many of them must sign a checkpoint.
 #[derive(Clone, Debug, Default)]
@@ -52,6 +54,15 @@ pub struct Witnessed {
     pub by: Vec<String>,
 }
 
+/// Why a monitor gives no witnessed checkpoint that covers an entry.
+#[derive(Clone, Debug)]
+pub struct Unwitnessed {
+    /// What it gives instead.
+    pub why: String,
+    /// Whether it says that it signs nothing, because the log is not in order. Waiting then doesn't help.
+    pub is_halted: bool,
+}
+
 impl Witnesses {
     /// Reads the file that lists them.
     pub fn load(path: &Path) -> Result<Self, FileError> {
@@ -76,13 +87,31 @@ impl Witnesses {
         }
     }
 
-    /// The checkpoint of the tree `origin` that the monitor at `url` serves, if enough of the witnesses have signed it.
-    /// The monitor is not trusted.
-    pub async fn fetch(&self, url: &str, cluster: &Cluster, origin: Origin) -> Result<Witnessed, String> {
-        match send(client()?.get(endpoint(url, "checkpoint")?)).await? {
-            (StatusCode::OK, note) => self.verify(&note, cluster, origin),
-            (status, _) => Err(format!("the monitor has no witnessed checkpoint: it answers {status}")),
-        }
+    /// The checkpoint of the tree `origin` that the monitor at `url` serves, if enough of the witnesses have signed it
+    /// and it covers the entry at `index`. The monitor is not trusted.
+    pub async fn fetch(
+        &self,
+        url: &str,
+        cluster: &Cluster,
+        origin: Origin,
+        index: u64,
+    ) -> Result<Witnessed, Unwitnessed> {
+        let mut is_halted = false;
+        let fetch = async {
+            let response = client()?.get(endpoint(url, "checkpoint")?).send().await.map_err(describe)?;
+            is_halted = response.headers().contains_key(HALTED);
+            let witnessed = match read(response).await? {
+                (StatusCode::OK, note) => self.verify(&note, cluster, origin)?,
+                (status, _) => {
+                    return Err(format!("the monitor has no witnessed checkpoint: it answers {status}"));
+                }
+            };
+            match witnessed.checkpoint.size {
+                size if size > index => Ok(witnessed),
+                size => Err(format!("they have signed only the first {size}")),
+            }
+        };
+        fetch.await.map_err(|why| Unwitnessed { why, is_halted })
     }
 
     /// The checkpoint of the tree `origin` in a signed `note`, if enough of the witnesses have signed it.
@@ -119,7 +148,10 @@ pub(crate) fn client() -> Result<Client, String> {
 }
 
 pub(crate) async fn send(request: RequestBuilder) -> Result<(StatusCode, String), String> {
-    let mut response = request.send().await.map_err(describe)?;
+    read(request.send().await.map_err(describe)?).await
+}
+
+async fn read(mut response: Response) -> Result<(StatusCode, String), String> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(describe)? {
         body.extend(chunk);

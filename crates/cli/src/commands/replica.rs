@@ -25,7 +25,8 @@ pub struct Args {
     #[arg(long, value_name = "COPY", num_args = 1.., conflicts_with_all = ["create", "describe", "adopt"])]
     compare: Vec<PathBuf>,
     /// Fill the empty data folder from an archive, which is a folder or s3://BUCKET/PREFIX, and exit. The replica then
-    /// copies only the rest from the running log. To restore the log from the archive, add --describe
+    /// copies only the rest from the running log. To restore the log from the archive, add --describe.
+    /// ARCHIVE/tails/ORIGIN names one of its histories
     #[arg(long, value_name = "ARCHIVE", conflicts_with_all = ["create", "compare", "adopt"])]
     fetch: Option<PathBuf>,
     /// Check the copy of the log in the data folder, write how far it goes to FILE, and exit. `restore` signs that.
@@ -55,7 +56,7 @@ pub fn run(args: Args, output: &Output) -> Result<(), Failure> {
                 let fetched = blindnotary_log_tools::fetch_for_restore(&config, place).await;
                 if let Some(harm) = fetched.map_err(|error| archive_failure(place.display(), error))? {
                     output.note(format_args!(
-                        "{} is damaged, and may have gone further: {harm}",
+                        "The log went further than what can be restored from {}, so give that to `blindnotary log recover` afterwards: {harm}",
                         place.display()
                     ));
                 }

@@ -23,6 +23,7 @@ const MAX_SKEW_MS: u64 = 60_000;
 /// What each replica that answers needs from the operator.
 pub struct Survey {
     replicas: Vec<(Reader, Needs)>,
+    unheard: Vec<String>,
     patience: Duration,
     epochs: EpochMemory,
     abandoned: Option<u32>,
@@ -82,16 +83,34 @@ pub fn check_abandoned(epoch: u32, seen: &EpochMemory, abandoned: Option<u32>) -
 }
 
 impl Survey {
-    /// Asks the replicas at `addresses`. Those that don't answer within `patience` are left out.
+    /// Asks the replicas at `addresses`. Those that don't answer within `patience` are [unheard](Self::unheard).
     pub async fn take(addresses: &[String], fleet: impl Into<EpochMemory>, patience: Duration) -> Self {
-        let epochs = fleet.into();
+        let (replicas, unheard, epochs) = (Vec::new(), addresses.to_vec(), fleet.into());
+        Self { replicas, unheard, patience, epochs, abandoned: None }.ask_again(&[], patience).await
+    }
+
+    /// Asks the [unheard](Self::unheard) addresses again, and these `others` too.
+    pub async fn ask_again(mut self, others: &[String], patience: Duration) -> Self {
+        let mut addresses = std::mem::take(&mut self.unheard);
+        addresses.extend(Vec::from_iter(others.iter().filter(|it| !addresses.contains(it)).cloned()));
         let ask = async |address: &String| {
-            let reader = Reader::new(address, &epochs);
+            let reader = Reader::new(address, &self.epochs);
             let needs = timeout(patience, reader.needs()).await.ok()?.ok()?;
             Some((reader, needs))
         };
-        let replicas = join_all(addresses.iter().map(ask)).await.into_iter().flatten().collect();
-        Self { replicas, patience, epochs, abandoned: None }
+        let answers = join_all(addresses.iter().map(ask)).await;
+        for (address, answer) in addresses.into_iter().zip(answers) {
+            match answer {
+                Some(answer) => self.replicas.push(answer),
+                None => self.unheard.push(address),
+            }
+        }
+        self
+    }
+
+    /// The addresses that didn't answer. What their replicas need or keep is unknown.
+    pub fn unheard(&self) -> &[String] {
+        &self.unheard
     }
 
     /// Notes that the operator has given up the restore with this number, and will never let it begin.

@@ -14,6 +14,11 @@ use crate::{
 };
 
 impl LogClient {
+    /// Lets this many more calls be under way at once, for a caller that paces itself.
+    pub fn widen(&self, calls: usize) {
+        self.0.window.add_permits(calls);
+    }
+
     /// The times in which the log may have lost entries, oldest first, on the leader's word.
     pub async fn lost_intervals(&self, deadline: Instant) -> Result<Vec<LostInterval>, LogError> {
         self.ask(Request::Lost(LostRequest::Intervals), deadline, |reply| {

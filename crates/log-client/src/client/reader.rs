@@ -237,6 +237,15 @@ impl Reader {
         }
     }
 
+    /// The audit path of the entry at `index` among the first `size`, if the replica gives it. Under release 0.6.0 only
+    /// a leader does. It is not verified.
+    pub async fn path(&self, index: u64, size: u64) -> Option<Vec<Digest>> {
+        match self.remote.call(&Request::Path { index, size }, PATIENCE).await {
+            Ok(Reply::Path(path)) => path,
+            _ => None,
+        }
+    }
+
     /// The entries from index `from` on: at least one, and none at `end` or beyond. `end` must not exceed the head.
     pub async fn entries(&self, from: u64, end: u64) -> Result<Vec<Entry>, LogError> {
         match self.ask(Request::Read(from)).await? {

@@ -4,14 +4,12 @@
 use std::{collections::BTreeSet, mem::take, sync::Arc};
 
 use blindnotary_log::protocol::backup::RestorePoint;
-use blindnotary_log_client::protocol::message::MAX_READ;
-use blindnotary_trust::Checkpoint;
+use blindnotary_log_client::{Signed, protocol::message::MAX_READ};
 use futures::{StreamExt, stream};
 
 use super::{
     Archive, ArchiveError,
-    layout::{HEIGHT, Piece, PieceName, SegmentName, folder_of, short},
-    point::check_signatures,
+    layout::{HEIGHT, Piece, PieceName, SegmentName, short},
     prefix::Prefix,
     store::{BRISK, BULK},
 };
@@ -21,6 +19,8 @@ const READ_AHEAD: usize = 16;
 /// What has been read under one origin.
 #[derive(Clone, Default)]
 pub(super) struct History {
+    /// The name of its origin's folder.
+    pub folder: String,
     /// The entries under `point`.
     pub prefix: Arc<Prefix>,
     /// The latest restore point of which nothing is missing.
@@ -32,13 +32,14 @@ pub(super) struct History {
     /// Pieces that end within a segment, and so can't be told to be of this history without reading that.
     pub unplaced: Vec<PieceName>,
     /// The largest tree that is signed in any piece, even one that can't be used.
-    pub furthest: Option<Checkpoint>,
+    pub furthest: Option<Signed>,
     /// Why a piece beyond `point` can't be used.
     pub harm: Option<String>,
 }
 
 impl History {
-    /// The greatest is the newest. An epoch's later origins begin with a higher term.
+    /// The greatest is the newest, since an epoch's later origins begin with a higher term. Nothing signs that term, so
+    /// no restore goes by this.
     pub fn rank(&self) -> Option<(u32, u64, u64)> {
         let RestorePoint { saved, signed, .. } = self.point.as_ref()?;
         let term = saved.applied.map_or(0, |batch| batch.leader_id.term);
@@ -55,9 +56,14 @@ impl History {
         self.used.len()
     }
 
+    /// The index of the first entry of the last piece.
+    pub fn last_start(&self) -> u64 {
+        self.used.last().map_or(0, |name| name.start)
+    }
+
     /// Has the next update read everything again.
     pub fn forget(&mut self) {
-        *self = Self { furthest: self.furthest, ..Self::default() };
+        *self = Self { furthest: self.furthest.take(), ..Self::default() };
     }
 
     /// Reads those of `listed` that are new.
@@ -72,9 +78,14 @@ impl History {
             // Another writer has replaced them, or the store has lost them.
             let prefix = self.prefix.first_segments(self.prefix.count()).into();
             self.pieces.retain(|name| name.end < self.prefix.tail_start());
-            *self =
-                Self { prefix, pieces: take(&mut self.pieces), furthest: self.furthest, ..Self::default() };
+            *self = Self {
+                prefix,
+                pieces: take(&mut self.pieces),
+                furthest: self.furthest.take(),
+                ..Self::default()
+            };
         }
+        self.folder = folder.into();
         let (earlier, later): (Vec<PieceName>, _) =
             listed.difference(&self.pieces).partition(|name| name.end < self.prefix.size());
         self.note_known(&earlier);
@@ -115,16 +126,11 @@ impl History {
         let damaged = |why: &str| ArchiveError::Damaged(format!("{} {why}", name.path(folder)));
         let bytes = bytes.ok_or_else(|| damaged("is missing"))?;
         let Piece { base, leaves, point } =
-            Piece::decode(&bytes).ok_or_else(|| damaged("doesn't fit its checksum"))?;
+            Piece::open(&bytes, &archive.root, folder, &name).map_err(damaged)?;
         let tree = point.signed.checkpoint;
-        let is_genuine = check_signatures(&point, &archive.root).is_ok()
-            && folder_of(point.signed.cosignatures.origin) == folder
-            && point.saved.head.checkpoint == tree
-            && (tree.size, short(tree.root), leaves.count()) == (name.end, name.after, name.end - name.start);
-        if !is_genuine {
-            return Err(damaged("isn't what a quorum has signed"));
+        if self.furthest.as_ref().is_none_or(|it| it.checkpoint.size <= tree.size) {
+            self.furthest = Some(point.signed.clone());
         }
-        self.furthest = self.furthest.filter(|it| it.size > tree.size).or(Some(tree));
 
         let other = || damaged("doesn't follow from the entries before it");
         if name.is_whole() && Some(&name) < self.used.first() {

@@ -3,6 +3,7 @@
 //! ```text
 //! archive.toml                             the format's version, and the fleet's root key
 //! segments/NUMBER-BEFORE-AFTER-HASH        65,536 entries. Histories share those that they have in common
+//! seals/ORIGIN/NUMBER-BEFORE-AFTER-HASH    the proof that a quorum has signed that segment
 //! tails/ORIGIN/END-START-AFTER-RANDOM      a piece: later entries, and the restore point that they lead to
 //! ```
 //!
@@ -18,10 +19,11 @@ use blindnotary_log::{
 use blindnotary_trust::{Digest, Origin, RootKey};
 use serde::{Deserialize, Serialize};
 
-use super::ArchiveError;
+use super::{ArchiveError, point::check_signatures, seal::Footing};
 
 pub(super) use blindnotary_log::store::folder::ARCHIVE_LABEL as LABEL;
 pub(super) const SEGMENTS: &str = "segments";
+pub(super) const SEALS: &str = "seals";
 pub(super) const TAILS: &str = "tails";
 /// A segment has `2^HEIGHT` entries.
 pub(super) const HEIGHT: u8 = 16;
@@ -39,9 +41,11 @@ pub(super) fn label(root: RootKey) -> Vec<u8> {
     toml::to_string(&Label { version: VERSION, root: Some(root) }).expect("it is a table").into()
 }
 
-pub(super) fn check_label(bytes: &[u8], root: RootKey) -> Result<(), ArchiveError> {
+/// Says whether the label is sound. If the archive `is_own` by its signatures, another root key in it is damage.
+pub(super) fn check_label(bytes: &[u8], root: RootKey, is_own: bool) -> Result<bool, ArchiveError> {
     match toml::from_slice(bytes) {
-        Ok(Label { version: VERSION, root: found }) if found == Some(root) => Ok(()),
+        Ok(Label { version: VERSION, root: found }) if found == Some(root) => Ok(true),
+        Ok(Label { version: VERSION, .. }) if is_own => Ok(false),
         Ok(Label { version: VERSION, .. }) => {
             Err(ArchiveError::Place("it holds the log of another fleet".into()))
         }
@@ -49,7 +53,7 @@ pub(super) fn check_label(bytes: &[u8], root: RootKey) -> Result<(), ArchiveErro
             "it has version {version}, and this program reads {VERSION}; run the release that wrote it, or a later one"
         ))),
         // The label holds nothing that the signatures don't.
-        Err(_) => Ok(()),
+        Err(_) => Ok(false),
     }
 }
 
@@ -64,6 +68,13 @@ pub(super) fn folder_of(origin: Origin) -> String {
         Origin::Founded => "founded".into(),
         Origin::Resumed { epoch, id } => format!("epoch-{epoch}-{}", hex::encode(id)),
     }
+}
+
+/// Splits `ARCHIVE/tails/ORIGIN`, which names one history, into the archive and that origin's folder.
+pub(super) fn split_history(place: &str) -> (&str, Option<&str>) {
+    let named = place.trim_end_matches('/').rsplit_once(&format!("/{TAILS}/"));
+    let named = named.filter(|(_, it)| !it.contains('/') && (*it == "founded" || it.starts_with("epoch-")));
+    named.map_or((place, None), |(archive, folder)| (archive, Some(folder)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,6 +105,11 @@ impl SegmentName {
     pub fn numbered(all: &BTreeSet<Self>, number: u64) -> impl Iterator<Item = &Self> {
         let least = Self { number, before: 0, after: 0, hash: [0; 32] };
         all.range(least..).take_while(move |name| name.number == number)
+    }
+
+    /// The name of its seal for the origin with this `folder`.
+    pub fn seal_path(&self, folder: &str) -> String {
+        self.to_string().replacen(SEGMENTS, &format!("{SEALS}/{folder}"), 1)
     }
 
     /// The size of the log at its end.
@@ -155,12 +171,30 @@ pub(super) struct Piece {
 }
 
 impl Piece {
-    pub fn encode(&self) -> Vec<u8> {
-        files::record(self)
+    pub fn encode(&self, footing: &Footing) -> Vec<u8> {
+        [files::record(self), files::record(footing)].concat()
     }
 
     /// Gives `None` if the checksum doesn't fit.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         files::records(bytes).next().map(|(_, piece)| piece)
+    }
+
+    /// The piece in `bytes`, if a quorum has signed the tree that its name gives. Its entries are yet to be checked.
+    pub fn open(bytes: &[u8], root: &RootKey, folder: &str, name: &PieceName) -> Result<Self, &'static str> {
+        let piece = Self::decode(bytes).ok_or("doesn't fit its checksum")?;
+        let Self { leaves, point, .. } = &piece;
+        let tree = point.signed.checkpoint;
+        let is_genuine = check_signatures(point, root).is_ok()
+            && folder_of(point.signed.cosignatures.origin) == folder
+            && point.saved.head.checkpoint == tree
+            && (tree.size, short(tree.root), leaves.count()) == (name.end, name.after, name.end - name.start);
+        is_genuine.then_some(piece).ok_or("isn't what a quorum has signed")
+    }
+
+    /// The footing in a piece's object, even if the piece is damaged. It is empty if there is none.
+    pub fn footing(bytes: &[u8]) -> Footing {
+        let rest = files::after_record(bytes).unwrap_or_default();
+        files::records(rest).next().map(|(_, footing)| footing).unwrap_or_default()
     }
 }

@@ -1,12 +1,22 @@
 //! The archive: a copy of the log in a folder or a bucket. `log archive` keeps one current, and a backup is one too.
 //!
-//! [`layout`] names its objects, [`history`] reads them, [`writer`] adds to them, and [`unpack`] makes a data folder of them.
+//! | Module | Job |
+//! |---|---|
+//! | [`layout`], [`seal`] | name its objects, and tie each to a quorum's signatures |
+//! | [`writer`] | adds to them |
+//! | [`history`], [`shelf`] | put them together, and choose a history to restore |
+//! | [`unpack`], [`strays`] | make a data folder of a history, and read the objects that are in none |
+//! | [`reread`] | looks for damage |
 
 mod history;
 mod layout;
 mod point;
 mod prefix;
+mod reread;
+mod seal;
+mod shelf;
 mod store;
+mod strays;
 #[cfg(test)]
 pub(crate) mod tests;
 mod unpack;
@@ -26,17 +36,21 @@ use parking_lot::Mutex;
 
 use self::{
     history::History,
-    layout::{HEIGHT, LABEL, PieceName, SEGMENT, SEGMENTS, SegmentName, TAILS},
+    layout::{HEIGHT, LABEL, PieceName, SEALS, SEGMENT, SEGMENTS, SegmentName, TAILS},
     prefix::{Prefix, check_segment},
+    seal::Seal,
     store::{BRISK, BULK, S3, Store},
 };
 pub use self::{
     point::Source,
+    reread::{Share, TURN},
     unpack::{fetch_for_restore, fetch_to_join},
     writer::{Archived, Archiver},
 };
 pub(crate) use self::{
-    unpack::{Shelf, unpack_in_place},
+    shelf::Shelf,
+    strays::{Content, Strays},
+    unpack::{Unpacked, unpack_in_place},
     writer::read_range,
 };
 
@@ -97,12 +111,20 @@ impl From<ArchiveError> for io::Error {
 pub struct Archive {
     store: Arc<Store>,
     root: RootKey,
+    /// The folder of the history that the operator has named.
+    named: Option<String>,
     /// By the name of each origin's folder.
     histories: tokio::sync::Mutex<BTreeMap<String, History>>,
     /// What [`latest`](Self::latest) last gave.
     newest: Mutex<Arc<Prefix>>,
     /// The damage that it then found, in any history.
     harm: Mutex<Option<String>>,
+    /// The furthest checkpoint of each history, as it was then, the newest last.
+    furthest: Mutex<Vec<Signed>>,
+    /// The checkpoint of each history's last seal, which goes further if a backup was cut off.
+    sealed: Mutex<Vec<Signed>>,
+    /// The damage that [`reread`](Self::reread) last found.
+    rot: Mutex<Option<String>>,
     /// Segments that were found damaged. They count as missing until they are stored again.
     unreadable: Arc<Mutex<BTreeSet<SegmentName>>>,
 }
@@ -111,23 +133,26 @@ impl Archive {
     /// The archive in a folder, or at `s3://BUCKET/PREFIX`, for which the `AWS_*` variables give the store's address and
     /// credentials. Nothing is read yet.
     pub fn new(place: &str, root: RootKey) -> Result<Self, ArchiveError> {
-        Ok(Self::in_store(Store::new(place)?.into(), root, Arc::default()))
+        let (place, named) = layout::split_history(place);
+        let archive = Self::in_store(Store::new(place)?.into(), root, Arc::default());
+        Ok(Self { named: named.map(Into::into), ..archive })
     }
 
     fn in_store(store: Arc<Store>, root: RootKey, unreadable: Arc<Mutex<BTreeSet<SegmentName>>>) -> Self {
-        Self {
-            store,
-            root,
-            histories: Default::default(),
-            newest: Mutex::default(),
-            harm: Mutex::default(),
-            unreadable,
-        }
+        let (histories, newest, harm, furthest, sealed, rot) = Default::default();
+        Self { store, root, named: None, histories, newest, harm, furthest, sealed, rot, unreadable }
     }
 
-    /// Whether `place` names a bucket, or a folder that holds an archive.
+    /// The same archive, of which nothing has been read.
+    fn anew(&self, unreadable: Arc<Mutex<BTreeSet<SegmentName>>>) -> Self {
+        Self::in_store(self.store.clone(), self.root, unreadable)
+    }
+
+    /// Whether `place` names a bucket, or a folder that holds any part of an archive.
     pub fn is_at(place: &Path) -> bool {
-        place.to_string_lossy().starts_with(S3) || [LABEL, TAILS].iter().any(|part| place.join(part).exists())
+        let place = place.to_string_lossy();
+        let folder = Path::new(layout::split_history(&place).0);
+        place.starts_with(S3) || [LABEL, TAILS, SEALS].iter().any(|part| folder.join(part).exists())
     }
 
     /// The newest checkpoint whose segments are all listed, and whose other entries have all been read. It is verified,
@@ -138,6 +163,8 @@ impl Archive {
         let mut histories = self.histories().await?;
         let harm = histories.iter().find_map(|history| history.harm.clone());
         self.harm.lock().clone_from(&harm);
+        *self.furthest.lock() = histories.iter().filter_map(|history| history.furthest.clone()).collect();
+        histories.retain(|history| self.named.as_ref().is_none_or(|named| *named == history.folder));
         match histories.pop() {
             Some(History { prefix, point: Some(point), .. }) => {
                 *self.newest.lock() = prefix;
@@ -147,9 +174,30 @@ impl Archive {
         }
     }
 
-    /// Fails if [`latest`](Self::latest) last met a piece that can't be used, so that a history is cut short.
+    /// Fails if [`latest`](Self::latest) or [`reread`](Self::reread) last met an object that can't be used.
     pub fn check_whole(&self) -> Result<(), ArchiveError> {
-        self.harm.lock().clone().map_or(Ok(()), |why| Err(ArchiveError::Damaged(why)))
+        let harm = self.harm.lock().clone().or_else(|| self.rot.lock().clone());
+        harm.map_or(Ok(()), |why| Err(ArchiveError::Damaged(why)))
+    }
+
+    /// The furthest checkpoints that have been read of each history, whether or not their entries are there. The last
+    /// is of the newest history.
+    pub(crate) fn checkpoints(&self) -> Vec<Signed> {
+        let mut all = self.sealed.lock().clone();
+        all.extend(self.furthest.lock().iter().cloned());
+        all.sort_by_key(|signed| signed.cosignatures.origin.epoch());
+        all
+    }
+
+    /// Adds the checkpoint of each history's last seal to the [`checkpoints`](Self::checkpoints).
+    pub(crate) async fn read_last_seals(&self) -> Result<(), ArchiveError> {
+        let mut all = Vec::new();
+        for (folder, names) in self.list_seals().await? {
+            let Some(last) = names.last() else { continue };
+            all.extend(self.seal(&folder, last).await?.map(|seal| seal.warrant.signed));
+        }
+        *self.sealed.lock() = all;
+        Ok(())
     }
 
     /// Entries from the index `from` on, under the checkpoint that [`latest`](Self::latest) last gave: at least one, and
@@ -169,7 +217,7 @@ impl Archive {
     async fn histories(&self) -> Result<Vec<History>, ArchiveError> {
         let mut histories = self.read(None).await?;
         if histories.iter().all(|history| history.point.is_none()) {
-            self.has_label().await?;
+            self.has_label(false).await?;
         }
         histories.sort_by_key(History::rank);
         Ok(histories)
@@ -224,10 +272,28 @@ impl Archive {
             .collect())
     }
 
-    /// Fails for another fleet's archive, and for a later release's.
-    async fn has_label(&self) -> Result<bool, ArchiveError> {
+    /// The segments that have a seal, by the name of each origin's folder.
+    async fn list_seals(&self) -> Result<BTreeMap<String, BTreeSet<SegmentName>>, ArchiveError> {
+        let mut listed = BTreeMap::<_, BTreeSet<_>>::new();
+        for (folder, name) in
+            self.store.list(SEALS, "", BULK).await?.iter().filter_map(|it| it.split_once('/'))
+        {
+            listed.entry(folder.into()).or_default().extend(SegmentName::parse(name));
+        }
+        Ok(listed)
+    }
+
+    /// A segment's seal, unless it is missing or damaged.
+    async fn seal(&self, folder: &str, name: &SegmentName) -> Result<Option<Seal>, ArchiveError> {
+        let bytes = self.store.get(&name.seal_path(folder), BRISK).await?;
+        Ok(bytes.and_then(|bytes| Seal::open(&bytes, &self.root, folder, name)))
+    }
+
+    /// Whether the label is sound, if there is one. Fails for a later release's archive, and for another fleet's unless
+    /// its signatures show that it `is_own`.
+    async fn has_label(&self, is_own: bool) -> Result<Option<bool>, ArchiveError> {
         let label = self.store.get(LABEL, BRISK).await?;
-        Ok(label.map(|bytes| layout::check_label(&bytes, self.root)).transpose()?.is_some())
+        label.map(|bytes| layout::check_label(&bytes, self.root, is_own)).transpose()
     }
 
     async fn segment(&self, name: SegmentName) -> Result<Leaves, ArchiveError> {

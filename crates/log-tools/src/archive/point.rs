@@ -6,16 +6,19 @@
 use std::collections::BTreeSet;
 
 use blindnotary_log::{
-    consensus::lineage::Lineage,
     judge::bars,
     protocol::{Replicas, backup::RestorePoint},
+    raft::plan::Plan,
 };
-use blindnotary_log_client::{LogError, Reader, Signed, rpc::Remote};
-use blindnotary_trust::{Certificate, Revocation, RootKey};
+use blindnotary_log_client::{LogError, Reader, rpc::Remote};
+use blindnotary_trust::{Certificate, RootKey};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::LogIdOptionExt;
 
-use super::ArchiveError;
+use super::{
+    ArchiveError,
+    seal::{NO_QUORUM, Warrant, has_barred_signer},
+};
 
 /// How far apart two sound replicas that are asked at once may be.
 const MAX_GAP_MS: u64 = 60_000;
@@ -25,11 +28,24 @@ const MAX_GAP_BATCHES: u64 = 1 << 24;
 pub struct Source {
     pub(super) reader: Reader,
     points: Remote<Replicas>,
+    is_named: bool,
+}
+
+impl Source {
+    /// A replica that the operator has named, and whose word is taken without a quorum's.
+    pub fn named(reader: Reader) -> Self {
+        Self { is_named: true, ..reader.into() }
+    }
+
+    /// The replica's address.
+    pub fn address(&self) -> &str {
+        self.reader.address()
+    }
 }
 
 impl From<Reader> for Source {
     fn from(reader: Reader) -> Self {
-        Self { points: reader.another(), reader }
+        Self { points: reader.another(), reader, is_named: false }
     }
 }
 
@@ -68,12 +84,14 @@ impl Answer<'_> {
         };
         let seats: BTreeSet<_> =
             answers.iter().filter(agrees).filter_map(|it| it.certificate.seat()).collect();
+        // Halfway through a change of seats, the next roster may have gone on without the one that signed this.
+        let planned = Plan::of(&own.members).seats.count;
         seats.len() >= signed.cosignatures.len()
+            && (planned == 0 || seats.range(..planned).count() > usize::from(planned) / 2)
     }
 }
 
-/// The furthest point that the first quorum to answer bears out. A quorum signed each receipt, so it has them all. A
-/// single source is taken at its word.
+/// The furthest point that the first quorum to answer bears out. A quorum signed each receipt, so it has them all.
 ///
 /// The replica at the address `shunned` isn't asked.
 pub(super) async fn agreed<'a>(
@@ -81,10 +99,10 @@ pub(super) async fn agreed<'a>(
     root: &RootKey,
     shunned: Option<&str>,
 ) -> Result<Answer<'a>, ArchiveError> {
-    if let [only] = sources {
+    if let [only @ Source { is_named: true, .. }] = sources {
         return only.ask(root).await;
     }
-    let others = sources.iter().filter(|source| Some(source.reader.address()) != shunned);
+    let others = sources.iter().filter(|source| sources.len() == 1 || Some(source.address()) != shunned);
     let mut failures = String::new();
     // The members may change between two answers.
     for _ in 0..3 {
@@ -109,27 +127,11 @@ pub(super) async fn agreed<'a>(
         .into())
 }
 
-/// Checks all that needs no entries, and gives the number of the epoch.
-pub(super) fn check_signatures(point: &RestorePoint, root: &RootKey) -> Result<u32, ArchiveError> {
-    let RestorePoint { lineage, record, saved, signed: Signed { checkpoint, cosignatures } } = point;
-    let epoch = match record {
-        None if lineage.is_unsigned() => 0,
-        Some(record)
-            if record.has_begun() && Lineage::of(record) == *lineage && record.verify(root).is_ok() =>
-        {
-            record.epoch.number
-        }
-        _ => return Err(ArchiveError::Unsigned("an epoch that isn't signed")),
-    };
-    let counts = checkpoint.size >= saved.head.checkpoint.size
-        && cosignatures.origin.epoch() == epoch
-        && !has_barred_signer(&point.signed, &saved.head.revocations)
-        && checkpoint.verify(root, cosignatures).is_ok();
-    counts.then_some(epoch).ok_or(ArchiveError::Unsigned("no quorum's signatures on its entries"))
-}
-
-fn has_barred_signer(Signed { checkpoint, cosignatures }: &Signed, revocations: &[Revocation]) -> bool {
-    cosignatures
-        .iter()
-        .any(|signer| bars(revocations, signer.replica.key(), checkpoint.size.saturating_sub(1)))
+/// Checks all that needs no entries.
+pub(super) fn check_signatures(point: &RestorePoint, root: &RootKey) -> Result<(), ArchiveError> {
+    let head = &point.saved.head;
+    Warrant::from(point).check(root, &head.revocations)?;
+    (point.signed.checkpoint.size >= head.checkpoint.size)
+        .then_some(())
+        .ok_or(ArchiveError::Unsigned(NO_QUORUM))
 }

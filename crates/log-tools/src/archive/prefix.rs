@@ -24,6 +24,10 @@ impl Prefix {
         &self.sealed.0
     }
 
+    pub fn has(&self, name: &SegmentName) -> bool {
+        self.segments().get(name.number as usize) == Some(name)
+    }
+
     pub fn count(&self) -> u64 {
         self.segments().len() as u64
     }
@@ -52,11 +56,30 @@ impl Prefix {
 
     /// The hash of the first `size` entries, if that needs no segment's entries.
     pub fn root_at(&self, size: u64) -> Option<Digest> {
-        let read = |Node { level, number }| match level.checked_sub(HEIGHT) {
+        tree::root(size, |node| self.node(node).ok_or(())).ok()
+    }
+
+    fn node(&self, Node { level, number }: Node) -> Option<Digest> {
+        match level.checked_sub(HEIGHT) {
             Some(level) => self.sealed.1.get(Node { level, number }),
             None => self.within.get(Node { level, number: number.checked_sub(self.tail_start() >> level)? }),
-        };
-        tree::root(size, |node| read(node).ok_or(())).ok()
+        }
+    }
+
+    /// The roots of the complete subtrees of the first `size` entries, the largest first. They must end in the tail.
+    pub fn peaks(&self, size: u64) -> Vec<Digest> {
+        let levels = (0..u64::BITS as u8).rev().filter(|level| (size >> level) % 2 == 1);
+        levels.filter_map(|level| self.node(Node { level, number: (size >> level) - 1 })).collect()
+    }
+
+    /// The audit path of a segment in the whole tree.
+    pub fn path_of(&self, number: u64) -> Vec<Digest> {
+        let mut above = self.sealed.1.clone();
+        if self.tail.count() > 0 {
+            above.push(self.within.root());
+        }
+        let path = tree::audit_path(number, above.level(0).len() as u64, |node| above.get(node).ok_or(()));
+        path.expect("a tree has its own nodes")
     }
 
     /// Adds those of `leaves`, the first of which has the index `start`, that follow the tail. They must touch it, and

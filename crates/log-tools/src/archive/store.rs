@@ -2,9 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use blindnotary_log::store::files;
+use blindnotary_log_client::platform::blocking;
+use blindnotary_net::disk;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
+    ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Setting},
     local::LocalFileSystem,
     path::Path,
@@ -35,11 +38,29 @@ impl Store {
     pub fn new(place: &str) -> Result<Self, ArchiveError> {
         match place.strip_prefix(S3) {
             Some(rest) => Self::bucket(rest, AmazonS3Builder::from_env()),
-            None if place.contains("://") => {
-                Err(ArchiveError::Place("name a folder, or s3://BUCKET/PREFIX".into()))
-            }
+            // Other programs spell a bucket as `s3:BUCKET`, and one that tidies paths makes `s3:/BUCKET` of ours.
+            None if place.contains("://") || first_name(place).contains(':') => Err(ArchiveError::Place(
+                "name a folder, or s3://BUCKET/PREFIX. A folder whose name has a colon needs ./ before it"
+                    .into(),
+            )),
             None => Ok(Self::Folder(place.into())),
         }
+    }
+
+    /// Makes the folder, if that is what this is. It fails where the name may have been meant for a bucket.
+    pub fn create(&self) -> Result<(), ArchiveError> {
+        let Self::Folder(path) = self else { return Ok(()) };
+        let new = Vec::from_iter(path.ancestors().take_while(|it| !it.exists() && it.file_name().is_some()));
+        let has_scheme =
+            new.iter().any(|folder| folder.to_string_lossy().trim_end_matches('/').ends_with(':'));
+        if has_scheme || path.is_relative() && new.len() > 1 {
+            let above = std::path::absolute(disk::parent(path))?;
+            return Err(ArchiveError::Place(format!(
+                "there is no folder {}. Make it first, or name a bucket as s3://BUCKET/PREFIX",
+                above.display()
+            )));
+        }
+        Ok(disk::create_folder(path)?)
     }
 
     fn bucket(place: &str, settings: AmazonS3Builder) -> Result<Self, ArchiveError> {
@@ -96,11 +117,30 @@ impl Store {
 
     /// An object, unless it is missing or too large to be an archive's.
     pub async fn get(&self, name: &str, patience: Patience) -> Result<Option<Vec<u8>>, ArchiveError> {
-        self.request(patience, |objects| async move {
+        let read = self.request(patience, |objects| async move {
             match objects.get(&name.into()).await {
                 Ok(found) if found.meta.size <= MAX_OBJECT => Ok(Some(found.bytes().await?.into())),
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(None),
                 Err(error) => Err(error),
+            }
+        });
+        match (read.await, self) {
+            // A bad sector costs only its own bytes.
+            (Err(error), Self::Folder(folder)) => {
+                let path = folder.join(name);
+                blocking(move || files::read(&path)).await.map(Some).map_err(|_| error)
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Stores a small object unless there is one of that name. A store that takes no such condition replaces it.
+    pub async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<(), ArchiveError> {
+        let payload = &PutPayload::from(bytes);
+        self.request(BRISK, |objects| async move {
+            match objects.put_opts(&name.into(), payload.clone(), PutMode::Create.into()).await {
+                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                Err(_) => objects.put(&name.into(), payload.clone()).await.map(drop),
             }
         })
         .await
@@ -146,6 +186,14 @@ impl Store {
             Ok(())
         })
         .await
+    }
+}
+
+/// The first name in a relative path.
+fn first_name(place: &str) -> std::borrow::Cow<'_, str> {
+    match std::path::Path::new(place).components().next() {
+        Some(std::path::Component::Normal(name)) => name.to_string_lossy(),
+        _ => "".into(),
     }
 }
 

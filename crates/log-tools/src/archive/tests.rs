@@ -183,7 +183,7 @@ async fn nothing_is_stored_that_the_signatures_do_not_bear_out() {
 }
 
 #[tokio::test]
-async fn a_store_can_change_no_entry_and_hide_no_revocation() {
+async fn a_store_can_change_no_entry_and_nothing_else_that_a_restored_log_believes() {
     let dir = tempfile::tempdir().unwrap();
     let (root, _, sources) = start(dir.path(), 1).await;
     let (key, path) = (root.key(), dir.path().join("archive"));
@@ -194,7 +194,7 @@ async fn a_store_can_change_no_entry_and_hide_no_revocation() {
     let rewrite = |lie: &dyn Fn(&mut Piece)| {
         let mut piece = Piece::decode(&honest).unwrap();
         lie(&mut piece);
-        fs::write(&file, piece.encode()).unwrap();
+        fs::write(&file, piece.encode(&Piece::footing(&honest))).unwrap();
     };
     let other = Leaves::of(&[Entry::TimeReset { from_ms: 2, to_ms: 1 }]).unwrap();
     let lies: [&dyn Fn(&mut Piece); 4] = [
@@ -209,11 +209,17 @@ async fn a_store_can_change_no_entry_and_hide_no_revocation() {
         assert!(matches!(read, Err(ArchiveError::Damaged(_))), "{read:?}");
     }
 
-    rewrite(&|it| it.point.saved.head.revocations = Arc::default());
+    rewrite(&|it| {
+        let saved = &mut it.point.saved;
+        (saved.head.revocations, saved.head.time_ms, saved.members) =
+            (Arc::default(), u64::MAX, Default::default());
+        saved.applied.as_mut().unwrap().leader_id.term = u64::MAX;
+    });
     let unpacked = dir.path().join("unpacked");
     Shelf::open(&path, key).await.unwrap().unpack(0, &unpacked).await.unwrap();
     let saved = blindnotary_log::store::machine::Saved::read(&unpacked.join("entries")).unwrap();
-    assert_eq!(saved.head.revocations.len(), 1);
+    assert_eq!((saved.head.revocations.len(), saved.head.time_ms), (1, 0));
+    assert_eq!((saved.members.voter_ids().count(), saved.applied.unwrap().leader_id.term), (1, 1));
 
     let stranger = Root::new(SecretKey::generate(), "other", 1).unwrap().key();
     let refusal = Archive::new(&place, stranger).unwrap().latest().await.unwrap_err();
@@ -227,10 +233,10 @@ async fn a_stored_archive_of_version_1_opens() {
     testbed::copy_sample("v7-archive", &path).unwrap();
     let root = "a278103eb9b04bd695b8c03a0ae211423dffa59c617c259fa5836ec62ce8e253".parse().unwrap();
     let shelf = Shelf::open(&path, root).await.unwrap();
-    shelf.unpack(shelf.newest(), &unpacked).await.unwrap();
+    shelf.unpack(0, &unpacked).await.unwrap();
     let saved = blindnotary_log::store::machine::Saved::read(&unpacked.join("entries")).unwrap();
     let tree = "1f0f7e521c473a89c6604f741a277d1a974939bb29bf71d7977c418dd9162b99";
-    assert_eq!((&*hex::encode(saved.head.checkpoint.root), shelf.any_harm), (tree, None));
+    assert_eq!((&*hex::encode(saved.head.checkpoint.root), shelf.harm), (tree, None));
     assert_eq!((saved.head.revocations.len(), saved.members.voter_ids().count()), (1, 3));
 }
 
@@ -242,4 +248,59 @@ async fn an_earlier_releases_backup_isnt_called_a_damaged_archive() {
     testbed::copy_sample("v5-fleet/backup", dir.path()).unwrap();
     let refusal = Shelf::open(dir.path(), root).await.err().unwrap().to_string();
     assert!(refusal.ends_with("leave out --fetch"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_asks_which_of_two_histories_of_one_epoch_it_is_to_take() {
+    let (dir, root) = (tempfile::tempdir().unwrap(), Root::new(SecretKey::generate(), "test", 1).unwrap());
+    let (key, place) = (root.key(), dir.path().join("archive"));
+    let store = async |keys: &[Credentials], address: &str, id| {
+        let (source, origin) =
+            (Source::from(Reader::new(address, key)), Origin::Resumed { epoch: 0, id: [id; 8] });
+        let mut point = source.ask(&key).await.unwrap().point;
+        let signature = point.signed.checkpoint.sign(keys[0].identity(), origin);
+        point.signed.cosignatures = Cosignatures::new(origin, vec![signature]);
+        let archiver = Archiver::new(place.to_str().unwrap(), key).unwrap();
+        archiver.extend_to(point, &source.reader, false).await.unwrap().checkpoint
+    };
+    let chosen = async |place: &Path| {
+        let shelf = Shelf::open(place, key).await?;
+        Ok::<_, ArchiveError>(shelf.trees()[shelf.choose().await?.unwrap()])
+    };
+    let (keys, addresses) = start_under(&root, &dir.path().join("one"), 1, 0).await;
+    store(&keys, &addresses[0], 9).await;
+    let other = root.enroll("another", Role::Operator, None).unwrap();
+    let entry = Entry::Revocation(root.revoke(other.certificate(), Scope::Retired).into());
+    let deadline = Instant::now() + Duration::from_secs(90);
+    LogClient::connect(&addresses, &keys[0]).append(&entry, deadline).await.unwrap();
+    let longer = store(&keys, &addresses[0], 1).await;
+    assert_eq!(chosen(&place).await.unwrap(), longer, "it has all of the other's entries");
+
+    let (keys, addresses) = start_under(&root, &dir.path().join("two"), 1, 0).await;
+    let (rival, name) = (store(&keys, &addresses[0], 2).await, "tails/epoch-0-0202020202020202");
+    let question = chosen(&place).await.unwrap_err().to_string();
+    assert!(question.contains(&format!("/{name} (1 entries)")), "{question}");
+    assert_eq!(chosen(&place.join(name)).await.unwrap(), rival);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_place_goes_to_the_first_fleet_whose_label_is_mended_if_it_changes() {
+    let dir = tempfile::tempdir().unwrap();
+    let fleets = [start(&dir.path().join("a"), 1).await, start(&dir.path().join("b"), 1).await];
+    let step = async |place: &Path, fleet: usize| {
+        let (root, _, sources) = &fleets[fleet];
+        Archiver::new(place.to_str().unwrap(), root.key()).unwrap().step(sources).await
+    };
+    for round in 0..20 {
+        let place = dir.path().join(round.to_string());
+        let (one, other) = tokio::join!(step(&place, 0), step(&place, 1));
+        assert_ne!(one.is_ok(), other.is_ok(), "{one:?} {other:?}");
+        let (winner, label) = (usize::from(other.is_ok()), fs::read(place.join(LABEL)).unwrap());
+        assert_eq!(label, layout::label(fleets[winner].0.key()));
+        fs::write(place.join(LABEL), layout::label(Root::new(SecretKey::generate(), "x", 1).unwrap().key()))
+            .unwrap();
+        step(&place, winner).await.unwrap();
+        assert!(step(&place, 1 - winner).await.is_err());
+        assert_eq!(fs::read(place.join(LABEL)).unwrap(), label);
+    }
 }

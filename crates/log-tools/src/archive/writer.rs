@@ -1,7 +1,7 @@
 //! Adds to an archive what the log has confirmed since.
 //!
-//! A step stores each new segment, then one piece, and reads all of it back. The piece comes last, so a crash leaves the
-//! last restore point, and the next step keeps the segments. Nothing is kept on this host.
+//! A step stores each new segment after its seal, then one piece, and reads all of it back. So a crash leaves every
+//! entry that was stored under a quorum's signatures, and the next step keeps the segments. Nothing is kept on this host.
 
 use std::{
     collections::BTreeSet,
@@ -14,12 +14,10 @@ use blindnotary_log::{
     protocol::backup::RestorePoint,
     store::{label, leaves::Leaves},
 };
-use blindnotary_log_client::{LogError, Reader, protocol::message::MAX_READ};
-use blindnotary_net::disk;
+use blindnotary_log_client::{LogError, Reader, Signed, protocol::message::MAX_READ};
 use blindnotary_trust::{Checkpoint, Digest, Entry, RootKey};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
 use tokio::time::timeout;
 
 use super::{
@@ -28,13 +26,13 @@ use super::{
     layout::{self, HEIGHT, LABEL, Piece, PieceName, SEGMENT, SegmentName, TAILS, folder_of, short},
     point::{self, Source},
     prefix::Prefix,
+    reread::Share,
+    seal::{Footing, Seal, Warrant, keys_in},
     store::{BRISK, BULK, Store},
 };
 
 /// With this many pieces in a tail, the next has all their entries. So a reader needs few requests, even for a quiet log.
 const MAX_PIECES: usize = 256;
-/// A log without new entries gets a new restore point this often, for its time.
-const IDLE_MS: u64 = 60_000;
 /// How long a replica has for a step of few entries. Another then takes its place.
 const FEW_ENTRIES: Duration = Duration::from_secs(2);
 /// How long a replica has for each question of any other step, however many answers it makes of it.
@@ -42,6 +40,7 @@ const MANY_ENTRIES: Duration = Duration::from_secs(60);
 const READ_AHEAD: usize = 8;
 /// How many replicas a step tries.
 const ATTEMPTS: usize = 3;
+const OTHER_ENTRIES: ArchiveError = ArchiveError::Unsigned("other entries than a quorum has signed");
 
 /// What an archive holds after a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +71,8 @@ pub struct Archiver {
 struct Step<'a> {
     archive: &'a Archive,
     replica: &'a Reader,
+    /// The checkpoint that the step leads to.
+    warrant: Warrant,
     /// How long the replica has for each question.
     patience: Duration,
     prefix: Prefix,
@@ -90,12 +91,12 @@ impl Archiver {
                         .into(),
                 ));
             }
-            disk::create_folder(path)?;
         }
+        archive.store.create()?;
         Ok(Self { archive, last: Mutex::default(), is_in_doubt: false.into(), looked_at: Mutex::default() })
     }
 
-    /// Stores every entry that had a receipt at the call. `sources` are the log's replicas, or one whose word is taken.
+    /// Stores every entry that had a receipt at the call. `sources` are the log's replicas, or one that is [named](Source::named).
     pub async fn step(&self, sources: &[Source]) -> Result<Archived, ArchiveError> {
         let (mut shunned, mut failure) = (None, None);
         for left in (0..ATTEMPTS).rev() {
@@ -140,14 +141,13 @@ impl Archiver {
             (point.saved.head.checkpoint, point.signed.checkpoint, history.prefix.size());
         let is_short = is_brisk && tree.size.saturating_sub(held) <= MAX_READ;
         let patience = if is_short { FEW_ENTRIES } else { MANY_ENTRIES };
-        let mut step =
-            Step { archive, replica, patience, prefix: (*history.prefix).clone(), copied: 0, sent: 0 };
+        let (warrant, prefix, ends_ms) =
+            ((&point).into(), (*history.prefix).clone(), point.saved.head.time_ms);
+        let mut step = Step { archive, replica, warrant, patience, prefix, copied: 0, sent: 0 };
+        // A later roster's signatures give a restore its seats.
         let is_news = |last: &RestorePoint| {
-            saved.size >= held
-                && (tree.size > held
-                    || last.saved.applied < point.saved.applied
-                        && (last.saved.members != point.saved.members
-                            || last.saved.head.time_ms.abs_diff(point.saved.head.time_ms) >= IDLE_MS))
+            let [before, now] = [last, &point].map(|it| it.signed.cosignatures.roster().number);
+            saved.size >= held && (tree.size > held || now > before)
         };
         let is_due =
             history.point.as_ref().is_none_or(is_news) || history.harm.is_some() && saved.size >= held;
@@ -166,15 +166,17 @@ impl Archiver {
             point.saved.head.checkpoint = tree;
             let is_whole =
                 history.point.is_none() || history.harm.is_some() || history.length() >= MAX_PIECES;
-            step.store_piece(&folder, if is_whole { 0 } else { held }, point).await?;
+            step.store_piece(&folder, history.last_start(), if is_whole { 0 } else { held }, point).await?;
         }
 
         let Step { copied, sent, .. } = step;
         history = archive.history(&folder).await?;
         let due = if is_due { tree.size } else { held };
-        let Some(RestorePoint { saved, signed, .. }) =
+        let Some(RestorePoint { signed, .. }) =
             history.point.clone().filter(|point| point.signed.checkpoint.size >= due)
         else {
+            // Whatever took the pieces may have taken segments too.
+            archive.histories.lock().await.entry(folder.clone()).or_default().forget();
             return Err(ArchiveError::Damaged(
                 history.harm.unwrap_or_else(|| format!("{TAILS}/{folder} lacks what was stored in it")),
             ));
@@ -187,7 +189,7 @@ impl Archiver {
         *self.last.lock() = Some((folder, history));
         self.is_in_doubt.store(false, Relaxed);
         let (checkpoint, epoch) = (signed.checkpoint, signed.cosignatures.origin.epoch());
-        Ok(Archived { checkpoint, ends_ms: saved.head.time_ms, epoch, copied, sent })
+        Ok(Archived { checkpoint, ends_ms, epoch, copied, sent })
     }
 
     /// A piece that a segment has replaced, and that a crash or a slower archiver has left. Each is looked at once.
@@ -202,33 +204,49 @@ impl Archiver {
     }
 
     async fn open(&self, folder: &str) -> Result<History, ArchiveError> {
-        let archive = &self.archive;
-        if !archive.has_label().await? {
-            archive.store.put(LABEL, layout::label(archive.root), BRISK).await?;
-        }
-        archive.history(folder).await
-    }
-
-    /// Reads the last step's history anew, as a restore would, but only `segments` of its segments, chosen at random.
-    /// If that finds damage, the next step stores those entries again. It can run beside a step.
-    pub async fn check(&self, segments: usize) -> Result<(), ArchiveError> {
-        let Some((folder, stored)) = self.last.lock().clone() else { return Ok(()) };
-        let own = &self.archive;
-        let fresh = Archive::in_store(own.store.clone(), own.root, own.unreadable.clone());
-        let found = fresh.history(&folder).await?;
-        let mut harm = found.harm;
-        if !fresh.has_label().await? || found.prefix.size() < stored.prefix.size() {
-            harm.get_or_insert_with(|| "it has lost objects".into());
-        }
-        let chosen = Vec::from_iter(stored.prefix.segments().sample(&mut rand::rng(), segments).copied());
-        let mut reads = stream::iter(chosen).map(|name| fresh.segment(name)).buffer_unordered(4);
-        while let Some(read) = reads.next().await {
-            match read {
-                Err(ArchiveError::Damaged(why)) => harm = Some(why),
-                read => drop(read?),
+        let (archive, label) = (&self.archive, layout::label(self.archive.root));
+        let history = archive.history(folder).await?;
+        match archive.has_label(history.point.is_some() && history.harm.is_none()).await? {
+            Some(true) => {}
+            Some(false) => archive.store.put(LABEL, label, BRISK).await?,
+            None => {
+                archive.store.put_new(LABEL, label).await?;
+                // Another fleet may have been first.
+                archive.has_label(false).await?;
             }
         }
-        let Some(why) = harm else { return Ok(()) };
+        Ok(history)
+    }
+
+    /// Reads the last step's history anew, as a restore would, but only a `share` of its segments. It stores any of
+    /// their seals that is missing. If it finds damage, the next step stores those entries again. It can run beside a step.
+    pub async fn check(&self, share: Share) -> Result<(), ArchiveError> {
+        let Some((folder, History { prefix, point: Some(point), .. })) = self.last.lock().clone() else {
+            return Ok(());
+        };
+        let own = &self.archive;
+        let fresh = own.anew(own.unreadable.clone());
+        let found = fresh.history(&folder).await?;
+        let mut harm = found.harm;
+        if fresh.has_label(true).await? != Some(true) || found.prefix.size() < prefix.size() {
+            harm.get_or_insert_with(|| "it has lost objects".into());
+        }
+        let mut chosen = BTreeSet::from_iter(share.of(prefix.segments()));
+        // If the tail is lost, the last seal vouches for every segment.
+        if let Some(last) = prefix.segments().last()
+            && fresh.seal(&folder, last).await?.is_none()
+        {
+            chosen.insert(*last);
+        }
+        let reseal = async |name: SegmentName, leaves: &Leaves| {
+            if fresh.seal(&folder, &name).await?.is_some() {
+                return Ok(());
+            }
+            let (path, keys) = (prefix.path_of(name.number), keys_in(leaves, 0..SEGMENT));
+            let seal = Seal { warrant: (&point).into(), path, keys };
+            own.store.put(&name.seal_path(&folder), seal.encode(), BRISK).await
+        };
+        let Some(why) = fresh.read_each(chosen, reseal).await?.or(harm) else { return Ok(()) };
         own.histories.lock().await.entry(folder).or_default().forget();
         self.is_in_doubt.store(true, Relaxed);
         Err(ArchiveError::Damaged(why))
@@ -242,7 +260,10 @@ impl Step<'_> {
 
     /// Fails unless the replica's log begins with all that the archive has had under this origin.
     async fn check_continues(&self, history: &History, tree: Checkpoint) -> Result<(), ArchiveError> {
-        let Some(held) = history.furthest.filter(|held| *held != tree) else { return Ok(()) };
+        let Some(held) = history.furthest.as_ref().map(|it| it.checkpoint).filter(|held| *held != tree)
+        else {
+            return Ok(());
+        };
         let lags = match self.replicas_root(held.size).await? {
             Some(root) if root == held.root => return Ok(()),
             Some(_) => false,
@@ -285,14 +306,26 @@ impl Step<'_> {
                 self.copied += leaves.count();
             }
             if let Some((name, leaves)) = self.prefix.seal() {
+                self.store_seal(&name, &leaves).await?;
                 self.put(&name.to_string(), leaves.bytes().to_vec()).await?;
                 self.archive.segment(name).await?;
             }
         }
         match self.prefix.checkpoint() == tree {
             true => Ok(()),
-            false => Err(ArchiveError::Unsigned("other entries than a quorum has signed")),
+            false => Err(OTHER_ENTRIES),
         }
+    }
+
+    /// A follower of release 0.6.0 gives no path. A later [check](Archiver::check) then stores the seal.
+    async fn store_seal(&mut self, name: &SegmentName, leaves: &Leaves) -> Result<(), ArchiveError> {
+        let Signed { checkpoint, cosignatures } = &self.warrant.signed;
+        let asked = async { Ok::<_, LogError>(self.replica.path(name.end() - 1, checkpoint.size).await) };
+        let Some(path) = in_time(self.replica, self.patience, asked).await? else { return Ok(()) };
+        let path = path.get(HEIGHT.into()..).ok_or(OTHER_ENTRIES)?.to_vec();
+        let seal = Seal { warrant: self.warrant.clone(), path, keys: keys_in(leaves, 0..SEGMENT) };
+        seal.root_at_end(name).filter(|root| *root == self.prefix.checkpoint().root).ok_or(OTHER_ENTRIES)?;
+        self.put(&name.seal_path(&folder_of(cosignatures.origin)), seal.encode()).await
     }
 
     /// Passes over segments below `size` that an earlier run has stored, or that an earlier history shares.
@@ -326,10 +359,11 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Stores the tail's entries from the index `from` on, with their restore point.
+    /// Stores the tail's entries from the index `from` on, with their restore point. The piece before began at `last`.
     async fn store_piece(
         &mut self,
         folder: &str,
+        last: u64,
         from: u64,
         point: RestorePoint,
     ) -> Result<(), ArchiveError> {
@@ -342,7 +376,9 @@ impl Step<'_> {
         };
         let mut leaves = Leaves::default();
         leaves.extend(tail, name.start - first..tail.count())?;
-        self.put(&name.path(folder), Piece { base: self.prefix.base(), leaves, point }.encode()).await
+        let keys = keys_in(tail, last.clamp(first, name.start) - first..name.start - first);
+        let footing = Footing { peaks: self.prefix.peaks(name.start), keys };
+        self.put(&name.path(folder), Piece { base: self.prefix.base(), leaves, point }.encode(&footing)).await
     }
 
     async fn put(&mut self, name: &str, bytes: Vec<u8>) -> Result<(), ArchiveError> {

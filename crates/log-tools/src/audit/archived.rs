@@ -38,7 +38,7 @@ pub async fn audit_archive(
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Audit, AuditError> {
     let mut mirror = Mirror::open(state, root).await?;
-    let latest = latest_of_whole(archive).await?;
+    let latest = read_checkpoints(archive).await?;
     let tree = latest.ok_or_else(|| AuditError::State("the archive is empty".into()))?.checkpoint;
     let resumed_at = mirror.size();
     let feed = Archived {
@@ -60,9 +60,11 @@ pub async fn audit_archive(
     Ok(Audit { head: tree, cosigned: tree.size, resumed_at, kinds: mirror.kinds(), replicas: Vec::new() })
 }
 
-/// The archive's newest checkpoint. A damaged archive fails, since its sound beginning would pass for all of it.
-async fn latest_of_whole(archive: &Archive) -> Result<Option<Signed>, AuditError> {
-    let latest = archive.latest().await.map_err(failed)?;
+/// Reads all the archive's checkpoints, and gives its newest. A damaged archive fails, since its sound beginning would
+/// pass for all of it.
+pub(super) async fn read_checkpoints(archive: &Archive) -> Result<Option<Signed>, AuditError> {
+    let (latest, seals) = futures::join!(archive.latest(), archive.read_last_seals());
+    let latest = latest.and_then(|latest| seals.map(|()| latest)).map_err(failed)?;
     archive.check_whole().map_err(failed)?;
     Ok(latest)
 }
@@ -75,11 +77,15 @@ fn failed(error: ArchiveError) -> AuditError {
 }
 
 impl<'a> Archived<'a> {
-    /// Fails unless the archive holds the history that `sources` have now.
-    pub async fn open(archive: &'a Archive, sources: &'a Sources<'a>) -> Result<Self, AuditError> {
+    /// Fails unless the archive holds the history that `sources` have now. It may have been a moment ahead of them.
+    pub fn open(
+        archive: &'a Archive,
+        latest: Option<Signed>,
+        sources: &'a Sources<'a>,
+    ) -> Result<Self, AuditError> {
         let (cosigned, _) = sources.quorum()?;
         let origin = sources.latest_signed().map(|signed| signed.cosignatures.origin);
-        let latest = latest_of_whole(archive).await?.filter(|it| Some(it.cosignatures.origin) == origin);
+        let latest = latest.filter(|it| Some(it.cosignatures.origin) == origin);
         let why = "the archive holds nothing under the log's present origin";
         let size = latest.ok_or_else(|| AuditError::State(why.into()))?.checkpoint.size.min(cosigned.size);
         Ok(Self { archive, size, voucher: Voucher::Replicas(sources) })

@@ -1,19 +1,25 @@
 //! Checks the log from outside, trusting only the root key.
 
 mod archived;
+pub(crate) mod evidence;
+pub(crate) mod findings;
+pub(crate) mod latest;
 pub(crate) mod mirror;
 mod reading;
 pub(crate) mod replicas;
 pub(crate) mod sources;
+mod stance;
 
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
-use blindnotary_log_client::{EpochMemory, LogError};
+use blindnotary_log_client::{EpochMemory, LogError, Signed};
 use blindnotary_trust::{Checkpoint, RootKey};
 
 pub use self::archived::audit_archive;
 use self::{
-    archived::Archived,
+    archived::{Archived, read_checkpoints},
+    evidence::Evidence,
+    findings::Kind,
     mirror::Mirror,
     replicas::Replicas,
     sources::{Source, Sources, seat_count},
@@ -68,7 +74,8 @@ pub async fn audit(
 /// cosigned checkpoint fits the entries, the earlier ones included.
 ///
 /// `fleet` is a root key, or the epochs that were seen under it. `progress` is told how many entries are done, and of how many.
-/// An audit that is cut off keeps most of its work.
+/// An audit that is cut off keeps most of its work. One that fails leaves a finding in `state`, and every later one fails
+/// until that file is moved away.
 pub async fn audit_from(
     state: &Path,
     addresses: &[String],
@@ -89,42 +96,51 @@ pub async fn audit_with(
 ) -> Result<Audit, AuditError> {
     let epochs = fleet.into();
     let mut mirror = Mirror::open(state, epochs.root()).await?;
-    let remembered = mirror.checkpoint();
-    let resumed_at = remembered.size;
+    let evidence = Evidence::open(state)?;
+    // A damaged archive may still show that the log has lost entries, and that is the worse news.
+    let archived = futures::future::OptionFuture::from(archive.map(read_checkpoints)).await.transpose();
     let replicas = Replicas::new(addresses, epochs, PATIENCE);
     let sources = Sources::open(&replicas).await;
-    let outcome = read_all(&mut mirror, &sources, archive, &mut progress).await;
-    let cosigned = match outcome {
-        Err(AuditError::Violation(why)) if resumed_at > 0 => {
+    let look = evidence.hold(&sources, &archive.map(Archive::checkpoints).unwrap_or_default()).await?;
+    if let Ok(live) = &look.vouched {
+        evidence.follow(&mut mirror, live, &sources).await?;
+    }
+    check_no_finding(&evidence)?;
+    let (remembered, resumed_at) = (mirror.checkpoint(), mirror.size());
+    let outcome = read_all(&mut mirror, &sources, archive.zip(archived?), &mut progress).await;
+    if let Err(AuditError::Violation(mut why)) = outcome.clone() {
+        if resumed_at > 0 {
             // Sound entries of another history may seem to break any rule, when they are judged on top of this one.
-            let why = sources
-                .contradicting(remembered)
-                .await
-                .map_or(why, |how| format!("history has changed: {how}"));
-            let state = state.display();
-            // Replicas could note a loss to cover a rewrite, so only the operator may say that this one is genuine.
-            let advice = match sources.has_noted_loss() {
-                true => {
-                    ". If you have restored the log or declared a seat gone since, move that folder aside"
-                }
-                false => "",
-            };
-            return Err(AuditError::Violation(format!(
-                "{why} (the first {resumed_at} entries are from {state}){advice}"
-            )));
+            let changed = sources.stance(remembered).await.contradiction();
+            let cause = changed.map_or(why, |how| format!("history has changed: {how}"));
+            why = format!("{cause} (the first {resumed_at} entries are from {})", state.display());
         }
-        Ok(_) | Err(AuditError::Incomplete(_)) => mirror.save().await.and(outcome)?,
-        Err(error) => return Err(error),
-    };
+        evidence.findings.report(Kind::Invalid, &why, sources.latest_signed())?;
+        check_no_finding(&evidence)?;
+    }
+    if let Ok(_) | Err(AuditError::Incomplete(_)) = outcome {
+        mirror.save().await?;
+    }
+    let cosigned = outcome?;
+    if !look.is_in_order {
+        let why = "too few replicas answered to show that the log has every checkpoint that was seen";
+        return Err(LogError::Unavailable(why.into()).into());
+    }
     let replicas = addresses.iter().cloned().zip(sources.sizes()).collect();
     Ok(Audit { head: mirror.checkpoint(), cosigned, resumed_at, kinds: mirror.kinds(), replicas })
 }
 
-/// Brings the mirror up to the longest replica, and returns the size of the latest cosigned checkpoint.
+fn check_no_finding(evidence: &Evidence) -> Result<(), AuditError> {
+    let Some((file, why)) = evidence.findings.first() else { return Ok(()) };
+    Err(AuditError::Violation(format!("{why}. This finding stands until you move {} away", file.display())))
+}
+
+/// Brings the mirror up to the longest replica, and returns the size of the latest cosigned checkpoint. An
+/// `archive` comes with its latest checkpoint.
 pub(crate) async fn read_all(
     mirror: &mut Mirror,
     sources: &Sources<'_>,
-    archive: Option<&Archive>,
+    archive: Option<(&Archive, Option<Signed>)>,
     progress: &mut impl FnMut(u64, u64),
 ) -> Result<u64, AuditError> {
     let violation = |why| Err(AuditError::Violation(why));
@@ -138,8 +154,8 @@ pub(crate) async fn read_all(
         let size = shorter().map(|source| source.head.size).max().unwrap_or(0);
         return violation(format!("the log has shrunk to {size} entries"));
     }
-    if let Some(archive) = archive {
-        reading::catch_up(mirror, &Archived::open(archive, sources).await?, progress).await?;
+    if let Some((archive, latest)) = archive {
+        reading::catch_up(mirror, &Archived::open(archive, latest, sources)?, progress).await?;
     }
     reading::catch_up(mirror, sources, progress).await?;
     let (cosigned, _) = sources.quorum()?;

@@ -3,23 +3,25 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     ops::Range,
-    pin::pin,
     sync::Arc,
+    time::Duration,
 };
 
 use blindnotary_log::{judge::History, signatures::Checks, store::ledger::Ledger};
 use blindnotary_log_client::protocol::message::MAX_READ;
 use blindnotary_trust::{Checkpoint, Entry, KeyId, PreparedKey};
-use futures::{StreamExt, stream};
-use tokio::sync::mpsc;
+use futures::{StreamExt, stream::FuturesOrdered};
+use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     AuditError,
     mirror::{Fetch, Mirror},
 };
 
-/// How many reads are under way at once, which hides a far replica's round trip.
+/// The most reads that are under way at once, which hide a far replica's round trip.
 const READS: usize = 8;
+/// A read that takes longer shows that the link is full, and more would only hold up whatever else uses it.
+const PROMPT: Duration = Duration::from_secs(1);
 /// How many batches may wait for the judge, so that the signatures go on while it seals files.
 const AHEAD: usize = 32;
 /// At this many signing keys in memory, of 20 KiB each, all are forgotten. Those of killed notaries are never retired.
@@ -74,13 +76,19 @@ pub(crate) async fn catch_up<F: Feed>(
 /// Queues the entries in `ranges` with their checks under way. It ends at an error, or where the feed has no more.
 async fn read_ahead(
     feed: &impl Fetch,
-    ranges: impl Iterator<Item = Range<u64>>,
+    mut ranges: impl Iterator<Item = Range<u64>>,
     mut keys: Keys,
     batches: mpsc::Sender<Result<Arc<Checks>, AuditError>>,
 ) -> Option<()> {
-    let mut reads = pin!(stream::iter(ranges).map(|range| read(feed, range)).buffered(READS));
+    let timed = |range| async move {
+        let began = Instant::now();
+        (read(feed, range).await, began.elapsed())
+    };
+    let (mut reads, mut at_once) = (FuturesOrdered::new(), 1usize);
     loop {
-        let (entries, outcome) = reads.next().await?;
+        reads.extend(ranges.by_ref().take(at_once.saturating_sub(reads.len())).map(timed));
+        let ((entries, outcome), took) = reads.next().await?;
+        at_once = if took < PROMPT { at_once + 1 } else { at_once - 1 }.clamp(1, READS);
         let mut entries = entries.into_iter();
         while entries.len() > 0 {
             batches

@@ -10,11 +10,17 @@ use blindnotary_log_client::{
     EpochMemory, LogError, Reader,
     protocol::{message::MAX_READ, status::Signed},
 };
-use blindnotary_trust::{Certificate, Checkpoint, Digest, Entry, Origin};
+use blindnotary_trust::{Certificate, Checkpoint, Entry};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{AuditError, mirror::Fetch, reading::Feed, replicas::Replicas};
+use super::{
+    AuditError,
+    mirror::Fetch,
+    reading::Feed,
+    replicas::Replicas,
+    stance::{Answer, Stance},
+};
 
 /// How long a replica that stops answering is waited for, so that its restart doesn't leave it unchecked.
 const RESTART: Duration = Duration::from_secs(20);
@@ -85,39 +91,21 @@ impl<'a> Sources<'a> {
         &self.replicas.epochs
     }
 
-    /// Each replica that can give the hash of its first `size` entries, with that hash.
-    async fn roots_at(&self, size: u64) -> impl Iterator<Item = (&Source, Digest)> {
-        let asked: Vec<_> = self.answering().collect();
-        let ask = |source: &&Source| {
-            let reader = source.reader.clone();
-            timeout(self.replicas.patience, async move { reader.root(size).await })
+    /// Asks each replica whether its log begins with `tree`.
+    pub async fn stance(&self, tree: Checkpoint) -> Stance {
+        let ask = |source: &Source| {
+            let (reader, seat, size) = (source.reader.clone(), source.certificate.seat(), source.head.size);
+            timeout(self.replicas.patience, async move {
+                Some(Answer {
+                    root: reader.root(tree.size).await.ok()?,
+                    address: reader.address().into(),
+                    seat,
+                    size,
+                })
+            })
         };
-        let roots = join_all(asked.iter().map(ask)).await;
-        asked.into_iter().zip(roots).filter_map(|(source, root)| Some((source, root.ok()?.ok()??)))
-    }
-
-    /// How many seats say that their log begins with this tree.
-    pub async fn seats_holding(&self, tree: Checkpoint) -> usize {
-        let holders = self.roots_at(tree.size).await.filter(|(_, root)| *root == tree.root);
-        seat_count(holders.map(|(source, _)| source))
-    }
-
-    /// Names every replica that says that its log begins with another tree of this size, if any does. It also counts
-    /// the seats that have this tree, since a replica that is silent or shorter is on neither side.
-    pub async fn contradicting(&self, tree: Checkpoint) -> Option<String> {
-        let (same, other): (Vec<_>, Vec<_>) =
-            self.roots_at(tree.size).await.partition(|(_, root)| *root == tree.root);
-        let addresses = Vec::from_iter(other.iter().map(|(source, _)| source.reader.address()));
-        let who = match addresses[..] {
-            [] => return None,
-            [only] => format!("{only} gives"),
-            _ => format!("{} give", addresses.join(", ")),
-        };
-        let seats = seat_count(same.into_iter().map(|(source, _)| source));
-        Some(format!(
-            "{who} another hash for {} entries; seats that give the earlier one: {seats}",
-            tree.size
-        ))
+        let asked = Vec::from_iter(self.answering().map(ask));
+        Stance { tree, answers: join_all(asked).await.into_iter().flatten().flatten().collect() }
     }
 
     fn each(&self) -> impl Iterator<Item = Result<&Source, &LogError>> {
@@ -135,23 +123,11 @@ impl<'a> Sources<'a> {
         self.each().map(|source| source.map(|source| source.head.size).map_err(LogError::clone))
     }
 
-    /// The most entries among a quorum of seats that have fewer than `signed`, which is from before this look. Any
-    /// quorum of its roster includes a seat that signed it, so they can't merely lag.
-    pub fn shrunk_from(&self, signed: &Signed) -> Option<u64> {
-        let is_seated = |source: &&Source| source.certificate.seat() < Some(signed.cluster().replicas);
-        let shorter =
-            || self.answering().filter(is_seated).filter(|it| it.head.size < signed.checkpoint.size);
-        shorter()
-            .map(|source| source.head.size)
-            .max()
-            .filter(|_| seat_count(shorter()) >= signed.cosignatures.len())
-    }
-
     /// The latest checkpoint, if the log's present roster signed it and a quorum of unrevoked seats has its tree.
     /// Signatures alone may be by keys that were stolen and revoked since.
     pub async fn vouched(&self) -> Result<&Signed, LogError> {
         let (tree, quorum) = self.quorum()?;
-        let is_held = self.seats_holding(tree).await >= quorum;
+        let is_held = self.stance(tree).await.holders() >= quorum;
         let signed = self.latest_signed().filter(|it| is_held && it.checkpoint == tree);
         signed.filter(|it| self.epochs().signs_now(&tree, &it.cosignatures)).ok_or_else(|| {
             LogError::Unavailable(
@@ -166,9 +142,15 @@ impl<'a> Sources<'a> {
             .max_by_key(|signed| signed.checkpoint.size)
     }
 
-    /// Whether the latest checkpoint is of a tree that a loss began.
-    pub fn has_noted_loss(&self) -> bool {
-        self.latest_signed().is_some_and(|signed| signed.cosignatures.origin != Origin::Founded)
+    /// Each replica's latest checkpoint, but for those that a former roster or a revoked key has signed. Such keys may
+    /// have been stolen since.
+    pub fn each_signed(&self) -> Vec<&Signed> {
+        let revoked = self.replicas.revoked.lock();
+        let counts = |it: &&Signed| {
+            self.epochs().signs_now(&it.checkpoint, &it.cosignatures)
+                && it.cosignatures.iter().all(|signer| !revoked.contains(signer.replica.key()))
+        };
+        self.answering().filter_map(|source| source.signed.as_ref()).filter(counts).collect()
     }
 
     /// The latest cosigned checkpoint, and how many seats make a quorum. Fails unless that many answer.
@@ -229,7 +211,7 @@ impl Feed for Sources<'_> {
     async fn vouches(&self, tree: Checkpoint, is_wanted: bool) -> Result<bool, AuditError> {
         let (cosigned, quorum) = self.quorum()?;
         Ok(tree == cosigned
-            || tree.size < cosigned.size && is_wanted && self.seats_holding(tree).await >= quorum)
+            || tree.size < cosigned.size && is_wanted && self.stance(tree).await.holders() >= quorum)
     }
 }
 
@@ -253,7 +235,7 @@ mod tests {
         let tree = Reader::new(a, root.key()).heads().await.unwrap().0;
         let among = async |addresses: &[String]| {
             let replicas = Replicas::new(addresses, root.key().into(), Duration::from_secs(60));
-            Sources::open(&replicas).await.contradicting(tree).await
+            Sources::open(&replicas).await.stance(tree).await.contradiction()
         };
         let rest = "another hash for 1 entries; seats that give the earlier one:";
         assert_eq!(among(&addresses[..1]).await, None);

@@ -6,15 +6,12 @@ use blindnotary_log_client::Signed;
 use blindnotary_trust::Origin;
 use tokio::time::sleep;
 
-use super::{
-    Board, PAUSE,
-    findings::{Findings, Kind},
-    latest::Latest,
-    submitter::Submitter,
-};
+use super::{PAUSE, Watch, submitter::Submitter};
 use crate::{
     AuditError,
     audit::{
+        findings::Kind,
+        latest::Latest,
         mirror::{Mirror, Rewind},
         read_all,
         replicas::Replicas,
@@ -27,35 +24,29 @@ const AFTER_VIOLATION: Duration = Duration::from_secs(5);
 
 pub(super) struct Auditor {
     mirror: Mirror,
-    /// The tree that the mirror is of.
-    origin: Origin,
+    /// The origin that the mirror has been held against.
+    origin: Option<Origin>,
     audited: Latest,
     submitter: Submitter,
 }
 
 impl Auditor {
     pub fn new(mirror: Mirror, audited: Latest, submitter: Submitter) -> Self {
-        let origin = audited.current().map_or(Origin::Founded, |signed| signed.cosignatures.origin);
-        Self { mirror, origin, audited, submitter }
+        Self { mirror, origin: None, audited, submitter }
     }
 
-    pub async fn run(
-        mut self,
-        replicas: &Replicas,
-        findings: &Findings,
-        board: &Board,
-    ) -> Result<Infallible, AuditError> {
+    pub async fn run(mut self, replicas: &Replicas, watch: &Watch) -> Result<Infallible, AuditError> {
+        let Watch { evidence, board, .. } = watch;
         loop {
             let sources = Sources::open(replicas).await;
-            match self.audit(&sources, board).await {
+            match self.audit(&sources, watch).await {
                 Ok(()) => board.show_audit_passed(),
                 Err(AuditError::Incomplete(error)) => tracing::debug!(%error, "the audit is incomplete"),
                 Err(AuditError::Violation(why)) => {
-                    findings.report(
-                        Kind::Invalid,
-                        &why,
-                        self.audited.current().into_iter().chain(sources.latest_signed()),
-                    )?;
+                    let notes = self.audited.current().into_iter().chain(sources.latest_signed());
+                    evidence.findings.report(Kind::Invalid, &why, notes)?;
+                    watch.show_findings();
+                    board.show_halt(true);
                     // It may hold entries that one replica has made up.
                     self.mirror.rewind(Rewind::ToSaved).await?;
                     sleep(AFTER_VIOLATION).await;
@@ -66,33 +57,26 @@ impl Auditor {
         }
     }
 
-    async fn audit(&mut self, sources: &Sources<'_>, board: &Board) -> Result<(), AuditError> {
-        let vouched = sources.vouched().await;
-        if let Ok(signed) = vouched {
-            self.follow(signed, sources).await?;
+    async fn audit(&mut self, sources: &Sources<'_>, watch: &Watch) -> Result<(), AuditError> {
+        let (board, vouched) = (&watch.board, sources.vouched().await);
+        if let Ok(signed) = vouched
+            && self.origin != Some(signed.cosignatures.origin)
+        {
+            watch.evidence.follow(&mut self.mirror, signed, sources).await?;
+            self.origin = Some(signed.cosignatures.origin);
+            tracing::info!(origin = signed.origin_line(), from = self.mirror.size(), "auditing");
         }
         // Replicas that disagree vouch for nothing, and this says how they do.
         read_all(&mut self.mirror, sources, None, &mut |done, _| board.show_audited(done)).await?;
         board.show_audited(self.mirror.size());
         let signed = vouched?;
-        if self.extends_audited(signed, sources).await? {
+        let extends_audited = self.extends_audited(signed, sources).await?;
+        let is_in_order = watch.hold(sources).await?.is_in_order;
+        board.show_halt(!is_in_order && watch.evidence.findings.first().is_some());
+        if extends_audited && is_in_order {
             self.audited.note(signed.clone()).await?;
             self.submitter.submit(signed, &self.mirror, sources).await;
         }
-        Ok(())
-    }
-
-    /// At a new origin, goes back to a tree that the log still begins with. The sentry reports what was lost.
-    async fn follow(&mut self, signed: &Signed, sources: &Sources<'_>) -> Result<(), AuditError> {
-        if std::mem::replace(&mut self.origin, signed.cosignatures.origin) == self.origin {
-            return Ok(());
-        }
-        for rewind in [Rewind::ToSaved, Rewind::ToStart] {
-            if sources.seats_holding(self.mirror.checkpoint()).await < signed.cosignatures.len() {
-                self.mirror.rewind(rewind).await?;
-            }
-        }
-        tracing::info!(origin = signed.origin_line(), from = self.mirror.size(), "auditing another origin");
         Ok(())
     }
 

@@ -5,15 +5,17 @@ use std::{collections::VecDeque, convert::Infallible, time::Duration};
 use blindnotary_log_client::Signed;
 use blindnotary_trust::Origin;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Board, PAUSE};
-use crate::Archive;
+use crate::{Archive, Share, TURN};
 
 /// An archive that is further behind has stalled.
 const STALL: Duration = Duration::from_secs(5);
 /// How often the lag is worked out.
 const TICK: Duration = Duration::from_millis(250);
+/// How soon the archive is read again after that has found damage, or has failed.
+const AFTER_DAMAGE: Duration = Duration::from_secs(20);
 /// The most checkpoints that are waited for. Leaving later ones out only overstates the lag.
 const AWAITED: usize = 4096;
 
@@ -54,6 +56,26 @@ pub(super) async fn watch(archive: &Archive, board: &Board) -> Infallible {
             sleep(PAUSE).await;
         }
     };
+    let reread = async {
+        let mut turns = Share::turns();
+        let mut share = turns.next();
+        while let Some(due) = share {
+            let next = Instant::now() + TURN;
+            // A turn that fails is repeated, so that none is skipped.
+            if let Err(error) = archive.reread(due).await {
+                tracing::warn!(%error, "can't read the archive again");
+                sleep(AFTER_DAMAGE).await;
+                continue;
+            }
+            while archive.check_whole().is_err() && Instant::now() + AFTER_DAMAGE < next {
+                sleep(AFTER_DAMAGE).await;
+                archive.reread(Share::Sample(0)).await.ok();
+            }
+            sleep_until(next).await;
+            share = turns.next();
+        }
+        std::future::pending().await
+    };
     let judge = async {
         let (mut awaited, mut has_stalled) = (Awaited::default(), false);
         let place = |signed: Signed| (signed.cosignatures.origin, signed.checkpoint.size);
@@ -72,6 +94,7 @@ pub(super) async fn watch(archive: &Archive, board: &Board) -> Infallible {
     };
     tokio::select! {
         never = read => never,
+        never = reread => never,
         never = judge => never,
     }
 }

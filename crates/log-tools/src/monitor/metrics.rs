@@ -12,6 +12,8 @@ use prometheus_client::{
 };
 use tokio::time::Instant;
 
+use crate::witnesses::HALTED;
+
 /// How long the monitor stays ready without hearing a quorum.
 const READY_FOR: Duration = Duration::from_secs(10);
 
@@ -36,6 +38,8 @@ struct Shown {
     /// The latest note that enough witnesses signed, and its number of entries.
     note: Option<String>,
     witnessed: u64,
+    /// Whether a finding keeps it from signing.
+    is_halted: bool,
     /// The archive's latest checkpoint and its lag, if one is watched.
     archived: Option<Signed>,
     archive_lag: Option<Duration>,
@@ -84,6 +88,10 @@ impl Board {
         self.shown.lock().passed = Some(Instant::now());
     }
 
+    pub(super) fn show_halt(&self, is_halted: bool) {
+        self.shown.lock().is_halted = is_halted;
+    }
+
     pub(super) fn show_key(&self, key: String) {
         self.shown.lock().key = Some(key + "\n");
     }
@@ -124,7 +132,11 @@ impl Board {
         register_gauges(&mut registry, move || board.gauges());
         let page = |read: fn(&Shown) -> Option<String>| {
             let board = self.clone();
-            get(async move || read(&board.shown.lock()).ok_or((StatusCode::NOT_FOUND, "there is none yet\n")))
+            get(async move || {
+                let shown = board.shown.lock();
+                let body = read(&shown).ok_or((StatusCode::NOT_FOUND, "there is none yet\n"));
+                (shown.is_halted.then_some([(HALTED, "the log is not in order")]), body)
+            })
         };
         let pages = Router::new()
             .route("/key", page(|shown| shown.key.clone()))

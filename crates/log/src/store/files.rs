@@ -224,6 +224,11 @@ fn record_at<T: DeserializeOwned>(bytes: &[u8], start: usize) -> Option<(Range<u
     Some((start as u64..(start + HEADER + body.len()) as u64, value))
 }
 
+/// What follows the first record in `bytes`, if its length is right. The record need not be sound.
+pub fn after_record(bytes: &[u8]) -> Option<&[u8]> {
+    bytes.get(HEADER + u32::from_le_bytes(*bytes.first_chunk()?) as usize..)
+}
+
 /// The records in `bytes`, each with its place, up to the first that is torn or damaged.
 pub fn records<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = (Range<u64>, T)> {
     let mut start = 0;

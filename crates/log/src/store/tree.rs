@@ -71,7 +71,7 @@ fn join(left: Digest, right: Digest) -> Digest {
 }
 
 /// The audit path of leaf `index` among the first `size`, from its sibling upwards.
-pub(crate) fn audit_path<E>(
+pub fn audit_path<E>(
     index: u64,
     size: u64,
     read: impl Fn(Node) -> Result<Digest, E>,

@@ -7,7 +7,8 @@ use std::{
 
 use blindnotary_log::{Replica, ReplicaConfig};
 use blindnotary_log_tools::{
-    Archive, ArchiveError, Archived, Archiver, LostSource, Source, describe, fetch_for_restore, fetch_to_join,
+    Archive, ArchiveError, Archived, Archiver, LostSource, Share, Source, Whereabouts, describe,
+    fetch_for_restore, fetch_to_join,
 };
 use blindnotary_trust::{Entry, Scope, SessionId};
 use testbed::{copy_folder, list_folder};
@@ -34,7 +35,7 @@ fn reader(cluster: &Cluster) -> Archive {
 
 /// One step of a new archiver, on the word of one seat.
 async fn take(cluster: &Cluster, seat: usize) -> Result<Archived, ArchiveError> {
-    archiver(cluster).step(&[cluster.reader(seat).into()]).await
+    archiver(cluster).step(&[Source::named(cluster.reader(seat))]).await
 }
 
 async fn stored_size(cluster: &Cluster) -> u64 {
@@ -146,7 +147,7 @@ async fn a_restored_log_shares_the_segments_and_leaves_the_lost_history_to_be_re
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_damaged_segment_restores_nothing_and_is_stored_again() {
+async fn a_damaged_segment_leaves_those_before_it_to_restore_and_is_stored_again() {
     let cluster = long_log(3).await;
     let (archiver, sources) = (archiver(&cluster), [Source::from(cluster.reader(0))]);
     let whole = archiver.step(&sources).await.unwrap().checkpoint;
@@ -160,19 +161,19 @@ async fn a_damaged_segment_restores_nothing_and_is_stored_again() {
             fs::write(file, bytes).unwrap();
         },
     ];
-    let host = vault(&cluster, "vault");
-    for (file, harm) in objects(&cluster, "segments").iter().zip(harms) {
-        archiver.check(usize::MAX).await.unwrap();
+    for (number, (file, harm)) in (0..).zip(objects(&cluster, "segments").iter().zip(harms)) {
+        archiver.check(Share::All).await.unwrap();
         harm(file);
-        let fetched = fetch_for_restore(&host, &place(&cluster)).await;
-        assert!(matches!(fetched, Err(ArchiveError::Damaged(_))), "{fetched:?}");
-        assert!(describe(&host).await.is_err());
+        let host = vault(&cluster, &format!("vault-{number}"));
+        assert!(fetch_for_restore(&host, &place(&cluster)).await.unwrap().unwrap().contains("segment"));
+        let copy = describe(&host).await.unwrap();
+        assert_eq!((copy.checkpoint.size, copy.is_cut_short), (number * SEGMENT, true));
 
-        assert!(matches!(archiver.check(usize::MAX).await, Err(ArchiveError::Damaged(_))));
+        assert!(matches!(archiver.check(Share::All).await, Err(ArchiveError::Damaged(_))));
         assert_eq!(archiver.step(&sources).await.unwrap().copied, SEGMENT + 3);
         assert!(contents(&place(&cluster).join("segments")) == stored);
     }
-    // This goes on from the segments that the last attempt had sealed.
+    let host = vault(&cluster, "vault");
     assert_eq!(fetch_for_restore(&host, &place(&cluster)).await.unwrap(), None);
     let copy = describe(&host).await.unwrap();
     assert_eq!((copy.checkpoint, copy.is_cut_short), (whole, false));
@@ -336,4 +337,47 @@ async fn an_empty_replica_keeps_the_segments_that_it_took_from_the_archive() {
     let head = cluster.reader(cluster.seats().await[0]).heads().await.unwrap().0;
     until("it has caught up", async || cluster.reader(2).heads().await.ok().filter(|it| it.0 == head)).await;
     assert_eq!(segment().unwrap(), fetched);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_seat_of_three_is_no_quorum_and_seats_that_were_found_are_remembered() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.verify(&cluster.notary().await.issue(1).await).await;
+    let alone = archiver(&cluster).step(&[cluster.reader(0).into()]).await;
+    assert!(matches!(alone, Err(ArchiveError::Log(_))), "{alone:?}");
+    take(&cluster, 0).await.unwrap();
+
+    let mut whereabouts = Whereabouts::new(cluster.addresses[..1].into(), cluster.root.key().into());
+    let seats = whereabouts.look().await.seats;
+    cluster.crash(0);
+    assert_eq!((seats.len(), &whereabouts.look().await.seats[1..]), (3, &seats[1..]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_finds_later_damage_and_an_archiver_gives_old_segments_their_seals() {
+    let cluster = long_log(3).await;
+    let (archiver, sources, watcher) = (archiver(&cluster), [cluster.reader(0).into()], reader(&cluster));
+    archiver.step(&sources).await.unwrap();
+    let seals = objects(&cluster, "seals/founded");
+    fs::remove_dir_all(place(&cluster).join("seals")).unwrap();
+    archiver.check(Share::Sample(0)).await.unwrap();
+    assert_eq!(objects(&cluster, "seals/founded"), seals[2..]);
+    archiver.check(Share::All).await.unwrap();
+
+    for object in [objects(&cluster, "segments").remove(1), objects(&cluster, "tails/founded").remove(0)] {
+        watcher.latest().await.unwrap();
+        let sound = fs::read(&object).unwrap();
+        fs::write(&object, &sound[..100]).unwrap();
+        watcher.reread(Share::Turn(0)).await.unwrap();
+        let harm = watcher.check_whole().unwrap_err().to_string();
+        assert!(harm.contains(object.file_name().unwrap().to_str().unwrap()), "{harm}");
+        fs::write(&object, sound).unwrap();
+        watcher.reread(Share::Sample(0)).await.unwrap();
+        watcher.check_whole().unwrap();
+    }
+    // The seals that were made later vouch for the segments as well as the first did.
+    fs::remove_dir_all(place(&cluster).join("tails")).unwrap();
+    let host = vault(&cluster, "vault");
+    fetch_for_restore(&host, &place(&cluster)).await.unwrap();
+    assert_eq!(describe(&host).await.unwrap().checkpoint.size, 3 * SEGMENT);
 }

@@ -2,6 +2,7 @@
 
 mod appends;
 mod archive;
+mod archive_damage;
 mod clones;
 mod damage;
 mod dates;

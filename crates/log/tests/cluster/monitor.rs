@@ -1,5 +1,7 @@
 //! The log as outsiders see it: HTTP, and the audit.
 
+use std::{fs, path::Path, time::Duration};
+
 use blindnotary_log_tools::{AuditError, audit_from};
 use blindnotary_trust::{Entry, Origin};
 use futures::future::join_all;
@@ -10,6 +12,12 @@ use crate::{
     harness::{Cluster, deadline, until},
     restore::{backed_up_log, restore},
 };
+
+/// Leaves in an audit's folder only what release 0.6.0 kept there.
+fn keep_only_the_mirror(state: &Path) {
+    fs::remove_file(state.join("seen")).unwrap();
+    fs::remove_dir_all(state.join("findings")).ok();
+}
 
 struct Monitor<'a>(&'a Cluster, usize);
 
@@ -134,40 +142,95 @@ async fn the_audit_finds_two_histories() {
     // So far it looks like a quorum that was restored from a backup, beside a replica that was left running.
     let both = [&cluster.addresses[..], &config.replicas].concat();
     let restored = audit_from(&state, &both, root, |_, _| ()).await;
-    assert!(restored.unwrap_err().to_string().starts_with("the log has shrunk to 1 entries"));
+    assert!(restored.unwrap_err().to_string().contains("a quorum holds 1 at most"));
+    let of_first = async || audit_from(&state, &cluster.addresses, root, |_, _| ()).await;
+    assert!(of_first().await.unwrap_err().to_string().contains("until you move"));
+    fs::remove_dir_all(state.join("findings")).unwrap();
+    assert_eq!(of_first().await.unwrap().resumed_at, 3);
     log.commit(notary.session(0), [0; 32], deadline()).await.unwrap();
 
     // The twin alone is a sound log, but not the one that was audited before.
     let twin = config.replicas.clone();
-    let against_earlier = async || audit_from(&state, &twin, root, |_, _| ()).await.unwrap_err().to_string();
+    let against_earlier = async || {
+        keep_only_the_mirror(&state);
+        audit_from(&state, &twin, root, |_, _| ()).await.unwrap_err().to_string()
+    };
     assert!(against_earlier().await.starts_with("the log has shrunk to 2 entries"));
     for _ in 0..2 {
         log.commit(notary.session(0), [0; 32], deadline()).await.unwrap();
         blindnotary_log_tools::audit(&twin, root, |_, _| ()).await.unwrap();
         assert!(against_earlier().await.contains("gives another hash"));
     }
-    assert_eq!(audit_from(&state, &cluster.addresses, root, |_, _| ()).await.unwrap().resumed_at, 3);
+    // Nor is the first in order, now that the twin's checkpoint has been seen.
+    fs::remove_dir_all(state.join("findings")).unwrap();
+    assert!(of_first().await.unwrap_err().to_string().contains("a quorum signed 4 entries"));
 
     cluster.addresses.extend(config.replicas);
     let audit = blindnotary_log_tools::audit(&cluster.addresses, cluster.root.key(), |_, _| ()).await;
     assert!(
-        matches!(&audit, Err(AuditError::Violation(why)) if why.starts_with("entry 1 differs")),
+        matches!(&audit, Err(AuditError::Violation(why)) if why.contains("a quorum signed")),
         "{audit:?}"
     );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_audit_after_a_restore_says_that_history_has_changed_and_blames_no_entry() {
+async fn an_audit_reports_what_a_restore_has_lost_once_and_blames_no_entry() {
     let (mut cluster, _) = backed_up_log(1).await;
     let (state, root) = (cluster.path("audit"), cluster.root.key());
     cluster.notary().await.issue(1).await;
     audit_from(&state, &cluster.addresses, root, |_, _| ()).await.unwrap();
+    let earlier = cluster.path("earlier");
+    testbed::copy_folder(&state, &earlier).unwrap();
+    keep_only_the_mirror(&earlier);
     restore(&mut cluster, 0, 0..1).await;
     // Its key takes the place of one that the audit remembers.
     let issued = cluster.notary().await.issue(3).await;
     cluster.verify(&issued).await;
-    let why = audit_from(&state, &cluster.addresses, root, |_, _| ()).await.unwrap_err().to_string();
-    assert!(why.starts_with("history has changed"), "{why}");
+    for state in [state, earlier] {
+        let audit = async || audit_from(&state, &cluster.addresses, root, |_, _| ()).await;
+        for _ in 0..2 {
+            let why = audit().await.unwrap_err().to_string();
+            assert!(why.contains("gives another hash") && why.contains("has noted a loss"), "{why}");
+        }
+        fs::remove_dir_all(state.join("findings")).unwrap();
+        audit().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_first_audit_on_a_narrow_link_does_not_keep_a_monitor_from_seeing_the_log() {
+    let mut cluster = Cluster::enroll(1).await;
+    let (config, node) = (&cluster.nodes[0].config, cluster.nodes[0].credentials.certificate().node_id());
+    let commitment =
+        |ms| Entry::Commitment { session: blindnotary_trust::SessionId::mint(ms, node), digest: [1; 32] };
+    blindnotary_log::create(config).unwrap();
+    blindnotary_log_tools::fill(config, 1 << 19, 1 << 19, |range| range.map(commitment).collect())
+        .await
+        .unwrap();
+    cluster.boot(0);
+    let notary = cluster.notary().await;
+    // A first audit takes minutes here.
+    let narrow = testbed::Route::new(cluster.nodes[0].config.listen).unwrap();
+    narrow.link().limit(testbed::link::Direction::Down, 1.0);
+    let (state, addresses) = (cluster.path("monitor"), vec![narrow.addr().to_string()]);
+    let monitor = blindnotary_log_tools::Monitor::open(
+        &state,
+        addresses,
+        cluster.root.key().into(),
+        Default::default(),
+    );
+    let watch = async {
+        let seen = async || fs::read(state.join("seen")).ok();
+        until("it has looked", seen).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let before = seen().await;
+        notary.log.commit(notary.session(0), [0; 32], deadline()).await.unwrap();
+        until("it sees the new entry", async || (seen().await != before).then_some(())).await;
+    };
+    tokio::select! {
+        Err(error) = monitor.await.unwrap().run(None) => panic!("{error}"),
+        () = watch => {}
+    }
 }
 
 /// The second history is read for a while, and then lost, before the audit has compared any hash.
@@ -197,11 +260,13 @@ async fn an_audit_that_is_cut_off_in_another_history_keeps_none_of_it() {
     blindnotary_log_tools::fill(&cluster.nodes[0].config, 1 << 18, now_ms, make).await.unwrap();
     cluster.boot(0);
     commit(1).await;
+    keep_only_the_mirror(&state);
     let cut_off = audit_from(&state, &addresses, root, |_, _| cluster.crash(0)).await;
     assert!(matches!(cut_off, Err(AuditError::Incomplete(_))), "{cut_off:?}");
 
     cluster.nodes[0].config.data_dir = first;
     cluster.boot(0);
     commit(1).await;
+    keep_only_the_mirror(&state);
     assert_eq!(audit_from(&state, &addresses, root, |_, _| ()).await.unwrap().resumed_at, 11);
 }

@@ -7,7 +7,7 @@ mod summary;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindnotary_log_client::{LogClient, LogError, Needs, NotaryLoad, Refusal, Status, WallClock};
+use blindnotary_log_client::{LogClient, LogError, Needs, NotaryLoad, Refusal, Status, Survey, WallClock};
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{Certificate, Role};
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,8 @@ use crate::report::Report;
 /// How long a survey waits for each of the log's answers. It outlasts an election and a round of reports.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// How long each replica has to say what it needs from the operator. A lost host delays every survey by this much.
+/// How long each replica has at first to say what it needs from the operator. A lost host delays every survey by this
+/// much, so only those that the leader hears get longer.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The members that are expected. Only an operator's folder has them.
@@ -74,6 +75,8 @@ pub struct Overview {
     pub caller_revoked: bool,
     /// Where replicas keep entries that the log may have lost, a sentence each.
     pub lost_entries: Vec<String>,
+    /// The seats whose replicas didn't say whether they keep any.
+    pub unheard_seats: Vec<u8>,
     /// Whether a notary, which has no list of members, can't rule out that every ticket issuer is revoked.
     #[serde(skip)]
     issuers_in_doubt: bool,
@@ -134,13 +137,25 @@ struct Detail {
 impl Overview {
     /// Asks the log. If that waits for a seat, the error says so.
     pub async fn take(log: &LogClient, enrolled: &Enrolled) -> Result<Self, LogError> {
-        let (fleet, replicas) = tokio::join!(Self::ask_leader(log, enrolled), log.survey(REPLICA_PATIENCE));
-        match fleet {
-            Ok(fleet) => {
-                Ok(Self { lost_entries: replicas.needs().filter_map(Needs::kept_advice).collect(), ..fleet })
-            }
-            Err(error) => Err(explain(log, error).await),
+        let (fleet, mut replicas) =
+            tokio::join!(Self::ask_leader(log, enrolled), log.survey(REPLICA_PATIENCE));
+        let fleet = match fleet {
+            Ok(fleet) => fleet,
+            Err(error) => return Err(explain(log, error).await),
+        };
+        let unheard = |replicas: &Survey| {
+            let is_unheard = |number: u8| replicas.needs().all(|needs| needs.seat != number);
+            let seats = (0..).zip(&fleet.log.members);
+            Vec::from_iter(seats.filter(|(number, seat)| is_unheard(*number) && !seat.address.is_empty()))
+        };
+        let alive = unheard(&replicas).into_iter().filter(|(_, seat)| seat.alive);
+        let alive = Vec::from_iter(alive.map(|(_, seat)| seat.address.clone()));
+        if !alive.is_empty() {
+            replicas = replicas.ask_again(&alive, PATIENCE).await;
         }
+        let unheard_seats = unheard(&replicas).into_iter().map(|(number, _)| number).collect();
+        let kept = BTreeSet::from_iter(replicas.needs().filter_map(Needs::kept_advice));
+        Ok(Self { lost_entries: Vec::from_iter(kept), unheard_seats, ..fleet })
     }
 
     async fn ask_leader(log: &LogClient, enrolled: &Enrolled) -> Result<Self, LogError> {
@@ -176,6 +191,7 @@ impl Overview {
             issuers_revoked: enrolled.issuers.iter().map(|issuer| log.is_revoked(issuer)).min() == Some(true),
             caller_revoked,
             lost_entries: Vec::new(),
+            unheard_seats: Vec::new(),
             issuers_in_doubt: false,
             relays_in_doubt: false,
             own_clock_ms: WallClock::default().now_ms(),
@@ -196,8 +212,15 @@ impl Overview {
 
 /// If the log is unavailable because it waits for a seat, says which, and what to do.
 async fn explain(log: &LogClient, error: LogError) -> LogError {
-    let LogError::Unavailable(_) = error else { return error };
-    log.survey(REPLICA_PATIENCE).await.waiting_advice().map_or(error, LogError::Unavailable)
+    let LogError::Unavailable(why) = &error else { return error };
+    let mut replicas = log.survey(REPLICA_PATIENCE).await;
+    if replicas.waiting_advice().is_none() {
+        replicas = replicas.ask_again(&[], PATIENCE).await;
+    }
+    LogError::Unavailable(replicas.waiting_advice().unwrap_or_else(|| match replicas.unheard() {
+        [] => why.clone(),
+        unheard => format!("{why}; no answer came from {}, so what they need is unknown", unheard.join(", ")),
+    }))
 }
 
 impl LiveNotary {

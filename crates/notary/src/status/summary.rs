@@ -64,6 +64,9 @@ impl Overview {
         let runs_twice = |name, addr, twin| format!("{name} runs at both {addr} and {twin}. {stolen}");
         let mut problems = Vec::from_iter(self.time_problem());
         problems.extend(self.lost_entries.iter().map(|kept| format!("The replica in {kept}.")));
+        problems.extend(self.unheard_seats.iter().map(|seat| {
+            format!("Seat {seat} didn't answer this machine, so it is unknown whether it keeps lost entries.")
+        }));
         if self.issuers_revoked {
             problems.push("Enroll a new ticket issuer, and sign tickets with it.".into());
         }

@@ -3,18 +3,21 @@
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use blindnotary_log_client::{EpochMemory, Located, Reader};
-use blindnotary_log_tools::{ArchiveError, Archiver, Source};
+use blindnotary_log_tools::{ArchiveError, Archiver, Share, Source, TURN, Whereabouts};
 use blindnotary_net::http;
 use parking_lot::Mutex;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, MissedTickBehavior, interval, sleep},
+};
 
 use crate::{failure::Failure, operator::archive_failure, service};
 
 /// How often the archive is brought up to date. Each step is three requests to the store.
 const STEP: Duration = Duration::from_millis(500);
-/// How often the archive is read as a restore would, with one of its segments.
-const CHECK: Duration = Duration::from_secs(300);
+/// How soon the archive is first read again, and how soon a turn at that is repeated if the store has failed it.
+const FIRST_CHECK: Duration = Duration::from_secs(20);
 /// The archiver isn't ready while the archive is older.
 const STALE: Duration = Duration::from_secs(5);
 /// A failure that lasts is logged this often.
@@ -81,9 +84,11 @@ pub fn run(args: Args) -> Result<(), Failure> {
             tracing::info!(%address, "serving metrics");
             tokio::spawn(http::serve(listener, routes(&health)));
         }
+        let (found, seats) = watch::channel(Vec::new());
         tokio::select! {
             () = stop => Ok(()),
-            error = follow(&archiver, &epochs, &replicas, &health) => Err(archive_failure(&args.place, error)),
+            never = locate(Whereabouts::new(replicas, epochs.clone()), found) => match never {},
+            error = follow(&archiver, &epochs, seats, &health) => Err(archive_failure(&args.place, error)),
             never = check(&archiver, &health) => match never {},
         }
     })
@@ -93,21 +98,22 @@ pub fn run(args: Args) -> Result<(), Failure> {
 async fn follow(
     archiver: &Archiver,
     epochs: &EpochMemory,
-    listed: &[String],
+    mut seats: watch::Receiver<Vec<String>>,
     health: &Mutex<Health>,
 ) -> ArchiveError {
-    let (mut seats, mut sources) = (Vec::new(), Vec::new());
+    seats.wait_for(|seats| !seats.is_empty()).await.ok();
+    let mut sources = Vec::<Source>::new();
     let mut ticks = interval(STEP);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut is_lost, mut logged_at) = (true, None::<Instant>);
+    let mut logged_at = None::<Instant>;
     loop {
         ticks.tick().await;
-        if is_lost {
-            (seats, sources) = locate(listed, &seats, epochs).await;
+        let now = seats.borrow().clone();
+        if !sources.iter().map(Source::address).eq(&now) {
+            sources = now.iter().map(|address| Reader::new(address, epochs).into()).collect();
         }
         let began = Instant::now();
         let outcome = archiver.step(&sources).await;
-        is_lost = matches!(outcome, Err(ArchiveError::Log(_)));
         let mut health = health.lock();
         match outcome {
             Ok(archived) => {
@@ -131,25 +137,32 @@ async fn follow(
     }
 }
 
-/// Finds the seats, which may have moved since the file `listed` them, and since they were `last` found.
-async fn locate(listed: &[String], last: &[String], epochs: &EpochMemory) -> (Vec<String>, Vec<Source>) {
-    let mut known = listed.to_vec();
-    known.extend(last.iter().filter(|address| !listed.contains(address)).cloned());
-    let Located { mut seats, revoked } = Reader::follow_moves(&known, epochs).await;
-    seats.retain(|address| !revoked.contains(address));
-    let sources = seats.iter().map(|address| Reader::new(address, epochs).into()).collect();
-    (seats, sources)
+/// Keeps `found` at the addresses of the seats whose replicas aren't revoked.
+async fn locate(mut whereabouts: Whereabouts, found: watch::Sender<Vec<String>>) -> Infallible {
+    loop {
+        let Located { mut seats, revoked } = whereabouts.look().await;
+        seats.retain(|address| !revoked.contains(address));
+        found.send_if_modified(|last| std::mem::replace(last, seats) != *last);
+        sleep(Whereabouts::PAUSE).await;
+    }
 }
 
 async fn check(archiver: &Archiver, health: &Mutex<Health>) -> Infallible {
-    loop {
-        sleep(CHECK).await;
-        if let Err(error) = archiver.check(1).await {
+    sleep(FIRST_CHECK).await;
+    let mut ticks = interval(TURN);
+    for share in Share::turns() {
+        ticks.tick().await;
+        while let Err(error) = archiver.check(share).await {
             tracing::error!(%error, "the archive fails its check; what it lacks is stored again");
-            let health = health.lock();
-            if matches!(error, ArchiveError::Damaged(_)) { &health.damage } else { &health.failures }.inc();
+            if matches!(error, ArchiveError::Damaged(_)) {
+                health.lock().damage.inc();
+                break;
+            }
+            health.lock().failures.inc();
+            sleep(FIRST_CHECK).await;
         }
     }
+    std::future::pending().await
 }
 
 fn routes(health: &Arc<Mutex<Health>>) -> axum::Router {

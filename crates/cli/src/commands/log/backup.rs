@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use blindnotary_log_client::{Located, Reader, Survey};
-use blindnotary_log_tools::{ArchiveError, Archived, Archiver, Source};
+use blindnotary_log_tools::{ArchiveError, Archived, Archiver, Share, Source};
 use serde_json::json;
 
 use crate::{failure::Failure, operator::archive_failure, output::Output, utc};
@@ -11,7 +11,7 @@ use crate::{failure::Failure, operator::archive_failure, output::Output, utc};
 /// How long each replica has to say why the log is stopped.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How many earlier segments a run reads again, of about 7 MB each.
-const REREAD: usize = 16;
+const REREAD: Share = Share::Sample(16);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,23 +31,24 @@ pub struct Args {
 
 pub async fn run(args: Args, output: &Output) -> Result<(), Failure> {
     let Args { place, config, replica, check } = args;
+    let source = if replica.is_some() { Source::named } else { Source::from };
     let (epochs, Located { mut seats, revoked }) =
         super::locate_now(&config, Vec::from_iter(replica)).await?;
     seats.retain(|address| !revoked.contains(address));
-    let sources = Vec::from_iter(seats.iter().map(|address| Source::from(Reader::new(address, &epochs))));
+    let sources = Vec::from_iter(seats.iter().map(|address| source(Reader::new(address, &epochs))));
     let back_up = async {
         let archiver = Archiver::new(&place, epochs.root())?;
         let first = archiver.step(&sources).await?;
-        match archiver.check(if check { usize::MAX } else { REREAD }).await {
+        match archiver.check(if check { Share::All } else { REREAD }).await {
             Err(ArchiveError::Damaged(why)) => {
                 output
                     .note(format_args!("{place} is damaged, and is being mended: {why}. Look at its store."));
                 // Where a sample has damage, the rest may have more.
                 if !check {
-                    archiver.check(usize::MAX).await.ok();
+                    archiver.check(Share::All).await.ok();
                 }
                 let second = archiver.step(&sources).await?;
-                archiver.check(usize::MAX).await?;
+                archiver.check(Share::All).await?;
                 Ok(Archived { copied: first.copied + second.copied, ..second })
             }
             outcome => outcome.map(|()| first),
@@ -63,13 +64,15 @@ pub async fn run(args: Args, output: &Output) -> Result<(), Failure> {
         outcome => outcome.map_err(|error| archive_failure(&place, error))?,
     };
     let (entries, until) = (checkpoint.size, utc::spell(ends_ms));
+    // Whoever meant a bucket must see that this is a folder.
+    let whole = std::fs::canonicalize(&place).map_or(place.clone(), |path| path.display().to_string());
     output.result(
         &json!({
             "backup": place, "entries": entries, "copied": copied, "until": until, "epoch": epoch,
             "root": hex::encode(checkpoint.root),
         }),
         format_args!(
-            "{place} holds {entries} entries that a quorum has signed, up to {until}, in epoch {epoch}. This run copied {copied}."
+            "{whole} holds {entries} entries that a quorum has signed, up to {until}, in epoch {epoch}. This run copied {copied}."
         ),
     )
 }

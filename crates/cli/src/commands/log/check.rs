@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use blindnotary_log_client::LogClient;
-use blindnotary_log_tools::{Witnessed, Witnesses, endpoint};
+use blindnotary_log_tools::{Unwitnessed, Witnessed, Witnesses, endpoint};
 use blindnotary_trust::{Entry, Origin, Receipt, Trust};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -118,16 +118,20 @@ async fn witnessed(
     let deadline = Instant::now() + PATIENCE;
     let failure = |why: String| Failure::new("not_witnessed", Party::Log, why).with("logged", false);
     let witnessed = loop {
-        let why = match witnesses.fetch(monitor, cosignatures[0].replica.cluster(), cosignatures.origin).await
-        {
-            Ok(witnessed) if witnessed.checkpoint.size > *index => break witnessed,
-            Ok(witnessed) => format!("they have signed only the first {}", witnessed.checkpoint.size),
-            Err(why) => why,
+        let fetched =
+            witnesses.fetch(monitor, cosignatures[0].replica.cluster(), cosignatures.origin, *index);
+        let Unwitnessed { why, is_halted } = match fetched.await {
+            Ok(witnessed) => break witnessed,
+            Err(unwitnessed) => unwitnessed,
         };
         if Instant::now() > deadline {
-            return Err(
-                failure(format!("the witnesses haven't signed entry {index}: {why}")).retry_after(PATIENCE)
-            );
+            let why = format!("the witnesses haven't signed entry {index}: {why}");
+            return Err(match is_halted {
+                true => failure(format!(
+                    "{why}. The monitor says that the log is not in order, and signs nothing; ask the operator"
+                )),
+                false => failure(why).retry_after(PATIENCE),
+            });
         }
         sleep(RETRY).await;
     };

@@ -61,13 +61,11 @@ impl Desk {
             Request::RestorePoint => {
                 Ok(Reply::RestorePoint(Box::pin(backup::restore_point(core)).await?.into()))
             }
-            _ if core.state() != State::Leader => Err(Obstacle::NotLeader.into()),
-            Request::Path { index, size } if index >= size || size > core.ledger.size() => {
-                Ok(Reply::Path(None))
-            }
-            Request::Path { index, size } => {
+            Request::Path { index, size } if index < size && size <= core.ledger.size() => {
                 Ok(Reply::Path(Some(core.read(move |ledger| ledger.path(index, size)).await?)))
             }
+            _ if core.state() != State::Leader => Err(Obstacle::NotLeader.into()),
+            Request::Path { .. } => Ok(Reply::Path(None)),
             Request::Lookup(session) => Box::pin(self.look_up(session, false)).await,
             Request::LookupLatest => {
                 let session = core.read(Ledger::latest_attested).await?;

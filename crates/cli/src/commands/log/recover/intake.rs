@@ -1,18 +1,22 @@
 //! Decides which lost entries the root approves, and logs those.
 
-use std::collections::HashSet;
+use std::{
+    collections::HashSet,
+    time::{Duration, Instant},
+};
 
 use blindnotary_log::Signers;
 use blindnotary_log_client::{LogClient, LogError, LostInterval, Refusal, Status};
 use blindnotary_log_tools::LostPart;
 use blindnotary_net::FleetDir;
 use blindnotary_trust::{
-    Attestation, Certificate, Entry, KeyId, LostEntry, PublicKey, Receipt, Revocation, Root, Roster, Scope,
-    SessionId, Trust,
+    Attestation, Certificate, Entry, KeyId, LostEntry, PublicKey, Receipt, Recovered, Revocation, Root,
+    Roster, Scope, SessionId, Trust,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
 use super::{
+    pace::{MAX_GROUP, Pace},
     tally::{Outcome, Tally},
     unconfirmed::Unconfirmed,
 };
@@ -26,8 +30,20 @@ use crate::{
     operator::log_failure,
 };
 
-/// How many entries are under way at once. Every replica checks four signatures of each, ahead of borrowers' entries.
-const AT_ONCE: usize = 32;
+/// The root signs for this long at most before what it has signed is sent, so a run that is cut off loses little.
+const SIGNING: Duration = Duration::from_secs(2);
+
+/// A lost entry, and the receipt of the proof that it comes from, if it does.
+type Found<'a> = (LostEntry, Option<&'a Receipt>);
+
+/// What is asked of the log about one entry.
+enum Errand {
+    Recover(Box<Recovered>),
+    /// The root mustn't approve it, which matters only if the log lacks it.
+    Compare(Outcome),
+    /// The log has it at this index.
+    Done(Entry, u64),
+}
 
 pub struct Intake<'a> {
     log: &'a LogClient,
@@ -48,6 +64,9 @@ pub struct Intake<'a> {
     pub unconfirmed: Option<Unconfirmed>,
     /// The time since which the root's holder has declared sessions lost.
     pub declared_ms: Option<u64>,
+    /// Whether a command signs for the root, which may take seconds or a touch each time.
+    pub is_signer_slow: bool,
+    pace: Pace,
     pub tally: Tally,
 }
 
@@ -59,6 +78,7 @@ impl<'a> Intake<'a> {
         status: Status,
         trust: Trust,
     ) -> Self {
+        log.widen(MAX_GROUP);
         let tally = Tally::new(&intervals);
         Self {
             log,
@@ -72,20 +92,27 @@ impl<'a> Intake<'a> {
             proved: HashSet::new(),
             unconfirmed: None,
             declared_ms: None,
+            is_signer_slow: false,
+            pace: Pace::default(),
             tally,
         }
     }
 
-    /// Logs both entries of a proof's session, if they may be.
-    pub async fn take_proof(&mut self, attestation: &Attestation) -> Result<(), Failure> {
-        self.proved.insert(attestation.session);
-        self.take(LostEntry::both_of(attestation).into(), Some(&attestation.receipt)).await.map(drop)
+    /// Logs both entries of each of the proofs' sessions, if they may be.
+    pub async fn take_proofs(&mut self, attestations: &[Attestation]) -> Result<(), Failure> {
+        self.proved.extend(attestations.iter().map(|it| it.session));
+        for some in attestations.chunks(4 * MAX_GROUP) {
+            let both =
+                some.iter().flat_map(|it| LostEntry::both_of(it).map(|lost| (lost, Some(&it.receipt))));
+            self.take(both.collect()).await?;
+        }
+        Ok(())
     }
 
     /// Logs those of a folder's entries that may be. `signers` are that folder's.
     pub async fn take_part(&mut self, part: LostPart, signers: Option<Signers>) -> Result<(), Failure> {
         self.folder = signers;
-        for session in self.take(part.entries, None).await? {
+        for session in self.take(part.entries.into_iter().map(|lost| (lost, None)).collect()).await? {
             // Moving a date for a replica that may never have signed would let a forger use its key.
             if part.has_unknown_signers && !self.proved.contains(&session) && self.may_be_refused(session) {
                 self.tally.undated.insert(session);
@@ -100,32 +127,43 @@ impl<'a> Intake<'a> {
         trust.allow_for(session, |_| true) || trust.allow_roster_for(session, |_| true)
     }
 
-    /// Logs those of `entries` that may be, commitments first, and gives the sessions whose attestations are recovered.
-    /// `receipt` is that of the proof which they come from.
-    async fn take(
-        &mut self,
-        entries: Vec<LostEntry>,
-        receipt: Option<&Receipt>,
-    ) -> Result<Vec<SessionId>, Failure> {
-        let mut recovered = Vec::new();
-        let (commitments, attestations): (Vec<_>, Vec<_>) =
-            entries.into_iter().partition(|it| it.signed.is_none());
-        for kind in [commitments, attestations] {
-            let outcomes = stream::iter(&kind).map(|lost| self.settle(lost, receipt)).buffered(AT_ONCE);
-            let outcomes: Vec<_> = outcomes.try_collect().await?;
-            for (lost, outcome) in kind.iter().zip(outcomes) {
-                if let Some(signed) = &lost.signed
-                    && matches!(outcome, Outcome::Recovered(_) | Outcome::RecoveredBefore)
-                {
-                    recovered.push(lost.session);
-                    self.move_dates(lost, receipt);
-                    let earlier = self.revoked_before(lost).unwrap_or_default();
-                    unfinished::note(self.fleet, self.missed_thefts(signed.key.node(), earlier))?;
+    /// Logs those of `entries` that may be, and gives the sessions whose attestations are recovered.
+    async fn take(&mut self, entries: Vec<Found<'_>>) -> Result<Vec<SessionId>, Failure> {
+        let (mut recovered, mut rest) = (Vec::new(), &entries[..]);
+        // An attestation needs its commitment first. Both come soon, so that a run which is cut off has whole sessions.
+        while !rest.is_empty() {
+            let now = rest.split_off(..rest.len().min(2 * self.pace.group)).unwrap_or_default();
+            for has_signature in [false, true] {
+                let kind =
+                    Vec::from_iter(now.iter().filter(|(lost, _)| lost.signed.is_some() == has_signature));
+                let mut kind = &kind[..];
+                while !kind.is_empty() {
+                    let outcomes = self.settle(&kind[..kind.len().min(self.pace.group)]).await?;
+                    for ((lost, receipt), outcome) in
+                        kind.split_off(..outcomes.len()).into_iter().flatten().zip(outcomes)
+                    {
+                        recovered.extend(self.note(lost, *receipt, outcome)?);
+                    }
                 }
-                self.tally.count(lost, outcome);
             }
         }
         Ok(recovered)
+    }
+
+    /// Counts what became of `lost`, and gives its session if that is an attestation which is recovered.
+    fn note(
+        &mut self,
+        lost: &LostEntry,
+        receipt: Option<&Receipt>,
+        outcome: Outcome,
+    ) -> Result<Option<SessionId>, Failure> {
+        self.tally.count(lost, outcome);
+        let is_recovered = matches!(outcome, Outcome::Recovered(_) | Outcome::RecoveredBefore);
+        let Some(signed) = lost.signed.as_ref().filter(|_| is_recovered) else { return Ok(None) };
+        self.move_dates(lost, receipt);
+        let earlier = self.revoked_before(lost).unwrap_or_default();
+        unfinished::note(self.fleet, self.missed_thefts(signed.key.node(), earlier))?;
+        Ok(Some(lost.session))
     }
 
     /// Whether the root may approve an entry of a folder.
@@ -139,31 +177,65 @@ impl<'a> Intake<'a> {
             Ok(_) | Err(LogError::Refused(Refusal::KeyNotActive)) => Ok(()),
             Err(error) => Err(log_failure(error)),
         };
-        stream::iter(keys).map(retire).buffer_unordered(AT_ONCE).try_collect().await
+        stream::iter(keys).map(retire).buffer_unordered(self.pace.group).try_collect().await
     }
 
     pub fn finish(self) -> (Trust, Tally) {
         (self.trust, self.tally)
     }
 
-    async fn settle(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Result<Outcome, Failure> {
-        let objection = match self.unconfirmed.as_ref().and_then(|it| it.objection(lost)) {
+    /// Settles the first of `group`, and as many more as the root signs in good time. It signs while no deadline runs.
+    async fn settle(&mut self, group: &[&Found<'_>]) -> Result<Vec<Outcome>, Failure> {
+        // A slow signer isn't asked again for what an earlier run has logged.
+        let asked = group.iter().filter(|_| self.is_signer_slow).map(|(lost, _)| self.find(lost));
+        let mut logged = try_join_all(asked).await?.into_iter();
+        let (began, mut errands) = (Instant::now(), Vec::new());
+        for (lost, receipt) in group {
+            let logged = logged.next().flatten().filter(|(entry, _)| *entry.original() == lost.original());
+            errands.push(match (self.doubt(lost, *receipt), logged) {
+                (Some(objection), _) => Errand::Compare(objection),
+                (None, Some((entry, receipt))) => Errand::Done(entry, receipt.index),
+                (None, None) => {
+                    let signed = self.root.sign_recovery(lost.clone());
+                    Errand::Recover(signed.map_err(crate::deploy::root_key::unsigned)?.into())
+                }
+            });
+            if began.elapsed() > SIGNING {
+                break;
+            }
+        }
+        let (sent, intake) = (Instant::now(), &*self);
+        let run = async |((lost, _), errand): (&&Found<'_>, Errand)| {
+            let is_asked = !matches!(errand, Errand::Done(..));
+            Ok::<_, Failure>((intake.run(lost, errand).await?, is_asked.then(|| sent.elapsed())))
+        };
+        let (outcomes, times): (Vec<_>, Vec<_>) =
+            try_join_all(group.iter().zip(errands).map(run)).await?.into_iter().unzip();
+        if let Some(first) = times.iter().flatten().min() {
+            self.pace.note(times.iter().flatten().count(), *first, sent.elapsed());
+        }
+        Ok(outcomes)
+    }
+
+    /// Why `lost` is to be left out, if it is.
+    fn doubt(&self, lost: &LostEntry, receipt: Option<&Receipt>) -> Option<Outcome> {
+        match self.unconfirmed.as_ref().and_then(|it| it.objection(lost)) {
             // No proof needs it, so its date and its signer fail nothing.
             Some(Outcome::Unneeded) => Some(Outcome::Unneeded),
             doubt => self.objection(lost, receipt).or(doubt),
-        };
-        let held = match objection {
-            None => {
-                let recovered =
-                    self.root.sign_recovery(lost.clone()).map_err(crate::deploy::root_key::unsigned)?;
-                self.log.recover(&recovered, deadline()).await
+        }
+    }
+
+    async fn run(&self, lost: &LostEntry, errand: Errand) -> Result<Outcome, Failure> {
+        let held = match errand {
+            Errand::Recover(recovered) => {
+                self.log.recover(&recovered, deadline()).await.map(|(entry, receipt)| (entry, receipt.index))
             }
-            Some(objection) => return Ok(self.compare(lost).await?.unwrap_or(objection)),
+            Errand::Compare(objection) => return Ok(self.compare(lost).await?.unwrap_or(objection)),
+            Errand::Done(entry, index) => Ok((entry, index)),
         };
         match held {
-            Ok((Entry::Recovered(_), receipt)) if receipt.index >= self.size => {
-                Ok(Outcome::Recovered(receipt.index))
-            }
+            Ok((Entry::Recovered(_), index)) if index >= self.size => Ok(Outcome::Recovered(index)),
             Ok((Entry::Recovered(_), _)) => Ok(Outcome::RecoveredBefore),
             Ok(_) => Ok(Outcome::Held),
             Err(LogError::Refused(Refusal::Conflict)) => {
@@ -175,13 +247,16 @@ impl<'a> Intake<'a> {
         }
     }
 
+    /// The log's own entry of the session and kind of `lost`.
+    async fn find(&self, lost: &LostEntry) -> Result<Option<(Entry, Receipt)>, Failure> {
+        self.log.find(lost.session, lost.signed.is_some(), deadline()).await.map_err(log_failure)
+    }
+
     /// Whether the log's own entry of that session and kind agrees with `lost`, if it has one.
     async fn compare(&self, lost: &LostEntry) -> Result<Option<Outcome>, Failure> {
-        let logged =
-            self.log.find(lost.session, lost.signed.is_some(), deadline()).await.map_err(log_failure)?;
-        Ok(logged.map(
-            |(entry, _)| if entry.agrees_with(&lost.original()) { Outcome::Held } else { Outcome::Conflict },
-        ))
+        Ok(self.find(lost).await?.map(|(entry, _)| {
+            if entry.agrees_with(&lost.original()) { Outcome::Held } else { Outcome::Conflict }
+        }))
     }
 
     /// Reopens the revocations that missed any of these leased `notaries`, because the log had lost its registration.

@@ -1,6 +1,7 @@
 //! `blindnotary log recover`
 
 mod intake;
+mod pace;
 mod tally;
 mod unconfirmed;
 
@@ -65,51 +66,43 @@ async fn recover(args: &Args, authority: &Authority, output: &Output) -> Result<
     trust.add_revocations(status.revocations.clone()).map_err(invalid)?;
 
     // A revocation in any source holds for all of them, so each is opened before any entry is logged.
-    let (mut sources, mut failures) = (Vec::new(), Vec::new());
+    let (mut proofs, mut folders, mut failures) = (Vec::new(), Vec::new(), Vec::new());
     for path in args.sources.iter().flat_map(|path| LostSource::layers(path)) {
         // A bad source holds up no other.
         for opened in open(&path, fleet, &mut trust).await {
             match opened {
-                Ok(source) => sources.push((path.clone(), source)),
+                Ok(Source::Proof(proof)) => proofs.push(proof),
+                Ok(Source::Folder(folder)) => folders.push((path.clone(), folder)),
                 Err(failure) => failures.push(failure),
             }
         }
     }
-    // A proof has its receipt, whereas a folder's last batches may never have been confirmed.
-    sources.sort_by_key(|(path, source)| {
-        (matches!(source, Source::Folder(_)), LostSource::is_overwritten(path))
-    });
+    folders.sort_by_key(|(path, folder)| (LostSource::is_overwritten(path), folder.has_strays()));
     let intervals = with_declared(noted, args.since, args.until.map(|end_ms| end_ms - 1))?;
     let mut intake = Intake::new(&log, authority, intervals, status, trust);
     intake.declared_ms = args.since;
+    intake.is_signer_slow = deploy::root_key::command_file(&args.location).is_some();
+    // A proof has its receipt, whereas a folder's last batches may never have been confirmed.
+    intake.tally.unchecked.extend(proofs.iter().flat_map(|it| &it.unchecked).map(|other| other.session));
+    intake.take_proofs(&Vec::from_iter(proofs.into_iter().flat_map(|it| it.own))).await?;
     let mut unconfirmed = Vec::new();
-    for (path, source) in sources {
-        match source {
-            Source::Proof(FleetAttestations { own, unchecked }) => {
-                intake.tally.unchecked.extend(unchecked.iter().map(|other| other.session));
-                for attestation in own {
-                    intake.take_proof(&attestation).await?;
-                }
+    for (path, mut folder) in folders {
+        while let Some(mut found) = folder.next().await.unwrap_or_else(|error| {
+            failures.push(source_failure(&path, error));
+            None
+        }) {
+            if LostSource::is_overwritten(&path) {
+                found.entries.retain(|lost| intake.approves(lost));
             }
-            Source::Folder(mut folder) => {
-                while let Some(mut found) = folder.next().await.unwrap_or_else(|error| {
-                    failures.push(source_failure(&path, error));
-                    None
-                }) {
-                    if LostSource::is_overwritten(&path) {
-                        found.entries.retain(|lost| intake.approves(lost));
-                    }
-                    intake.tally.invalid += found.keyless;
-                    intake.meet(&found.notaries).await?;
-                    let retired = std::mem::take(&mut found.retired);
-                    if found.is_confirmed {
-                        intake.take_part(found, folder.signers()).await?;
-                    } else {
-                        unconfirmed.push((found, folder.signers()));
-                    }
-                    intake.retire(&retired).await?;
-                }
+            intake.tally.invalid += found.keyless;
+            intake.meet(&found.notaries).await?;
+            let retired = std::mem::take(&mut found.retired);
+            if found.is_confirmed {
+                intake.take_part(found, folder.signers()).await?;
+            } else {
+                unconfirmed.push((found, folder.signers()));
             }
+            intake.retire(&retired).await?;
         }
     }
     // A cheating notary may have given a deposed leader another digest than the one that a later source saw confirmed.

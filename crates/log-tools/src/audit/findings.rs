@@ -1,15 +1,14 @@
-//! What the monitor has found wrong. A finding stands until the operator moves its file away, whatever the log does next.
+//! What an audit or a monitor has found wrong. A finding stands until the operator moves its file away, whatever the log does next.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{fs, path::PathBuf};
 
 use blindnotary_log_client::Signed;
 use blindnotary_net::disk;
 
-use super::{Board, unusable};
-use crate::AuditError;
+use super::AuditError;
 
 #[derive(Clone, Copy)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     /// A quorum holds fewer entries than a quorum has signed.
     Rollback,
     /// A replica's tree doesn't begin with one that a quorum has signed.
@@ -19,9 +18,9 @@ pub(super) enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 3] = [Self::Rollback, Self::Fork, Self::Invalid];
+    pub const ALL: [Self; 3] = [Self::Rollback, Self::Fork, Self::Invalid];
 
-    fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Rollback => "rollback",
             Self::Fork => "fork",
@@ -30,16 +29,13 @@ impl Kind {
     }
 }
 
-pub(super) struct Findings {
+pub(crate) struct Findings {
     folder: PathBuf,
-    board: Arc<Board>,
 }
 
 impl Findings {
-    pub fn new(folder: PathBuf, board: Arc<Board>) -> Self {
-        let findings = Self { folder, board };
-        findings.show();
-        findings
+    pub fn new(folder: PathBuf) -> Self {
+        Self { folder }
     }
 
     fn path(&self, kind: Kind) -> PathBuf {
@@ -58,14 +54,20 @@ impl Findings {
             tracing::error!(kind = kind.name(), why, file = %path.display(), "the log is not in order");
             let notes =
                 String::from_iter(evidence.into_iter().map(|signed| format!("\n{}", signed.to_note())));
-            disk::write_text(&path, &format!("{why}\n{notes}")).map_err(unusable)?;
-            self.show();
+            disk::write_text(&path, &format!("{why}\n{notes}"))
+                .map_err(|it| AuditError::State(it.to_string()))?;
         }
         Ok(())
     }
 
-    /// Brings the metrics into line with the files.
-    pub fn show(&self) {
-        Kind::ALL.into_iter().for_each(|kind| self.board.show_finding(kind.name(), self.path(kind).exists()));
+    pub fn stands(&self, kind: Kind) -> bool {
+        self.path(kind).exists()
+    }
+
+    /// The file of the first finding that stands, and what it says.
+    pub fn first(&self) -> Option<(PathBuf, String)> {
+        let path = self.path(Kind::ALL.into_iter().find(|kind| self.stands(*kind))?);
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        Some((path, text.lines().next().unwrap_or_default().into()))
     }
 }

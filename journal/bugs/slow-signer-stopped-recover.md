@@ -1,0 +1,11 @@
+# `log recover` never finished with a slow signer, and crawled across regions
+
+**Found by** a model that compared the product with outside signers.
+
+**How it showed.** With a root key behind a command of 0.5 s, every run failed at the same entry. Across regions it took six proofs a second.
+
+**Cause.** 32 entries were signed on one task while the first one's deadline ran. Proofs were taken one at a time, with two round trips each.
+
+**Fix.** A group is signed first, for 2 s at most, and then sent. Its size follows the round trip. Proofs go in groups too, and a command isn't asked to sign what the log has.
+
+**Test.** `a_slow_signer_finishes_and_is_not_asked_again_for_what_an_earlier_run_has_logged`, `a_group_is_large_only_where_the_log_is_far_and_quick`.
