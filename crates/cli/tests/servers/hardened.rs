@@ -110,14 +110,23 @@ fn a_whole_response_before_the_clients_finished_is_not_waited_for_again() {
 }
 
 /// TLS gives no sign that a request arrived.
-#[test]
-fn the_report_on_a_page_that_was_sent_unasked_says_that_it_may_have_been() {
+fn verdict_on_a_page_that_was_sent_unasked() -> crate::rig::Ran {
     let stage = tls13_stage("--early-page");
     let url = stage.bank.url("/rates.csv?delay_ms=600000");
     stage.prove_url(&url, &["--reveal-query", "delay_ms"], "").ok();
-    let verified =
-        stage.run(&["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--url", &url]);
-    assert!(verified.ok()["cautions"].to_string().contains("can send a page unasked"));
+    stage.run(&["verify", "page.proof", "--trust", "trust.json", "--cacert", "ca.pem", "--url", &url])
+}
+
+#[test]
+fn the_report_on_a_page_that_was_sent_unasked_says_that_it_may_have_been() {
+    let report = verdict_on_a_page_that_was_sent_unasked().ok();
+    assert!(report["cautions"].to_string().contains("can send a page unasked"));
+}
+
+#[test]
+#[should_panic(expected = "a page that was sent unasked is valid")]
+fn known_issue_a_page_that_was_sent_unasked_is_valid_by_its_url() {
+    assert_ne!(verdict_on_a_page_that_was_sent_unasked().code, 0, "a page that was sent unasked is valid");
 }
 
 /// What comes ahead of the request passes for tickets, and the server closes with no other data.

@@ -19,6 +19,7 @@ mod pages;
 mod parsers;
 mod properties;
 mod sections;
+mod unread;
 
 use blindnotary_shape::{
     Claim, Compiled, Edition, Fault, Fields, Page, Pick, Shape, Shown, Unmet, Value, public_headers,
