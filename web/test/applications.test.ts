@@ -338,6 +338,7 @@ test("an officer can't accept an edit above the amounts", async (t) => {
   const shown = await office();
   assert.match(shown, /in place of &quot;Harbor Bank[^]*only the key that signed the template can accept it/);
   assert.doesNotMatch(shown, /Accept in every proof/);
+  assert.match(shown, /blindnotary verify LL-\w+\.proof .* --amendment heading --amend-with/);
 });
 
 test("a proof with a change that no amendment can cover goes to an officer, who is told that it isn't valid", async (t) => {
@@ -351,18 +352,19 @@ test("a proof with a change that no amendment can cover goes to an officer, who 
   await review(await browser.open(site.origin)).then((share) => share());
   const page = await until("the referral", async () => /For you to decide[^]*/.exec(await office())?.[0]);
   assert.match(page, /Don&#39;t lend on this proof alone[^]*no amendment can make it so/);
-  assert.doesNotMatch(page, /Accept in every proof/);
+  assert.doesNotMatch(page, /Accept in every proof|at least/);
+  assert.match(await office(), /the template has broken[^]*Proofs that aren't valid: 1/);
 });
 
 test("an amendment decides a waiting proof after its template has been replaced", async () => {
   const before = await Ledgerlight.start(demo, { templates: ["old.json"] });
   assert.equal((await new Customer(before).apply("Ann Archer", "ann")).outcome, "changed");
   mkdirSync(demo.file("renewed"));
-  const ignore = "--ignore=/requests/0/json=visit:{value}";
-  demo.run("template", "amend", "old.json", ignore, "--key=template.key", "-orenewed/visit.json");
   writeFileSync(demo.file("renewed.json"), demo.read("harbor-app.json"));
   const site = await Ledgerlight.start(demo, { templates: ["renewed.json"], data: before.site.settings.data });
   assert.match(await (await site.asOfficer("", "GET")).text(), /Check the waiting proofs again/);
+  const ignore = "--ignore=/requests/0/json=visit:{value}";
+  demo.run("template", "amend", "old.json", ignore, "--key=template.key", "-orenewed/visit.json");
   assert.match(await (await site.asOfficer("/amended", "POST")).text(), /Decided: 1\. Still waiting: 0/);
   assert.equal((await new Customer(site).apply("Carla Nunez", "carla")).outcome, "approved");
 });

@@ -178,13 +178,15 @@ test("one press decides each proof whose changes are then all accepted, however 
   const press = async (found: RegExpMatchArray | undefined) => (await site.asOfficer(found![1]!, "POST")).text();
 
   const card = await site.officersCard(reference);
-  assert.match(card, /Waiting proofs that have it: 2/);
-  const [first, second] = presses(card);
+  assert.match(card, /People whose waiting proofs have it: 2/);
+  const [first] = presses(card);
   assert.equal((await site.asOfficer(first![1]!, "POST", "guess")).status, 401);
   assert.match(await press(first), /Decided: 0\. Still waiting: 2[^]*This is accepted/);
   assert.doesNotMatch(await press(presses(await site.officersCard("brief.json"))[0]), /This is accepted/);
-  assert.match(await press(second), /Decided: 0\. Still waiting: 2/);
-  assert.match(await press(first), /Decided: 2\. Still waiting: 0/);
+  assert.match(await press(first), /Nothing was accepted/);
+  const [firstAgain, secondAgain] = presses(await site.officersCard(reference));
+  assert.match(await press(secondAgain), /Decided: 0\. Still waiting: 2/);
+  assert.match(await press(firstAgain), /Decided: 2\. Still waiting: 0/);
   assert.deepEqual([await ann.card(), await carla.card()], ["approved", "approved"]);
   assert.match(await site.officersCard(reference), /Accepted: Page 1 has a new entry/);
 });

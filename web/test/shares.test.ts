@@ -5,9 +5,8 @@ import { writeFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 
 import type { Alarm } from "../../examples/ledgerlight/src/alarms.js";
-import { NOT_VALID } from "../../examples/ledgerlight/src/proofs.js";
 import { type Kind, sharesOf } from "../../examples/ledgerlight/src/shares.js";
-import { type Application, Store } from "../../examples/ledgerlight/src/store.js";
+import { type Application, NOT_VALID, Store } from "../../examples/ledgerlight/src/store.js";
 import { Customer, Ledgerlight } from "./customer.js";
 import { type Demo, startDemo, stopAll } from "./stage.js";
 

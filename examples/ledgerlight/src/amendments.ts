@@ -1,6 +1,6 @@
 // The changes of banks' pages that Ledgerlight has accepted. They stay here, and no borrower gets one.
 
-import { createPublicKey } from "node:crypto";
+import { createHash, createPublicKey } from "node:crypto";
 import { existsSync, readdirSync } from "node:fs";
 import { basename, dirname } from "node:path";
 
@@ -57,10 +57,15 @@ export async function amended(site: Site, store: Store, asked: string): Promise<
   return { template, amendments, amendKeys };
 }
 
-/** Signs a change with the online key, for every proof of this template. */
-export async function accept({ settings, read }: Site, store: Store, template: string, change: Change): Promise<void> {
+/** What tells these amendments from others. */
+export function digestsOf({ amendments }: Amended): string[] {
+  return amendments.map((text) => createHash("sha256").update(text).digest("base64url").slice(0, 22));
+}
+
+/** Signs a change with the online key, for every proof of this template. It counts once the store keeps it. */
+export async function accept({ settings, read }: Site, template: string, change: Change) {
   const { hash } = await readTemplate(template);
-  store.keepAmendment(`${hash}-${change.id}`, await amend(template, change, read(settings.amendKey!)));
+  return { name: `${hash}-${change.id}`, text: await amend(template, change, read(settings.amendKey!)) };
 }
 
 /** An amendment that can't be read accepts nothing, and `verify` says what is wrong with it. */

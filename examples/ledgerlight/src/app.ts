@@ -4,25 +4,21 @@ import { readFileSync } from "node:fs";
 import type { RequestListener } from "node:http";
 
 import { getRequestListener } from "@hono/node-server";
-import { BlindnotaryError, FAILURES, readTemplate } from "blindnotary";
-import { type Context, Hono } from "hono";
+import { FAILURES, readTemplate } from "blindnotary";
+import { Hono } from "hono";
 import { basicAuth } from "hono/basic-auth";
 import { csrf } from "hono/csrf";
 import { secureHeaders } from "hono/secure-headers";
 
-import { alarmRoutes, alarmsOf } from "./alarms.js";
-import { accept, acceptedOf } from "./amendments.js";
 import { detourRoutes } from "./detour.js";
-import { healthOf } from "./health.js";
 import { linkRoutes, outcomeOf, progressOf } from "./links.js";
-import { officerPage } from "./office.js";
+import { officerRoutes } from "./officer.js";
 import { applyPage, installPage } from "./pages.js";
 import { filled } from "./period.js";
-import { retakeProofs, takeProof } from "./proofs.js";
+import { takeProof } from "./proofs.js";
 import { attemptOf, customerOf, fieldsOf, large, mismatchOf, openApplication, settles, small } from "./requests.js";
 import type { Site } from "./settings.js";
-import { statementsPage } from "./statements.js";
-import { BY_OFFICER, Store } from "./store.js";
+import { Store } from "./store.js";
 
 const FILES = [
   ["/apply.js", "../dist/apply.js", "text/javascript"],
@@ -90,62 +86,7 @@ export function createApp(site: Site, now: () => number = Date.now): RequestList
     basicAuth({ username: "officer", password: settings.officerPassword }),
     csrf({ origin: settings.origin }),
   );
-  async function office(c: Context, notice?: string, status: 200 | 409 | 500 = 200): Promise<Response> {
-    const health = banks.map(async (bank) => healthOf(bank, store, await acceptedOf(site, store, bank.template)));
-    const alarms = alarmsOf(site, store);
-    return c.html(officerPage(store, await Promise.all(health), !!settings.amendKey, notice, alarms), status);
-  }
-
-  /** Whatever changes the amendments has every waiting proof verified again. */
-  async function retake(c: Context): Promise<Response> {
-    try {
-      return await office(c, await retakeProofs(site, store));
-    } catch (error) {
-      if (!(error instanceof BlindnotaryError)) throw error;
-      return office(c, `The proofs couldn't be checked: ${error.message}.`, 500);
-    }
-  }
-
-  app.get("/officer", (c) => office(c));
-  app.route("/officer", alarmRoutes(site, store));
-  app.get("/officer/:reference/statements/:index?", (c) => {
-    const application = store.find(c.req.param("reference"));
-    const statements = application && store.statementsOf(application);
-    const index = c.req.param("index");
-    if (!application || !statements) return c.notFound();
-    if (index === undefined) return c.html(statementsPage(application, statements));
-    const file = statements.files[Number(index)];
-    if (!file) return c.notFound();
-    // It is saved, and so never runs in this site's origin.
-    return c.body(new Uint8Array(Buffer.from(file.base64, "base64")), 200, {
-      "Content-Type": "application/octet-stream",
-      "Content-Disposition": `attachment; filename="${application.reference}-${Number(index) + 1}.${file.extension}"`,
-    });
-  });
-  app.post("/officer/amended", retake);
-  app.post("/officer/:reference/accept/:id", async (c) => {
-    const application = store.find(c.req.param("reference"));
-    const change = application?.change?.changes?.find(({ id }) => id === c.req.param("id"));
-    if (!application || !settings.amendKey || !change?.standing.match(/^(open|accepted)$/)) return c.notFound();
-    await accept(site, store, application.template, change);
-    return retake(c);
-  });
-  app.post("/officer/withdraw/:file", (c) => {
-    store.withdrawAmendment(c.req.param("file"));
-    return retake(c);
-  });
-  app.post("/officer/:reference/:outcome", (c) => {
-    const { reference, outcome } = c.req.param();
-    const application = store.find(reference);
-    if (!application?.decision || (outcome !== "approved" && outcome !== "declined")) return c.notFound();
-    const { applicant, decision } = application;
-    if (decision.outcome !== "referred") {
-      const notice = `Nothing was changed: the application of ${applicant} was ${decision.outcome} already.`;
-      return office(c, notice, 409);
-    }
-    store.decide(application, { ...decision, outcome, reason: BY_OFFICER, referral: decision.reason });
-    return c.redirect("/officer", 303);
-  });
+  app.route("/officer", officerRoutes(site, store));
 
   for (const [name, file, type] of FILES) {
     const text = readFileSync(new URL(import.meta.resolve(file)), "utf8");

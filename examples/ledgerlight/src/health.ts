@@ -3,16 +3,18 @@
 import type { FailureReport } from "blindnotary";
 
 import type { Accepted } from "./amendments.js";
-import type { Bank } from "./settings.js";
-import type { Outcome, Store } from "./store.js";
+import { isProved, NOT_VALID, type Outcome, type Store } from "./store.js";
 
 const DAY_MS = 24 * 3600_000;
 
 export interface Health {
   title: string;
-  file: string;
+  /** A template that has been replaced has none. */
+  file?: string;
+  template: string;
   /**
-   * - `broken`: since the last valid proof, a borrower has reported that the page doesn't fit the template.
+   * - `broken`: since the last valid proof, a borrower has reported that the page doesn't fit the template, or has
+   *   sent a proof that no amendment can make valid.
    * - `changed`: proofs wait for an amendment.
    * - `failing`: another failure has been reported since the last valid proof.
    */
@@ -22,21 +24,30 @@ export interface Health {
   failures: Map<FailureReport["failure"], number>;
   /** Where the reported pages depart from the template. */
   mismatches: Map<string, number>;
+  /** How many proofs no amendment can make valid. */
+  invalid: number;
   /** How many proofs wait for an amendment, however old they are. */
   waiting: number;
   accepted: Accepted[];
 }
 
 /** Of the last day. An application counts for one report at most, however often it was sent. */
-export function healthOf({ title, file, template }: Bank, store: Store, accepted: Accepted[]): Health {
+export function healthOf(
+  { title, file, template }: Pick<Health, "title" | "file" | "template">,
+  store: Store,
+  accepted: Accepted[],
+): Health {
   const since = new Date(store.now() - DAY_MS).toISOString();
   const own = store.all().filter((application) => application.template === template);
-  const proofs = own.flatMap(({ decision }) => (decision && decision.at > since ? [decision] : []));
+  const decisions = own.flatMap(({ decision }) => (decision && decision.at > since ? [decision] : []));
+  const proofs = decisions.filter((decision) => isProved(decision) && !decision.warnings?.length);
+  const invalid = decisions.filter(({ referral, reason }) => (referral ?? reason) === NOT_VALID);
+  const isLatest = ({ at }: { at: string }): boolean => proofs.every((proof) => proof.at < at);
   const reports = own.flatMap(({ report }) => (report && report.at > since ? [report] : []));
   const waiting = own.filter((it) => store.awaitsAmendment(it)).length;
-  const latest = reports.filter((report) => proofs.every((proof) => proof.at < report.at));
+  const latest = reports.filter(isLatest);
   const states = [
-    ["broken", latest.some(({ failure }) => failure === "page_changed")],
+    ["broken", latest.some(({ failure }) => failure === "page_changed") || invalid.some(isLatest)],
     ["changed", waiting > 0],
     ["failing", latest.length > 0],
     ["working", proofs.length > 0],
@@ -44,10 +55,12 @@ export function healthOf({ title, file, template }: Bank, store: Store, accepted
   return {
     title,
     file,
+    template,
     state: states.find(([, holds]) => holds)?.[0] ?? "quiet",
     outcomes: counted(proofs.map(({ outcome }) => outcome)),
     failures: counted(reports.map(({ failure }) => failure)),
     mismatches: counted(reports.flatMap(({ mismatch }) => (mismatch ? `${mismatch.place} (${mismatch.kind})` : []))),
+    invalid: invalid.length,
     waiting,
     accepted,
   };

@@ -23,6 +23,16 @@ export function page(title: string, content: Html): Html {
     </html>`;
 }
 
+/** Characters that show nothing, or that reorder their neighbours. */
+const INVISIBLE = /((?![\t\n])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800])/u;
+
+/** Other people's text, with a direction of its own, and with each invisible character replaced by its code. */
+export function foreign(text: string): Html {
+  const code = (character: string) => character.codePointAt(0)!.toString(16).toUpperCase().padStart(4, "0");
+  const parts = text.split(INVISIBLE).map((part, index) => (index % 2 ? html`<mark>U+${code(part)}</mark>` : part));
+  return html`<bdi>${parts}</bdi>`;
+}
+
 const RESTART = html`<button type="button" class="restart">Start again</button>`;
 const WHOSE = html`<p>Applicant: <bdi class="applicant"></bdi></p>`;
 

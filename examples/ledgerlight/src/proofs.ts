@@ -2,21 +2,21 @@
 
 import { BlindnotaryError, verify } from "blindnotary";
 
-import { amended } from "./amendments.js";
+import { type Amended, amended, digestsOf } from "./amendments.js";
 import { compareNames } from "./names.js";
 import { filled } from "./period.js";
 import type { Told } from "./replies.js";
 import type { Site } from "./settings.js";
 import { statementsOf } from "./statements.js";
-import { type Application, type Decision, OTHER_LOAN, type Store, WAS_DECLINED } from "./store.js";
+import { ACCEPTED, type Application, type Decision, NOT_VALID, OTHER_LOAN, type Store, WAS_DECLINED } from "./store.js";
 
 /** The dollars that an applicant must have. */
 const LEAST_FUNDS = 5000;
 
 const NO_FUNDS = "This bank's template doesn't test the funds, so judge them from what the proof shows";
 const OTHER_NAME = "The account is in another name";
-export const NOT_VALID = "The proof isn't valid, and no amendment can make it so. Ask for other evidence";
 
+type Checked = Exclude<Awaited<ReturnType<typeof verified>>, { refusal: string }>;
 export type Taken = { outcome: Told } | { refusal: string; status: 409 | 422 };
 
 /**
@@ -32,66 +32,66 @@ export async function takeProof(
 ): Promise<Taken> {
   const report = await verified(site, store, asked, proof, arrived);
   if ("refusal" in report) return report;
-
   // Nothing waits from here on, so two uploads at once can't both pass.
+  if (store.hasSeen(sessionsOf(report))) return { refusal: "This proof has been used before.", status: 409 };
   const application = store.find(asked.reference)!;
-  const sessions = report.sessions.map(({ session }) => session);
-  if (store.hasSeen(sessions)) return { refusal: "This proof has been used before.", status: 409 };
   if (application.isWithdrawn) return { refusal: "This application has been withdrawn.", status: 409 };
   if (store.endOf(application)) return { refusal: "This application has been decided.", status: 409 };
+  return settle(store, application, proof, report);
+}
+
+function sessionsOf({ sessions }: Checked): string[] {
+  return sessions.map(({ session }) => session);
+}
+
+/** Keeps a proof that has just been verified, and decides by it or has it wait. */
+export function settle(store: Store, undecided: Application, proof: Uint8Array, report: Checked): Taken {
+  const { changes = [], arrived, server } = report;
   const { holder } = report.fields;
   if (typeof holder !== "string") return { refusal: "The proof names no holder.", status: 422 };
+  const application = { ...undecided, verifiedUnder: report.under };
   store.keepProof(application, proof);
-  const { changes = [] } = report;
   if (!report.valid && changes.every(({ standing }) => standing !== "needs_template")) {
-    store.awaitAmendment(application, { changes, arrived });
+    store.awaitAmendment(application, { changes, arrived, holder });
     return { outcome: "changed" };
+  }
+  const source = { holder, server, arrived, sessions: sessionsOf(report) };
+  if (!report.valid) {
+    // Waiting would never end, so an officer gets it. What it claims may be false, so none of that is kept.
+    const warnings = [...changes.map(({ sentence }) => sentence), ...report.cautions];
+    store.decide(application, { outcome: "referred", reason: NOT_VALID, facts: [], warnings, ...source });
+    return { outcome: "referred" };
   }
   // The library's sentences say exactly what was proved.
   const findings = report.findings.filter(({ name, kind }) => name !== "holder" && kind !== "linked");
-  const accepted = changes.filter((it) => it.standing === "accepted").map((it) => `Accepted: ${it.sentence}`);
+  const accepted = changes.map(({ sentence }) => ACCEPTED + sentence);
   const tables = (report.tables ?? []).map(({ label, summary }) => `${label}: ${summary}`);
   const facts = [...findings.map(({ text }) => text), ...tables, ...accepted, ...report.cautions];
-  const hasFunds = Number(report.at_least.balance) >= LEAST_FUNDS;
-  // Waiting would never end, so an officer gets it.
-  const judged = report.valid
-    ? judge(store, application, holder, hasFunds)
-    : { outcome: "referred" as const, reason: NOT_VALID };
-  const decision = { ...judged, holder, facts, server: report.server, sessions };
+  const judged = judge(store, application, holder, Number(report.at_least.balance) >= LEAST_FUNDS);
   store.keepStatements(application, statementsOf(report));
-  store.decide(application, decision);
-  return { outcome: decision.outcome };
+  store.decide(application, { ...judged, facts, ...source });
+  return { outcome: judged.outcome };
 }
 
-/** Takes each proof that waits for an amendment again, and says how that went. */
-export async function retakeProofs(site: Site, store: Store): Promise<string> {
-  const counts = { decided: 0, waiting: 0, refused: 0 };
-  // The oldest comes first, as it would have without the change.
-  for (const { reference } of store.all().reverse()) {
-    const application = store.find(reference)!;
-    if (!store.awaitsAmendment(application)) continue;
-    const taken = await takeProof(site, store, application, store.proofOf(application), application.change?.arrived);
-    counts["refusal" in taken ? "refused" : taken.outcome === "changed" ? "waiting" : "decided"]++;
-    // Its notary may have been revoked. Its applicant can then start again, unless they have done so meanwhile.
-    const latest = store.find(application.reference)!;
-    if ("refusal" in taken && latest.change === application.change) store.awaitAmendment(latest, undefined);
+/** The report on a proof for this application under the amendments of now, unless the proof is at fault. */
+export async function verified(site: Site, store: Store, asked: Application, proof: Uint8Array, arrived: string) {
+  for (;;) {
+    const signed = () => [...store.amendments().keys()].join();
+    const before = signed();
+    const known = await amended(site, store, asked.template);
+    const report = await check(site, known, asked, proof, arrived).catch((error: unknown) => {
+      if (!(error instanceof BlindnotaryError && error.party === "borrower")) throw error;
+      return { refusal: `The proof was refused: ${error.message}.`, status: 422 } as const;
+    });
+    // An officer may have accepted or withdrawn a change meanwhile.
+    if (signed() === before) return { ...report, arrived, under: digestsOf(known) };
   }
-  return `Decided: ${counts.decided}. Still waiting: ${counts.waiting}. No longer accepted: ${counts.refused}.`;
-}
-
-/** The report on a proof for this application, unless the proof is at fault. */
-export function verified(site: Site, store: Store, asked: Application, proof: Uint8Array, arrived: string) {
-  return check(site, store, asked, proof, arrived).catch((error: unknown) => {
-    if (!(error instanceof BlindnotaryError && error.party === "borrower")) throw error;
-    return { refusal: `The proof was refused: ${error.message}.`, status: 422 } as const;
-  });
 }
 
 /** Resolves with a report that isn't valid only if the bank has changed its page. */
-async function check(site: Site, store: Store, asked: Application, proof: Uint8Array, arrived: string) {
+async function check(site: Site, known: Amended, asked: Application, proof: Uint8Array, arrived: string) {
   const { settings, read } = site;
   // The template and the reference are our own record's. trust.json is read anew, for its revocations.
-  const known = await amended(site, store, asked.template);
   const options = {
     trust: read(settings.trust),
     bind: asked.reference,

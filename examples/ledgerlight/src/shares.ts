@@ -1,7 +1,6 @@
 // What becomes of each bank's attempts, and whether that has shifted. journal/many-banks.md has the thresholds' reasons.
 
-import { NOT_VALID } from "./proofs.js";
-import type { Application } from "./store.js";
+import { type Application, isProved } from "./store.js";
 
 const HOUR_MS = 3600_000;
 /** A busy bank shows a shift within the hour, and a small one within the day. */
@@ -65,10 +64,7 @@ function attemptsOf(application: Application): Attempt[] {
   const at = (kind: Kind, time: string, laterMs = 0): Attempt => ({ kind, customer, atMs: Date.parse(time) + laterMs });
   const failed = report ? [at("failed", report.at)] : [];
   if (change) return [...failed, at("changed", change.arrived ?? opened)];
-  if (decision) {
-    const isValid = (decision.referral ?? decision.reason) !== NOT_VALID;
-    return [...failed, at(isValid ? "valid" : "changed", decision.at)];
-  }
+  if (decision) return [...failed, at(isProved(decision) ? "valid" : "changed", decision.at)];
   // A link to another device outlasts an ask.
   return report || handover || detour || isWithdrawn ? failed : [at("silent", opened, ASK_MS)];
 }

@@ -3,7 +3,7 @@
 import type { Table, Verified } from "blindnotary";
 import { html } from "hono/html";
 
-import { type Html, page } from "./pages.js";
+import { foreign, type Html, page } from "./pages.js";
 import type { Application } from "./store.js";
 
 export interface Statements {
@@ -21,9 +21,9 @@ export function statementsOf({ tables = [], documents = [], cautions }: Verified
 
 function tableCard({ label, summary, whole, account, money_in, money_out, rows }: Table): Html {
   return html`<article class="card ${whole ? "good" : "bad"}">
-    <b><bdi>${label}</bdi></b>
+    <b>${foreign(label)}</b>
     <p>${summary}</p>
-    <p>${account && html`Account <bdi>${account}</bdi>. `}${money_in} came in, and ${money_out} went out.</p>
+    <p>${account && html`Account ${foreign(account)}. `}${money_in} came in, and ${money_out} went out.</p>
     <table>
       <thead>
         <tr>
@@ -38,7 +38,7 @@ function tableCard({ label, summary, whole, account, money_in, money_out, rows }
           ({ date, memo, amount, balance }) =>
             html`<tr>
               <td>${date}</td>
-              <td><bdi>${memo}</bdi></td>
+              <td>${foreign(memo)}</td>
               <td>${amount}</td>
               <td>${balance}</td>
             </tr>`,
@@ -53,14 +53,12 @@ export function statementsPage(
   { tables, files, cautions = [] }: Statements,
 ): Html {
   const link = ({ label, summary }: Statements["files"][number], index: number) =>
-    html`<p>
-      <a href="/officer/${reference}/statements/${index}"><bdi>${label}</bdi></a> (${summary})
-    </p>`;
+    html`<p><a href="/officer/${reference}/statements/${index}">${foreign(label)}</a> (${summary})</p>`;
   return page(
     "Statements",
-    html`<h1>Statements of <bdi>${applicant}</bdi></h1>
+    html`<h1>Statements of ${foreign(applicant)}</h1>
       <p><a href="/officer">All applications</a></p>
-      ${cautions.map((caution) => html`<p class="card"><bdi>${caution}</bdi></p>`)}
+      ${cautions.map((caution) => html`<p class="card">${foreign(caution)}</p>`)}
       ${files.length > 0 && html`<article class="card">${files.map(link)}</article>`} ${tables.map(tableCard)}`,
   );
 }

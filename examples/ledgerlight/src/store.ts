@@ -26,12 +26,18 @@ import type { Statements } from "./statements.js";
 export type Outcome = "approved" | "declined" | "referred";
 
 const AMENDMENT = ".amendment";
+const WITHDRAWN = ".withdrawn";
 const STATEMENTS = ".statements";
 
 /** The reason of each decision that a person made. */
 export const BY_OFFICER = "By a loan officer";
 export const OTHER_LOAN = "Someone of this name has a loan, or is waiting for one";
 export const WAS_DECLINED = "A loan officer has declined someone of this name";
+
+export const NOT_VALID = "The proof isn't valid, and no amendment can make it so. Ask for other evidence";
+export const PAGE_CHANGED = "The bank's page had changed, so the proof wasn't valid";
+/** How each of a decision's `facts` starts that is an accepted change. */
+export const ACCEPTED = "Accepted: ";
 
 export interface Decision {
   outcome: Outcome;
@@ -44,6 +50,10 @@ export interface Decision {
   facts: string[];
   server: string;
   sessions: string[];
+  /** When its proof came. */
+  arrived?: string;
+  /** Why its proof isn't valid, or is so no longer. */
+  warnings?: string[];
 }
 
 export interface Application {
@@ -56,8 +66,14 @@ export interface Application {
   opened: string;
   /** The last failure that the borrower chose to report. */
   report?: Omit<FailureReport, "template"> & { at: string };
-  /** How its kept proof's pages depart from the template, by the borrower's word, and when that proof came. */
-  change?: { changes?: Change[]; arrived?: string };
+  /** How its kept proof's pages depart from the template, by the borrower's word, when that proof came, and whose it is. */
+  change?: { changes?: Change[]; arrived?: string; holder?: string };
+  /** The digests of the amendments under which its kept proof was last verified. */
+  verifiedUnder?: string[];
+  /** Why its kept proof was refused when it was verified again. */
+  refusal?: string;
+  /** Whether it has had a proof that no longer decides it. */
+  wasSentBack?: boolean;
   /** The link for finishing on a computer. A customer has one at most that is undecided. */
   handover?: Handover;
   /** The link for logging in through the app. */
@@ -166,10 +182,11 @@ export class Store {
   /** What its proof shows of transactions and documents, if anything. */
   keepStatements({ reference }: Application, statements: Statements | undefined): void {
     if (statements) this.#replace(reference + STATEMENTS, JSON.stringify(statements));
+    else rmSync(join(this.folder, reference + STATEMENTS), { force: true });
   }
 
   hasStatements({ reference, decision }: Application): boolean {
-    return !!decision && existsSync(join(this.folder, reference + STATEMENTS));
+    return isProved(decision) && existsSync(join(this.folder, reference + STATEMENTS));
   }
 
   statementsOf(application: Application): Statements | undefined {
@@ -181,9 +198,15 @@ export class Store {
     return readFileSync(join(this.folder, `${reference}.proof`));
   }
 
-  /** Notes the changes for which its kept proof needs an amendment, or that it waits no longer. */
+  /** Notes the changes for which its kept proof needs an amendment. That undoes a referral. */
   awaitAmendment(application: Application, change: Application["change"]): void {
-    this.#save({ ...application, change });
+    const wasSentBack = application.wasSentBack || !!this.find(application.reference)?.decision;
+    this.#save({ ...application, change, decision: undefined, refusal: undefined, wasSentBack });
+  }
+
+  /** Its kept proof no longer counts, and its applicant can start again. */
+  sendBack(application: Application, refusal: string): void {
+    this.#save({ ...application, change: undefined, decision: undefined, refusal, wasSentBack: true });
   }
 
   /** The text of each amendment that an officer has signed, by its name. */
@@ -197,10 +220,15 @@ export class Store {
     syncFolder(this.folder);
   }
 
-  /** Loans that it has decided stay as they are. */
   withdrawAmendment(name: string): void {
-    if (this.amendments().has(name)) rmSync(join(this.folder, name + AMENDMENT));
+    const file = join(this.folder, name);
+    if (this.amendments().has(name)) renameSync(file + AMENDMENT, `${file}.${this.withdrawals() + 1}${WITHDRAWN}`);
     syncFolder(this.folder);
+  }
+
+  /** How often an officer has withdrawn an amendment. */
+  withdrawals(): number {
+    return readdirSync(this.folder).filter((file) => file.endsWith(WITHDRAWN)).length;
   }
 
   awaitsAmendment(application: Application): boolean {
@@ -208,7 +236,8 @@ export class Store {
   }
 
   decide(application: Application, decision: Decision): void {
-    this.#save({ ...application, decision: { ...decision, at: application.decision?.at ?? this.#date() } });
+    const at = application.decision?.at ?? this.#date();
+    this.#save({ ...application, refusal: undefined, decision: { ...decision, at } });
   }
 
   report(application: Application, report: Omit<FailureReport, "template">): void {
@@ -274,6 +303,16 @@ export class Store {
 /** Whether this is a loan, or may become one. Its customer can't apply for another. */
 export function isStanding(decision: Decision | undefined): boolean {
   return decision?.outcome === "approved" || decision?.outcome === "referred";
+}
+
+/** Whether this was decided on a valid proof. */
+export function isProved(decision: Decision | undefined): boolean {
+  return !!decision && ![NOT_VALID, PAGE_CHANGED].includes(decision.referral ?? decision.reason);
+}
+
+/** Whether this is a loan, or may become one, whose proof is valid only under amendments. */
+export function restsOnAmendments(decision: Decision | undefined): boolean {
+  return isStanding(decision) && isProved(decision) && decision!.facts.some((fact) => fact.startsWith(ACCEPTED));
 }
 
 export function isDeclinedByOfficer(decision: Decision | undefined): boolean {

@@ -115,8 +115,7 @@ Ledgerlight (a marketplace), Harbor Savings (a test bank) and a fleet are runnin
 3. Be the loan officer, at {origin}/officer. The name is officer, and the password {PASSWORD}.
 
 4. Check a proof again on the lender's page, {dir}/lender.html.
-   Its files are beside it: applications/REFERENCE.proof, and {}.",
-        TEMPLATES.join(" or ")
+   Save the proof and its template from the application's card, which also has the reference."
     )
 }
 
