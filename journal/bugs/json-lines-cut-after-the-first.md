@@ -10,6 +10,6 @@
 
 **Cost.** At a bank that calls its JSON text, a page is only genuine under `--url` if it is chunked. With seven accents or more it needs `--length-counts-bytes`. That holds for stored proofs too. A template's JSON isn't affected.
 
-**What has no fix.** Take two banks that both say `application/json`. One counts bytes and sends one record with 16 accents. The other counts characters and sends a second line of 16 bytes, which its proxy drops. The two sessions have the same bytes, so refusing the second refuses all JSON that isn't in English. The second bank breaks two standards, and none of its uncut lists is valid, so a lender who has tried one knows.
+**Under `application/json`.** A bank that counts bytes and sends one record with 16 accents gives the same bytes as one that counts characters and whose proxy drops a second line of 16 bytes. We first left that open. A model then showed it on the real programs, so such a line now needs `--length-counts-bytes` under any type. That costs one flag to a lender without a template whose bank's JSON isn't in English.
 
-**Tests.** `one_line_of_json_shows_its_end_only_if_its_type_promises_one_value`, seen to fail before the fix, and `the_report_on_one_line_of_json_says_that_it_rests_on_the_stated_length`.
+**Tests.** `one_line_of_json_shows_its_end_only_if_no_record_can_have_gone_uncounted`, seen to fail before the fix, and `the_report_on_one_line_of_json_says_that_it_rests_on_the_stated_length`.

@@ -3,7 +3,7 @@
 use blindnotary_tls::{
     Version, WriteKey,
     record::{ContentType, MAX_PLAINTEXT},
-    request::{BLANK_LINE, last_in_head},
+    request::{BLANK_LINE, last_in_head, needed_cut},
 };
 use blindnotary_trust::{Attestation, SessionId};
 use serde::{Deserialize, Serialize};
@@ -144,6 +144,9 @@ impl Opened<'_> {
         }
         let problem = "the request's first record ends beyond its head, so the server may have read only a part of a body";
         Kind::Request.unless(cut <= last_in_head(&self.sent.bytes), problem)?;
+        let problem =
+            "the request fits one record, but was cut in two, so the server may have answered a part of it";
+        Kind::Request.unless(needed_cut(self.sent.bytes.len()).is_some(), problem)?;
         let problem =
             "the request has two records, and no answer to a marker shows that the server got the second";
         Kind::Response.unless(has_marker_answer, problem)

@@ -48,7 +48,10 @@ impl Page {
 
     /// Whether all of a `body` may be the start of a longer text, whose length was counted in characters.
     pub fn may_go_on(&self, body: &[u8]) -> bool {
-        self.may_have_wide_characters(body) && (!self.shows_own_end(body) || self.may_lack_trailer(body))
+        // Without a template, only the type says that JSON has one value, and some banks call their JSON Lines so too.
+        let may_lack_record = self.promises_one_value() && self.has_room_for_record(body);
+        self.may_have_wide_characters(body)
+            && (!self.shows_own_end(body) || self.may_lack_trailer(body) || may_lack_record)
     }
 
     /// [`Page::may_go_on`] for a document, which is never HTML. It links no parser of that.
@@ -75,12 +78,16 @@ impl Page {
 
     /// Whether a `body` of one JSON value may be the first of several lines, of which the others were cut off.
     pub(crate) fn may_lack_lines(&self, body: &[u8]) -> bool {
-        let line = body.trim_ascii();
-        let shortest = if line.ends_with(b"}") { SHORTEST_RECORD } else { "[1]".len() };
-        let has_room = !self.has_exact_length() || self.uncounted(body) >= shortest;
         // A type that names a sequence may also have records of several lines.
         let is_sequence = self.media_type.contains("json");
-        !self.promises_one_value() && (is_sequence || (has_room && !line.contains(&b'\n')))
+        !self.promises_one_value() && (is_sequence || self.has_room_for_record(body))
+    }
+
+    /// Whether `body` is one line, after which a miscounted length could have hidden another record.
+    fn has_room_for_record(&self, body: &[u8]) -> bool {
+        let line = body.trim_ascii();
+        let shortest = if line.ends_with(b"}") { SHORTEST_RECORD } else { "[1]".len() };
+        (!self.has_exact_length() || self.uncounted(body) >= shortest) && !line.contains(&b'\n')
     }
 
     /// Whether its charset is Shift_JIS or another, besides UTF-8, whose characters may have several bytes.

@@ -1,11 +1,13 @@
 //! The editions of the language and its readers, and what the older ones can't establish.
 
 use blindnotary_text::Charset;
+use jiff::civil::Date;
 
 use crate::frozen::Facts;
 use crate::language::{Field, Kind, Shape};
 use crate::like::{DateLike, Piece};
-use crate::{Found, ShapeError, Value, parse};
+use crate::parse::field::EARLIEST_DAY;
+use crate::{Fields, Found, ShapeError, Value, parse};
 
 /// The rules by which a shape is parsed, read and compiled. Each is named after the format of its proofs.
 ///
@@ -55,6 +57,18 @@ impl Shape {
         self.edition == Edition::V5
             && matches!(&found.value, Value::Text(text) if *text != found.spelling.replace('\0', ""))
             && self.frozen().any(|it| has_field(it.facts()))
+    }
+
+    /// The name of a date that may have met its `to` by a year of another calendar, for all that a proof with these `shown`
+    /// values says. Before format 7, a test without a `from` had no first day.
+    pub fn maybe_other_calendar(&self, shown: &Fields) -> Option<&str> {
+        let lacks_floor = |field: &&Field| {
+            matches!(&field.kind, Kind::Date { like: DateLike::Calendar(_), within }
+                if *within.start() == Date::ZERO && *within.end() != Date::MAX)
+        };
+        let is_early = |found: &Found| matches!(found.value, Value::Date(day) if day < EARLIEST_DAY);
+        let may_be_early = |field: &&Field| shown.get(&field.name).is_none_or(|it| it.iter().any(is_early));
+        self.fields.iter().filter(lacks_floor).find(may_be_early).map(|it| &*it.name)
     }
 
     /// Each part of the shape whose claim may be false though its edition's readers accept the pages.

@@ -43,6 +43,12 @@ impl Template {
             mistakes.unless(request.url.authority() == first.url.authority(), &at, problem);
             let problem = format_args!("it must send the login {{{{{}}}}} in {}", login.0, login.1);
             mistakes.unless(request.holes().any(|it| it == login), &at, problem);
+            let problem = "an optional cookie could be another person's login. Take it away, or link the pages by a field";
+            mistakes.unless(
+                request.optional_cookies.is_empty() || !self.is_tied_by_credential(),
+                &at,
+                problem,
+            );
             if let Some(name) = self.untied(request, &tied) {
                 let problem = format_args!(
                     "{{{{{name}}}}} could be another person's login, or name their account. Make it a constant, or an \

@@ -100,7 +100,8 @@ impl Policy {
         match doubt.reason {
             "open_template" => Some(("--allow-open-template", allows_open)),
             "v2_template" => Some(("--allow-v2-template", self.allow_v2_template)),
-            _ => (!is_strict).then_some(("--allow-v1-template", self.allow_v1_template)),
+            "v1_template" | "part" | "bound" => Some(("--allow-v1-template", self.allow_v1_template)),
+            _ => None,
         }
     }
 }

@@ -64,6 +64,13 @@ impl Policy {
         doubts.extend(holder.map(|error| Doubt::new("holder", error.to_string())));
         if let Some(established) = &proof.established {
             doubts.extend(established.undecoded.iter().map(|problem| Doubt::new("charset", problem)));
+            doubts.extend(established.maybe_other_calendar.iter().map(|name| {
+                let problem = format!(
+                    "`{name}` may have met its `to` by a year of another calendar, such as Iran's. Ask for a new proof, \
+                     which this release's `disclose` can also make from the capture"
+                );
+                Doubt::new("field", problem)
+            }));
             doubts.extend(established.maybe_future.iter().map(|name| {
                 let problem = format!(
                     "`{name}` may lie after the session, as a scheduled payment's date does. Ask for a new proof, \

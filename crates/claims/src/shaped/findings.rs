@@ -29,6 +29,8 @@ pub struct Established {
     pub misread: Option<String>,
     /// A date that [may lie after the session](Shape::maybe_future).
     pub maybe_future: Option<String>,
+    /// A date that [may be of another calendar](Shape::maybe_other_calendar).
+    pub maybe_other_calendar: Option<String>,
     /// A shown field whose bytes are no text, and why.
     pub undecoded: Option<String>,
     pub tables: Vec<TableReport>,
@@ -65,6 +67,7 @@ impl Established {
             edits,
             misread: misread.cloned(),
             maybe_future,
+            maybe_other_calendar: shape.maybe_other_calendar(shown).map(str::to_owned),
             undecoded,
             tables: Vec::new(),
         }

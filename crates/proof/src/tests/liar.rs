@@ -45,7 +45,9 @@ pub fn cut_request(recording: &mut crate::Recording, cut: usize) {
         |wire| Vec::from_iter(Records::new(wire, iv).flat_map(|it| it.unwrap().ciphertext).copied());
     recording.statement.sent_hash =
         sent_hash(&ciphertext(&recording.finished_record), &ciphertext(&recording.request_record));
-    let Statement::V6(timed) = recording.statement.clone() else { panic!("another version") };
+    let (Statement::V6(timed) | Statement::V7(timed, _)) = recording.statement.clone() else {
+        panic!("another version")
+    };
     recording.statement = Statement::V7(timed, cut as u16);
 }
 

@@ -218,7 +218,7 @@ fn by_url(world: &World, response: &str) -> Result<Verified, Error> {
 const FIRST_LINE: &str = "{\"debt\":20,\"memo\":\"éééééééééééééééé\"}\n";
 
 #[test]
-fn one_line_of_json_shows_its_end_only_if_its_type_promises_one_value() {
+fn one_line_of_json_shows_its_end_only_if_no_record_can_have_gone_uncounted() {
     let world = World::new();
     let chunked = |kind: &str, body: &str| {
         let head = format!("HTTP/1.1 200 OK\r\nContent-Type: {kind}\r\nTransfer-Encoding: chunked\r\n\r\n");
@@ -235,7 +235,7 @@ fn one_line_of_json_shows_its_end_only_if_its_type_promises_one_value() {
         ("text/x-json", None),
     ] {
         for body in [FIRST_LINE, FIRST_LINE.trim_end()] {
-            assert_eq!(refusal_by_url(&world, &page(kind, body)), reason, "{kind}");
+            assert_eq!(refusal_by_url(&world, &page(kind, body)), Some("end"), "{kind}");
             assert_eq!(refusal_by_url(&world, &chunked(kind, body)), reason, "{kind}");
         }
     }
@@ -243,6 +243,8 @@ fn one_line_of_json_shows_its_end_only_if_its_type_promises_one_value() {
     for whole in [
         page("text/plain", &FIRST_LINE.replace('é', "e")),
         page("text/plain", r#"{"name":"José Muñoz García"}"#),
+        page("application/json", r#"{"name":"José Muñoz García"}"#),
+        page("application/json", &indented),
         page("text/plain", &indented),
         chunked("text/plain", &indented),
     ] {
@@ -253,7 +255,7 @@ fn one_line_of_json_shows_its_end_only_if_its_type_promises_one_value() {
 /// A bank that counts characters, and whose proxy drops a second line, sends the very bytes of an honest one.
 #[test]
 fn the_report_on_one_line_of_json_says_that_it_rests_on_the_stated_length() {
-    let verified = by_url(&World::new(), &page("application/json", FIRST_LINE)).unwrap();
+    let verified = by_url(&World::new(), &page("application/json", &FIRST_LINE.replace('é', "e"))).unwrap();
     assert!(verified.is_valid() && verified.cautions().concat().contains("misstate its length"));
 }
 

@@ -267,17 +267,23 @@ fn cut_in_two(world: &World, (request, response): (&str, &[u8]), cut: usize) -> 
 fn a_request_in_two_records_is_taken_only_if_it_is_cut_in_its_head_and_the_marker_was_answered() {
     let alone = "POST /api/accounts HTTP/1.1\r\nHost: harbor.test\r\nCookie: a-long-planted-secret\r\n\
                  Content-Length: 15\r\n\r\na=1&type=credit";
+    let short = format!("{alone}{}", crate::marker("harbor.test"));
+    let alone = &alone.replace("secret", &format!("secret{}", "x".repeat(16_300)));
     let request = format!("{alone}{}", crate::marker("harbor.test"));
     let page = ok("Connection: close\r\n", b"1");
     let both = [&ok("", b"1")[..], b"HTTP/1.1 200 OK\r\n\r\n"].concat();
     for world in [World::in_mode(Mode::default(), ""), tls13("")] {
         let prove = |session, cut| world.prove(&cut_in_two(&world, session, cut), &Disclosure::body());
-        let head = alone.len() - 15;
-        for cut in [1, 60, head - 1] {
+        refused(prove((&short, &both), 60), Kind::Request, "fits one record");
+        // A server that closes has the whole POST, though the marker's last line was never sent.
+        prove((&short, &page), short.len() - 2).unwrap();
+        for cut in [200, 9000, 16_384] {
             prove((&request, &both), cut).unwrap();
             refused(prove((&request, &page), cut), Kind::Response, "that the server got the second");
             refused(prove((alone, &page), cut), Kind::Response, "that the server got the second");
         }
+        let (alone, request) = (&short[..short.find("credit").unwrap() + 6], &short);
+        let head = alone.len() - 15;
         // The borrower can send the rest once the page has come, and the marker is then answered all the same.
         for cut in [head, head + 3, alone.len() - 1, alone.len(), request.len() - 3] {
             refused(prove((&request, &both), cut), Kind::Request, "only a part of a body");
@@ -289,8 +295,6 @@ fn a_request_in_two_records_is_taken_only_if_it_is_cut_in_its_head_and_the_marke
             Kind::Request,
             "only a part of a body",
         );
-        // A server that closes has the whole POST, though the marker's last line was never sent.
-        prove((&request, &page), request.len() - 2).unwrap();
     }
 }
 

@@ -19,7 +19,7 @@ const MAX_AMOUNT: usize = 30;
 const MAX_EPOCH: usize = 36;
 
 /// The first day that passes a test with only a `to`. Iran's and the Islamic calendar's years are in the 1400s.
-const EARLIEST_DAY: Date = Date::constant(1900, 1, 1);
+pub const EARLIEST_DAY: Date = Date::constant(1900, 1, 1);
 
 /// The most decimals of an amount. A proof limits its bytes and its decimals together.
 const MAX_DECIMALS: usize = 6;

@@ -54,7 +54,7 @@ pub struct Args {
     /// The id that names the customer on each of several pages
     #[arg(long, value_name = "FIELD", help_heading = FIELDS)]
     link: Option<String>,
-    /// Tie pages that have no id in common by their one login. It is your word that the bank starts a new session at each login, that no session can switch to another customer, and that no optional cookie is a login
+    /// Tie pages that have no id in common by their one login. It is your word that the bank starts a new session at each login, and that no session can switch to another customer
     #[arg(long, conflicts_with = "link", help_heading = FIELDS)]
     link_by_login: bool,
     /// Give a field a test or another key, as in funds.at_least=5000, or answer a question

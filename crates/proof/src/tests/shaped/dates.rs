@@ -99,3 +99,20 @@ fn a_proof_of_format_6_is_only_genuine_unless_it_shows_that_its_date_had_come() 
     loan.only(&page(r#"[{"on":"2020-05-05"}]"#));
     assert!(loan.submit(&loan.plan()).unwrap().is_valid());
 }
+
+#[test]
+fn a_proof_of_format_6_is_only_genuine_if_an_iranian_year_could_have_met_its_to() {
+    let verdict = |edition, show: bool, day: &str| {
+        let field = json!({"type": "date", "like": "2026-12-31", "to": "2020-12-31", "show": show});
+        let request = request("/tx", json!({"on": "{day}"}));
+        let mut loan = Loan::new(&json!({"version": 3, "requests": [request], "fields": {"day": field}}));
+        loan.template = loan.template.in_edition(edition).unwrap();
+        loan.only(&page(&json!({"on": day}).to_string()));
+        loan.submit(&loan.plan()).map(|it| it.is_valid()).map_err(|it| it.reason)
+    };
+    assert_eq!([false, true].map(|show| verdict(Edition::V6, show, "1405-05-05")), [Err(Some("field")); 2]);
+    assert_eq!(
+        [verdict(Edition::V6, true, "2019-05-05"), verdict(Edition::V7, false, "2019-05-05")],
+        [Ok(true); 2]
+    );
+}

@@ -60,10 +60,17 @@ fn a_body_that_only_the_close_ends_needs_close_notify() {
 /// A borrower can withhold the second record, and some servers take a head without its end for a whole one.
 #[test]
 fn a_request_in_two_records_needs_the_markers_answer_unless_only_its_last_line_was_held_back() {
-    for (has_marker, answer, from_end, is_valid) in
-        [(true, MARKERS_ANSWER, 90, true), (true, "", 90, false), (false, "", 40, false), (true, "", 2, true)]
-    {
-        let mut loan = Loan { has_marker, ..Loan::new(&funds()) };
+    for (has_marker, answer, from_end, is_valid) in [
+        (true, MARKERS_ANSWER, 900, true),
+        (true, "", 900, false),
+        (false, "", 900, false),
+        (true, "", 2, true),
+    ] {
+        let mut template = funds();
+        for index in (0..5).filter(|_| from_end > 2) {
+            template["requests"][0]["headers"][format!("X-Long-{index}")] = "x".repeat(3300).into();
+        }
+        let mut loan = Loan { has_marker, ..Loan::new(&template) };
         let cut = loan.template.fill_group(&[0], &loan.values, has_marker).unwrap().len() - from_end;
         loan.fetch_with(&[0], &(page(FUNDED) + answer), |it| crate::tests::liar::cut_request(it, cut));
         if is_valid {
@@ -77,6 +84,11 @@ fn a_request_in_two_records_needs_the_markers_answer_unless_only_its_last_line_w
         - crate::marker("harbor.test").len();
     loan.fetch_with(&[0], &(page(FUNDED) + MARKERS_ANSWER), |it| crate::tests::liar::cut_request(it, head));
     refused(loan.proof(), Kind::Request, "only a part of a body");
+    loan.sessions.clear();
+    loan.fetch_with(&[0], &(page(FUNDED) + MARKERS_ANSWER), |it| {
+        crate::tests::liar::cut_request(it, head - 9)
+    });
+    refused(loan.proof(), Kind::Request, "fits one record");
 }
 
 #[test]

@@ -114,7 +114,8 @@ fn no_second_value_of_the_borrowers_can_choose_another_customer() {
     };
     let both = json!({"Authorization": "Bearer {{token}}", "Cookie": "sid={{sid}}"});
     type Change<'a> = &'a dyn Fn(&mut Value);
-    let cases: [(Change, &str); 10] = [
+    let cases: [(Change, &str); 11] = [
+        (&|it| second(it, "optional_cookies", json!(["theme"])), "an optional cookie"),
         (&|it| second(it, "url", "https://api.harbor.test/funds".into()), "one server"),
         (&|it| second(it, "headers", json!({"Authorization": "Bearer {{other}}"})), "must send the login"),
         (&|it| second(it, "headers", json!({"X-Ignored": "{{token}}"})), "must send the login"),

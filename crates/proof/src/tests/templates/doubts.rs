@@ -455,7 +455,10 @@ fn a_body_that_only_the_close_ends_is_only_genuine() {
     let of_closed =
         |kind, body| world.script(GET.as_bytes(), [data(closed(kind, body).as_bytes()), CLOSE_NOTIFY]);
     let shown = |capture: Capture| by_url(&world, &capture, &Disclosure::body())[0];
-    assert_eq!(shown(of_closed("text/csv", "debt,5")), "end");
+    assert_eq!(
+        by_url(&world, &of_closed("text/csv", "debt,5"), &Disclosure::body()),
+        ["end", "end", "genuine"]
+    );
     let whole = |kind, body| world.script(GET.as_bytes(), [data(page(kind, body).as_bytes()), CLOSE_NOTIFY]);
     assert_eq!(shown(whole("text/csv", "debt,500000\n")), "valid");
     assert_eq!(shown(of_closed("application/json", r#"{"debt":500000}"#)), "valid");
