@@ -151,7 +151,7 @@ impl Open<'_> {
             // Another customer will have cents.
             0 if self.written == Written::AsNumber => table["amounts"]["like"] = "1234.56*".into(),
             0 if interview.setting(&key(interview, "amounts")).is_none() => {
-                table["amounts"]["like"] = "1234.56".into()
+                table["amounts"]["like"] = "1,234.56".into()
             }
             0 => {}
         }

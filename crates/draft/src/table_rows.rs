@@ -64,10 +64,11 @@ pub fn without_lines<'p>(
     roles: &Roles,
 ) -> Result<Vec<&'p Record>> {
     let words = |row: &Record| {
-        wording(
-            &Vec::from_iter(roles.iter().filter(|it| it.1 == "memo").map(|it| row.text(&it.0.name)))
-                .join(" "),
-        )
+        let texts = |role: &str| {
+            let texts = roles.iter().filter(|it| it.1 == role).map(|it| row.text(&it.0.name));
+            Vec::from_iter(texts.filter(|it| !it.is_empty())).join(" ")
+        };
+        wording(&Some(texts("memo")).filter(|it| !it.is_empty()).unwrap_or_else(|| texts("date")))
     };
     let mut owners: BTreeMap<String, BTreeSet<usize>> = BTreeMap::new();
     pages.records.iter().for_each(|row| _ = owners.entry(words(row)).or_default().insert(row.customer));
@@ -85,7 +86,7 @@ pub fn without_lines<'p>(
         Vec::from_iter(suspects.iter().map(|it| words(it)).chain(edges.filter(|it| is_shared(it))));
     offered.extend(owners.keys().filter(|it| owners[*it].len() == customers.len()).cloned());
     let mut seen = BTreeSet::new();
-    offered.retain(|it| !it.is_empty() && seen.insert(it.clone()));
+    offered.retain(|it| it.contains(char::is_alphabetic) && seen.insert(it.clone()));
     let name = key(interview, "no_payments");
     let text = "Which rows are no payments, but a balance or a total? Give their descriptions, parted by |";
     let choices = offered.iter().take(MOST_SHOWN).map(|it| (it.clone(), String::new()));

@@ -64,7 +64,7 @@ impl<'a, 'i> Skeleton<'a, 'i> {
     /// Has the author accept by its name that the value `name` goes unread. `why` that matters ends a sentence.
     fn doubt(&mut self, seen: &Seen, name: &str, (why, remedy): (&str, &str)) -> Result<()> {
         let texts = Vec::from_iter(seen.iter().map(|it| text_of(it.1).unwrap_or_else(|| it.1.to_string())));
-        let rows = Beside::of_rows(name.to_owned(), texts.first().cloned().unwrap_or_default(), texts);
+        let rows = Beside::of_rows(name.to_owned(), name.to_owned(), texts);
         self.interview.doubt(rows, &format!("{name} goes unread, though {why}"), remedy)
     }
 
@@ -173,11 +173,13 @@ impl<'a, 'i> Skeleton<'a, 'i> {
             false => of_customer.values().cloned().collect(),
         };
         let different = BTreeSet::from_iter(texts.iter().flatten().filter(|it| !it.is_empty()));
+        let hold = format!("add --hold '{}'", self.interview.full_name(name));
         let doubt = match () {
             _ if first == VEILED || self.interview.is_held(name) => None,
-            _ if is_shared => {
-                Some(("all samples share it, as they would a currency, a status or a filter", "hold it"))
-            }
+            _ if is_shared => Some((
+                "all samples share it, as they would a currency, a status, a direction or a filter",
+                &*hold,
+            )),
             _ if different.iter().any(|it| is_figure(it)) => Some(("it has figures", FIGURE_REMEDY)),
             _ if may_lack || different.len() < texts.len() => {
                 Some(("it may tell kinds of row apart", STATUS_REMEDY))

@@ -170,6 +170,7 @@ fn ordinary_files_get_a_template_or_a_cause() {
             "Date,Text,Amount,Unit,Sum,Unit / 02,Pay,90#.00,EUR,,EUR / 14,Rent,-700.00,EUR,,EUR",
             "hold Unit; hold Unit (2); hold Sum",
         ),
+        ("Date,Text,Amount / 02,Pay,90#.00 / 14,Rent,-700.00 / Total,,20#.00", "no_payments=Total"),
         ("Date,Text,Out,In / 02,Pay,-,90#.00 / 14,Rent,700.00,-", "amount=In; debit=Out"),
         ("Date,Text,Amount,Mark / 02,Pay,90#.00,CR / 14,Rent,700.00,", "direction=Mark; credits=CR; debits="),
         ("Date,Text,Amount (+/-) / 02,Pay,90#.00 / 14,Rent,-700.00", "amount=Amount (+/-)"),

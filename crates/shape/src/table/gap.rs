@@ -19,7 +19,9 @@ pub enum Gap {
     NoLine,
     #[error("two pages have one payment's id, day and amount, in rows that differ")]
     Twins,
-    #[error("its cursor is only a position and its rows have no id, so one row could count on two pages")]
+    #[error(
+        "its rows have no id, and two pages have equal rows or a position for their cursor, so one may count twice"
+    )]
     Shifting,
     #[error("the bank counts {stated} rows, and the pages have {found}")]
     Count { stated: usize, found: usize },

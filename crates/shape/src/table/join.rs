@@ -119,7 +119,12 @@ impl Table {
             (stated != found, Gap::Count { stated, found }),
             (by_cursor && last.cursor.is_some(), Gap::GoesOn),
             (is_numbered, Gap::Numbered),
-            (is_numbered && pages.len() > 1 && !self.row.has(Role::Id), Gap::Shifting),
+            (
+                self.is_partial
+                    && !self.row.has(Role::Id)
+                    && (is_numbered && pages.len() > 1 || overlap(pages)),
+                Gap::Shifting,
+            ),
             (
                 by_cursor && self.account.is_none() && pages.len() > 1 && pages.iter().any(is_unnamed),
                 Gap::Unnamed,
@@ -160,6 +165,17 @@ fn drop_repeats(pages: &mut [TablePage]) -> Vec<Gap> {
         });
     }
     Vec::from_iter(holding([(has_twins, Gap::Twins), (has_repeat, Gap::SameRow)]))
+}
+
+/// Whether two pages have equal rows.
+fn overlap(pages: &[TablePage]) -> bool {
+    let mut seen = BTreeMap::new();
+    let mut rows =
+        pages.iter().enumerate().flat_map(|(index, page)| page.rows.iter().map(move |row| (index, row)));
+    pages.len() > 1
+        && rows.any(|(index, row)| {
+            row.kind == RowKind::Payment && *seen.entry(&row.cells).or_insert(index) != index
+        })
 }
 
 /// Whether each row leads from another's balance to its own. Banks list one day's rows in any order, so it is enough that

@@ -92,8 +92,8 @@ impl Table {
             "{direction} goes with the words in `debits` and `credits`"
         } else if row.has(Role::Status) == self.statuses.is_empty() {
             "{status} goes with the words in `counted` and `uncounted`"
-        } else if !self.no_payments.is_empty() && !row.has(Role::Memo) {
-            "`no_payments` needs a {memo}"
+        } else if self.no_payments.iter().any(|it| !it.contains(char::is_alphabetic)) {
+            "each of `no_payments` needs a letter"
         } else if page.has(Role::Opening) != page.has(Role::Closing) {
             "{opening} goes with {closing}"
         } else if page.has(Role::HasMore) && !self.has_cursor {

@@ -67,8 +67,13 @@ impl Values<'_> {
         let memo = Vec::from_iter(self.of(Role::Memo).map(|it| it.1)).join(" ");
         let row = TableRow { id: self.of(Role::Id).next().map(|it| it.1), memo, ..TableRow::default() };
         let counts = self.word(Role::Status, &table.statuses, |it| Some(it.copied()))?.flatten();
-        if !table.no_payments.is_empty() && table.no_payments.contains(&wording(&row.memo)) {
-            return Ok(TableRow { kind: self.kind_of_line(), ..row });
+        if !table.no_payments.is_empty() {
+            // A total's label may stand in the place of a day.
+            let label = self.of(Role::Date).next().filter(|_| row.memo.is_empty());
+            let memo = label.map_or_else(|| row.memo.clone(), |it| it.1);
+            if table.no_payments.contains(&wording(&memo)) {
+                return Ok(TableRow { kind: self.kind_of_line(), memo, ..row });
+            }
         }
         if self.part.has(Role::Status) && counts != Some(true) {
             return Ok(TableRow {

@@ -195,3 +195,15 @@ fn a_memo_that_spells_the_end_of_a_pdf_ends_no_statement() {
     }
     Loan::new(&statements(2)).fetch(&[0, 1], &(file("Zoë Müller") + &statement(2))).assert_valid();
 }
+
+/// A proof can't hold the bank's answer that there is no further file.
+#[test]
+#[should_panic(expected = "an honest short series gets no proof")]
+fn known_issue_a_short_series_with_no_list_needs_partial() {
+    let mut template = statements(1);
+    template["requests"][0]["url"] = "https://harbor.test/statement?month={{page}}".into();
+    template["requests"][0]["pages"] = 3.into();
+    let mut loan = Loan::new(&template);
+    loan.fetch(&[0], &statement(1)).fetch(&[1], "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n");
+    assert!(loan.proof().is_ok(), "an honest short series gets no proof");
+}

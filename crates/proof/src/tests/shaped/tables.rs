@@ -625,3 +625,27 @@ fn a_saved_memo_stays_text_wherever_a_spreadsheet_cuts_it() {
     let saved = report(fetched(&numbered(), &[page]).prove()).to_csv();
     assert!(saved.contains("\"'=1;'=2,'+3\t'\"\"@4\""), "{saved}");
 }
+
+#[test]
+fn pages_by_cursor_with_no_ids_and_no_balances_may_not_overlap() {
+    let mut template = with(
+        with(by_cursor(), "/table", "partial", true.into()),
+        "/table/json/rows/0",
+        "ref",
+        "{value}".into(),
+    );
+    for key in ["start", "end"] {
+        template = with(template, "/table/json", key, Value::Null);
+    }
+    let first = and(rows(&[1, 2]), "next", "c2");
+    assert_not_whole(&fetched(&template, &[first.clone(), rows(&[2, 3])]), "may count twice");
+    assert_eq!(report(fetched(&template, &[first, rows(&[3, 3])]).prove()).money_in, "400.00");
+}
+
+/// The bank counts only the rows that pass a filter which it keeps with the login.
+#[test]
+#[should_panic(expected = "a filtered list is called whole")]
+fn known_issue_a_filter_at_the_bank_that_its_count_follows_passes_for_whole() {
+    let credits = and(rows(&[1, 2, 3, 5, 6]), "count", 5);
+    assert!(!report(fetched(&numbered(), &[credits]).prove()).whole, "a filtered list is called whole");
+}
