@@ -8,4 +8,4 @@
 
 **Fix.** A short series needs the bank's whole list, or `partial` in its template. A status that may be a failure fails the attempt. A proof can't yet hold the bank's 404, so without a list an honest short series needs `partial`.
 
-**Test.** `a_series_that_stops_early_is_valid_only_if_its_template_says_partial`, `each_listed_statement_is_fetched_by_its_own_id`.
+**Test.** `a_series_that_stops_early_is_valid_only_if_its_template_says_partial`, `each_listed_statement_is_fetched_by_its_own_id`, `a_missing_file_ends_a_series_and_a_banks_error_never_does`.

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindnotary_shape::whole::{Tally, is_position};
+use blindnotary_shape::whole::{Tally, is_position, may_be_positions};
 use blindnotary_template::Template;
 use serde_json::{Map, Value, json};
 
@@ -86,6 +86,13 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
     let firsts = Vec::from_iter(pages.values().map(|it| it[0]));
     let (own, is_table) = (firsts[0], keys.get("take").is_none());
     let name = if is_table { "table".to_owned() } else { own.name() };
+    if interview.has_pages {
+        let ids = pages.values().map(|it| it.iter().flat_map(|it| &it.ids).map(String::as_str).collect());
+        doubt_ids(interview, &name, &Vec::from_iter(ids))?;
+    }
+    if keys["take"] == "some" {
+        return Ok(Vec::new());
+    }
     if !is_table {
         check_cursors(interview, &name, &firsts)?;
     }
@@ -147,6 +154,20 @@ fn settle(interview: &mut Interview, keys: &mut Value, pages: &Pages) -> Result<
         _ => keys["end"] = json!({"fewer_than": limit}),
     }
     Ok(too_long)
+}
+
+/// Asks about the ids of the list `name`, which has several pages, if those of the `customers` may be only positions.
+pub(crate) fn doubt_ids(interview: &mut Interview, name: &str, customers: &[Vec<&str>]) -> Result<()> {
+    if !may_be_positions(customers) {
+        return Ok(());
+    }
+    let examples = Vec::from_iter(customers.iter().map(|ids| ids[..ids.len().min(3)].join(", ")));
+    interview.doubt(
+        Beside::of_rows(format!("{name}.positions"), name.to_owned(), examples),
+        "the ids count up or are shared by customers, so they may be positions that change with the rows' order. A \
+         borrower could then show one payment twice",
+        "take an id that stays with its payment, or use a request that lists all rows on one page",
+    )
 }
 
 /// Fails if the cursors after the customers' first pages count pages or rows, however they are spelled.

@@ -6,7 +6,7 @@ use jiff::civil::Date;
 use serde_json::{Value, json};
 
 use crate::{
-    Error, Result, Sample,
+    Error, Result, Sample, ends,
     interview::{Interview, shortened},
     spelling::Written,
     table_meaning::{Open, Pointed, open_mark},
@@ -100,7 +100,7 @@ pub fn draft(interview: &mut Interview, samples: &[Sample], content_type: &str) 
     table["amounts"] = table_spelling::amounts(interview, &amounts, written)?;
     choose_account(interview, &mut table, !texts(&["account"]).is_empty());
     if let Some(id) = column("id").filter(|_| interview.has_pages) {
-        table_rows::doubt_ids(interview, &pages, id)?;
+        ends::doubt_ids(interview, "table", &table_rows::by_customer(&pages, id))?;
     }
 
     let marks =

@@ -1,4 +1,4 @@
-//! Which of a table's rows are payments, and whether their ids tell them apart.
+//! Which of a table's rows are payments.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -145,25 +145,9 @@ fn suspects<'p>(rows: &[&'p Record], roles: &Roles) -> Vec<&'p Record> {
     found
 }
 
-/// Asks about ids that may be only the rows' positions. One row could then stand on two pages, under two ids.
-pub fn doubt_ids(interview: &mut Interview, pages: &Pages, column: &str) -> Result<()> {
+/// Each customer's texts in this `column`.
+pub fn by_customer<'p>(pages: &'p Pages, column: &str) -> Vec<Vec<&'p str>> {
     let mut lists: BTreeMap<usize, Vec<&str>> = BTreeMap::new();
     pages.records.iter().for_each(|row| lists.entry(row.customer).or_default().push(row.text(column)));
-    let counts_rows = |ids: &Vec<&str>| {
-        let number = |id: &&str| id.rsplit(|c: char| !c.is_ascii_digit()).next()?.parse::<usize>().ok();
-        let numbers = Option::<Vec<_>>::from_iter(ids.iter().map(number)).unwrap_or_default();
-        let are_neighbours = numbers.windows(2).all(|pair| pair[0].abs_diff(pair[1]) == 1);
-        are_neighbours && numbers.iter().min().is_some_and(|&least| least <= 1)
-    };
-    let of_each = Vec::from_iter(lists.values().flat_map(BTreeSet::from_iter).filter(|id| !id.is_empty()));
-    if BTreeSet::from_iter(&of_each).len() == of_each.len() && !lists.values().all(counts_rows) {
-        return Ok(());
-    }
-    let examples = Vec::from_iter(lists.values().map(|ids| ids[..ids.len().min(3)].join(", ")));
-    interview.doubt(
-        Beside::of_rows("table.positions".to_owned(), column.to_owned(), examples),
-        "the ids count up or are shared by customers, so they may be positions that change with the rows' order. A \
-         borrower could then show one payment twice, in place of another",
-        "give a value as table.id that stays with its payment, or use a request that lists all rows on one page",
-    )
+    lists.into_values().collect()
 }

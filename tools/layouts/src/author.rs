@@ -328,7 +328,7 @@ impl<'a> Author<'a> {
                     debts().any(|it| row.replace("&nbsp;", "\u{a0}").replace("&#39;", "'") == self.amount(it))
                 })
             }
-            Some("later") => true,
+            Some("later" | "fixed" | "cursor") => true,
             Some("unread") => rows
                 .iter()
                 .all(|row| row.to_lowercase().contains("total") || entry(row).is_none_or(|it| it.kind < 2)),

@@ -284,7 +284,8 @@ impl Stream<'_> {
                 // A server may send the last chunk for an application that has crashed.
                 Framing::Chunked => {
                     let problem = "neither a Content-Length nor the page's own text shows that it is whole. The \
-                                   template must name its `last_tag` or its `last_line`";
+                                   template must describe an end that nothing else in the page can spell: the \
+                                   closing tag of one element around all of it, or a last line of CSV";
                     return Err(Kind::Response.error(problem).because("end"));
                 }
                 // A server that gives a response up closes in the same way.

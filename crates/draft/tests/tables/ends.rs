@@ -120,3 +120,22 @@ fn ids_that_may_be_positions_are_asked_about() {
     // These ids pass, and only the lack of a second page is left.
     assert_refused(drafted(|customer, row| format!("{}", 7000 + 3 * customer + row)), "has a second page");
 }
+
+#[test]
+fn a_hidden_total_over_pages_is_asked_about_ids_that_may_be_positions() {
+    let drafted = |ids: [[&str; 2]; 2]| {
+        let rows = |ids: [&str; 2]| json!([{"no": ids[0], "sum": "900.50"}, {"no": ids[1], "sum": "20.25"}]);
+        let samples =
+            [("Ann", ids[0]), ("Bob", ids[1])].map(|it| json!({"name": it.0, "pay": rows(it.1)}).to_string());
+        let pointers =
+            [("holder", Kind::Name, "Ann"), ("income", Kind::Amount, "900.50"), ("no", Kind::Id, ids[0][0])];
+        let pointers =
+            pointers.map(|(name, kind, text)| Pointer { name: name.into(), kind, text: text.into() });
+        let request = json!({"url": "https://bank.example/pay?page={{page}}", "pages": 3, "headers": {"Cookie": "sid={{sid}}"}});
+        let file = json!({"version": 4, "link_by_login": true, "requests": [request]}).to_string();
+        let said = answers("set income.sum_at_least=500; set income.list2=2; set no.list2=2; free rest");
+        finish(Draft::new(&file, pointers.into(), None, NOW_MS).unwrap(), &samples, &said)
+    };
+    assert_refused(drafted([["row-1", "row-2"]; 2]), "?pay.positions?");
+    drafted([["t-4471", "t-8812"], ["t-1130", "t-9027"]]).unwrap();
+}

@@ -56,8 +56,8 @@ pub(super) fn read<'i>(
     for (origin, (at, json)) in listed.iter().enumerate() {
         let Some(object) = Object::open(json, at.clone(), mistakes) else { continue };
         object.require("content_type", mistakes);
-        let problem = "a proxy may send the last chunk of a page that it gave up, so nobody can vouch for that. Name \
-                       the page's end with `last_tag`, or with `last_line` in CSV";
+        let problem = "a proxy may send the last chunk of a page that it gave up, so nobody can vouch for that. Take \
+                       this key away. Without a Content-Length, the template must describe the page up to its end";
         mistakes.unless(object.get("fragment").is_none(), &object.at("fragment"), problem);
         let paging = paging(&object, mistakes);
         let requests = requests(&object, origin, &paging, mistakes);

@@ -143,7 +143,7 @@ fn a_page_that_does_not_show_its_end_needs_a_length() {
     assert_eq!(reason(loan.only(&response("\r\nDebt\n5\n")).proof()), "end");
     template["requests"][0]["fragment"] = true.into();
     let mistakes = Template::parse(&template.to_string()).err().unwrap();
-    assert!(mistakes.to_string().contains("last_tag"));
+    assert!(mistakes.to_string().contains("up to its end"));
 }
 
 /// All debts in a list total at most 1,000. Nothing shows where the page ends.
