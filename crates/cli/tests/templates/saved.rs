@@ -386,7 +386,7 @@ fn an_amendment_is_checked_against_a_page() {
 }
 
 const DRAFT_OF_TWO_PAGES: &str = "draft request.json -o t.json --id owner=10203 --link owner --set owner.pattern=[0-9]{5} --id tx=t1 \
-    --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest \
+    --amount pay=3001.00 --set pay.sum_at_least=6000 --free rest,rows.positions \
     --response ann1.json --response ann2.json --next --response bob1.json --response bob2.json";
 
 /// A desk with `t.json` for a total over two pages. `member` is in each row of the samples' second pages.
@@ -501,6 +501,7 @@ fn an_outline_is_drafted_from_later_pages_too() {
     }
     let draft = |answers: &str| {
         let line = DRAFT_OF_TWO_PAGES.replace("1.json", "1.html").replace("2.json", "2.html");
+        let line = line.replace("rows.positions", "pay.positions");
         desk.run(&line.replacen("--response", &format!("--set pay.list2=2 {answers} --response"), 1))
     };
     let asked = draft("").json(2);
